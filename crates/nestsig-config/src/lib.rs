@@ -1,0 +1,1 @@
+//! Configuration, topology, key and enrollment files.

@@ -1,0 +1,1 @@
+//! Batched secp256k1 operations.

@@ -1,0 +1,1 @@
+//! NestedMuSig2 arithmetic with the path commitment.

@@ -1,0 +1,1 @@
+//! Links, worker threads and the async driver of the state machines.

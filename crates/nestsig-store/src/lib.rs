@@ -1,0 +1,1 @@
+//! Durable write-once record stores.
