@@ -1,1 +1,14 @@
 //! Durable write-once record stores.
+//!
+//! [`RecordStore`] is the interface that the coordinator uses. Keys and values are opaque bytes.
+
+mod error;
+mod metrics;
+mod record_store;
+
+pub use error::StoreError;
+pub use metrics::{SYNC_DURATION_BOUNDS_SECONDS, StoreMetrics};
+pub use record_store::{
+    Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordStore,
+    validate_entries, validate_keys,
+};

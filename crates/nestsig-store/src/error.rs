@@ -1,0 +1,31 @@
+//! Errors of store operations.
+
+/// A failed store operation.
+///
+/// After a failed write the outcome is unknown: each entry may be durable, may become durable
+/// later, or may be lost. Repeating the call settles it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The request exceeds a documented limit. Nothing was written.
+    #[error("{parameter} is {actual}, expected at most {limit}")]
+    LimitExceeded {
+        /// The quantity that is too large.
+        parameter: &'static str,
+        /// The largest accepted value.
+        limit: usize,
+        /// The value in the request.
+        actual: usize,
+    },
+    /// The store's request queue is full. Nothing was written.
+    #[error("record store queue is full ({limit} pending requests)")]
+    QueueFull {
+        /// The capacity of the queue.
+        limit: usize,
+    },
+    /// An I/O error, a lost connection or a missing quorum.
+    #[error("record store is unavailable: {0}")]
+    Unavailable(String),
+    /// The store has been shut down.
+    #[error("record store is shut down")]
+    ShutDown,
+}

@@ -1,0 +1,36 @@
+//! Counters that every store reports.
+
+use std::time::Duration;
+
+/// Inclusive upper bounds of [`StoreMetrics::sync_duration_buckets`].
+pub const SYNC_DURATION_BOUNDS_SECONDS: [f64; 13] =
+    [0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5];
+
+/// A snapshot of a store's counters since it was opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoreMetrics {
+    /// Successful durable commits.
+    pub sync_count: u64,
+    /// Total duration of those commits.
+    pub sync_duration_sum: Duration,
+    /// Cumulative commit counts per bound in [`SYNC_DURATION_BOUNDS_SECONDS`], as in a Prometheus
+    /// histogram. The `+Inf` bucket is `sync_count`.
+    pub sync_duration_buckets: [u64; SYNC_DURATION_BOUNDS_SECONDS.len()],
+    /// Records inserted or erased by those commits.
+    pub written_record_count: u64,
+    /// Commits that failed.
+    pub failed_sync_count: u64,
+}
+
+impl StoreMetrics {
+    /// Counts one successful commit of `record_count` records.
+    pub fn record_sync(&mut self, duration: Duration, record_count: usize) {
+        self.sync_count += 1;
+        self.sync_duration_sum += duration;
+        self.written_record_count += record_count as u64;
+        let buckets = self.sync_duration_buckets.iter_mut();
+        for (bucket, bound) in buckets.zip(SYNC_DURATION_BOUNDS_SECONDS) {
+            *bucket += u64::from(duration.as_secs_f64() <= bound);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The interface of a record store, and the limits that all implementations share.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::{StoreError, StoreMetrics};
+
+/// Maximum length of a key.
+pub const MAX_KEY_BYTES: usize = 512;
+/// Maximum length of a value.
+pub const MAX_VALUE_BYTES: usize = 256 * 1024;
+/// Maximum number of keys or entries in one call.
+pub const MAX_BATCH_ENTRIES: usize = 65_536;
+
+/// A key with its value.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Entry {
+    /// At most [`MAX_KEY_BYTES`] opaque bytes.
+    pub key: Bytes,
+    /// At most [`MAX_VALUE_BYTES`] opaque bytes.
+    pub value: Bytes,
+}
+
+impl Entry {
+    /// Creates an entry.
+    pub fn new(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
+        Self { key: key.into(), value: value.into() }
+    }
+}
+
+/// Omits the value: it may hold an unrecorded signature, which must not reach a diagnostic.
+impl std::fmt::Debug for Entry {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("Entry")
+            .field("key", &self.key)
+            .field("value_length", &self.value.len())
+            .finish()
+    }
+}
+
+/// How current a read must be. Reads of both kinds return only durable values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Consistency {
+    /// Reflects every write that completed, on any member, before the read started.
+    Linearizable,
+    /// Needs no quorum. It may miss a recent insert or erasure.
+    Local,
+}
+
+/// A durable write-once map.
+///
+/// Every result has one element per input, in input order. Calls may run concurrently, and
+/// concurrent writes share syncs, so a caller should not wait for one batch before it submits the
+/// next. A batch is not atomic. Dropping a future does not cancel its write.
+#[async_trait]
+pub trait RecordStore: Send + Sync + 'static {
+    /// Returns the durable value of each key.
+    async fn get(
+        &self,
+        keys: Vec<Bytes>,
+        consistency: Consistency,
+    ) -> Result<Vec<Option<Bytes>>, StoreError>;
+
+    /// Stores each entry whose key has no value, and returns the value that each key durably
+    /// holds. If a key repeats within `entries`, its first entry takes effect.
+    async fn insert_if_absent(&self, entries: Vec<Entry>) -> Result<Vec<Bytes>, StoreError>;
+
+    /// Replaces the value of each existing key with the entry's value, the tombstone, and returns
+    /// the value that each key durably holds. An absent key stays absent and yields `None`. If a
+    /// key repeats within `entries`, its first entry takes effect.
+    async fn erase(&self, entries: Vec<Entry>) -> Result<Vec<Option<Bytes>>, StoreError>;
+
+    /// Returns whether the store expects calls to succeed. Does not block.
+    fn is_ready(&self) -> bool;
+
+    /// Returns the current counters. Does not block.
+    fn get_metrics(&self) -> StoreMetrics;
+
+    /// Releases files and connections. Later calls fail with [`StoreError::ShutDown`].
+    async fn shutdown(&self);
+}
+
+/// Checks the input of a read against the shared limits.
+pub fn validate_keys(keys: &[Bytes]) -> Result<(), StoreError> {
+    check_limit("key count", keys.len(), MAX_BATCH_ENTRIES)?;
+    keys.iter().try_for_each(|key| check_limit("key length", key.len(), MAX_KEY_BYTES))
+}
+
+/// Checks the input of a write against the shared limits.
+pub fn validate_entries(entries: &[Entry]) -> Result<(), StoreError> {
+    check_limit("entry count", entries.len(), MAX_BATCH_ENTRIES)?;
+    entries.iter().try_for_each(|entry| {
+        check_limit("key length", entry.key.len(), MAX_KEY_BYTES)?;
+        check_limit("value length", entry.value.len(), MAX_VALUE_BYTES)
+    })
+}
+
+fn check_limit(parameter: &'static str, actual: usize, limit: usize) -> Result<(), StoreError> {
+    if actual > limit {
+        return Err(StoreError::LimitExceeded { parameter, limit, actual });
+    }
+    Ok(())
+}
