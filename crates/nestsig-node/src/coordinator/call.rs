@@ -1,0 +1,245 @@
+//! The calls that a coordinator answers, independent of the transport.
+//!
+//! The API servers parse and authorize. The coordinator checks IDs, lengths, ranges and names.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nestsig_musig::{KeySelector, PartialSignature, PublicKey};
+
+use crate::wire::Epoch;
+
+/// The timeout of a call that gives none.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A shorter timeout leaves no time to attribute a failure.
+pub const MIN_TIMEOUT: Duration = Duration::from_millis(100);
+/// The longest timeout.
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A client's request. Each variant names the [`Answer`] that it gets.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "the variants document their fields")]
+#[expect(clippy::large_enum_variant, reason = "nearly every call is the large variant")]
+pub enum Call {
+    /// [`Answer::Key`]: the key that `selector` selects in `tree`.
+    GetKey { tree: String, selector: KeySelector },
+    /// [`Answer::Key`]: the funding key of `channel` in `tree`.
+    GetFundingKey { tree: String, channel: u32 },
+    /// [`Answer::Session`]: signs, or repeats the recorded outcome.
+    Sign(SignCall),
+    /// [`Answer::Session`]: the recorded outcome.
+    GetSession { session_id: String },
+    /// [`Answer::Erased`]: replaces a recorded result with a tombstone.
+    EraseSession { session_id: String },
+    /// [`Answer::Reservation`]: reserves a nonce for a counterparty, or repeats the recorded one.
+    ReserveNonce { nonce_id: String, tree: String, channel: u32 },
+    /// [`Answer::ReservationState`]: asks the signers whether they still hold a reserved nonce.
+    GetNonce { nonce_id: String },
+    /// [`Answer::ReservationState`]: discards a reserved nonce, unless a session consumed it.
+    ReleaseNonce { nonce_id: String },
+    /// [`Answer::NonceEpoch`]: a value that changes whenever reservations of `tree` may be lost.
+    GetNonceEpoch { tree: String },
+    /// [`Answer::Status`]: the health of the caller's trees.
+    GetStatus,
+}
+
+/// A request for a signature. With a counterparty in `selector` it is the counterparty call.
+#[derive(Clone, Debug)]
+pub struct SignCall {
+    /// The idempotency key. Both signing calls share one namespace.
+    pub session_id: String,
+    /// The tree's name.
+    pub tree: String,
+    /// Selects the root key.
+    pub selector: KeySelector,
+    /// Signed exactly as given.
+    pub message: Bytes,
+    /// Passed to the signers' policies.
+    pub policy_data: Bytes,
+    /// If present, it must be the selected x-only key.
+    pub expected_public_key: Option<[u8; 32]>,
+    /// Counterparty call only: the reservation to consume, instead of a fresh nonce.
+    pub nonce_id: Option<String>,
+    /// Counterparty call only: checked before the reserved nonce is consumed.
+    pub counterparty_partial_signature: Option<PartialSignature>,
+}
+
+/// The authenticated client behind a call.
+#[derive(Debug)]
+pub struct Caller {
+    /// The client's name. Only the client that created a record can erase or release it.
+    pub name: Arc<str>,
+    /// The names of the trees that it may use and whose records it may read, or `None` for all.
+    pub trees: Option<std::collections::HashSet<String>>,
+}
+
+/// The result of a call that succeeded.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Answer {
+    /// A public key.
+    Key(PublicKey),
+    /// A durably recorded result.
+    Session(SessionResult),
+    /// The session has a tombstone.
+    Erased,
+    /// A durably recorded reservation.
+    Reservation(Reservation),
+    /// A reservation and its current state.
+    ReservationState(Reservation, ReservationState),
+    /// The tree's current nonce epoch.
+    NonceEpoch(Epoch),
+    /// Health as far as the caller may see it.
+    Status(Vec<TreeStatus>),
+}
+
+/// What a session produced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SessionResult {
+    /// The x-only root key.
+    pub public_key: [u8; 32],
+    /// The BIP-340 signature. Absent only for a counterparty call without the counterparty's part.
+    pub signature: Option<[u8; 64]>,
+    /// Counterparty call only: the tree's public nonce and partial signature.
+    pub partial: Option<([u8; 66], [u8; 32])>,
+}
+
+/// What the counterparty needs from a reserved nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reservation {
+    /// The tree's key in the channel's 2-of-2.
+    pub funding_key: [u8; 33],
+    /// The tree's BIP-327 public nonce.
+    pub public_nonce: [u8; 66],
+}
+
+/// The state of a reservation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReservationState {
+    /// Every signer holds its part.
+    Live,
+    /// A node did not answer, and none reported a loss.
+    Unknown,
+    /// A restart erased a part.
+    Lost,
+    /// The session with this ID consumed it.
+    Consumed(String),
+    /// The client released it.
+    Released,
+}
+
+/// A subtree that is responsible for a failure.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Culprit {
+    /// Node names from a child of the top node downwards. Empty for the counterparty.
+    pub path: Vec<String>,
+    /// The reason's name in the API, such as `timeout`.
+    pub reason: String,
+}
+
+/// The class of a call's error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorCode {
+    /// For a session, recorded: this ID will never have a signature.
+    Failed,
+    /// Recorded: a restart erased the session's reserved nonce.
+    NonceLost,
+    /// The result was erased.
+    Erased,
+    /// The ID is recorded for another request.
+    Conflict,
+    /// The store did not answer by the deadline.
+    OutcomeUnknown,
+    /// No record has this ID.
+    NotFound,
+    /// Rejected: a parameter is invalid.
+    InvalidRequest,
+    /// Rejected: the caller may not make this call.
+    Unauthorized,
+    /// Rejected: the coordinator is at its limit or is shutting down.
+    Overloaded,
+}
+
+impl ErrorCode {
+    /// Returns the code's name in the API.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Failed => "failed",
+            Self::NonceLost => "nonce_lost",
+            Self::Erased => "erased",
+            Self::Conflict => "conflict",
+            Self::OutcomeUnknown => "outcome_unknown",
+            Self::NotFound => "not_found",
+            Self::InvalidRequest => "invalid_request",
+            Self::Unauthorized => "unauthorized",
+            Self::Overloaded => "overloaded",
+        }
+    }
+}
+
+/// The result of a call that did not succeed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}: {message}", code.as_str())]
+pub struct CallError {
+    /// The error's class.
+    pub code: ErrorCode,
+    /// A description for people.
+    pub message: String,
+    /// The responsible subtrees, where known.
+    pub culprits: Vec<Culprit>,
+}
+
+impl CallError {
+    /// Creates an error without culprits.
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into(), culprits: Vec::new() }
+    }
+}
+
+/// Receives the result of one call, exactly once. It must not block.
+pub type Responder = Box<dyn FnOnce(Result<Answer, CallError>) + Send>;
+
+/// A call with its origin and deadline.
+pub struct Request {
+    /// What the client asks for.
+    pub call: Call,
+    /// Who asks.
+    pub caller: Arc<Caller>,
+    /// Time until the answer is due.
+    pub timeout: Duration,
+    /// Receives the answer.
+    pub respond: Responder,
+}
+
+/// The health of one tree.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TreeStatus {
+    /// The tree's name.
+    pub name: String,
+    /// The untweaked tree key.
+    pub key: PublicKey,
+    /// The children of the top node.
+    pub children: Vec<ChildStatus>,
+}
+
+/// The health of one child of a top node.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ChildStatus {
+    /// The child's name.
+    pub name: String,
+    /// The number of its nonces in the coordinator's pool.
+    pub pooled_nonce_count: usize,
+    /// Why it supplies no nonces, if it does not.
+    pub fault: Option<Culprit>,
+    /// Its replicas.
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// The health of one replica of a child.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ReplicaStatus {
+    /// One of `healthy`, `slow`, `draining`, `quarantined` and `disconnected`.
+    pub state: &'static str,
+    /// The estimated median latency of its partial signatures.
+    pub latency: Duration,
+}

@@ -1,0 +1,232 @@
+//! Records that a parent sends to a child.
+
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use nestsig_musig::{Counterparty, KeySelector, PublicKey, PublicNonce, Taproot};
+
+use super::{
+    AttemptId, DecodeError, KeyBytes, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceId, Reader,
+    Record, put_bytes,
+};
+
+/// Above the longest nonce path of a tree with 256 signers and depth 8.
+const MAX_NONCE_PATH_BYTES: usize = 16 * 1024;
+
+/// A record from a parent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants document their fields")]
+#[expect(clippy::large_enum_variant, reason = "nearly every record is the large variant")]
+pub enum ParentRecord {
+    /// Opens a link with the aggregate keys of the nodes for which the sender acts as the parent.
+    /// The child closes the link unless it is enrolled directly under one of them.
+    Hello { parent_keys: Vec<KeyBytes> },
+    /// Asks for `count` more pooled nonces, without a deadline. Unless `is_urgent`, the child may
+    /// delay them briefly to share a frame.
+    Refill { count: u32, is_urgent: bool },
+    /// Asks for one nonce or a failure by a deadline. A reserved nonce is for a counterparty: it
+    /// outlives the link, and any replica of the parent can use it.
+    Commit { header: RequestHeader, is_reserved: bool },
+    /// Asks for a partial signature or a failure, and consumes the nonce.
+    Sign(SignRequest),
+    /// Asks whether a reserved nonce can still sign.
+    Query { request_id: u64, timeout: Duration, nonce_id: NonceId },
+    /// Discards a nonce. It has no reply.
+    Release { nonce_id: NonceId },
+}
+
+/// The fields of a request that can fail with a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestHeader {
+    /// Echoed in the reply. Never 0.
+    pub request_id: u64,
+    /// Time left for the reply, in whole microseconds.
+    pub timeout: Duration,
+    /// Binds the failure report.
+    pub attempt_id: AttemptId,
+    /// Selects the child's enrollment.
+    pub tree_key: KeyBytes,
+}
+
+/// Round 2 for one attempt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignRequest {
+    /// Routing and deadline.
+    pub header: RequestHeader,
+    /// The child's nonce.
+    pub nonce_id: NonceId,
+    /// What to sign.
+    pub context: SigningContext,
+}
+
+/// The part of a signing request that is equal for all children of one node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SigningContext {
+    /// Selects the root key.
+    pub selector: KeySelector,
+    /// The message, exactly as the client gave it.
+    pub message: Bytes,
+    /// Client-supplied input for the signers' policies.
+    pub policy_data: Bytes,
+    /// The parent's claim of `R`. It is never trusted.
+    pub final_nonce_hint: [u8; 64],
+    /// The summed nonce and child digests of each ancestor, top first.
+    pub nonce_path: Bytes,
+}
+
+const HELLO: u8 = 1;
+const REFILL: u8 = 2;
+const COMMIT: u8 = 3;
+const SIGN: u8 = 4;
+const QUERY: u8 = 5;
+const RELEASE: u8 = 6;
+
+impl Record for ParentRecord {
+    fn encode(&self, buffer: &mut BytesMut) {
+        match self {
+            Self::Hello { parent_keys } => {
+                buffer.put_u8(HELLO);
+                buffer.put_u32(parent_keys.len() as u32);
+                buffer.put_slice(parent_keys.as_flattened());
+            }
+            Self::Refill { count, is_urgent } => {
+                buffer.put_u8(REFILL);
+                buffer.put_u32(*count);
+                buffer.put_u8(u8::from(*is_urgent));
+            }
+            Self::Commit { header, is_reserved } => {
+                buffer.put_u8(COMMIT);
+                header.encode(buffer);
+                buffer.put_u8(u8::from(*is_reserved));
+            }
+            Self::Sign(request) => {
+                buffer.put_u8(SIGN);
+                request.header.encode(buffer);
+                buffer.put_slice(&request.nonce_id);
+                request.context.encode(buffer);
+            }
+            Self::Query { request_id, timeout, nonce_id } => {
+                buffer.put_u8(QUERY);
+                buffer.put_u64(*request_id);
+                timeout.encode(buffer);
+                buffer.put_slice(nonce_id);
+            }
+            Self::Release { nonce_id } => {
+                buffer.put_u8(RELEASE);
+                buffer.put_slice(nonce_id);
+            }
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match reader.read_u8()? {
+            HELLO => Self::Hello { parent_keys: reader.read_list(Reader::read_array)? },
+            REFILL => Self::Refill { count: reader.read_u32()?, is_urgent: reader.read_bool("is_urgent")? },
+            COMMIT => Self::Commit {
+                header: Record::decode(reader)?,
+                is_reserved: reader.read_bool("is_reserved")?,
+            },
+            SIGN => Self::Sign(SignRequest {
+                header: Record::decode(reader)?,
+                nonce_id: reader.read_array()?,
+                context: Record::decode(reader)?,
+            }),
+            QUERY => Self::Query {
+                request_id: reader.read_u64()?,
+                timeout: Record::decode(reader)?,
+                nonce_id: reader.read_array()?,
+            },
+            RELEASE => Self::Release { nonce_id: reader.read_array()? },
+            value => return Err(DecodeError::UnknownTag { field: "parent record type", value }),
+        })
+    }
+}
+
+impl Record for Duration {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_u32(u32::try_from(self.as_micros()).unwrap_or(u32::MAX));
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self::from_micros(reader.read_u32()?.into()))
+    }
+}
+
+impl Record for RequestHeader {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_u64(self.request_id);
+        self.timeout.encode(buffer);
+        buffer.put_slice(&self.attempt_id);
+        buffer.put_slice(&self.tree_key);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            request_id: reader.read_u64()?,
+            timeout: Record::decode(reader)?,
+            attempt_id: reader.read_array()?,
+            tree_key: reader.read_array()?,
+        })
+    }
+}
+
+impl Record for SigningContext {
+    fn encode(&self, buffer: &mut BytesMut) {
+        self.selector.encode(buffer);
+        put_bytes(buffer, &self.message);
+        put_bytes(buffer, &self.policy_data);
+        buffer.put_slice(&self.final_nonce_hint);
+        put_bytes(buffer, &self.nonce_path);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            selector: Record::decode(reader)?,
+            message: reader.read_bytes("message", MAX_MESSAGE_BYTES)?,
+            policy_data: reader.read_bytes("policy_data", MAX_POLICY_DATA_BYTES)?,
+            final_nonce_hint: reader.read_array()?,
+            nonce_path: reader.read_bytes("nonce_path", MAX_NONCE_PATH_BYTES)?,
+        })
+    }
+}
+
+impl Record for KeySelector {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_u8(u8::from(self.channel.is_some()));
+        if let Some(channel) = self.channel {
+            buffer.put_u32(channel);
+        }
+        match &self.taproot {
+            None => buffer.put_u8(0),
+            Some(Taproot::Bip86) => buffer.put_u8(1),
+            Some(Taproot::MerkleRoot(root)) => {
+                buffer.put_u8(2);
+                buffer.put_slice(root);
+            }
+        }
+        buffer.put_u8(u8::from(self.counterparty.is_some()));
+        if let Some(counterparty) = &self.counterparty {
+            buffer.put_slice(&counterparty.key.to_uncompressed());
+            buffer.put_slice(&counterparty.nonce.to_uncompressed());
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let channel = reader.read_bool("channel flag")?.then(|| reader.read_u32()).transpose()?;
+        let taproot = match reader.read_u8()? {
+            0 => None,
+            1 => Some(Taproot::Bip86),
+            2 => Some(Taproot::MerkleRoot(reader.read_array()?)),
+            value => return Err(DecodeError::UnknownTag { field: "taproot mode", value }),
+        };
+        let counterparty = if reader.read_bool("counterparty flag")? {
+            Some(Counterparty {
+                key: reader.read_parsed("counterparty key", PublicKey::from_uncompressed)?,
+                nonce: reader.read_parsed("counterparty nonce", PublicNonce::from_uncompressed)?,
+            })
+        } else {
+            None
+        };
+        Ok(Self { channel, taproot, counterparty })
+    }
+}
