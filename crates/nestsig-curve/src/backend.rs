@@ -1,0 +1,35 @@
+//! Process-wide selection of the back end. All back ends return identical results.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde::{Deserialize, Serialize};
+
+static LIBRARY_ONLY: AtomicBool = AtomicBool::new(false);
+static VECTOR_NONCE_GENERATION: AtomicBool = AtomicBool::new(false);
+
+/// The implementation of the batch functions.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Backend {
+    /// AVX-512 IFMA if the processor supports it, otherwise [`Backend::Library`].
+    #[default]
+    Auto,
+    /// libsecp256k1 and k256 only.
+    Library,
+}
+
+/// Selects the back end for all threads.
+pub fn set_backend(backend: Backend) {
+    LIBRARY_ONLY.store(backend == Backend::Library, Ordering::Relaxed);
+}
+
+/// Lets [`multiply_generator_secret`](crate::multiply_generator_secret) use the vector back end,
+/// if that is active.
+///
+/// This makes nonce generation, the largest cost of a signing session, several times cheaper. It
+/// is off by default because secret nonces then pass through this crate's own arithmetic, which has
+/// had no external audit. Turn it on when CPU limits throughput and the signer shares no core with
+/// untrusted code. See `journal/vector-nonce-generation.md`.
+pub fn set_vector_nonce_generation(enabled: bool) {
+    VECTOR_NONCE_GENERATION.store(enabled, Ordering::Relaxed);
+}

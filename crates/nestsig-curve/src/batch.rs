@@ -1,0 +1,41 @@
+//! The batch functions, which dispatch to the active back end.
+
+use crate::{Point, Scalar, library};
+
+/// Returns the sum of each list. Lists may differ in length; an empty list sums to infinity.
+pub fn sum_point_lists<List: AsRef<[Point]>>(lists: &[List]) -> Vec<Point> {
+    lists.iter().map(|list| library::ffi::sum_points(list.as_ref())).collect()
+}
+
+/// Returns `P + k*G` for each public `(P, k)`.
+pub fn add_generator_multiples(items: &[(Point, Scalar)]) -> Vec<Point> {
+    items.iter().map(library::ffi::add_generator_multiple).collect()
+}
+
+/// Returns `P + k*Q` for each public `(P, k, Q)`.
+pub fn add_point_multiples(items: &[(Point, Scalar, Point)]) -> Vec<Point> {
+    items.iter().map(library::ffi::add_point_multiple).collect()
+}
+
+/// Returns `k*Q` for each public `(k, Q)`.
+pub fn multiply_points(items: &[(Scalar, Point)]) -> Vec<Point> {
+    let items: Vec<_> =
+        items.iter().map(|&(scalar, base)| (Point::INFINITY, scalar, base)).collect();
+    add_point_multiples(&items)
+}
+
+/// Returns the sum of `k*Q` over all public `(k, Q)`. A scalar below 2^128 costs half as much as
+/// a full one.
+pub fn compute_linear_combination(terms: &[(Scalar, Point)]) -> Point {
+    library::compute_linear_combination(terms)
+}
+
+/// Whether [`compute_linear_combination`] of `terms` is infinity.
+pub fn is_linear_combination_infinity(terms: &[(Scalar, Point)]) -> bool {
+    compute_linear_combination(terms).is_infinity()
+}
+
+/// Returns `k*G` for each secret nonce `k`, in constant time. Zero gives infinity.
+pub fn multiply_generator_secret(scalars: &[Scalar]) -> Vec<Point> {
+    scalars.iter().map(library::ffi::derive_public_key).collect()
+}
