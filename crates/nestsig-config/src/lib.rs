@@ -1,1 +1,17 @@
-//! Configuration, topology, key and enrollment files.
+//! The files of a nestsig deployment: role configurations, keys and enrollments.
+//!
+//! Every loader rejects unknown fields and resolves relative paths against the directory of the
+//! file that contains them, so a node's directory can be moved.
+
+mod enrollment;
+mod error;
+pub mod files;
+mod key_file;
+mod roles;
+mod values;
+
+pub use enrollment::{Enrollment, read_enrollments, write_enrollments};
+pub use error::{Error, Result};
+pub use key_file::{KeyFile, KeyProtection, SecretBytes};
+pub use roles::*;
+pub use values::{Address, FormatVersion, HexBytes, Name};

@@ -1,3 +1,26 @@
-//! Nested MuSig2 signing service and its command-line interface.
+//! The `nestsig` binary: the four roles of a cluster and the tools that set up, use and test one.
 
-fn main() {}
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// A tree of cosigners that produces one BIP-340 signature.
+#[derive(Parser)]
+#[command(name = "nestsig", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+/// Synchronous, because each command builds a runtime with the thread count that it needs.
+fn main() -> ExitCode {
+    match Cli::parse().command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

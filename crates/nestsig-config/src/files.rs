@@ -1,0 +1,82 @@
+//! Atomic, durable file writes with explicit modes, and TOML encoding.
+
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
+
+use crate::error::{FileContext, Result, invalid};
+
+const PRIVATE_FILE_MODE: u32 = 0o600;
+const PUBLIC_FILE_MODE: u32 = 0o644;
+
+/// Reads a UTF-8 file.
+pub fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).in_file(path)
+}
+
+/// Reads a UTF-8 file that holds a secret, and refuses one that every user can access.
+///
+/// Group access is accepted because systemd grants credentials through an ACL, which shows in the
+/// group bits.
+pub fn read_secret_text(path: &Path) -> Result<Zeroizing<String>> {
+    let mode = fs::metadata(path).in_file(path)?.permissions().mode() & 0o777;
+    if mode & 0o007 != 0 {
+        return Err(format!("secret is accessible to all users: expected mode 600, got {mode:o}"))
+            .in_file(path);
+    }
+    read_text(path).map(Zeroizing::new)
+}
+
+/// Reads and parses a TOML file.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&read_text(path)?).in_file(path)
+}
+
+/// Encodes `value` as a TOML document.
+pub fn encode_toml(value: &impl Serialize) -> Result<String> {
+    toml::to_string(value).map_err(|error| invalid!("cannot encode TOML: {error}"))
+}
+
+/// Creates a directory and its missing ancestors with mode 0700.
+pub fn create_private_directory(path: &Path) -> Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).in_file(path)
+}
+
+/// Creates a file with mode 0600. Fails if `path` exists, so that no key is ever overwritten.
+pub fn create_secret_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    write_atomically(path, contents.as_ref(), PRIVATE_FILE_MODE, false).in_file(path)
+}
+
+/// Creates a file with mode 0644. Fails if `path` exists.
+pub fn create_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    write_atomically(path, contents.as_ref(), PUBLIC_FILE_MODE, false).in_file(path)
+}
+
+/// Creates or replaces a file with mode 0644. A reader sees the old or the new contents in full.
+pub fn replace_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    if fs::read(path).is_ok_and(|existing| existing == contents.as_ref()) {
+        return Ok(());
+    }
+    write_atomically(path, contents.as_ref(), PUBLIC_FILE_MODE, true).in_file(path)
+}
+
+/// Returns the directory that contains `path`, which is `.` for a bare file name.
+pub fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn write_atomically(path: &Path, contents: &[u8], mode: u32, overwrite: bool) -> io::Result<()> {
+    let directory = get_parent_directory(path);
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(directory)?;
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    if overwrite { file.persist(path) } else { file.persist_noclobber(path) }?;
+    File::open(directory)?.sync_all()
+}

@@ -1,0 +1,103 @@
+//! A signer's secret key at rest: 32 bytes in an [age](https://age-encryption.org/v1) file.
+
+use std::path::{Path, PathBuf};
+
+use age::secrecy::{ExposeSecret, SecretString};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::error::{FileContext, Result};
+use crate::files;
+
+/// A 32-byte secret key that is erased when dropped.
+pub type SecretBytes = Zeroizing<[u8; 32]>;
+
+/// An encrypted key and the secret that decrypts it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyFile {
+    /// The age file.
+    pub file: PathBuf,
+    /// The secret that decrypts `file`.
+    pub protection: KeyProtection,
+}
+
+/// The location of the secret that decrypts a key file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyProtection {
+    /// A file whose first line is a passphrase. Decryption runs scrypt for about a second.
+    PassphraseFile(PathBuf),
+    /// A file with a hybrid post-quantum age identity. Decryption needs no key stretching.
+    IdentityFile(PathBuf),
+}
+
+impl KeyProtection {
+    /// Writes a new age identity to `path`, which must not exist.
+    pub fn create_identity_file(path: &Path) -> Result<Self> {
+        let identity = age::pq::Identity::generate().to_string();
+        files::create_secret_file(path, identity.expose_secret())?;
+        Ok(Self::IdentityFile(path.to_owned()))
+    }
+
+    pub(crate) fn path_mut(&mut self) -> &mut PathBuf {
+        let (Self::PassphraseFile(path) | Self::IdentityFile(path)) = self;
+        path
+    }
+}
+
+impl KeyFile {
+    /// Encrypts `secret_key` into the file, which must not exist.
+    pub fn write_secret_key(&self, secret_key: &SecretBytes) -> Result<()> {
+        let ciphertext = match &self.protection {
+            KeyProtection::PassphraseFile(path) => {
+                age::encrypt(&age::scrypt::Recipient::new(read_passphrase(path)?), &secret_key[..])
+            }
+            KeyProtection::IdentityFile(path) => {
+                age::encrypt(&read_identity(path)?.to_public(), &secret_key[..])
+            }
+        };
+        files::create_secret_file(&self.file, ciphertext.in_file(&self.file)?)
+    }
+
+    /// Decrypts the secret key.
+    pub fn read_secret_key(&self) -> Result<SecretBytes> {
+        let ciphertext = std::fs::read(&self.file).in_file(&self.file)?;
+        let (plaintext, secret_path) = match &self.protection {
+            KeyProtection::PassphraseFile(path) => (
+                age::decrypt(&age::scrypt::Identity::new(read_passphrase(path)?), &ciphertext),
+                path,
+            ),
+            KeyProtection::IdentityFile(path) => {
+                (age::decrypt(&read_identity(path)?, &ciphertext), path)
+            }
+        };
+        let plaintext = plaintext
+            .map(Zeroizing::new)
+            .map_err(|error| format!("cannot decrypt with {}: {error}", secret_path.display()))
+            .in_file(&self.file)?;
+        <[u8; 32]>::try_from(plaintext.as_slice())
+            .map(Zeroizing::new)
+            .map_err(|_| format!("expected a key of 32 bytes, got {}", plaintext.len()))
+            .in_file(&self.file)
+    }
+}
+
+fn read_passphrase(path: &Path) -> Result<SecretString> {
+    let text = files::read_secret_text(path)?;
+    let passphrase = text.lines().next().filter(|line| !line.is_empty());
+    passphrase
+        .map(SecretString::from)
+        .ok_or("expected a passphrase on the first line")
+        .in_file(path)
+}
+
+fn read_identity(path: &Path) -> Result<age::pq::Identity> {
+    let text = files::read_secret_text(path)?;
+    let line = text.lines().find(|line| line.starts_with("AGE-SECRET-KEY-PQ-1"));
+    line.ok_or("expected a line that starts with AGE-SECRET-KEY-PQ-1")
+        .in_file(path)?
+        .trim()
+        .parse()
+        .in_file(path)
+}

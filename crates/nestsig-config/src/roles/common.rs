@@ -1,0 +1,130 @@
+//! Settings that several roles share.
+
+use std::collections::HashSet;
+use std::fmt::Display;
+use std::hash::Hash;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Result, ensure};
+use crate::{Address, HexBytes, Name, files};
+
+const MAX_WORKER_THREADS: usize = 1024;
+const MAX_BATCH_DELAY_US: u64 = 100_000;
+
+/// The `[node]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The identity in this node's certificate. Replicas share it.
+    pub name: Name,
+    /// The plain HTTP address of `/metrics`, `/health` and `/ready`. Not served if absent.
+    pub metrics_listen: Option<SocketAddr>,
+    /// Threads for arithmetic, where 0 runs it on the I/O thread. The role chooses if absent.
+    pub worker_threads: Option<usize>,
+    /// The curve back end.
+    #[serde(default)]
+    pub arithmetic: Arithmetic,
+    /// The longest wait for a fuller batch under load. The role chooses if absent.
+    pub max_batch_delay_us: Option<u64>,
+}
+
+impl NodeConfig {
+    /// Returns the default settings for the node `name`.
+    pub fn new(name: Name) -> Self {
+        Self {
+            name,
+            metrics_listen: None,
+            worker_threads: None,
+            arithmetic: Arithmetic::default(),
+            max_batch_delay_us: None,
+        }
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        let thread_count = self.worker_threads.unwrap_or(0);
+        ensure!(
+            thread_count <= MAX_WORKER_THREADS,
+            "node.worker_threads: expected at most {MAX_WORKER_THREADS}, got {thread_count}"
+        );
+        let delay_us = self.max_batch_delay_us.unwrap_or(0);
+        ensure!(
+            delay_us <= MAX_BATCH_DELAY_US,
+            "node.max_batch_delay_us: expected at most {MAX_BATCH_DELAY_US}, got {delay_us}"
+        );
+        Ok(())
+    }
+}
+
+/// The implementation of curve arithmetic on public data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Arithmetic {
+    /// The fastest back end that the processor supports.
+    #[default]
+    Auto,
+    /// The library back end, on every processor.
+    Library,
+}
+
+/// The `[tls]` table: paths of PEM files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The trusted CA certificates.
+    pub ca: PathBuf,
+    /// This node's certificate chain.
+    pub certificate: PathBuf,
+    /// The certificate's private key.
+    pub key: PathBuf,
+}
+
+impl TlsFiles {
+    pub(crate) fn paths_mut(&mut self) -> [&mut PathBuf; 3] {
+        [&mut self.ca, &mut self.certificate, &mut self.key]
+    }
+}
+
+/// A `[[children]]` entry. Nothing in it distinguishes a signer from a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChildConfig {
+    /// The identity in the child's certificate.
+    pub name: Name,
+    /// The child's compressed public key.
+    pub key: HexBytes<33>,
+    /// One address per replica.
+    pub addresses: Vec<Address>,
+}
+
+pub(super) fn validate_children(children: &[ChildConfig]) -> Result<()> {
+    ensure_unique("children", children.iter().map(|child| &child.name))?;
+    for ChildConfig { name, addresses, .. } in children {
+        ensure!(!addresses.is_empty(), "addresses of child `{name}`: expected at least 1, got 0");
+        ensure_unique(format_args!("addresses of child `{name}`"), addresses)?;
+    }
+    Ok(())
+}
+
+pub(super) fn ensure_unique<T: Copy + Display + Eq + Hash>(
+    parameter: impl Display,
+    values: impl IntoIterator<Item = T>,
+) -> Result<()> {
+    let mut seen = HashSet::new();
+    for value in values {
+        ensure!(seen.insert(value), "{parameter}: `{value}` appears twice");
+    }
+    Ok(())
+}
+
+/// Makes each relative path relative to the directory of `config_path`.
+pub(super) fn resolve_paths<'a>(
+    config_path: &Path,
+    paths: impl IntoIterator<Item = &'a mut PathBuf>,
+) {
+    for path in paths {
+        *path = files::get_parent_directory(config_path).join(&path);
+    }
+}

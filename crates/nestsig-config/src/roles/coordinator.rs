@@ -1,0 +1,154 @@
+//! The configuration of `nestsig coordinator`.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use super::common::{
+    ChildConfig, NodeConfig, TlsFiles, ensure_unique, resolve_paths, validate_children,
+};
+use super::store::StoreConfig;
+use crate::error::{FileContext, Result, ensure, invalid};
+use crate::{FormatVersion, Name, SecretBytes, files};
+
+/// A coordinator's configuration file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorConfig {
+    /// The format version.
+    #[serde(default)]
+    pub version: FormatVersion,
+    /// The address of the gRPC API.
+    pub grpc_listen: SocketAddr,
+    /// The address of the HTTP/JSON API.
+    pub http_listen: SocketAddr,
+    /// A private file with the X25519 key that opens failure reports, in hex.
+    pub audit_secret_key: PathBuf,
+    /// When a session starts further attempts.
+    #[serde(default)]
+    pub hedging: HedgingPolicy,
+    /// Settings common to all roles.
+    pub node: NodeConfig,
+    /// The TLS identity.
+    pub tls: TlsFiles,
+    /// The record store.
+    pub store: StoreConfig,
+    /// The identities that may call the API.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub clients: Vec<ClientConfig>,
+    /// The top-level nodes of all trees. Two of them may have the same key.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub children: Vec<ChildConfig>,
+    /// The names of each tree's children, in any order.
+    #[serde(default)]
+    pub trees: BTreeMap<Name, Vec<Name>>,
+}
+
+/// How many attempts a session adds each time the latency threshold passes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum HedgingPolicy {
+    /// None.
+    Off,
+    /// One.
+    #[default]
+    Sequential,
+    /// As many as are already running.
+    Doubling,
+}
+
+/// A `[[clients]]` entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The identity in the client's certificate.
+    pub name: Name,
+    /// The trees that the client may use. All trees if absent.
+    pub trees: Option<Vec<Name>>,
+    /// The calls that the client may make.
+    pub calls: Vec<CallKind>,
+}
+
+/// A class of API calls that is authorized as a unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CallKind {
+    /// Read a tree's keys.
+    GetKey,
+    /// Run a signing session.
+    Sign,
+    /// Read a recorded session.
+    GetSession,
+    /// Manage nonce reservations and sign with a counterparty.
+    Counterparty,
+    /// Erase a recorded result.
+    Erase,
+    /// Read the health and latency of the trees' children.
+    Status,
+    /// Back up the record store and change its members.
+    Admin,
+}
+
+impl CallKind {
+    /// Every class of calls.
+    pub const ALL: &[Self] = &[
+        Self::GetKey,
+        Self::Sign,
+        Self::GetSession,
+        Self::Counterparty,
+        Self::Erase,
+        Self::Status,
+        Self::Admin,
+    ];
+}
+
+impl CoordinatorConfig {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = files::read_toml(path)?;
+        config.validate().in_file(path)?;
+        resolve_paths(path, config.tls.paths_mut());
+        resolve_paths(path, [&mut config.audit_secret_key]);
+        resolve_paths(path, config.store.paths_mut());
+        Ok(config)
+    }
+
+    /// Reads the key in the `audit_secret_key` file.
+    pub fn read_audit_secret_key(&self) -> Result<SecretBytes> {
+        let text = files::read_secret_text(&self.audit_secret_key)?;
+        let mut key = SecretBytes::default();
+        hex::decode_to_slice(text.trim(), &mut key[..])
+            .map_err(|_| "expected 32 bytes in hex")
+            .in_file(&self.audit_secret_key)?;
+        Ok(key)
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        self.node.validate()?;
+        self.store.validate()?;
+        validate_children(&self.children)?;
+        ensure_unique("clients", self.clients.iter().map(|client| &client.name))?;
+        let keys: HashMap<_, _> =
+            self.children.iter().map(|child| (&child.name, &child.key)).collect();
+        for (tree, children) in &self.trees {
+            let child_count = children.len();
+            ensure!(
+                child_count >= 2,
+                "tree `{tree}`: expected at least 2 children, got {child_count}"
+            );
+            let child_keys = children.iter().map(|child| {
+                keys.get(child).ok_or_else(|| invalid!("tree `{tree}`: unknown child `{child}`"))
+            });
+            let child_keys = child_keys.collect::<Result<Vec<_>>>()?;
+            ensure_unique(format_args!("child keys of tree `{tree}`"), child_keys)?;
+        }
+        for ClientConfig { name, trees, .. } in &self.clients {
+            for tree in trees.iter().flatten() {
+                ensure!(self.trees.contains_key(tree), "client `{name}`: unknown tree `{tree}`");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+//! The configuration of one group of `nestsig group`.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use super::common::{
+    ChildConfig, NodeConfig, TlsFiles, ensure_unique, resolve_paths, validate_children,
+};
+use crate::error::{FileContext, Result, ensure};
+use crate::{FormatVersion, Name, files};
+
+/// A group's configuration file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupConfig {
+    /// The format version.
+    #[serde(default)]
+    pub version: FormatVersion,
+    /// The address on which parents connect.
+    pub listen: SocketAddr,
+    /// The identities that may request nonces and partial signatures.
+    pub parents: Vec<Name>,
+    /// The file for [`read_enrollments`](crate::read_enrollments).
+    pub enrollments: PathBuf,
+    /// Settings common to all roles.
+    pub node: NodeConfig,
+    /// The TLS identity.
+    pub tls: TlsFiles,
+    /// The members, in any order.
+    pub children: Vec<ChildConfig>,
+}
+
+impl GroupConfig {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = files::read_toml(path)?;
+        config.validate().in_file(path)?;
+        resolve_paths(path, config.tls.paths_mut());
+        resolve_paths(path, [&mut config.enrollments]);
+        Ok(config)
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        self.node.validate()?;
+        ensure_unique("parents", &self.parents)?;
+        ensure!(!self.children.is_empty(), "children: expected at least 1, got 0");
+        validate_children(&self.children)?;
+        ensure_unique("keys of children", self.children.iter().map(|child| &child.key))
+    }
+}

@@ -1,0 +1,15 @@
+//! The TOML configuration of each role.
+
+mod common;
+mod coordinator;
+mod group;
+mod signer;
+mod store;
+mod witness;
+
+pub use common::{Arithmetic, ChildConfig, NodeConfig, TlsFiles};
+pub use coordinator::{CallKind, ClientConfig, CoordinatorConfig, HedgingPolicy};
+pub use group::GroupConfig;
+pub use signer::{ChannelRange, NonceQuotas, PolicyConfig, SignerConfig, WitnessPeer};
+pub use store::{StoreConfig, StoreMember};
+pub use witness::WitnessConfig;

@@ -1,0 +1,74 @@
+//! The coordinator's `[store]` table.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use super::common::ensure_unique;
+use crate::Address;
+use crate::error::Result;
+
+/// The record store, selected by its `kind`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
+pub enum StoreConfig {
+    /// RocksDB inside the only coordinator.
+    Embedded {
+        /// The database directory.
+        directory: PathBuf,
+    },
+    /// Raft over RocksDB. Peers must have the coordinator's own identity.
+    Replicated {
+        /// The database directory.
+        directory: PathBuf,
+        /// This member's ID.
+        member_id: u64,
+        /// The address on which the other members connect.
+        listen: SocketAddr,
+        /// The initial members.
+        members: Vec<StoreMember>,
+        /// The time without a leader after which a member starts an election. 500 if absent.
+        election_timeout_ms: Option<u64>,
+        /// How long applied log entries are kept for lagging members. 600 if absent.
+        log_retention_s: Option<u64>,
+    },
+    /// A PostgreSQL server.
+    Postgres {
+        /// A private file with the connection string, which may contain a password.
+        url_file: PathBuf,
+        /// The PEM file of the CA that issued the server's certificate.
+        ca_certificate: Option<PathBuf>,
+        /// The number of connections. The store chooses if absent.
+        connection_count: Option<usize>,
+    },
+}
+
+/// A member of the replicated store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreMember {
+    /// The member's `member_id`.
+    pub id: u64,
+    /// The address of the member's `listen` socket.
+    pub address: Address,
+}
+
+impl StoreConfig {
+    pub(super) fn paths_mut(&mut self) -> Vec<&mut PathBuf> {
+        match self {
+            Self::Embedded { directory } | Self::Replicated { directory, .. } => vec![directory],
+            Self::Postgres { url_file, ca_certificate, .. } => {
+                ca_certificate.iter_mut().chain([url_file]).collect()
+            }
+        }
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        if let Self::Replicated { members, .. } = self {
+            ensure_unique("IDs of store.members", members.iter().map(|member| member.id))?;
+            ensure_unique("store.members", members.iter().map(|member| &member.address))?;
+        }
+        Ok(())
+    }
+}

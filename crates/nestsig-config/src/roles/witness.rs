@@ -1,0 +1,42 @@
+//! The configuration of `nestsig witness`.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::common::{NodeConfig, TlsFiles, ensure_unique, resolve_paths};
+use crate::error::{FileContext, Result};
+use crate::{FormatVersion, Name, files};
+
+/// A witness's configuration file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WitnessConfig {
+    /// The format version.
+    #[serde(default)]
+    pub version: FormatVersion,
+    /// The address on which signers connect.
+    pub listen: SocketAddr,
+    /// The identities that may register.
+    pub signers: Vec<Name>,
+    /// Settings common to all roles.
+    pub node: NodeConfig,
+    /// The TLS identity, whose public key the signers pin.
+    pub tls: TlsFiles,
+}
+
+impl WitnessConfig {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = files::read_toml(path)?;
+        config.validate().in_file(path)?;
+        resolve_paths(path, config.tls.paths_mut());
+        Ok(config)
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        self.node.validate()?;
+        ensure_unique("signers", &self.signers)
+    }
+}
