@@ -1,1 +1,5 @@
 //! The Rust client of nestsig.
+
+mod cluster;
+
+pub use cluster::{ClientTls, ClusterFile, ClusterFileError, CoordinatorUrls, Process, Role};
