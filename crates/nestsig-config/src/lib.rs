@@ -8,10 +8,12 @@ mod error;
 pub mod files;
 mod key_file;
 mod roles;
+mod topology;
 mod values;
 
 pub use enrollment::{Enrollment, read_enrollments, write_enrollments};
 pub use error::{Error, Result};
 pub use key_file::{KeyFile, KeyProtection, SecretBytes};
 pub use roles::*;
+pub use topology::Topology;
 pub use values::{Address, FormatVersion, HexBytes, Name};
