@@ -1,1 +1,48 @@
-//! NestedMuSig2 arithmetic with the path commitment.
+//! NestedMuSig2 with a path commitment: a tree of cosigners produces one BIP-340 signature.
+//!
+//! This crate is the arithmetic only. It has no I/O, and its functions take batches and return one
+//! result per item, in input order. `docs/protocol.md` defines every value, and
+//! `examples/nested_signature.rs` runs one session.
+//!
+//! | Role | Setup | Round 1 | Round 2 |
+//! |---|---|---|---|
+//! | Signer | [`KeyPath`] | [`generate_nonces`] | [`derive_sessions`], [`sign`] |
+//! | Group | [`GroupKey`], [`KeyPath`] | [`aggregate_contributions`] | [`check_nonce_path`], [`derive_sessions`], [`verify_partial_signatures`] |
+//! | Top node | [`GroupKey`] | [`compute_funding_nonces`] | [`derive_keys`], [`begin_top_sessions`] |
+//!
+//! The path commitment has had no review by a cryptographer.
+
+mod batch;
+mod derivation;
+mod error;
+mod funding;
+mod hash;
+mod key_aggregation;
+mod key_cache;
+mod key_path;
+mod keys;
+mod nonce;
+mod nonce_aggregation;
+mod root;
+mod selector;
+mod session;
+mod signer;
+mod top;
+mod tweak;
+mod verification;
+
+pub use derivation::{SessionKey, derive_keys};
+pub use error::{Error, Result};
+pub use key_aggregation::GroupKey;
+pub use key_cache::KEY_CACHE_CAPACITY;
+pub use key_path::{KeyPath, MAX_DEPTH};
+pub use keys::{PublicKey, SecretKey};
+pub use nonce::{Contribution, InternalNonce, PublicNonce};
+pub use nonce_aggregation::{GroupNonce, aggregate_contributions, get_level_size};
+pub use selector::{Counterparty, KeySelector, MAX_CHANNEL, Taproot};
+pub use session::{SessionInput, SessionValues, check_nonce_path, derive_sessions};
+pub use signer::{NonceInput, SecretNonce, generate_nonces, sign};
+pub use top::{TopInput, TopSession, begin_top_sessions, compute_funding_nonces};
+pub use verification::{
+    PartialCheck, PartialSignature, verify_partial_signatures, verify_signature,
+};

@@ -1,0 +1,60 @@
+//! Batch steps in which one item's error does not affect the other items.
+
+use crate::Result;
+
+/// Runs `operation` once, on the inputs that `get_input` selects from the items without an error,
+/// and passes each output to `set_output`. An error from either closure replaces that item.
+pub(crate) fn update_batch<Item, Input, Output>(
+    items: &mut [Result<Item>],
+    mut get_input: impl FnMut(&mut Item) -> Result<Option<Input>>,
+    operation: impl FnOnce(&[Input]) -> Vec<Output>,
+    mut set_output: impl FnMut(&mut Item, Output) -> Result<()>,
+) {
+    let mut inputs = Vec::new();
+    let mut selected_items = Vec::new();
+    let item_count = items.len();
+    for result in items {
+        let Ok(item) = result else { continue };
+        match get_input(item) {
+            Ok(Some(input)) => {
+                if inputs.is_empty() {
+                    inputs.reserve_exact(item_count);
+                    selected_items.reserve_exact(item_count);
+                }
+                inputs.push(input);
+                selected_items.push(result);
+            }
+            Ok(None) => {}
+            Err(error) => *result = Err(error),
+        }
+    }
+    if inputs.is_empty() {
+        return;
+    }
+    for (result, output) in selected_items.into_iter().zip(operation(&inputs)) {
+        if let Ok(item) = result
+            && let Err(error) = set_output(item, output)
+        {
+            *result = Err(error);
+        }
+    }
+}
+
+/// Runs `operation` once, on the inputs of all items without an error, and converts each of these
+/// items together with its output.
+pub(crate) fn map_batch<Item, Input, Output, NextItem>(
+    items: Vec<Result<Item>>,
+    get_input: impl FnMut(&Item) -> Input,
+    operation: impl FnOnce(&[Input]) -> Vec<Output>,
+    mut convert_item: impl FnMut(Item, Output) -> Result<NextItem>,
+) -> Vec<Result<NextItem>> {
+    let mut inputs = Vec::with_capacity(items.len());
+    inputs.extend(items.iter().flatten().map(get_input));
+    let mut outputs = operation(&inputs).into_iter();
+    items
+        .into_iter()
+        .map(|item| {
+            convert_item(item?, outputs.next().expect("operation returns one output per input"))
+        })
+        .collect()
+}

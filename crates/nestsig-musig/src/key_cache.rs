@@ -1,0 +1,45 @@
+//! A bounded, process-wide cache of derived keys, shared by all nodes that a process hosts.
+
+use std::sync::LazyLock;
+
+use quick_cache::sync::Cache;
+
+use crate::{GroupKey, KeySelector, SessionKey, Taproot, hash};
+
+/// The most derived keys that a process caches. An evicted key is derived again on its next use.
+pub const KEY_CACHE_CAPACITY: usize = 131_072;
+
+static CACHE: LazyLock<Cache<CacheKey, SessionKey>> =
+    LazyLock::new(|| Cache::new(KEY_CACHE_CAPACITY));
+
+/// Identifies a derivation. It is collision resistant because a parent chooses the selector.
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+pub(crate) struct CacheKey([u8; 32]);
+
+impl CacheKey {
+    pub(crate) fn new(group_key: &GroupKey, selector: &KeySelector) -> Self {
+        // Each field has a fixed size after its own prefix byte, so the encoding is injective.
+        let mut hash = hash::KEY_CACHE.chain(group_key.list_hash());
+        if let Some(channel) = selector.channel {
+            hash.chain([0]).chain(channel.to_be_bytes());
+        }
+        if let Some(taproot) = &selector.taproot {
+            match taproot {
+                Taproot::Bip86 => hash.chain([1]),
+                Taproot::MerkleRoot(merkle_root) => hash.chain([2]).chain(merkle_root),
+            };
+        }
+        if let Some(counterparty) = &selector.counterparty {
+            hash.chain([3]).chain(counterparty.key.to_bytes());
+        }
+        Self(hash.finalize())
+    }
+}
+
+pub(crate) fn get_key(cache_key: &CacheKey) -> Option<SessionKey> {
+    CACHE.get(cache_key)
+}
+
+pub(crate) fn insert_key(cache_key: CacheKey, key: SessionKey) {
+    CACHE.insert(cache_key, key);
+}

@@ -1,0 +1,103 @@
+//! Public nonces and their encodings.
+
+use nestsig_curve::{Point, PointError, Scalar};
+
+use crate::hash::{self, Tag, TaggedHash};
+use crate::{Error, PublicKey, Result};
+
+/// The nonce that a signer or a group gives to its parent: two points, neither at infinity.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct PublicNonce([Point; 2]);
+
+impl PublicNonce {
+    /// Parses a BIP-327 `pubnonce`, which costs two square roots.
+    pub fn from_bytes(bytes: &[u8; 66]) -> Result<Self> {
+        Self::from_points(parse_points(bytes, Point::from_compressed)?)
+    }
+
+    /// Parses two points in big-endian `x || y` form.
+    pub fn from_uncompressed(bytes: &[u8; 128]) -> Result<Self> {
+        Self::from_points(parse_points(bytes, Point::from_raw)?)
+    }
+
+    /// Returns the BIP-327 `pubnonce`.
+    pub fn to_bytes(&self) -> [u8; 66] {
+        serialize_points(&self.0, Point::to_compressed)
+    }
+
+    /// Returns both points in big-endian `x || y` form.
+    pub fn to_uncompressed(&self) -> [u8; 128] {
+        serialize_points(&self.0, Point::to_raw)
+    }
+
+    pub(crate) fn from_points(points: [Point; 2]) -> Result<Self> {
+        InternalNonce(points).check_finite().map(|()| Self(points))
+    }
+
+    pub(crate) fn points(&self) -> &[Point; 2] {
+        &self.0
+    }
+}
+
+/// The sum of the public nonces of a node's children. Either point may be infinity.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct InternalNonce(pub(crate) [Point; 2]);
+
+impl InternalNonce {
+    /// Returns the BIP-327 `aggnonce`, in which infinity is 33 zero bytes.
+    pub fn to_bytes(&self) -> [u8; 66] {
+        serialize_points(&self.0, Point::to_compressed)
+    }
+
+    /// Returns both points in big-endian `x || y` form, in which infinity is 64 zero bytes.
+    pub fn to_uncompressed(&self) -> [u8; 128] {
+        serialize_points(&self.0, Point::to_raw)
+    }
+
+    pub(crate) fn from_uncompressed(bytes: &[u8; 128]) -> Result<Self> {
+        parse_points(bytes, Point::from_raw).map(Self)
+    }
+
+    pub(crate) fn check_finite(&self) -> Result<()> {
+        if self.0.iter().any(Point::is_infinity) { Err(Error::InfiniteNonce) } else { Ok(()) }
+    }
+
+    pub(crate) fn start_hash(&self, tag: &Tag) -> TaggedHash {
+        tag.chain(self.to_bytes())
+    }
+
+    /// Returns the binding value `b` of a non-root node with this nonce and `key`.
+    pub(crate) fn compute_group_binding(&self, key: &PublicKey) -> Scalar {
+        self.start_hash(&hash::GROUP_BINDING).chain(key.to_x_only_bytes()).finalize_scalar()
+    }
+}
+
+/// A child's round 1 output, which has the same form for a signer and a group.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct Contribution {
+    /// The child's public nonce.
+    pub nonce: PublicNonce,
+    /// Commits to every nonce path below the child.
+    pub digest: [u8; 32],
+}
+
+pub(crate) fn parse_points<const POINT_SIZE: usize, const SIZE: usize>(
+    bytes: &[u8; SIZE],
+    parse_point: impl Fn(&[u8; POINT_SIZE]) -> Result<Point, PointError>,
+) -> Result<[Point; 2]> {
+    const { assert!(SIZE == 2 * POINT_SIZE) };
+    let (chunks, _) = bytes.as_chunks();
+    let parse_chunk = |index: usize| parse_point(&chunks[index]).map_err(Error::InvalidNonce);
+    Ok([parse_chunk(0)?, parse_chunk(1)?])
+}
+
+fn serialize_points<const POINT_SIZE: usize, const SIZE: usize>(
+    points: &[Point; 2],
+    serialize_point: impl Fn(&Point) -> [u8; POINT_SIZE],
+) -> [u8; SIZE] {
+    const { assert!(SIZE == 2 * POINT_SIZE) };
+    let mut bytes = [0; SIZE];
+    bytes[..POINT_SIZE].copy_from_slice(&serialize_point(&points[0]));
+    bytes[POINT_SIZE..].copy_from_slice(&serialize_point(&points[1]));
+    bytes
+}

@@ -1,0 +1,245 @@
+//! The top node: it commits to the nonce paths, starts round 2 and completes the signature.
+
+use std::iter::zip;
+
+use nestsig_curve::{Scalar, add_generator_multiples, sum_point_lists, verify_bip340_with_point};
+
+use crate::batch::{map_batch, update_batch};
+use crate::derivation::sort_key_pair;
+use crate::funding::derive_funding_keys;
+use crate::key_aggregation::KeyCoefficients;
+use crate::nonce_aggregation::{
+    check_contribution_count, compute_external_nonces, compute_path_commitment, encode_level,
+    sum_nonces,
+};
+use crate::root::{RootSession, RootValues, derive_root_values};
+use crate::tweak::negate_if;
+use crate::{
+    Contribution, Counterparty, Error, GroupKey, InternalNonce, KeySelector, PartialCheck,
+    PartialSignature, PublicKey, PublicNonce, Result, SessionKey, SessionValues,
+    verify_partial_signatures,
+};
+
+/// The inputs of one signing attempt at a top node.
+#[derive(Clone, Copy, Debug)]
+pub struct TopInput<'a> {
+    /// The top node's keys.
+    pub group_key: &'a GroupKey,
+    /// The result of [`derive_keys`](crate::derive_keys) for `group_key` and `selector`.
+    pub key: &'a SessionKey,
+    /// Selects the key.
+    pub selector: &'a KeySelector,
+    /// The message, which is signed exactly as given.
+    pub message: &'a [u8],
+    /// One unused contribution per child, in [`GroupKey::child_keys`] order.
+    pub contributions: &'a [Contribution],
+}
+
+/// One signing attempt at a top node. It holds no secret.
+#[derive(Clone, Debug)]
+pub struct TopSession {
+    group_key: GroupKey,
+    key: SessionKey,
+    nonce_path: Vec<u8>,
+    /// The path commitment `t`.
+    commitment: Scalar,
+    /// The top node's own binding value if it has a counterparty, and otherwise 1.
+    lower_binding: Scalar,
+    root_nonce: InternalNonce,
+    root_values: RootValues,
+    counterparty: Option<Counterparty>,
+    public_nonce: Option<PublicNonce>,
+}
+
+/// Starts round 2 for each input. The inputs may belong to different trees.
+pub fn begin_top_sessions(inputs: &[TopInput<'_>]) -> Vec<Result<TopSession>> {
+    let sums = sum_nonces(&inputs.iter().map(|input| input.contributions).collect::<Vec<_>>());
+    let mut roots: Vec<_> = zip(inputs, &sums)
+        .map(|(input, sum)| {
+            let commitment = commit_to_contributions(input.group_key, sum, input.contributions)?;
+            let key = input.key.clone();
+            RootSession::new(key, input.selector, input.message, *sum, commitment, Scalar::ONE)
+        })
+        .collect();
+    derive_root_values(&mut roots);
+
+    let mut sessions: Vec<_> = zip(zip(inputs, &sums), roots)
+        .map(|((input, sum), root)| Ok(TopSession::new(input, sum, root?)))
+        .collect();
+    update_batch(
+        &mut sessions,
+        |session| {
+            Ok(session.counterparty.map(|counterparty| (session.root_nonce, counterparty.nonce)))
+        },
+        subtract_nonces,
+        |session, nonce| nonce.map(|nonce| session.public_nonce = Some(nonce)),
+    );
+    sessions
+}
+
+/// Recovers the top node's external nonce from each `(root nonce, counterparty nonce)`. No other
+/// participant needs that nonce by itself, so `derive_root_values` does not compute it.
+fn subtract_nonces(items: &[(InternalNonce, PublicNonce)]) -> Vec<Result<PublicNonce>> {
+    let operands: Vec<_> = items
+        .iter()
+        .flat_map(|(sum, nonce)| [0, 1].map(|index| [sum.0[index], -nonce.points()[index]]))
+        .collect();
+    sum_point_lists(&operands).as_chunks().0.iter().copied().map(PublicNonce::from_points).collect()
+}
+
+fn commit_to_contributions(
+    group_key: &GroupKey,
+    sum: &InternalNonce,
+    contributions: &[Contribution],
+) -> Result<Scalar> {
+    group_key.check_top_node()?;
+    check_contribution_count(group_key, contributions)?;
+    Ok(compute_path_commitment(sum, contributions.iter().map(|child| &child.digest)))
+}
+
+/// Returns the funding key and the public nonce that a counterparty sees for each
+/// `(top node, channel, contributions)`. Neither depends on the counterparty or the message.
+pub fn compute_funding_nonces(
+    items: &[(&GroupKey, u32, &[Contribution])],
+) -> Vec<Result<(PublicKey, PublicNonce)>> {
+    let (channels, lists): (Vec<_>, Vec<_>) =
+        items.iter().map(|&(group_key, channel, list)| ((group_key, channel), list)).unzip();
+    let sums = zip(items, zip(derive_funding_keys(&channels), sum_nonces(&lists))).map(
+        |(&(group_key, _, contributions), (funding, sum))| {
+            Ok((
+                funding?.aggregate.key,
+                sum,
+                commit_to_contributions(group_key, &sum, contributions)?,
+            ))
+        },
+    );
+    let committed_nonces = map_batch(
+        sums.collect(),
+        |&(_, sum, commitment)| (sum.0[0], commitment),
+        add_generator_multiples,
+        |(key, sum, _), point| Ok((key, InternalNonce([point, sum.0[1]]))),
+    );
+    map_batch(
+        committed_nonces,
+        |(key, nonce)| (*nonce, nonce.compute_group_binding(key)),
+        compute_external_nonces,
+        |(key, _), nonce| Ok((key, nonce?)),
+    )
+}
+
+impl TopSession {
+    fn new(input: &TopInput<'_>, sum: &InternalNonce, root: RootSession<'_>) -> Self {
+        let mut nonce_path = Vec::new();
+        encode_level(sum, input.contributions, &mut nonce_path);
+        Self {
+            group_key: input.group_key.clone(),
+            key: root.key,
+            nonce_path,
+            commitment: root.commitment,
+            lower_binding: root.lower_binding,
+            root_nonce: root.nonce,
+            root_values: root.values,
+            counterparty: root.counterparty.copied(),
+            public_nonce: None,
+        }
+    }
+
+    /// The nonce path for the top node's children.
+    pub fn nonce_path(&self) -> &[u8] {
+        &self.nonce_path
+    }
+
+    /// The final nonce `R` as `x || y`.
+    pub fn final_nonce_hint(&self) -> [u8; 64] {
+        self.root_values.final_nonce.to_raw()
+    }
+
+    /// The tree's BIP-327 public nonce, if the session has a counterparty.
+    pub fn public_nonce(&self) -> Option<PublicNonce> {
+        self.public_nonce
+    }
+
+    /// The values with which to verify one child's partial signature.
+    ///
+    /// # Panics
+    ///
+    /// If `child_index` is not an index of [`GroupKey::child_keys`].
+    pub fn child_values(&self, child_index: usize) -> SessionValues {
+        let coefficient = self.key.compute_child_coefficient(&self.group_key, child_index);
+        self.root_values.get_participant_values(&self.key, self.lower_binding, coefficient)
+    }
+
+    /// Converts the sum of the children's partial signatures to a BIP-340 signature, and verifies
+    /// it with libsecp256k1. The session must have no counterparty.
+    pub fn complete_signature(&self, sum: PartialSignature, message: &[u8]) -> Result<[u8; 64]> {
+        if self.counterparty.is_some() {
+            return Err(Error::UnexpectedCounterparty);
+        }
+        self.encode_verified_signature(sum.0 + self.get_commitment_term(), message)
+    }
+
+    /// Converts the sum of the children's partial signatures to the BIP-327 partial signature of
+    /// the funding key, and verifies it. The session must have a counterparty.
+    pub fn complete_partial_signature(&self, sum: PartialSignature) -> Result<PartialSignature> {
+        let (outer_level, nonce) = self
+            .key
+            .outer_level
+            .as_ref()
+            .zip(self.public_nonce)
+            .ok_or(Error::MissingCounterparty)?;
+        let values = self.get_outer_values(outer_level.coefficient);
+        let participant_term = values.compute_key_factor() * outer_level.funding.participant_term;
+        let signature = PartialSignature(sum.0 + self.get_commitment_term() + participant_term);
+        let check =
+            PartialCheck { values, key: outer_level.funding.aggregate.key, nonce, signature };
+        if verify_partial_signatures(&[check]) == [true] {
+            Ok(signature)
+        } else {
+            Err(Error::InvalidPartialSignature)
+        }
+    }
+
+    /// Whether `signature` is the counterparty's partial signature for this session; false if
+    /// there is no counterparty. It needs no child's reply, so it can run before a nonce is consumed.
+    pub fn verify_counterparty(&self, signature: PartialSignature) -> bool {
+        let Some((Counterparty { key, nonce }, funding_key)) =
+            self.counterparty.zip(self.key.funding_key())
+        else {
+            return false;
+        };
+        let coefficients = KeyCoefficients::new(&sort_key_pair(funding_key, key));
+        let values = self.get_outer_values(coefficients.compute_coefficient(&key));
+        verify_partial_signatures(&[PartialCheck { values, key, nonce, signature }]) == [true]
+    }
+
+    /// Combines the result of [`complete_partial_signature`](Self::complete_partial_signature) with
+    /// the counterparty's partial signature, and verifies the BIP-340 signature with libsecp256k1.
+    pub fn combine(
+        &self,
+        ours: PartialSignature,
+        theirs: PartialSignature,
+        message: &[u8],
+    ) -> Result<[u8; 64]> {
+        if self.counterparty.is_none() {
+            return Err(Error::MissingCounterparty);
+        }
+        self.encode_verified_signature(ours.0 + theirs.0, message)
+    }
+
+    /// Returns the values of one signer of the outer 2-of-2.
+    fn get_outer_values(&self, coefficient: Scalar) -> SessionValues {
+        self.root_values.get_participant_values(&self.key, Scalar::ONE, coefficient)
+    }
+
+    /// Returns `e * t`.
+    fn get_commitment_term(&self) -> Scalar {
+        negate_if(!self.root_values.final_nonce.has_even_y(), self.commitment)
+    }
+
+    fn encode_verified_signature(&self, sum: Scalar, message: &[u8]) -> Result<[u8; 64]> {
+        let signature = self.root_values.encode_signature(&self.key, sum);
+        verify_bip340_with_point(&self.key.public_key().point(), message, &signature)
+            .then_some(signature)
+            .ok_or(Error::InvalidSignature)
+    }
+}
