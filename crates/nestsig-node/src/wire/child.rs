@@ -19,9 +19,19 @@ pub enum ChildRecord {
     NonceState { request_id: u64, state: NonceState },
     /// Answers a commit or signing request that did not succeed.
     Failure { request_id: u64, failure: Failure },
-    /// Pooled nonces sent before this record may be unusable, so the parent releases them. Unserved
-    /// refills stay due. With `is_draining` the child is shutting down and sends no more nonces.
-    Notice { epoch: Epoch, is_draining: bool },
+    /// Pooled nonces sent before this record are to be released. Unserved refills stay due.
+    Notice { epoch: Epoch, kind: NoticeKind },
+}
+
+/// Why a child withdraws its pooled nonces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NoticeKind {
+    /// They expire soon or may be slow. The parent may use them until replacements arrive.
+    Stale = 0,
+    /// They may be unusable.
+    Lost = 1,
+    /// The child is shutting down and sends no more.
+    Draining = 2,
 }
 
 /// Why a request did not succeed.
@@ -82,10 +92,10 @@ impl Record for ChildRecord {
                 buffer.put_u8(u8::from(failure.is_retryable));
                 buffer.put_slice(failure.report.as_slice());
             }
-            Self::Notice { epoch, is_draining } => {
+            Self::Notice { epoch, kind } => {
                 buffer.put_u8(NOTICE);
                 buffer.put_slice(epoch);
-                buffer.put_u8(u8::from(*is_draining));
+                buffer.put_u8(*kind as u8);
             }
         }
     }
@@ -121,7 +131,12 @@ impl Record for ChildRecord {
             },
             NOTICE => Self::Notice {
                 epoch: reader.read_array()?,
-                is_draining: reader.read_bool("is_draining")?,
+                kind: match reader.read_u8()? {
+                    0 => NoticeKind::Stale,
+                    1 => NoticeKind::Lost,
+                    2 => NoticeKind::Draining,
+                    value => return Err(DecodeError::UnknownTag { field: "notice kind", value }),
+                },
             },
             value => return Err(DecodeError::UnknownTag { field: "child record type", value }),
         })

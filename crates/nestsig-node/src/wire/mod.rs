@@ -7,7 +7,7 @@ mod child;
 mod codec;
 mod parent;
 
-pub use child::{ChildRecord, Failure, NonceState};
+pub use child::{ChildRecord, Failure, NonceState, NoticeKind};
 pub(crate) use codec::put_bytes;
 pub use codec::{DecodeError, Reader, Record, decode_frame};
 pub use parent::{ParentRecord, RequestHeader, SignRequest, SigningContext};

@@ -33,6 +33,9 @@ pub enum ParentRecord {
     Query { request_id: u64, timeout: Duration, nonce_id: NonceId },
     /// Discards a nonce. It has no reply.
     Release { nonce_id: NonceId },
+    /// Discards the reserved nonce that was committed under `attempt_id`. A group forwards it even
+    /// if it restarted and lost its own part, so that no signer keeps an orphan. It has no reply.
+    Cancel { attempt_id: AttemptId },
 }
 
 /// The fields of a request that can fail with a report.
@@ -80,6 +83,7 @@ const COMMIT: u8 = 3;
 const SIGN: u8 = 4;
 const QUERY: u8 = 5;
 const RELEASE: u8 = 6;
+const CANCEL: u8 = 7;
 
 impl Record for ParentRecord {
     fn encode(&self, buffer: &mut BytesMut) {
@@ -111,6 +115,10 @@ impl Record for ParentRecord {
                 timeout.encode(buffer);
                 buffer.put_slice(nonce_id);
             }
+            Self::Cancel { attempt_id } => {
+                buffer.put_u8(CANCEL);
+                buffer.put_slice(attempt_id);
+            }
             Self::Release { nonce_id } => {
                 buffer.put_u8(RELEASE);
                 buffer.put_slice(nonce_id);
@@ -136,6 +144,7 @@ impl Record for ParentRecord {
                 timeout: Record::decode(reader)?,
                 nonce_id: reader.read_array()?,
             },
+            CANCEL => Self::Cancel { attempt_id: reader.read_array()? },
             RELEASE => Self::Release { nonce_id: reader.read_array()? },
             value => return Err(DecodeError::UnknownTag { field: "parent record type", value }),
         })
