@@ -1,5 +1,9 @@
 //! The gRPC interfaces of nestsig, generated from `proto/nestsig/v1`.
 
+mod error;
+mod json;
+pub mod limits;
+
 /// The messages, clients and servers of the package `nestsig.v1`.
 #[allow(missing_docs, clippy::large_enum_variant, reason = "generated code")]
 pub mod v1 {
