@@ -1,1 +1,23 @@
-//! Mutual TLS with peer identities.
+//! Mutual TLS 1.3 in which each peer is identified by its node name.
+//!
+//! A certificate proves a name and nothing else. Whether that name may act as a parent, signer or
+//! client is the caller's decision.
+
+mod connector;
+mod credentials;
+mod error;
+mod identity;
+mod listener;
+#[cfg(feature = "testing")]
+pub mod testing;
+
+use std::time::Duration;
+
+pub use connector::{ClientStream, Target, connect, create_channel, create_endpoint};
+pub use credentials::{CredentialFiles, Credentials, read_identity};
+pub use error::{Error, Result};
+pub use identity::{Identity, PublicKeyPin, get_dns_name, parse_dns_name};
+pub use listener::{Connection, Listener, MAX_CONCURRENT_HANDSHAKES, ServerStream};
+
+/// The limit on a TLS handshake, including the TCP connection on the client side.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -1,0 +1,176 @@
+//! The server side: an accept loop that yields authenticated connections.
+
+use std::convert::Infallible;
+use std::io::{self, IoSlice};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::Stream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use tokio_rustls::TlsAcceptor;
+
+use crate::{Credentials, Error, HANDSHAKE_TIMEOUT, Identity, Result};
+
+/// Connections beyond this many handshakes wait in the kernel's backlog.
+pub const MAX_CONCURRENT_HANDSHAKES: usize = 512;
+const BACKLOG: u32 = 4096;
+/// Avoids a busy loop while the process has no free file descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Unauthenticated peers must not be able to fill the log.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The server side of an established connection.
+pub type ServerStream = tokio_rustls::server::TlsStream<TcpStream>;
+
+/// A listening socket that requires a client certificate from a trusted CA.
+#[derive(Debug)]
+pub struct Listener {
+    socket: TcpListener,
+    local_address: SocketAddr,
+    credentials: Credentials,
+    handshakes: JoinSet<(SocketAddr, Result<Connection>)>,
+    next_warning_time: Instant,
+}
+
+impl Listener {
+    /// Listens on `address` with `SO_REUSEADDR`. Must be called inside a Tokio runtime.
+    pub fn bind(address: SocketAddr, credentials: &Credentials) -> Result<Self> {
+        let listen = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(BACKLOG)
+        };
+        let socket = listen().map_err(|reason| Error::Bind { address, reason })?;
+        Ok(Self {
+            local_address: socket.local_addr()?,
+            socket,
+            credentials: credentials.clone(),
+            handshakes: JoinSet::new(),
+            next_warning_time: Instant::now(),
+        })
+    }
+
+    /// Returns the bound address.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Returns the next authenticated connection, with `TCP_NODELAY`. The caller authorizes it.
+    /// Failed handshakes are logged and skipped. Cancel safe.
+    pub async fn accept(&mut self) -> Connection {
+        loop {
+            let has_capacity = self.handshakes.len() < MAX_CONCURRENT_HANDSHAKES;
+            tokio::select! {
+                Some(handshake) = self.handshakes.join_next() => match handshake {
+                    Ok((_, Ok(connection))) => return connection,
+                    Ok((address, Err(error))) => self.log_failure(format!("{address}: {error}")),
+                    Err(error) => self.log_failure(error.to_string()),
+                },
+                accepted = self.socket.accept(), if has_capacity => match accepted {
+                    Ok((socket, address)) => {
+                        let acceptor = TlsAcceptor::from(self.credentials.get_server_config());
+                        let handshake = perform_handshake(acceptor, socket, address);
+                        self.handshakes.spawn(async move { (address, handshake.await) });
+                    }
+                    Err(error) => {
+                        self.log_failure(error.to_string());
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+            }
+        }
+    }
+
+    /// Returns the connections as a stream, as tonic's `serve_with_incoming` takes it.
+    pub fn into_stream(self) -> impl Stream<Item = std::result::Result<Connection, Infallible>> {
+        futures::stream::unfold(self, |mut listener| async {
+            Some((Ok(listener.accept().await), listener))
+        })
+    }
+
+    fn log_failure(&mut self, error: String) {
+        let now = Instant::now();
+        if now >= self.next_warning_time {
+            self.next_warning_time = now + WARNING_INTERVAL;
+            tracing::warn!(listen = %self.local_address, error, "cannot accept a connection");
+        }
+    }
+}
+
+async fn perform_handshake(
+    acceptor: TlsAcceptor,
+    socket: TcpStream,
+    remote_address: SocketAddr,
+) -> Result<Connection> {
+    socket.set_nodelay(true)?;
+    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket))
+        .await
+        .map_err(|_| Error::HandshakeTimeout)??;
+    let peer = Identity::from_chain(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
+    Ok(Connection { stream, peer, remote_address })
+}
+
+/// An accepted connection. Under tonic, each request has the peer's [`Identity`] as an extension.
+#[derive(Debug)]
+pub struct Connection {
+    /// The encrypted stream.
+    pub stream: ServerStream,
+    /// The identity that the client proved.
+    pub peer: Identity,
+    /// The client's address.
+    pub remote_address: SocketAddr,
+}
+
+impl tonic::transport::server::Connected for Connection {
+    type ConnectInfo = Identity;
+
+    fn connect_info(&self) -> Identity {
+        self.peer.clone()
+    }
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, buffer)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffers: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, buffers)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
