@@ -4,6 +4,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Serialize};
 
+#[cfg(target_arch = "x86_64")]
+use crate::vector::VectorBackend;
+
 static LIBRARY_ONLY: AtomicBool = AtomicBool::new(false);
 static VECTOR_NONCE_GENERATION: AtomicBool = AtomicBool::new(false);
 
@@ -32,4 +35,22 @@ pub fn set_backend(backend: Backend) {
 /// untrusted code. See `journal/vector-nonce-generation.md`.
 pub fn set_vector_nonce_generation(enabled: bool) {
     VECTOR_NONCE_GENERATION.store(enabled, Ordering::Relaxed);
+}
+
+/// Whether the batch functions for public data run on AVX-512 IFMA.
+pub fn is_vector_backend_active() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return get_vector_backend().is_some();
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
+#[cfg(target_arch = "x86_64")]
+pub(crate) fn get_vector_backend() -> Option<VectorBackend> {
+    VectorBackend::detect().filter(|_| !LIBRARY_ONLY.load(Ordering::Relaxed))
+}
+
+#[cfg(target_arch = "x86_64")]
+pub(crate) fn get_vector_backend_for_secrets() -> Option<VectorBackend> {
+    get_vector_backend().filter(|_| VECTOR_NONCE_GENERATION.load(Ordering::Relaxed))
 }

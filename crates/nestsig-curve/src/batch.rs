@@ -4,16 +4,28 @@ use crate::{Point, Scalar, library};
 
 /// Returns the sum of each list. Lists may differ in length; an empty list sums to infinity.
 pub fn sum_point_lists<List: AsRef<[Point]>>(lists: &[List]) -> Vec<Point> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(vector) = crate::backend::get_vector_backend() {
+        return vector.sum_point_lists(lists);
+    }
     lists.iter().map(|list| library::ffi::sum_points(list.as_ref())).collect()
 }
 
 /// Returns `P + k*G` for each public `(P, k)`.
 pub fn add_generator_multiples(items: &[(Point, Scalar)]) -> Vec<Point> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(vector) = crate::backend::get_vector_backend() {
+        return vector.add_generator_multiples(items);
+    }
     items.iter().map(library::ffi::add_generator_multiple).collect()
 }
 
 /// Returns `P + k*Q` for each public `(P, k, Q)`.
 pub fn add_point_multiples(items: &[(Point, Scalar, Point)]) -> Vec<Point> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(vector) = crate::backend::get_vector_backend() {
+        return vector.add_point_multiples(items);
+    }
     items.iter().map(library::ffi::add_point_multiple).collect()
 }
 
@@ -27,6 +39,10 @@ pub fn multiply_points(items: &[(Scalar, Point)]) -> Vec<Point> {
 /// Returns the sum of `k*Q` over all public `(k, Q)`. A scalar below 2^128 costs half as much as
 /// a full one.
 pub fn compute_linear_combination(terms: &[(Scalar, Point)]) -> Point {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(vector) = crate::backend::get_vector_backend() {
+        return vector.compute_linear_combination(terms);
+    }
     library::compute_linear_combination(terms)
 }
 
@@ -37,5 +53,9 @@ pub fn is_linear_combination_infinity(terms: &[(Scalar, Point)]) -> bool {
 
 /// Returns `k*G` for each secret nonce `k`, in constant time. Zero gives infinity.
 pub fn multiply_generator_secret(scalars: &[Scalar]) -> Vec<Point> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(vector) = crate::backend::get_vector_backend_for_secrets() {
+        return vector.multiply_generator_secret(scalars);
+    }
     scalars.iter().map(library::ffi::derive_public_key).collect()
 }

@@ -7,15 +7,21 @@
 mod backend;
 mod batch;
 mod library;
+mod peer;
 mod point;
 mod scalar;
+mod tables;
+#[cfg(target_arch = "x86_64")]
+mod vector;
+mod words;
 
-pub use backend::{Backend, set_backend, set_vector_nonce_generation};
+pub use backend::{Backend, is_vector_backend_active, set_backend, set_vector_nonce_generation};
 pub use batch::{
     add_generator_multiples, add_point_multiples, compute_linear_combination,
     is_linear_combination_infinity, multiply_generator_secret, multiply_points, sum_point_lists,
 };
 pub use k256::Scalar;
 pub use library::ffi::{derive_public_key, verify_bip340, verify_bip340_with_point};
+pub use peer::measure_peer;
 pub use point::{Point, PointError};
 pub use scalar::{parse_scalar, reduce_scalar, serialize_scalar};

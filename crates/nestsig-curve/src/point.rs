@@ -3,18 +3,8 @@
 use std::fmt;
 use std::ops::Neg;
 
-use k256::Secp256k1;
-use k256::elliptic_curve::hazmat::FieldArithmetic;
-
 use crate::library::ffi;
-
-/// k256's element of the base field.
-pub(crate) type FieldElement = <Secp256k1 as FieldArithmetic>::FieldElement;
-
-/// A 256-bit integer, least significant word first.
-pub(crate) type Words = [u64; 4];
-
-const FIELD_PRIME: Words = [0xFFFF_FFFE_FFFF_FC2F, u64::MAX, u64::MAX, u64::MAX];
+use crate::words::{Words, is_on_curve, negate_words, parse_words, serialize_words};
 
 /// Why bytes do not encode a point.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
@@ -69,7 +59,7 @@ impl Point {
     /// Parses big-endian `x || y`, where all zeros is infinity, and checks the curve equation.
     pub fn from_raw(bytes: &[u8; 64]) -> Result<Self, PointError> {
         let point = Self::from_raw_unchecked(bytes);
-        if point.is_infinity() || point.is_on_curve() {
+        if point == Self::INFINITY || is_on_curve(&point.x, &point.y) {
             Ok(point)
         } else {
             Err(PointError::NotOnCurve)
@@ -117,29 +107,14 @@ impl Point {
     pub fn has_even_y(&self) -> bool {
         self.y[0] & 1 == 0
     }
-
-    fn is_on_curve(&self) -> bool {
-        let (Some(x), Some(y)) = (parse_field_element(&self.x), parse_field_element(&self.y))
-        else {
-            return false;
-        };
-        let difference = x.square() * x + FieldElement::from_u64(7) + y.square().negate(1);
-        difference.normalizes_to_zero().into()
-    }
 }
 
 impl Neg for Point {
     type Output = Self;
 
     #[inline]
-    fn neg(mut self) -> Self {
-        if !self.is_infinity() {
-            let mut borrow = false;
-            for (word, prime_word) in self.y.iter_mut().zip(FIELD_PRIME) {
-                (*word, borrow) = prime_word.borrowing_sub(*word, borrow);
-            }
-        }
-        self
+    fn neg(self) -> Self {
+        if self.is_infinity() { self } else { Self { x: self.x, y: negate_words(&self.y) } }
     }
 }
 
@@ -147,23 +122,4 @@ impl fmt::Debug for Point {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.to_compressed().iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
     }
-}
-
-pub(crate) fn parse_field_element(words: &Words) -> Option<FieldElement> {
-    FieldElement::from_bytes(&serialize_words(words).into()).into()
-}
-
-#[inline]
-pub(crate) fn parse_words(bytes: &[u8; 32]) -> Words {
-    let (chunks, _) = bytes.as_chunks();
-    std::array::from_fn(|index| u64::from_be_bytes(chunks[3 - index]))
-}
-
-#[inline]
-pub(crate) fn serialize_words(words: &Words) -> [u8; 32] {
-    let mut bytes = [0; 32];
-    for (chunk, word) in bytes.as_chunks_mut().0.iter_mut().zip(words.iter().rev()) {
-        *chunk = word.to_be_bytes();
-    }
-    bytes
 }

@@ -11,6 +11,7 @@ use std::sync::LazyLock;
 use secp256k1::ffi;
 use zeroize::Zeroizing;
 
+use crate::scalar::generate_secret_scalar;
 use crate::{Point, Scalar, serialize_scalar};
 
 struct SharedContext(NonNull<ffi::Context>);
@@ -24,8 +25,7 @@ unsafe impl Sync for SharedContext {}
 /// Returns the process's context, which is never freed.
 pub(crate) fn get_context() -> *const ffi::Context {
     static CONTEXT: LazyLock<SharedContext> = LazyLock::new(|| {
-        let mut seed = Zeroizing::new([0; 32]);
-        getrandom::fill(&mut *seed).expect("the operating system's random source failed");
+        let seed = Zeroizing::new(serialize_scalar(&generate_secret_scalar()));
         // SAFETY: the flags are valid, the new context is not shared yet, and `seed` has 32 bytes.
         unsafe {
             let context = ffi::secp256k1_context_create(ffi::SECP256K1_START_NONE);

@@ -1,0 +1,115 @@
+//! Inversion of one field element, the fixed cost of every batch.
+//!
+//! Public elements use the binary GCD of Pornin, "Optimized Binary GCD for Modular Inversion", in
+//! variable time.
+
+use std::hint::select_unpredictable;
+
+use super::field::{Field, LIMB_MASK, Loose};
+use crate::words::{FIELD_PRIME, FOLD_256, Words, convert_to_element, convert_to_words};
+
+/// Halvings per round. The two coefficients of a row then fit in the halves of an `i64`.
+const ROUND_BITS: u32 = 30;
+const ROUND_MASK: u64 = (1 << ROUND_BITS) - 1;
+/// `-1/p mod 2^ROUND_BITS`.
+const MINUS_PRIME_INVERSE: u64 = 0x1225_3531;
+
+/// An integer in 52-bit limbs, of which only the last is signed.
+type Limbs = [i64; 5];
+
+/// Returns in every lane the inverse of lane 0, in constant time. Zero gives zero.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn invert_secret(elements: &Field) -> Field {
+    let element = convert_to_element(&elements.get_first_lane());
+    Field::splat(convert_to_words(&element.invert().unwrap_or(element)))
+}
+
+/// Returns in every lane the inverse of lane 0, in variable time. Zero gives zero.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn invert_public(elements: &Field) -> Field {
+    // Invariants for the input x: b is odd, a = u*x and b = v*x (mod p). At the end b = 1.
+    let (mut a, mut b) = (split_words(elements.get_first_lane()), split_words(FIELD_PRIME));
+    let (mut u, mut v) = ([1, 0, 0, 0, 0], [0; 5]);
+    // There are at most 18 rounds, and each adds at most p to the magnitudes of u and v.
+    while a != [0; 5] {
+        let [mut row_a, mut row_b] = compute_transition(approximate_pair(&a, &b));
+        (a, b) = (apply_row_absolute(&mut row_a, &a, &b), apply_row_absolute(&mut row_b, &a, &b));
+        (u, v) = (apply_row(row_a, &u, &v), apply_row(row_b, &u, &v));
+    }
+    Loose::splat(v).carry()
+}
+
+#[inline(always)]
+fn split_words([w0, w1, w2, w3]: Words) -> Limbs {
+    [w0, (w0 >> 52) | (w1 << 12), (w1 >> 40) | (w2 << 24), (w2 >> 28) | (w3 << 36), w3 >> 16]
+        .map(|limb| (limb & LIMB_MASK) as i64)
+}
+
+/// Keeps the low bits, which decide parities, and the top bits, which decide most comparisons.
+#[inline(always)]
+fn approximate_pair(a: &Limbs, b: &Limbs) -> [u64; 2] {
+    let index = (2..5).rfind(|&index| a[index] | b[index] != 0).unwrap_or(1);
+    let [top_a, top_b] =
+        [a, b].map(|limbs| ((limbs[index] as u128) << 52) | limbs[index - 1] as u128);
+    let zero_count = (top_a | top_b).leading_zeros();
+    if index == 1 && zero_count >= 64 {
+        return [top_a as u64, top_b as u64];
+    }
+    [(top_a, a[0]), (top_b, b[0])].map(|(top, low)| {
+        (((top << zero_count) >> 64) as u64 & !ROUND_MASK) | (low as u64 & ROUND_MASK)
+    })
+}
+
+/// Runs the binary GCD for [`ROUND_BITS`] halvings and returns their matrix times `2^ROUND_BITS`.
+#[inline(always)]
+fn compute_transition([mut a, mut b]: [u64; 2]) -> [[i64; 2]; 2] {
+    let (mut row_a, mut row_b) = (1_i64, 1_i64 << 32);
+    let mut remaining_count = ROUND_BITS;
+    let mut zero_count = a.trailing_zeros();
+    while zero_count < remaining_count {
+        a >>= zero_count;
+        row_b <<= zero_count;
+        remaining_count -= zero_count;
+        zero_count = a.wrapping_sub(b).trailing_zeros();
+        let (is_less, row_difference) = (a < b, row_a - row_b);
+        row_b = select_unpredictable(is_less, row_a, row_b);
+        row_a = select_unpredictable(is_less, -row_difference, row_difference);
+        (a, b) = (a.abs_diff(b), select_unpredictable(is_less, a, b));
+    }
+    [row_a, row_b << remaining_count].map(|row| {
+        let first = i64::from(row as i32);
+        [first, (row - first) >> 32]
+    })
+}
+
+/// A wrong approximate comparison gives a negative result, which negating `row` corrects.
+#[inline(always)]
+fn apply_row_absolute(row: &mut [i64; 2], left: &Limbs, right: &Limbs) -> Limbs {
+    let result = apply_row(*row, left, right);
+    if result[4] >= 0 {
+        return result;
+    }
+    *row = [-row[0], -row[1]];
+    apply_row(*row, left, right)
+}
+
+/// Returns `(row[0]*left + row[1]*right + m*p) / 2^ROUND_BITS` for the least `m >= 0` that makes
+/// the division exact.
+#[inline(always)]
+fn apply_row(row: [i64; 2], left: &Limbs, right: &Limbs) -> Limbs {
+    let mut columns: [i128; 5] = std::array::from_fn(|index| {
+        i128::from(row[0]) * i128::from(left[index]) + i128::from(row[1]) * i128::from(right[index])
+    });
+    let multiple = (columns[0] as u64).wrapping_mul(MINUS_PRIME_INVERSE) & ROUND_MASK;
+    columns[0] -= i128::from(multiple * FOLD_256);
+    columns[4] += i128::from(multiple) << 48;
+    let mut result = [0; 5];
+    let mut carry = columns[0] >> ROUND_BITS;
+    for (limb, column) in result.iter_mut().zip(&columns[1..]) {
+        carry += column << (52 - ROUND_BITS);
+        *limb = (carry as u64 & LIMB_MASK) as i64;
+        carry >>= 52;
+    }
+    result[4] = carry as i64;
+    result
+}

@@ -1,0 +1,141 @@
+//! `k*G` for secret `k`, with no branch or address that depends on `k`.
+//!
+//! With `w` bits per window and `m` windows, the window values `u_i` of a scalar `u` select the odd
+//! multiples `(2u_i - (2^w - 1)) * 2^(wi) * G/2`, whose sum is `(u - offset) * G` for
+//! `offset = (2^(wm) - 1) / 2`. No digit is zero, so every window costs the same addition.
+//!
+//! The sum starts at `r*G` for a secret random `r`, and `u = k - r + offset`. That blinds the
+//! digits and the coordinates. It also makes the incomplete addition sufficient: for any `k`, two
+//! operands are equal or opposite with probability below 2^-240, except in the last addition for
+//! `k = 0`, where the resulting `z = 0` correctly means infinity.
+
+use std::cell::RefCell;
+
+use k256::U256;
+use k256::elliptic_curve::{Field as _, PrimeField};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use super::group::{Affine, Jacobian, Selection};
+use super::inverse::invert_secret;
+use super::lanes::{LANE_COUNT, Lanes};
+use super::normalize::normalize_points;
+use crate::scalar::generate_secret_scalar;
+use crate::tables::{
+    SECRET_ENTRY_COUNT, SECRET_TABLE, SECRET_WINDOW_BITS, SECRET_WINDOW_COUNT, SecretWindow,
+};
+use crate::{Point, Scalar, derive_public_key};
+
+/// Exceeds the stack that `multiply_batch` and its callees use in an optimized build.
+const ERASED_STACK_BYTES: usize = 32 * 1024;
+
+/// The number of vectors after which the blinding is drawn again. In between it is doubled.
+const BLINDING_RESEED_INTERVAL: usize = 4096;
+
+#[derive(ZeroizeOnDrop)]
+struct Blinding {
+    /// `r`, per lane.
+    scalars: [Scalar; LANE_COUNT],
+    /// `r*G`, per lane.
+    points: Jacobian,
+    offset: Scalar,
+    remaining_uses: usize,
+}
+
+thread_local! {
+    static BLINDING: RefCell<Blinding> = const {
+        RefCell::new(Blinding {
+            scalars: [Scalar::ZERO; LANE_COUNT],
+            points: Jacobian::INFINITY,
+            offset: Scalar::ZERO,
+            remaining_uses: 0,
+        })
+    };
+}
+
+impl Blinding {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn advance_state(&mut self) {
+        if self.remaining_uses == 0 {
+            self.scalars.fill_with(generate_secret_scalar);
+            let points = self.scalars.each_ref().map(derive_public_key);
+            self.points = Selection::from_points(points.iter()).load_points().to_jacobian();
+            let bit_count = (SECRET_WINDOW_BITS * SECRET_WINDOW_COUNT) as u64;
+            let power = Scalar::from(2_u64).pow_vartime([bit_count]);
+            self.offset = (power - Scalar::ONE) * Scalar::TWO_INV;
+            self.remaining_uses = BLINDING_RESEED_INTERVAL;
+        }
+        self.remaining_uses -= 1;
+        self.points.double_repeatedly(1);
+        for scalar in &mut self.scalars {
+            *scalar = scalar.double();
+        }
+    }
+}
+
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn multiply_generator(scalars: &[Scalar]) -> Vec<Point> {
+    let points = BLINDING.with_borrow_mut(|blinding| multiply_batch(scalars, blinding));
+    zeroize::zeroize_stack::<ERASED_STACK_BYTES>();
+    points
+}
+
+/// Not inlined, so that its frame lies in the part of the stack that the caller erases.
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn multiply_batch(scalars: &[Scalar], blinding: &mut Blinding) -> Vec<Point> {
+    let mut sums = Zeroizing::new(Vec::with_capacity(scalars.len().div_ceil(LANE_COUNT)));
+    for chunk in scalars.chunks(LANE_COUNT) {
+        blinding.advance_state();
+        let mut words = [[0; LANE_COUNT]; 4];
+        for (lane, scalar) in chunk.iter().enumerate() {
+            let blinded = U256::from(*scalar - blinding.scalars[lane] + blinding.offset);
+            for (row, word) in words.iter_mut().zip(blinded.to_words()) {
+                row[lane] = word;
+            }
+        }
+        let mut words = words.map(Lanes::from_array);
+        let mut sum = blinding.points;
+        for window in SECRET_TABLE {
+            add_secret_window(&mut sum, &mut words, window);
+        }
+        sum.infinity = sum.z.find_zeros();
+        sums.push(sum);
+    }
+    normalize_points(&mut sums, scalars.len(), invert_secret)
+}
+
+/// Shifts the lowest window out of `words` and adds the entry that it selects.
+///
+/// Not inlined, so that its machine code can be checked: it must be straight-line code that moves
+/// no vector or mask into a general-purpose register.
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn add_secret_window(sum: &mut Jacobian, words: &mut [Lanes; 4], window: &SecretWindow) {
+    const BITS: u64 = SECRET_WINDOW_BITS as u64;
+    let [w0, w1, w2, w3] = *words;
+    *words = [
+        (w0 >> BITS) | (w1 << (64 - BITS)),
+        (w1 >> BITS) | (w2 << (64 - BITS)),
+        (w2 >> BITS) | (w3 << (64 - BITS)),
+        w3 >> BITS,
+    ];
+    let negative = !w0.test_bits(SECRET_ENTRY_COUNT as u64);
+    let indices = w0.blend(negative, w0 ^ u64::MAX);
+    let mut entry = [Lanes::ZERO; 8];
+    for (word, candidates) in entry.iter_mut().zip(window) {
+        *word = select_word(candidates, indices);
+    }
+    sum.add_affine_incomplete(&Affine::from_words(entry, negative, 0));
+}
+
+/// Loads all 64 candidates and selects in registers, by the low 6 bits of each index.
+#[inline(always)]
+fn select_word(candidates: &[u64; 64], indices: Lanes) -> Lanes {
+    let (rows, _) = candidates.as_chunks();
+    let mut quarters = [Lanes::ZERO; 4];
+    for (quarter, &[low, high]) in quarters.iter_mut().zip(rows.as_chunks().0) {
+        *quarter = indices.select_from(Lanes::from_array(low), Lanes::from_array(high));
+    }
+    let (bit_4, bit_5) = (indices.test_bits(16), indices.test_bits(32));
+    quarters[0].blend(bit_4, quarters[1]).blend(bit_5, quarters[2].blend(bit_4, quarters[3]))
+}

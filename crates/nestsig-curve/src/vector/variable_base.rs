@@ -1,0 +1,106 @@
+//! `P + k*Q` for public inputs: GLV decomposition and signed fixed windows, one item per lane.
+
+use super::digits::{BETA, Digits, HALF_SCALAR_BITS};
+use super::field::Field;
+use super::group::{Affine, Jacobian, Selection, scale_coordinates, store_points};
+use super::inverse::invert_public;
+use super::lanes::LANE_COUNT;
+use super::normalize::normalize_points;
+use crate::{Point, Scalar};
+
+const WINDOW_BITS: usize = 5;
+const WINDOW_COUNT: usize = (HALF_SCALAR_BITS + 1).div_ceil(WINDOW_BITS);
+const ENTRY_COUNT: usize = 1 << (WINDOW_BITS - 1);
+
+/// Per lane, the multiples `[Q, 2Q, ...]` and the same times lambda. They share a `z` that is not
+/// stored, which makes them affine points of an isomorphic curve without an inversion.
+#[repr(align(64))]
+struct Tables([[[Point; ENTRY_COUNT]; 2]; LANE_COUNT]);
+
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn add_point_multiples(items: &[(Point, Scalar, Point)]) -> Vec<Point> {
+    let mut tables = Tables([[[Point::INFINITY; ENTRY_COUNT]; 2]; LANE_COUNT]);
+    let mut sums = vec![Jacobian::INFINITY; items.len().div_ceil(LANE_COUNT)];
+    for (sum, chunk) in sums.iter_mut().zip(items.chunks(LANE_COUNT)) {
+        *sum = match chunk.len() {
+            ..=4 => multiply_chunk::<4>(chunk, &mut tables),
+            _ => multiply_chunk::<8>(chunk, &mut tables),
+        };
+        sum.add_selection(&Selection::from_points(chunk.iter().map(|(addend, ..)| addend)));
+    }
+    normalize_points(&mut sums, items.len(), invert_public)
+}
+
+/// Returns `k*Q` of item `i` in lane `i`. With a `STRIDE` of 4, the two halves of its scalar are
+/// processed side by side in lanes `i` and `i + 4`, which halves the additions.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn multiply_chunk<const STRIDE: usize>(
+    chunk: &[(Point, Scalar, Point)],
+    tables: &mut Tables,
+) -> Jacobian {
+    let mut bases = [&Point::GENERATOR; STRIDE];
+    let mut digits = [[Digits::ZERO; 2]; STRIDE];
+    for (index, (_, scalar, base)) in chunk.iter().enumerate() {
+        if !base.is_infinity() {
+            (bases[index], digits[index]) = (base, Digits::decompose_scalar(scalar));
+        }
+    }
+    let bases = Selection::from_points(bases.into_iter().cycle().take(LANE_COUNT));
+    let table_z = fill_tables(tables, &bases.load_points());
+
+    let mut product = Jacobian::INFINITY;
+    for window in (0..WINDOW_COUNT).rev() {
+        let mut steps = [Selection::EMPTY; 2];
+        for slot in 0..2 * STRIDE {
+            let (half, lane) = (slot / STRIDE, slot % LANE_COUNT);
+            let digit = digits[slot % STRIDE][half].get_digit(window * WINDOW_BITS, WINDOW_BITS);
+            steps[slot / LANE_COUNT].set_multiple(lane, &tables.0[lane][half], digit);
+        }
+        product.double_repeatedly(WINDOW_BITS);
+        for step in &steps[..2 * STRIDE / LANE_COUNT] {
+            product.add_selection(step);
+        }
+    }
+    product.z = (product.z * table_z).carry();
+    product.fold_lanes(STRIDE);
+    product
+}
+
+/// Fills `tables` with the multiples of the finite points `base`, and returns their common `z`.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn fill_tables(tables: &mut Tables, base: &Affine) -> Field {
+    let mut doubled = base.to_jacobian();
+    doubled.double_repeatedly(1);
+    let (base_x, base_y) = scale_coordinates(base.x, base.y, doubled.z);
+    let (mut base_x, mut base_y) = (base_x.carry(), base_y.carry());
+
+    // Each entry is x, y and the ratio of its z to that of the previous entry. Meloni's co-Z
+    // addition also rescales the base to the new z. No multiple from 2Q on is Q or -Q.
+    let mut entries = [(base.x, base.y, Field::ONE); ENTRY_COUNT];
+    entries[1] = (doubled.x, doubled.y, doubled.z);
+    for index in 2..ENTRY_COUNT {
+        let (previous_x, previous_y, _) = entries[index - 1];
+        let (delta_x, delta_y) = ((previous_x - base_x).carry(), (previous_y - base_y).carry());
+        let delta_x_squared = delta_x.square().carry();
+        let delta_y_squared = delta_y.square();
+        let delta_x_cubed = (delta_x * delta_x_squared).carry();
+        let scaled_x = base_x * delta_x_squared;
+        let x = delta_y_squared - delta_x_cubed - (scaled_x << 1);
+        (base_x, base_y) = (scaled_x.carry(), (base_y * delta_x_cubed).carry());
+        let y = delta_y * (scaled_x - x).carry() - base_y;
+        entries[index] = (x.carry(), y.carry(), delta_x);
+    }
+
+    let mut factor = Field::ONE;
+    for (index, &(x, y, z_ratio)) in entries.iter().enumerate().rev() {
+        let (x, y) = scale_coordinates(x, y, factor);
+        let (x, y) = (x.carry(), y.carry());
+        factor = (factor * z_ratio).carry();
+        for (half, x) in [x, (x * Field::splat(BETA)).carry()].iter().enumerate() {
+            for (lane_tables, point) in tables.0.iter_mut().zip(&store_points(x, &y)) {
+                lane_tables[half][index] = *point;
+            }
+        }
+    }
+    factor
+}

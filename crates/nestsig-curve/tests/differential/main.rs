@@ -1,0 +1,147 @@
+//! Every back end against libsecp256k1, on random and on chosen inputs.
+
+mod oracle;
+
+use std::iter::successors;
+use std::sync::{Mutex, PoisonError};
+
+use nestsig_curve::*;
+use oracle::{check_batch, check_parsing, compute_expected};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const G: Point = Point::GENERATOR;
+const LAMBDA: &str = "5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72";
+const FIELD_PRIME: k256::U256 =
+    k256::U256::from_be_hex("fffffffffffffffffffffffffffffffffffffffffffffffffffffffefffffc2f");
+
+/// Checks `items` on every back end, in batches whose sizes cycle through `batch_sizes`.
+fn check_all_backends(mut items: &[(Point, Scalar, Point)], batch_sizes: &[usize]) {
+    static BACKEND_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = BACKEND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    for &batch_size in batch_sizes.iter().cycle() {
+        let (batch, remainder) = items.split_at(batch_size.min(items.len()));
+        for (backend, vector_nonce_generation) in
+            [(Backend::Library, false), (Backend::Auto, false), (Backend::Auto, true)]
+        {
+            set_backend(backend);
+            set_vector_nonce_generation(vector_nonce_generation);
+            check_batch(batch);
+        }
+        if remainder.is_empty() {
+            return;
+        }
+        items = remainder;
+    }
+}
+
+fn get_lambda() -> Scalar {
+    reduce_scalar(&k256::U256::from_be_hex(LAMBDA).to_be_bytes().into())
+}
+
+fn generate_scalar(rng: &mut ChaCha8Rng) -> Scalar {
+    reduce_scalar(&rng.random())
+}
+
+fn generate_point(rng: &mut ChaCha8Rng) -> Point {
+    derive_public_key(&generate_scalar(rng))
+}
+
+/// Returns scalars around each power of two, n/2 and lambda, with extreme digits in every window,
+/// and at the boundary of the GLV decomposition.
+fn generate_edge_scalars() -> Vec<Scalar> {
+    let powers: Vec<_> = successors(Some(Scalar::ONE), |k| Some(k + k)).take(257).collect();
+    let (half, lambda) = (powers[1].invert().expect("2 is invertible"), get_lambda());
+    let mut centers = vec![half, lambda, lambda * lambda, powers[252] * Scalar::from(30_u64)];
+    centers.extend([half * lambda, half * lambda * lambda]);
+    for window_bits in [4, 5, 6, 7, 8, 13] {
+        for bit_count in [125, 128, 256] {
+            let top_bits: Scalar =
+                powers[window_bits - 1..bit_count].iter().step_by(window_bits).sum();
+            centers.extend([top_bits, top_bits * lambda, top_bits + top_bits * lambda]);
+        }
+    }
+    centers.extend(powers);
+    let neighbors = centers.into_iter().flat_map(|k| [k - Scalar::ONE, k, k + Scalar::ONE]);
+    neighbors.flat_map(|k| [k, -k]).collect()
+}
+
+/// Returns points whose x is near 0, p or a limb boundary.
+fn generate_edge_points() -> Vec<Point> {
+    let powers =
+        [4_u32, 32, 52, 64, 104, 128, 156, 192, 208, 255].map(|bit| k256::U256::ONE << bit);
+    let candidates = powers.into_iter().chain([FIELD_PRIME]).flat_map(|center| {
+        (0..16_u64).map(move |index| center + k256::U256::from(index) - k256::U256::from(12_u64))
+    });
+    let points = candidates.filter_map(|x| Point::from_x_only(&x.to_be_bytes().into()).ok());
+    points.flat_map(|point| [point, -point]).collect()
+}
+
+#[test]
+fn random_inputs_match_at_every_batch_size() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let batch_sizes: Vec<_> = (0..=20).chain([31, 32, 33, 64, 65, 129, 300]).collect();
+    let items: Vec<_> = (0..batch_sizes.iter().sum())
+        .map(|_: usize| (generate_point(rng), generate_scalar(rng), generate_point(rng)))
+        .collect();
+    check_all_backends(&items, &batch_sizes);
+}
+
+#[test]
+fn edge_scalars_and_coordinates_match() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(2);
+    let points = [generate_edge_points(), vec![Point::INFINITY; 8], vec![G; 8]].concat();
+    let mut choose_point = || *points.choose(rng).unwrap();
+    let items: Vec<_> =
+        generate_edge_scalars().into_iter().map(|k| (choose_point(), k, choose_point())).collect();
+    check_all_backends(&items, &[1, 2, 3, 8, 13, 40, 400]);
+}
+
+#[test]
+fn equal_and_opposite_operands_match() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(3);
+    let small = [0_u64, 1, 2, 16, 1 << 12, 1 << 13, 1 << 16, 1 << 26].map(Scalar::from);
+    let large = [get_lambda(), Scalar::from(1_u128 << 64), generate_scalar(rng)];
+    let scalars: Vec<_> = small.iter().chain(&large).flat_map(|&k| [k, -k]).collect();
+    let points: Vec<_> = scalars.iter().map(derive_public_key).collect();
+    let mut items = Vec::new();
+    for &scalar in &scalars {
+        // The addend equals a partial sum of the table entries, or its negation.
+        items.extend(points.iter().map(|&addend| (addend, scalar, *points.choose(rng).unwrap())));
+        for base in [G, Point::INFINITY, generate_point(rng)] {
+            let product = compute_expected(&[(scalar, base)]);
+            items.extend([product, -product, base, -base].map(|addend| (addend, scalar, base)));
+        }
+    }
+    for batch_sizes in [&[1][..], &[2, 4, 3], &[8, 100]] {
+        check_all_backends(&items, batch_sizes);
+    }
+}
+
+#[test]
+fn encodings_round_trip_and_reject_altered_bytes() {
+    for point in generate_edge_points().into_iter().chain([G, Point::INFINITY]) {
+        assert_eq!(Point::from_raw(&point.to_raw()), Ok(point));
+        assert_eq!(Point::from_compressed_or_infinity(&point.to_compressed()), Ok(point));
+        check_parsing(&point.to_raw());
+        for bit in 0..512 {
+            let mut raw = point.to_raw();
+            raw[bit / 8] ^= 1 << (bit % 8);
+            check_parsing(&raw);
+        }
+        // For a small x, x + p still fits in 32 bytes and satisfies the curve equation.
+        let unreduced_x = k256::U256::from_be_slice(&point.to_x_only()).wrapping_add(&FIELD_PRIME);
+        let mut raw = point.to_raw();
+        raw[..32].copy_from_slice(&unreduced_x.to_be_bytes());
+        assert_eq!(Point::from_raw(&raw), Err(PointError::NotOnCurve));
+    }
+    assert_eq!(Point::from_compressed(&[0; 33]), Err(PointError::InvalidPrefix(0)));
+    assert_eq!(parse_scalar(&secp256k1::constants::CURVE_ORDER), None);
+}
+
+#[test]
+fn peer_benchmark_produces_a_valid_signature() {
+    // `measure_peer` panics unless its signature verifies.
+    assert!(!measure_peer(3, std::time::Duration::from_millis(1)).is_zero());
+}

@@ -1,0 +1,67 @@
+//! Compares every batch function with the safe API of the `secp256k1` crate. The fuzz target
+//! `curve_differential` shares this module.
+
+use nestsig_curve::*;
+use secp256k1::PublicKey;
+
+/// A point in libsecp256k1, where `None` is infinity.
+type Reference = Option<PublicKey>;
+
+fn parse_reference(raw: &[u8; 64]) -> Reference {
+    PublicKey::from_slice(&[&[4], &raw[..]].concat()).ok()
+}
+
+/// Returns the sum of `k*Q` as libsecp256k1 computes it.
+pub fn compute_expected(terms: &[(Scalar, Point)]) -> Point {
+    let multiply_term = |(scalar, base): &(Scalar, Point)| {
+        let factor = secp256k1::Scalar::from_be_bytes(serialize_scalar(scalar)).ok()?;
+        parse_reference(&base.to_raw())?.mul_tweak(&factor).ok()
+    };
+    let products: Vec<_> = terms.iter().filter_map(multiply_term).collect();
+    PublicKey::combine_keys(&products.iter().collect::<Vec<_>>()).map_or(Point::INFINITY, |sum| {
+        let [_prefix, raw @ ..] = sum.serialize_uncompressed();
+        Point::from_raw(&raw).expect("a point from libsecp256k1 must parse")
+    })
+}
+
+/// Checks that `Point::from_raw` accepts exactly infinity and what libsecp256k1 accepts.
+pub fn check_parsing(raw: &[u8; 64]) {
+    let expected = parse_reference(raw).map(|key| key.serialize());
+    let expected = expected.or((*raw == [0; 64]).then_some([0; 33]));
+    assert_eq!(Point::from_raw(raw).ok().map(|point| point.to_compressed()), expected, "{raw:x?}");
+}
+
+/// Checks every batch function of the active back end on `(P, k, Q)` items.
+pub fn check_batch(items: &[(Point, Scalar, Point)]) {
+    const ONE: Scalar = Scalar::ONE;
+    const G: Point = Point::GENERATOR;
+    type GetTerms = fn(Point, Scalar, Point) -> Vec<(Scalar, Point)>;
+    let check_results = |name: &str, results: Vec<Point>, get_terms: GetTerms| {
+        assert_eq!(results.len(), items.len(), "{name}");
+        for (actual, item @ &(p, k, q)) in results.into_iter().zip(items) {
+            assert_eq!(actual, compute_expected(&get_terms(p, k, q)), "{name} of {item:?}");
+        }
+    };
+    let pairs: Vec<_> = items.iter().map(|&(p, k, _)| (p, k)).collect();
+    let scalars: Vec<_> = items.iter().map(|&(_, k, _)| k).collect();
+    check_results("P + k*Q", add_point_multiples(items), |p, k, q| vec![(ONE, p), (k, q)]);
+    check_results("P + k*G", add_generator_multiples(&pairs), |p, k, _| vec![(ONE, p), (k, G)]);
+    check_results("secret k*G", multiply_generator_secret(&scalars), |_, k, _| vec![(k, G)]);
+
+    let points: Vec<_> = items.iter().flat_map(|&(p, _, q)| [p, q]).collect();
+    let lists: Vec<_> = (0..points.len()).map(|end| &points[end - end % 7..end]).collect();
+    let sum_list =
+        |list: &&[Point]| compute_expected(&list.iter().map(|&p| (ONE, p)).collect::<Vec<_>>());
+    assert_eq!(
+        sum_point_lists(&lists),
+        lists.iter().map(sum_list).collect::<Vec<_>>(),
+        "{lists:?}"
+    );
+
+    let mut terms: Vec<_> = items.iter().flat_map(|&(p, k, q)| [(ONE, p), (k, q)]).collect();
+    let expected = compute_expected(&terms);
+    assert_eq!(compute_linear_combination(&terms), expected, "linear combination of {terms:?}");
+    assert_eq!(is_linear_combination_infinity(&terms), expected.is_infinity());
+    terms.push((-ONE, expected));
+    assert!(is_linear_combination_infinity(&terms), "linear combination of {terms:?}");
+}
