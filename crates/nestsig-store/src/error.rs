@@ -29,3 +29,9 @@ pub enum StoreError {
     #[error("record store is shut down")]
     ShutDown,
 }
+
+impl From<rocksdb::Error> for StoreError {
+    fn from(error: rocksdb::Error) -> Self {
+        Self::Unavailable(error.into_string())
+    }
+}

@@ -2,9 +2,13 @@
 //!
 //! [`RecordStore`] is the interface that the coordinator uses. Keys and values are opaque bytes.
 
+pub mod backup;
 mod error;
 mod metrics;
 mod record_store;
+pub mod rocks;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use error::StoreError;
 pub use metrics::{SYNC_DURATION_BOUNDS_SECONDS, StoreMetrics};
@@ -12,3 +16,4 @@ pub use record_store::{
     Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordStore,
     validate_entries, validate_keys,
 };
+pub use rocks::{OpenError, RocksConfig, RocksStore};

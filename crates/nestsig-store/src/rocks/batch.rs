@@ -1,0 +1,102 @@
+//! The write-once rules, applied to an atomic RocksDB write.
+
+use std::collections::{HashMap, HashSet};
+
+use bytes::Bytes;
+use rocksdb::{ReadTier, WriteBatch};
+
+use super::purge::PURGE_REQUEST_KEY;
+use super::{Durability, Engine, RECORDS_COLUMN_FAMILY};
+use crate::{Entry, StoreError};
+
+/// Record changes that commit atomically. Each call sees the effects of earlier calls.
+///
+/// The returned values are provisional until [`Self::commit`] succeeds. A call that fails leaves
+/// the batch unchanged.
+pub struct RecordBatch<'engine> {
+    engine: &'engine Engine,
+    write_batch: WriteBatch,
+    staged_values: HashMap<Bytes, Bytes>,
+}
+
+impl<'engine> RecordBatch<'engine> {
+    pub(super) fn new(engine: &'engine Engine) -> Self {
+        Self { engine, write_batch: WriteBatch::default(), staged_values: HashMap::new() }
+    }
+
+    /// Stages [`RecordStore::insert_if_absent`](crate::RecordStore::insert_if_absent).
+    pub fn insert_if_absent(&mut self, entries: &[Entry]) -> Result<Vec<Bytes>, StoreError> {
+        let stored_values = self.get_stored_values(entries)?;
+        self.staged_values.reserve(entries.len());
+        let mut values = Vec::with_capacity(entries.len());
+        for (entry, stored_value) in entries.iter().zip(stored_values) {
+            match self.staged_values.get(&entry.key).cloned().or(stored_value) {
+                Some(value) => values.push(value),
+                None => {
+                    self.overwrite(entry.key.clone(), entry.value.clone())?;
+                    values.push(entry.value.clone());
+                }
+            }
+        }
+        Ok(values)
+    }
+
+    /// Stages [`RecordStore::erase`](crate::RecordStore::erase) and schedules a purge.
+    pub fn erase(&mut self, entries: &[Entry]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let stored_values = self.get_stored_values(entries)?;
+        let initial_operation_count = self.write_batch.len();
+        let mut visited_keys = HashSet::new();
+        let mut values = Vec::with_capacity(entries.len());
+        for (entry, stored_value) in entries.iter().zip(stored_values) {
+            let is_first_entry = visited_keys.insert(&entry.key);
+            match self.staged_values.get(&entry.key).cloned().or(stored_value) {
+                Some(value) if is_first_entry && value != entry.value => {
+                    self.overwrite(entry.key.clone(), entry.value.clone())?;
+                    values.push(Some(entry.value.clone()));
+                }
+                value => values.push(value),
+            }
+        }
+        if self.write_batch.len() > initial_operation_count {
+            self.schedule_purge();
+        }
+        Ok(values)
+    }
+
+    /// Stages an unconditional write, for a snapshot or a restore. A replaced value stays on disk
+    /// unless a purge is scheduled.
+    pub fn overwrite(&mut self, key: Bytes, value: Bytes) -> Result<(), StoreError> {
+        let records = self.engine.get_column_family(RECORDS_COLUMN_FAMILY)?;
+        self.write_batch.put_cf(records, &key, &value);
+        self.staged_values.insert(key, value);
+        Ok(())
+    }
+
+    /// Stages a request to run [`Engine::purge`] within `erasure_purge_delay`.
+    pub fn schedule_purge(&mut self) {
+        self.write_batch.put(PURGE_REQUEST_KEY, []);
+    }
+
+    /// Returns the number of records that this batch changes.
+    pub fn get_changed_record_count(&self) -> usize {
+        self.staged_values.len()
+    }
+
+    /// Returns the RocksDB batch, for writes to the extra column families.
+    pub fn as_raw_mut(&mut self) -> &mut WriteBatch {
+        &mut self.write_batch
+    }
+
+    /// Applies the batch with [`Engine::write`].
+    pub fn commit(self, durability: Durability) -> Result<(), StoreError> {
+        self.engine.write(self.write_batch, durability)
+    }
+
+    fn get_stored_values(&self, entries: &[Entry]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        if entries.is_empty() {
+            return Ok(Vec::new());
+        }
+        let keys = entries.iter().map(|entry| &entry.key);
+        self.engine.get_records_from_tier(keys, ReadTier::All)?.map(|result| Ok(result?)).collect()
+    }
+}

@@ -1,0 +1,118 @@
+//! An engine together with its background tasks.
+
+use std::io;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rocksdb::ReadTier;
+
+use super::checkpoint::{create_checkpoint_directory, serve_checkpoint_requests};
+use super::maintenance::PeriodicTask;
+use super::purge::run_due_purge;
+use super::{Engine, OpenError, RocksConfig};
+use crate::StoreError;
+
+const WATERMARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Larger reads would occupy an async worker thread for more than about a millisecond.
+const MAX_INLINE_READ_KEYS: usize = 256;
+
+/// A store directory that is open for reading and writing. It dereferences to its [`Engine`].
+///
+/// Background threads purge erased values and serve online backups. Dropping it blocks until they
+/// have stopped.
+pub struct Database {
+    engine: Arc<Engine>,
+    tasks: Vec<PeriodicTask>,
+}
+
+impl Database {
+    /// Opens or creates the store, and adds those of `extra_column_families` that are missing.
+    ///
+    /// Fails if the store has other column families or has lost a synced write.
+    pub fn open(config: &RocksConfig, extra_column_families: &[&str]) -> Result<Self, OpenError> {
+        let engine = Arc::new(Engine::open(config, extra_column_families)?);
+        let tasks = spawn_tasks(&engine, config)
+            .map_err(|error| OpenError::from_io(&config.directory, error))?;
+        Ok(Self { engine, tasks })
+    }
+}
+
+fn spawn_tasks(engine: &Arc<Engine>, config: &RocksConfig) -> io::Result<Vec<PeriodicTask>> {
+    create_checkpoint_directory(&config.directory)?;
+    Ok(vec![
+        PeriodicTask::spawn("store-watermark", WATERMARK_SYNC_INTERVAL, {
+            let engine = Arc::clone(engine);
+            move || engine.watermark.sync()
+        })?,
+        PeriodicTask::spawn("store-purge", POLL_INTERVAL, {
+            let (engine, delay) = (Arc::clone(engine), config.erasure_purge_delay);
+            move || run_due_purge(&engine, delay)
+        })?,
+        PeriodicTask::spawn("store-backup", POLL_INTERVAL, {
+            let engine = Arc::clone(engine);
+            move || serve_checkpoint_requests(&engine)
+        })?,
+    ])
+}
+
+impl Deref for Database {
+    type Target = Engine;
+
+    fn deref(&self) -> &Engine {
+        &self.engine
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        // A purge can run for hours. It restarts at the next open.
+        self.engine.is_closing.store(true, Ordering::SeqCst);
+        self.engine.as_raw().cancel_all_background_work(false);
+        self.tasks.clear();
+        if let Err(error) = self.engine.watermark.sync() {
+            tracing::warn!(%error, "cannot sync the watermark file of the record store");
+        }
+    }
+}
+
+/// Returns the value of each key without blocking the async runtime on disk I/O.
+///
+/// Memtables and cached filters resolve nearly every new key, so the lookup starts on the calling
+/// thread, and only the remaining keys move to the blocking pool.
+pub async fn read_records(
+    database: Arc<Database>,
+    keys: Vec<Bytes>,
+) -> Result<Vec<Option<Bytes>>, StoreError> {
+    if keys.len() > MAX_INLINE_READ_KEYS {
+        return read_on_blocking_pool(database, keys).await;
+    }
+    // Only "not found" is conclusive: without I/O, RocksDB may report an uncached key as found
+    // with an empty value (`GetContext::MarkKeyMayExist`).
+    let unresolved_indexes: Vec<usize> = database
+        .get_records_from_tier(&keys, ReadTier::BlockCache)?
+        .enumerate()
+        .filter_map(|(index, result)| (result != Ok(None)).then_some(index))
+        .collect();
+    let mut values = vec![None; keys.len()];
+    if !unresolved_indexes.is_empty() {
+        let unresolved_keys = unresolved_indexes.iter().map(|&index| keys[index].clone()).collect();
+        let disk_values = read_on_blocking_pool(database, unresolved_keys).await?;
+        for (index, value) in unresolved_indexes.into_iter().zip(disk_values) {
+            values[index] = value;
+        }
+    }
+    Ok(values)
+}
+
+async fn read_on_blocking_pool(
+    database: Arc<Database>,
+    keys: Vec<Bytes>,
+) -> Result<Vec<Option<Bytes>>, StoreError> {
+    tokio::task::spawn_blocking(move || database.get_records(&keys))
+        .await
+        .map_err(|error| StoreError::Unavailable(format!("read task failed: {error}")))?
+}

@@ -1,0 +1,149 @@
+//! An open RocksDB instance: verified recovery, reads and writes.
+
+use std::fs::File;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
+
+use super::directory::{create_directory, lock_directory};
+use super::options::{build_descriptors, build_options};
+use super::recovery::{list_column_families, open_read_only, truncate_invalid_logs};
+use super::watermark::{Watermark, contains_database, read_watermark};
+use super::{OpenError, RecordBatch, RocksConfig};
+use crate::StoreError;
+
+/// The column family that maps record keys to values, both unmodified.
+pub const RECORDS_COLUMN_FAMILY: &str = "records";
+/// The column family of this layer's own state.
+const METADATA_COLUMN_FAMILY: &str = rocksdb::DEFAULT_COLUMN_FAMILY_NAME;
+
+/// The failures that a completed write survives. Every completed write is visible to reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    /// Survives power loss, as do all earlier `Buffered` writes. It becomes visible only after the
+    /// sync has succeeded.
+    Synced,
+    /// Survives a process crash.
+    Buffered,
+    /// Is lost in a crash before the next flush. For data that another log can reproduce.
+    Unlogged,
+}
+
+/// The operations of a [`Database`](super::Database). All of them may block on disk I/O.
+pub struct Engine {
+    rocksdb: DB,
+    pub(super) column_family_names: Vec<String>,
+    pub(super) watermark: Watermark,
+    /// Set before compactions are cancelled.
+    pub(super) is_closing: AtomicBool,
+    /// Declared last, so that it is released after RocksDB has closed its files.
+    _directory_lock: File,
+}
+
+impl Engine {
+    pub(super) fn open(
+        config: &RocksConfig,
+        extra_column_families: &[&str],
+    ) -> Result<Self, OpenError> {
+        let directory = config.directory.as_path();
+        let convert_io_error = |error| OpenError::from_io(directory, error);
+        create_directory(directory).map_err(convert_io_error)?;
+        let directory_lock = lock_directory(directory)?;
+        Watermark::create_if_new(directory).map_err(convert_io_error)?;
+        let synced_commit = read_watermark(directory)?;
+
+        let column_family_names: Vec<String> = [METADATA_COLUMN_FAMILY, RECORDS_COLUMN_FAMILY]
+            .iter()
+            .chain(extra_column_families)
+            .map(ToString::to_string)
+            .collect();
+        let mut options = build_options(config.cache_bytes);
+        if synced_commit == 0 && !contains_database(directory) {
+            options.create_if_missing(true);
+        } else {
+            let mut existing_names = list_column_families(directory)?.into_iter();
+            if let Some(name) = existing_names.find(|name| !column_family_names.contains(name)) {
+                return Err(OpenError::UnexpectedColumnFamily {
+                    directory: directory.into(),
+                    name,
+                });
+            }
+            open_read_only(directory, &options, synced_commit)?;
+            truncate_invalid_logs(directory).map_err(convert_io_error)?;
+        }
+
+        // Recovery writes the replayed log to synced table files. A record that a crashed process
+        // wrote but did not sync is therefore durable before the first read.
+        let descriptors = build_descriptors(&column_family_names, &options);
+        let rocksdb = DB::open_cf_descriptors(&options, directory, descriptors)
+            .map_err(|error| OpenError::from_rocksdb(directory, error))?;
+        let watermark = Watermark::open(&rocksdb).map_err(convert_io_error)?;
+        Ok(Self {
+            rocksdb,
+            column_family_names,
+            watermark,
+            is_closing: AtomicBool::new(false),
+            _directory_lock: directory_lock,
+        })
+    }
+
+    /// Returns the RocksDB handle, for reads. Writes must use [`Self::write`].
+    pub fn as_raw(&self) -> &DB {
+        &self.rocksdb
+    }
+
+    /// Returns [`RECORDS_COLUMN_FAMILY`] or one of the extra column families.
+    pub fn get_column_family(&self, name: &str) -> Result<&ColumnFamily, StoreError> {
+        self.rocksdb
+            .cf_handle(name)
+            .ok_or_else(|| StoreError::Unavailable(format!("column family {name:?} is not open")))
+    }
+
+    /// Returns the value of each key.
+    pub fn get_records(&self, keys: &[Bytes]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        self.get_records_from_tier(keys, ReadTier::All)?.map(|result| Ok(result?)).collect()
+    }
+
+    /// Returns one result per key. A key that `tier` cannot resolve yields an error.
+    pub(super) fn get_records_from_tier<'key>(
+        &self,
+        keys: impl IntoIterator<Item = &'key Bytes>,
+        tier: ReadTier,
+    ) -> Result<impl Iterator<Item = Result<Option<Bytes>, rocksdb::Error>>, StoreError> {
+        let records = self.get_column_family(RECORDS_COLUMN_FAMILY)?;
+        let mut options = ReadOptions::default();
+        options.set_read_tier(tier);
+        let results = self.rocksdb.batched_multi_get_cf_opt(records, keys, false, &options);
+        Ok(results.into_iter().map(|result| Ok(result?.as_deref().map(Bytes::copy_from_slice))))
+    }
+
+    /// Starts an atomic batch of record changes. The caller must commit or drop one batch before
+    /// it creates the next, because the checks for existing keys take no lock.
+    pub fn create_batch(&self) -> RecordBatch<'_> {
+        RecordBatch::new(self)
+    }
+
+    /// Applies `batch` atomically. After an error its outcome is unknown until the database is
+    /// reopened.
+    pub fn write(&self, batch: WriteBatch, durability: Durability) -> Result<(), StoreError> {
+        match durability {
+            Durability::Synced => self.watermark.commit_batch(&self.rocksdb, batch),
+            Durability::Buffered => Ok(self.rocksdb.write(batch)?),
+            Durability::Unlogged => Ok(self.rocksdb.write_without_wal(batch)?),
+        }
+    }
+
+    /// Makes all earlier [`Durability::Buffered`] writes durable.
+    pub fn sync(&self) -> Result<(), StoreError> {
+        self.write(WriteBatch::default(), Durability::Synced)
+    }
+
+    /// Makes all earlier writes durable by flushing every memtable to a table file.
+    pub fn flush(&self) -> Result<(), StoreError> {
+        let names = self.column_family_names.iter();
+        let handles: Vec<_> =
+            names.map(|name| self.get_column_family(name)).collect::<Result<_, _>>()?;
+        Ok(self.rocksdb.flush_cfs_opt(&handles, &FlushOptions::default())?)
+    }
+}

@@ -1,0 +1,26 @@
+//! Records in RocksDB.
+//!
+//! [`Database`] is the blocking layer that the embedded and the replicated store share.
+//! [`RocksStore`] adds group commit and recovery from write errors.
+
+mod batch;
+pub(crate) mod checkpoint;
+mod database;
+pub(crate) mod directory;
+mod engine;
+mod maintenance;
+mod open_error;
+mod options;
+mod purge;
+mod recovery;
+mod store;
+mod watermark;
+mod writer;
+
+pub use batch::RecordBatch;
+pub use database::{Database, read_records};
+pub use engine::{Durability, Engine, RECORDS_COLUMN_FAMILY};
+pub use open_error::OpenError;
+pub use options::RocksConfig;
+pub use rocksdb;
+pub use store::RocksStore;

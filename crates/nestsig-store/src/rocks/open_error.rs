@@ -1,0 +1,46 @@
+//! Errors of opening a store directory.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// The reason why a store directory cannot be opened.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum OpenError {
+    #[error("record store {directory} is in use by another process")]
+    Locked { directory: PathBuf },
+    #[error("{directory} is not a nestsig record store: file {missing_file} is missing")]
+    NotAStore { directory: PathBuf, missing_file: &'static str },
+    #[error("record store {directory} has format version {actual}, expected {expected}")]
+    UnsupportedVersion { directory: PathBuf, expected: u64, actual: u64 },
+    #[error(
+        "record store {directory} has the unexpected column family {name:?}; the directory of a \
+         replicated store member cannot be opened as an embedded store"
+    )]
+    UnexpectedColumnFamily { directory: PathBuf, name: String },
+    #[error(
+        "record store {directory} has a corrupt write-ahead log: it is readable up to commit \
+         {recovered_commit}, but was synced up to {synced_commit}; no file was \
+         modified; restore a backup or replace this member"
+    )]
+    CorruptLog { directory: PathBuf, recovered_commit: u64, synced_commit: u64 },
+    #[error("record store {directory} is corrupt: {reason}")]
+    Corrupt { directory: PathBuf, reason: String },
+    #[error("cannot open record store {directory}: {error}")]
+    Io { directory: PathBuf, error: io::Error },
+}
+
+impl OpenError {
+    pub(super) fn from_io(directory: &Path, error: io::Error) -> Self {
+        Self::Io { directory: directory.into(), error }
+    }
+
+    pub(super) fn from_rocksdb(directory: &Path, error: rocksdb::Error) -> Self {
+        match error.kind() {
+            rocksdb::ErrorKind::Corruption => {
+                Self::Corrupt { directory: directory.into(), reason: error.into_string() }
+            }
+            _ => Self::from_io(directory, io::Error::other(error)),
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Settings of a RocksDB store. `journal/store-rocksdb.md` has the measurements behind them.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use nix::sys::resource::{Resource, getrlimit};
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType,
+    DBRecoveryMode, Options,
+};
+
+const MEBIBYTE: usize = 1 << 20;
+/// Also bounds the start-up time, most of which is the replay of the log of one memtable.
+const MEMTABLE_BYTES: usize = 32 * MEBIBYTE;
+
+/// Settings of a RocksDB store.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RocksConfig {
+    /// The store's directory. It is created with mode 0700 if it is missing.
+    pub directory: PathBuf,
+    /// Capacity of the cache for data, index and filter blocks.
+    pub cache_bytes: usize,
+    /// Time from an erasure to the start of the purge that removes the erased value from disk.
+    /// A purge rewrites the whole store and covers all earlier erasures.
+    pub erasure_purge_delay: Duration,
+}
+
+impl RocksConfig {
+    /// The default of `cache_bytes`.
+    pub const DEFAULT_CACHE_BYTES: usize = 256 * MEBIBYTE;
+    /// The default of `erasure_purge_delay`.
+    pub const DEFAULT_ERASURE_PURGE_DELAY: Duration = Duration::from_secs(3600);
+
+    /// Creates the default settings for `directory`.
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        Self {
+            directory: directory.into(),
+            cache_bytes: Self::DEFAULT_CACHE_BYTES,
+            erasure_purge_delay: Self::DEFAULT_ERASURE_PURGE_DELAY,
+        }
+    }
+}
+
+/// Builds the options of the database and of each of its column families.
+pub(super) fn build_options(cache_bytes: usize) -> Options {
+    let mut options = Options::default();
+    options.create_missing_column_families(true);
+
+    // Replay stops at the first invalid log record; the watermark decides whether that is a loss.
+    options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
+    options.set_track_and_verify_wals_in_manifest(true);
+    // Keeps column families consistent with each other under `Durability::Unlogged`.
+    options.set_atomic_flush(true);
+
+    options.set_write_buffer_size(MEMTABLE_BYTES);
+    options.set_max_write_buffer_number(4);
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.02);
+    options.set_block_based_table_factory(&build_table_options(cache_bytes));
+
+    // Signatures and digests are incompressible, so only the last level is worth the CPU time.
+    options.set_compression_type(DBCompressionType::None);
+    options.set_bottommost_compression_type(DBCompressionType::Lz4);
+    options.set_level_zero_file_num_compaction_trigger(8);
+    options.set_level_zero_slowdown_writes_trigger(48);
+    options.set_level_zero_stop_writes_trigger(64);
+    options.set_max_background_jobs(4);
+    // Without incremental writeback, the final sync of a table file delays concurrent log syncs.
+    options.set_bytes_per_sync(MEBIBYTE as u64);
+    // A read on an async worker thread must not end up deleting obsolete files.
+    options.set_avoid_unnecessary_blocking_io(true);
+
+    options.set_max_open_files(get_open_file_limit());
+    options.set_max_log_file_size(8 * MEBIBYTE);
+    options.set_keep_log_file_num(4);
+    options
+}
+
+pub(super) fn build_descriptors(
+    names: &[String],
+    options: &Options,
+) -> Vec<ColumnFamilyDescriptor> {
+    names.iter().map(|name| ColumnFamilyDescriptor::new(name, options.clone())).collect()
+}
+
+/// Indexes and filters are partitioned and charged to the cache, so that memory use does not grow
+/// with the record count.
+fn build_table_options(cache_bytes: usize) -> BlockBasedOptions {
+    let mut options = BlockBasedOptions::default();
+    options.set_block_cache(&Cache::new_lru_cache(cache_bytes));
+    options.set_block_size(8 * 1024);
+    // Nearly every lookup is for a new key, so the filters answer nearly all of them.
+    options.set_bloom_filter(12.0, false);
+    options.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    options.set_partition_filters(true);
+    options.set_cache_index_and_filter_blocks(true);
+    options.set_pin_top_level_index_and_filter(true);
+    options.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    options
+}
+
+/// Leaves half of the process's file descriptors for sockets.
+fn get_open_file_limit() -> i32 {
+    let soft_limit = getrlimit(Resource::RLIMIT_NOFILE).map_or(1024, |(soft_limit, _)| soft_limit);
+    (soft_limit / 2).min(32_768) as i32
+}

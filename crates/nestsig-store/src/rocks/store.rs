@@ -1,0 +1,119 @@
+//! The embedded record store of a single coordinator.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, SyncSender, TrySendError};
+use std::thread::{self, JoinHandle};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::oneshot;
+
+use super::writer::{ReplySender, SharedState, WriteRequest, Writer};
+use super::{Database, OpenError, RocksConfig, read_records};
+use crate::{
+    Consistency, Entry, RecordStore, StoreError, StoreMetrics, validate_entries, validate_keys,
+};
+
+const MAX_QUEUED_REQUESTS: usize = 65_536;
+
+/// A [`RecordStore`] in a local directory.
+///
+/// After a write error it keeps serving reads, and reopens itself once the disk has space.
+pub struct RocksStore {
+    state: Arc<SharedState>,
+    /// `None` after shutdown.
+    request_sender: RwLock<Option<SyncSender<WriteRequest>>>,
+    writer_thread: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl RocksStore {
+    /// Opens or creates the store. Blocks during log recovery.
+    pub fn open(config: RocksConfig) -> Result<Self, OpenError> {
+        let state = Arc::new(SharedState {
+            database: RwLock::new(Ok(Arc::new(Database::open(&config, &[])?))),
+            is_writable: AtomicBool::new(true),
+            metrics: Mutex::default(),
+        });
+        let (request_sender, request_receiver) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
+        let writer = Writer::new(config.clone(), Arc::clone(&state));
+        let writer_thread = thread::Builder::new()
+            .name("store-writer".into())
+            .spawn(move || writer.serve_requests(&request_receiver))
+            .map_err(|error| OpenError::from_io(&config.directory, error))?;
+        Ok(Self {
+            state,
+            request_sender: RwLock::new(Some(request_sender)),
+            writer_thread: Mutex::new(Some(writer_thread)),
+        })
+    }
+
+    async fn submit_request<T>(
+        &self,
+        entries: Vec<Entry>,
+        create_request: fn(Vec<Entry>, ReplySender<T>) -> WriteRequest,
+    ) -> Result<Vec<T>, StoreError> {
+        validate_entries(&entries)?;
+        let (reply_sender, reply_receiver) = oneshot::channel();
+        let request = create_request(entries, reply_sender);
+        match self.request_sender.read().as_ref().map(|sender| sender.try_send(request)) {
+            Some(Ok(())) => {}
+            Some(Err(TrySendError::Full(_))) => {
+                return Err(StoreError::QueueFull { limit: MAX_QUEUED_REQUESTS });
+            }
+            Some(Err(TrySendError::Disconnected(_))) | None => return Err(StoreError::ShutDown),
+        }
+        reply_receiver.await.map_err(|_| StoreError::ShutDown)?
+    }
+
+    /// Tells the writer to exit after the queued requests, and returns its thread on the first call.
+    fn stop_writer(&self) -> Option<JoinHandle<()>> {
+        self.request_sender.write().take();
+        self.writer_thread.lock().take()
+    }
+}
+
+#[async_trait]
+impl RecordStore for RocksStore {
+    async fn get(
+        &self,
+        keys: Vec<Bytes>,
+        _consistency: Consistency,
+    ) -> Result<Vec<Option<Bytes>>, StoreError> {
+        validate_keys(&keys)?;
+        let database = self.state.database.read().clone()?;
+        read_records(database, keys).await
+    }
+
+    async fn insert_if_absent(&self, entries: Vec<Entry>) -> Result<Vec<Bytes>, StoreError> {
+        self.submit_request(entries, WriteRequest::Insert).await
+    }
+
+    async fn erase(&self, entries: Vec<Entry>) -> Result<Vec<Option<Bytes>>, StoreError> {
+        self.submit_request(entries, WriteRequest::Erase).await
+    }
+
+    fn is_ready(&self) -> bool {
+        self.state.is_writable.load(Ordering::Relaxed)
+    }
+
+    fn get_metrics(&self) -> StoreMetrics {
+        self.state.metrics.lock().clone()
+    }
+
+    async fn shutdown(&self) {
+        if let Some(thread) = self.stop_writer() {
+            // The panic hook has already reported a panic of the thread.
+            let _ = tokio::task::spawn_blocking(move || thread.join()).await;
+        }
+    }
+}
+
+impl Drop for RocksStore {
+    fn drop(&mut self) {
+        if let Some(thread) = self.stop_writer() {
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! The embedded store's writer thread: group commit, and recovery from write errors.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::oneshot;
+
+use super::directory::has_space_for_recovery;
+use super::watermark::read_watermark;
+use super::{Database, Durability, RocksConfig};
+use crate::{Entry, StoreError, StoreMetrics};
+
+/// A group takes no further request once it has this many entries.
+const MAX_GROUP_ENTRIES: usize = 4096;
+const REOPEN_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(super) type ReplySender<T> = oneshot::Sender<Result<Vec<T>, StoreError>>;
+
+pub(super) enum WriteRequest {
+    Insert(Vec<Entry>, ReplySender<Bytes>),
+    Erase(Vec<Entry>, ReplySender<Option<Bytes>>),
+}
+
+/// The state that the writer thread publishes.
+pub(super) struct SharedState {
+    /// The open database, or the reason why it is closed.
+    pub(super) database: RwLock<Result<Arc<Database>, StoreError>>,
+    pub(super) is_writable: AtomicBool,
+    pub(super) metrics: Mutex<StoreMetrics>,
+}
+
+/// Requests of one kind, concatenated so that they share one batched lookup.
+#[derive(Default)]
+struct MergedRequests<T> {
+    entries: Vec<Entry>,
+    /// The entry count and the reply channel of each request.
+    replies: Vec<(usize, ReplySender<T>)>,
+}
+
+impl<T> MergedRequests<T> {
+    fn push(&mut self, entries: Vec<Entry>, reply: ReplySender<T>) {
+        self.replies.push((entries.len(), reply));
+        self.entries.extend(entries);
+    }
+
+    fn send_replies(self, result: Result<Vec<T>, StoreError>) {
+        let mut result = result.map(Vec::into_iter);
+        for (entry_count, reply) in self.replies {
+            // The caller may have dropped its future.
+            let _ = reply.send(match &mut result {
+                Ok(values) => Ok(values.take(entry_count).collect()),
+                Err(error) => Err(error.clone()),
+            });
+        }
+    }
+}
+
+/// The requests that share one sync. They are concurrent, so any order among them is linearizable.
+#[derive(Default)]
+struct CommitGroup {
+    inserts: MergedRequests<Bytes>,
+    erasures: MergedRequests<Option<Bytes>>,
+}
+
+impl CommitGroup {
+    fn collect_requests(requests: impl Iterator<Item = WriteRequest>) -> Self {
+        let mut group = Self::default();
+        for request in requests {
+            match request {
+                WriteRequest::Insert(entries, reply) => group.inserts.push(entries, reply),
+                WriteRequest::Erase(entries, reply) => group.erasures.push(entries, reply),
+            }
+            if group.inserts.entries.len() + group.erasures.entries.len() >= MAX_GROUP_ENTRIES {
+                break;
+            }
+        }
+        group
+    }
+}
+
+struct WriteFailure {
+    error: StoreError,
+    next_reopen_time: Instant,
+}
+
+pub(super) struct Writer {
+    config: RocksConfig,
+    state: Arc<SharedState>,
+    /// Set from a failed commit until the database has been reopened. The failed write may be in
+    /// the log without being in the memtable, so a further insert could give its key two values.
+    failure: Option<WriteFailure>,
+}
+
+impl Writer {
+    pub(super) fn new(config: RocksConfig, state: Arc<SharedState>) -> Self {
+        Self { config, state, failure: None }
+    }
+
+    /// Serves `requests` until their sender is dropped, then closes the database.
+    pub(super) fn serve_requests(mut self, requests: &Receiver<WriteRequest>) {
+        loop {
+            match requests.recv_timeout(REOPEN_INTERVAL) {
+                Ok(request) => {
+                    let queued_requests = std::iter::once(request).chain(requests.try_iter());
+                    self.serve_group(CommitGroup::collect_requests(queued_requests));
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+            if let Some(failure) =
+                self.failure.take_if(|failure| failure.next_reopen_time <= Instant::now())
+            {
+                self.reopen_database(failure.error);
+            }
+        }
+        self.state.is_writable.store(false, Ordering::Relaxed);
+        self.close_database(StoreError::ShutDown);
+    }
+
+    fn serve_group(&mut self, group: CommitGroup) {
+        let (insert_result, erase_result) = match self.commit_group(&group) {
+            Ok((inserted_values, erased_values)) => (Ok(inserted_values), Ok(erased_values)),
+            Err(error) => (Err(error.clone()), Err(error)),
+        };
+        group.inserts.send_replies(insert_result);
+        group.erasures.send_replies(erase_result);
+    }
+
+    fn commit_group(
+        &mut self,
+        group: &CommitGroup,
+    ) -> Result<(Vec<Bytes>, Vec<Option<Bytes>>), StoreError> {
+        let database = self.state.database.read().clone()?;
+        let mut batch = database.create_batch();
+        let values = (
+            batch.insert_if_absent(&group.inserts.entries)?,
+            batch.erase(&group.erasures.entries)?,
+        );
+        let record_count = batch.get_changed_record_count();
+        if record_count == 0 {
+            // Every visible value is already durable.
+            return Ok(values);
+        }
+        if let Some(failure) = &self.failure {
+            return Err(failure.error.clone());
+        }
+        let start_time = Instant::now();
+        if let Err(error) = batch.commit(Durability::Synced) {
+            tracing::error!(%error, "commit failed; writes fail until the record store is reopened");
+            self.state.metrics.lock().failed_sync_count += 1;
+            self.record_failure(error.clone());
+            return Err(error);
+        }
+        self.state.metrics.lock().record_sync(start_time.elapsed(), record_count);
+        Ok(values)
+    }
+
+    fn record_failure(&mut self, error: StoreError) {
+        self.state.is_writable.store(false, Ordering::Relaxed);
+        let next_reopen_time = Instant::now() + REOPEN_INTERVAL;
+        self.failure = Some(WriteFailure { error, next_reopen_time });
+    }
+
+    /// Runs crash recovery, which makes the failed write either durable or absent. Retrying the
+    /// sync instead is unsafe: Linux marks the pages of a failed sync as clean.
+    fn reopen_database(&mut self, previous_error: StoreError) {
+        // While the disk is full a reopen would fail, and the open database still serves reads.
+        if matches!(has_space_for_recovery(&self.config.directory), Ok(false)) {
+            return self.record_failure(previous_error);
+        }
+        self.close_database(previous_error.clone());
+        // A missing directory, such as an unmounted volume, must not become a new empty store.
+        let result =
+            read_watermark(&self.config.directory).and_then(|_| Database::open(&self.config, &[]));
+        match result {
+            Ok(database) => {
+                *self.state.database.write() = Ok(Arc::new(database));
+                self.state.is_writable.store(true, Ordering::Relaxed);
+                tracing::info!("reopened the record store");
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot reopen the record store");
+                self.record_failure(previous_error);
+            }
+        }
+    }
+
+    fn close_database(&self, reason: StoreError) {
+        let previous = std::mem::replace(&mut *self.state.database.write(), Err(reason));
+        let Ok(mut database) = previous else { return };
+        // Reads in progress hold references, and the directory stays locked until the last drop.
+        while let Err(shared_database) = Arc::try_unwrap(database) {
+            database = shared_database;
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+}

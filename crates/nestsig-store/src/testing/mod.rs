@@ -1,0 +1,20 @@
+//! The conformance suite and the load generator for any [`RecordStore`](crate::RecordStore).
+
+mod benchmark;
+mod conformance;
+
+pub use benchmark::{BenchmarkOptions, BenchmarkReport, run_benchmark};
+pub use conformance::run_conformance_suite;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::Entry;
+
+/// Returns the pseudorandom 200-byte record number `index`: a key of 32 hexadecimal digits and an
+/// incompressible value.
+pub fn generate_entry(index: u64) -> Entry {
+    let mut random_bytes = [0; 16 + 168];
+    ChaCha8Rng::seed_from_u64(index).fill_bytes(&mut random_bytes);
+    let (key, value) = random_bytes.split_at(16);
+    Entry::new(hex::encode(key), value.to_vec())
+}

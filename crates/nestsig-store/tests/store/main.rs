@@ -1,0 +1,9 @@
+//! Tests of the record stores through their public interface.
+#![expect(clippy::unwrap_used, reason = "test helpers panic on failure")]
+
+mod backup;
+mod erasure;
+mod io_faults;
+mod recovery;
+mod rocks;
+mod support;
