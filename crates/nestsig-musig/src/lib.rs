@@ -29,6 +29,8 @@ mod session;
 mod signer;
 mod top;
 mod tweak;
+#[cfg(test)]
+mod vector_tests;
 mod verification;
 
 pub use derivation::{SessionKey, derive_keys};

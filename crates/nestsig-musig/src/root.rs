@@ -136,7 +136,7 @@ fn set_nonce_point<const INDEX: usize>(session: &mut RootSession<'_>, point: Poi
 }
 
 /// BIP-327 `GetSessionValues`.
-fn compute_challenges(sessions: &mut [Result<RootSession<'_>>]) {
+pub(crate) fn compute_challenges(sessions: &mut [Result<RootSession<'_>>]) {
     update_batch(
         sessions,
         |RootSession { key, message, nonce, values, .. }| {
