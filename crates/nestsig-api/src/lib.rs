@@ -1,1 +1,14 @@
-//! The coordinator's gRPC and HTTP servers.
+//! The coordinator's gRPC and HTTP/JSON servers.
+//!
+//! Both transports decode into the protobuf request types. From there they share one path:
+//! authorization, admission, conversion into a [`nestsig_node::coordinator::call::Call`], and the sink.
+
+mod clients;
+mod convert;
+mod grpc;
+mod http;
+mod server;
+mod service;
+mod stream;
+
+pub use service::{Api, MAX_PENDING_CALL_COUNT, MAX_PENDING_POLL_COUNT};
