@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use nestsig_tls::{CredentialFiles, Credentials};
 use serde::{Deserialize, Serialize};
 
 /// The contents of `cluster.json`. A client needs only `coordinators` and `client_tls`.
@@ -41,6 +42,14 @@ pub struct ClientTls {
     pub certificate: PathBuf,
     /// The client's private key.
     pub key: PathBuf,
+}
+
+impl ClientTls {
+    /// Reads and checks the PEM files.
+    pub fn load_credentials(&self) -> nestsig_tls::Result<Credentials> {
+        let Self { ca, certificate, key } = self.clone();
+        Credentials::load(&CredentialFiles { ca, certificate, key })
+    }
 }
 
 /// One process of a cluster.

@@ -1,5 +1,42 @@
 //! The Rust client of nestsig.
+//!
+//! A [`Client`] batches concurrent calls over one gRPC stream per coordinator. If a coordinator
+//! fails, it repeats each call under the same ID on another one, within the call's deadline.
+//!
+//! ```no_run
+//! use nestsig_client::{Client, ClusterFile, SignRequest};
+//!
+//! # async fn sign_payment() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(&ClusterFile::load("cluster.json")?).await?;
+//! let request = SignRequest {
+//!     session_id: "payment-1".into(),
+//!     tree: "custody".into(),
+//!     channel: Some(7),
+//!     message: vec![0xab; 32].into(),
+//!     ..SignRequest::default()
+//! };
+//! let session = client.sign(request).await?;
+//! assert_eq!(session.signature().len(), 64);
+//! # Ok(())
+//! # }
+//! ```
 
+mod client;
 mod cluster;
+mod connection;
+mod dispatcher;
+mod driver;
+mod watcher;
 
+pub use bytes::Bytes;
+pub use client::{Client, ClientOptions, ConnectError};
 pub use cluster::{ClientTls, ClusterFile, ClusterFileError, CoordinatorUrls, Process, Role};
+pub use nestsig_proto::v1::call::Request;
+pub use nestsig_proto::v1::reply::Response;
+pub use nestsig_proto::v1::{
+    ChildStatus, CoordinatorStatus, CounterpartySignRequest, Culprit, Erasure, Error, ErrorCode,
+    FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest, GetStatusRequest, Key,
+    NonceEpoch, NonceRequest, NonceState, NonceStatus, ReplicaStatus, Reservation,
+    ReserveNonceRequest, Session, SessionRequest, SignRequest, Taproot, TreeStatus,
+};
+pub use watcher::NonceWatcher;

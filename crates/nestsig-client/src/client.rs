@@ -1,0 +1,254 @@
+//! The client's public interface.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use nestsig_proto::limits::MAX_REQUEST_BYTES;
+use nestsig_tls::Credentials;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use crate::connection::{CALL_OVERHEAD_BYTES, Connector};
+use crate::dispatcher::{Callback, MAX_COORDINATOR_COUNT};
+use crate::driver::Driver;
+use crate::{
+    ClientTls, ClusterFile, CoordinatorStatus, CounterpartySignRequest, Erasure, Error, ErrorCode,
+    FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest, GetStatusRequest, Key,
+    NonceEpoch, NonceRequest, NonceStatus, Request, Reservation, ReserveNonceRequest, Response,
+    Session, SessionRequest, SignRequest, Taproot,
+};
+
+/// How many calls of one batch method are in progress at once.
+const BATCH_CONCURRENCY: usize = 512;
+
+type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The settings of a [`Client`].
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// A coordinator that leaves a heartbeat unanswered for this long loses its calls to the
+    /// others, and gets no new ones until it answers. It must exceed the round-trip time.
+    pub silence_timeout: Duration,
+    /// Calls beyond this many unanswered ones fail with `overloaded`.
+    pub max_pending_call_count: u32,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { silence_timeout: Duration::from_millis(200), max_pending_call_count: 1 << 19 }
+    }
+}
+
+/// Why a [`Client`] could not be created.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages document the variants")]
+pub enum ConnectError {
+    #[error("coordinators: expected 1 to {MAX_COORDINATOR_COUNT} entries, got {0}")]
+    CoordinatorCount(usize),
+    #[error("grpc_url: expected https://HOST:PORT, got {0:?}")]
+    InvalidUrl(String),
+    #[error("cannot load client_tls")]
+    Credentials(#[from] nestsig_tls::Error),
+    #[error("no coordinator is reachable: {}", .0.join("; "))]
+    Unreachable(Vec<String>),
+}
+
+/// A connection to all coordinators of a cluster. Clones share it.
+///
+/// An error whose code [is a rejection](ErrorCode::is_rejection) means that no coordinator started
+/// the call. If one may have, and none confirmed a result, the code is `OutcomeUnknown`.
+#[derive(Clone)]
+pub struct Client {
+    submissions: mpsc::UnboundedSender<(Request, Callback)>,
+    permits: Arc<Semaphore>,
+    credentials: Credentials,
+}
+
+/// Executes `request` and unwraps the response variant `variant`.
+macro_rules! execute_typed {
+    ($client:ident, $request:expr, $variant:ident) => {
+        match $client.execute_call($request).await? {
+            Response::$variant(response) => Ok(response),
+            _ => Err(create_reply_type_error()),
+        }
+    };
+}
+
+pub(crate) fn create_reply_type_error() -> Error {
+    Error::new(ErrorCode::OutcomeUnknown, "the reply's type does not match the call")
+}
+
+fn create_stopped_error() -> Error {
+    Error::new(ErrorCode::OutcomeUnknown, "the runtime that created the client has stopped")
+}
+
+impl Client {
+    /// Connects with the default options.
+    pub async fn connect(cluster: &ClusterFile) -> Result<Self, ConnectError> {
+        Self::connect_with_options(cluster, &ClientOptions::default()).await
+    }
+
+    /// Returns once any coordinator answers. Tasks on the current Tokio runtime then maintain a
+    /// connection to each coordinator, until the last clone is dropped and no call is pending.
+    pub async fn connect_with_options(
+        cluster: &ClusterFile,
+        options: &ClientOptions,
+    ) -> Result<Self, ConnectError> {
+        if !(1..=MAX_COORDINATOR_COUNT).contains(&cluster.coordinators.len()) {
+            return Err(ConnectError::CoordinatorCount(cluster.coordinators.len()));
+        }
+        let credentials = cluster.client_tls.load_credentials()?;
+        let connectors =
+            cluster.coordinators.iter().map(|urls| Connector::new(&urls.grpc_url, &credentials));
+        let mut driver = Driver::new(connectors.collect::<Result<_, _>>()?, options);
+        driver.wait_for_connection().await?;
+        let (submissions, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(driver.run(receiver));
+        let permits = Arc::new(Semaphore::new(options.max_pending_call_count as usize));
+        Ok(Self { submissions, permits, credentials })
+    }
+
+    /// Uses the PEM files in `tls` for all later connections, after a certificate rotation.
+    pub fn reload_credentials(&self, tls: &ClientTls) -> Result<(), ConnectError> {
+        self.credentials.replace(&tls.load_credentials()?);
+        Ok(())
+    }
+
+    /// Starts any call, from any thread. `callback` runs once, and must neither block nor panic.
+    pub fn submit_call(
+        &self,
+        request: Request,
+        callback: impl FnOnce(Result<Response>) + Send + 'static,
+    ) {
+        // The coordinator would close the stream, which the other calls share.
+        let size = request.encoded_len() + CALL_OVERHEAD_BYTES;
+        if size > MAX_REQUEST_BYTES {
+            let message =
+                format!("request: expected at most {MAX_REQUEST_BYTES} bytes, got {size}");
+            return callback(Err(Error::new(ErrorCode::InvalidRequest, message)));
+        }
+        let Ok(permit) = self.permits.clone().try_acquire_owned() else {
+            let message = "the client has reached its max_pending_call_count";
+            return callback(Err(Error::new(ErrorCode::Overloaded, message)));
+        };
+        let callback: Callback = Box::new(move |result| {
+            drop(permit);
+            callback(result);
+        });
+        if let Err(mpsc::error::SendError((_, callback))) =
+            self.submissions.send((request, callback))
+        {
+            callback(Err(create_stopped_error()));
+        }
+    }
+
+    /// Executes any call. Dropping the future does not cancel it.
+    pub async fn execute_call(&self, request: Request) -> Result<Response> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_call(request, move |result| drop(sender.send(result)));
+        receiver.await.unwrap_or_else(|_| Err(create_stopped_error()))
+    }
+
+    /// Returns the key that `tree`, `channel` and `taproot` select.
+    pub async fn get_key(
+        &self,
+        tree: &str,
+        channel: Option<u32>,
+        taproot: Option<Taproot>,
+    ) -> Result<Key> {
+        let request = GetKeyRequest { tree: tree.into(), channel, taproot };
+        execute_typed!(self, Request::GetKey(request), Key)
+    }
+
+    /// Returns the key of `tree` in the 2-of-2 of `channel`.
+    pub async fn get_funding_key(&self, tree: &str, channel: u32) -> Result<FundingKey> {
+        let request = GetFundingKeyRequest { tree: tree.into(), channel: Some(channel) };
+        execute_typed!(self, Request::GetFundingKey(request), FundingKey)
+    }
+
+    /// Signs a message, or repeats the recorded outcome of the session ID.
+    pub async fn sign(&self, request: SignRequest) -> Result<Session> {
+        execute_typed!(self, Request::Sign(request), Session)
+    }
+
+    /// Signs as one of two BIP-327 signers, or repeats the recorded outcome of the session ID.
+    pub async fn sign_with_counterparty(
+        &self,
+        request: CounterpartySignRequest,
+    ) -> Result<Session> {
+        execute_typed!(self, Request::SignWithCounterparty(request), Session)
+    }
+
+    /// Returns the recorded outcome of a session.
+    pub async fn get_session(&self, session_id: &str) -> Result<Session> {
+        let request = SessionRequest { session_id: session_id.into(), timeout_ms: None };
+        execute_typed!(self, Request::GetSession(request), Session)
+    }
+
+    /// Replaces the result of a session with a tombstone.
+    pub async fn erase_session(&self, session_id: &str) -> Result<Erasure> {
+        let request = SessionRequest { session_id: session_id.into(), timeout_ms: None };
+        execute_typed!(self, Request::EraseSession(request), Erasure)
+    }
+
+    /// Reserves a nonce for a counterparty session, or repeats the recorded reservation.
+    pub async fn reserve_nonce(
+        &self,
+        nonce_id: &str,
+        tree: &str,
+        channel: u32,
+    ) -> Result<Reservation> {
+        let (nonce_id, tree, channel) = (nonce_id.into(), tree.into(), Some(channel));
+        let request = ReserveNonceRequest { nonce_id, tree, channel, timeout_ms: None };
+        execute_typed!(self, Request::ReserveNonce(request), Reservation)
+    }
+
+    /// Asks the signers whether they still hold a reserved nonce.
+    pub async fn get_nonce(&self, nonce_id: &str) -> Result<NonceStatus> {
+        let request = NonceRequest { nonce_id: nonce_id.into(), timeout_ms: None };
+        execute_typed!(self, Request::GetNonce(request), NonceStatus)
+    }
+
+    /// Discards a reserved nonce, unless a session consumed it.
+    pub async fn release_nonce(&self, nonce_id: &str) -> Result<NonceStatus> {
+        let request = NonceRequest { nonce_id: nonce_id.into(), timeout_ms: None };
+        execute_typed!(self, Request::ReleaseNonce(request), NonceStatus)
+    }
+
+    /// Reserves one nonce per `(nonce_id, channel)`. The results are independent and in order.
+    pub async fn reserve_nonces(
+        &self,
+        tree: &str,
+        reservations: Vec<(String, u32)>,
+    ) -> Vec<Result<Reservation>> {
+        execute_batch(reservations, |(nonce_id, channel)| async move {
+            self.reserve_nonce(&nonce_id, tree, channel).await
+        })
+        .await
+    }
+
+    /// Queries many reservations. The results are independent and in order.
+    pub async fn get_nonces(&self, nonce_ids: Vec<String>) -> Vec<Result<NonceStatus>> {
+        execute_batch(nonce_ids, |nonce_id| async move { self.get_nonce(&nonce_id).await }).await
+    }
+
+    /// Releases many reservations. The results are independent and in order.
+    pub async fn release_nonces(&self, nonce_ids: Vec<String>) -> Vec<Result<NonceStatus>> {
+        execute_batch(nonce_ids, |nonce_id| async move { self.release_nonce(&nonce_id).await })
+            .await
+    }
+
+    /// Returns or long-polls a tree's nonce epoch. [`NonceWatcher`](crate::NonceWatcher) uses it.
+    pub async fn get_nonce_epoch(&self, request: GetNonceEpochRequest) -> Result<NonceEpoch> {
+        execute_typed!(self, Request::GetNonceEpoch(request), NonceEpoch)
+    }
+
+    /// Returns the health of the caller's trees, as the first healthy coordinator sees it.
+    pub async fn get_status(&self) -> Result<CoordinatorStatus> {
+        execute_typed!(self, Request::GetStatus(GetStatusRequest {}), CoordinatorStatus)
+    }
+}
+
+async fn execute_batch<T, F: Future>(items: Vec<T>, execute: impl Fn(T) -> F) -> Vec<F::Output> {
+    stream::iter(items).map(execute).buffered(BATCH_CONCURRENCY).collect().await
+}

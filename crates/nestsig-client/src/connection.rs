@@ -1,0 +1,88 @@
+//! The stream to one coordinator, reopened whenever it fails.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::{StreamExt, stream};
+use nestsig_proto::limits::MAX_REQUEST_BYTES;
+use nestsig_proto::v1::coordinator_client::CoordinatorClient;
+use nestsig_proto::v1::{Call, CallBatch, ReplyBatch};
+use nestsig_tls::{Credentials, Target};
+use prost::Message;
+use tonic::Status;
+use tonic::transport::Uri;
+
+use crate::ConnectError;
+
+/// An upper bound on the bytes that a batch adds to one encoded request.
+pub(crate) const CALL_OVERHEAD_BYTES: usize = 16;
+/// The status of 10,000 trees exceeds tonic's default of 4 MiB.
+const MAX_REPLY_BATCH_BYTES: usize = 256 * 1024 * 1024;
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) enum Event {
+    /// A stream is open and takes calls through this sender.
+    Opened(UnboundedSender<Vec<Call>>),
+    Replies(ReplyBatch),
+    /// The stream failed, or could not be opened, for this reason.
+    Closed(String),
+}
+
+pub(crate) struct Connector {
+    url: String,
+    target: Target,
+    credentials: Credentials,
+}
+
+impl Connector {
+    pub(crate) fn new(url: &str, credentials: &Credentials) -> Result<Self, ConnectError> {
+        let uri = url.parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("https"));
+        let address = uri
+            .and_then(|uri| Some(format!("{}:{}", uri.host()?, uri.port_u16().unwrap_or(443))))
+            .ok_or_else(|| ConnectError::InvalidUrl(url.into()))?;
+        Ok(Self {
+            url: url.into(),
+            target: Target::for_host(&address),
+            credentials: credentials.clone(),
+        })
+    }
+
+    pub(crate) async fn maintain_stream(self, emit: impl Fn(Event) + Sync) {
+        loop {
+            let Err(status) = self.run_stream(&emit).await;
+            let causes =
+                std::iter::successors(std::error::Error::source(&status), |error| error.source());
+            let reason = causes.last().map_or_else(|| status.message().into(), ToString::to_string);
+            emit(Event::Closed(format!("{}: {reason}", self.url)));
+            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    async fn run_stream(&self, emit: &impl Fn(Event)) -> Result<Infallible, Status> {
+        let endpoint = nestsig_tls::create_endpoint();
+        let channel = nestsig_tls::create_channel(&self.credentials, self.target.clone(), endpoint);
+        let mut client =
+            CoordinatorClient::new(channel).max_decoding_message_size(MAX_REPLY_BATCH_BYTES);
+        let (sender, receiver) = unbounded();
+        // The answer to this first heartbeat marks the coordinator as connected.
+        let batches = stream::iter([CallBatch::default()])
+            .chain(receiver.flat_map(|calls| stream::iter(split_batches(calls))));
+        let mut replies = client.stream_calls(batches).await?.into_inner();
+        emit(Event::Opened(sender));
+        while let Some(batch) = replies.message().await? {
+            emit(Event::Replies(batch));
+        }
+        Err(Status::unavailable("the coordinator closed the stream"))
+    }
+}
+
+/// Halves `calls` until each batch fits in [`MAX_REQUEST_BYTES`].
+fn split_batches(calls: Vec<Call>) -> Vec<CallBatch> {
+    let mut batch = CallBatch { calls };
+    if batch.calls.len() <= 1 || batch.encoded_len() <= MAX_REQUEST_BYTES {
+        return vec![batch];
+    }
+    let second_half = batch.calls.split_off(batch.calls.len() / 2);
+    [batch.calls, second_half].into_iter().flat_map(split_batches).collect()
+}

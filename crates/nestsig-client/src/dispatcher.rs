@@ -1,0 +1,345 @@
+//! Routes calls to coordinators and fails over, without I/O or a clock.
+//!
+//! A call is repeated only on evidence against a *coordinator*: its connection closed, it stopped
+//! answering heartbeats, or it answered `overloaded` or `outcome_unknown`. A call that is merely
+//! slow, for example because a leaf is down, is never repeated, since that would multiply the
+//! load on every signer.
+
+use std::time::{Duration, Instant};
+
+use nestsig_proto::limits::{DEFAULT_TIMEOUT_MS, DEFAULT_WAIT_MS, MIN_TIMEOUT_MS};
+use nestsig_proto::v1::{Call, ReplyBatch};
+use rustc_hash::FxHashMap;
+
+use crate::{ClientOptions, Error, ErrorCode, Request, Response};
+
+/// The most coordinators of one client: a set of them is a `u32` bit mask.
+pub(crate) const MAX_COORDINATOR_COUNT: usize = 32;
+/// The interval at which the driver must call [`Dispatcher::handle_tick`].
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a coordinator is avoided after `overloaded` or `outcome_unknown`.
+const BACKOFF: Duration = Duration::from_millis(100);
+/// A coordinator answers by the deadline, so its answer may arrive slightly after it.
+const DEADLINE_GRACE: Duration = Duration::from_millis(500);
+/// The interval between scans for calls past their deadline.
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) type Callback = Box<dyn FnOnce(Result<Response, Error>) + Send>;
+
+struct PendingCall {
+    request: Request,
+    callback: Callback,
+    deadline: Instant,
+    /// The coordinators that owe a reply.
+    sent_to: u32,
+    /// The coordinators that answered `overloaded` or `outcome_unknown`. They are not asked again.
+    declined_by: u32,
+    /// Set once a coordinator may have started the call. A later rejection then proves nothing.
+    unknown_outcome: Option<Error>,
+}
+
+#[derive(Default)]
+struct Coordinator {
+    is_connected: bool,
+    is_draining: bool,
+    is_silent: bool,
+    /// Whether a batch arrived since the last tick.
+    has_replied: bool,
+    /// Counting ticks, not time, keeps a pause of the client from implicating a coordinator.
+    silent_tick_count: u32,
+    backoff_until: Option<Instant>,
+    outbox: Vec<Call>,
+    needs_heartbeat: bool,
+}
+
+/// A coordinator's fitness for new calls, best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    Healthy,
+    Overloaded,
+    Silent,
+    Unavailable,
+}
+
+impl Coordinator {
+    fn get_health(&self, now: Instant) -> Health {
+        if !self.is_connected || self.is_draining {
+            Health::Unavailable
+        } else if self.is_silent {
+            Health::Silent
+        } else if self.backoff_until.is_some_and(|until| now < until) {
+            Health::Overloaded
+        } else {
+            Health::Healthy
+        }
+    }
+}
+
+pub(crate) struct Dispatcher {
+    silence_timeout: Duration,
+    coordinators: Vec<Coordinator>,
+    calls: FxHashMap<u64, Box<PendingCall>>,
+    next_tag: u64,
+    /// Advances with each flush, so that whole batches are spread over the coordinators.
+    rotation: usize,
+    next_expiry_scan: Instant,
+    last_connection_error: String,
+}
+
+impl Dispatcher {
+    pub(crate) fn new(coordinator_count: usize, options: &ClientOptions, now: Instant) -> Self {
+        Self {
+            silence_timeout: options.silence_timeout,
+            coordinators: (0..coordinator_count).map(|_| Coordinator::default()).collect(),
+            calls: FxHashMap::default(),
+            next_tag: 0,
+            rotation: 0,
+            next_expiry_scan: now,
+            last_connection_error: String::new(),
+        }
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub(crate) fn submit_call(&mut self, mut request: Request, callback: Callback, now: Instant) {
+        let tag = self.next_tag;
+        self.next_tag += 1;
+        let deadline = now + get_timeout(&mut request);
+        let call = PendingCall {
+            request,
+            callback,
+            deadline,
+            sent_to: 0,
+            declined_by: 0,
+            unknown_outcome: None,
+        };
+        let index = self.select_coordinator(&call, Health::Silent, now);
+        let call = self.calls.entry(tag).or_insert(Box::new(call));
+        if let Some(index) = index {
+            enqueue_call(&mut self.coordinators, index, tag, call);
+        }
+    }
+
+    /// Handles a batch from the coordinator at `index`. The first one marks it as connected.
+    pub(crate) fn handle_replies(&mut self, index: usize, batch: ReplyBatch, now: Instant) {
+        let coordinator = &mut self.coordinators[index];
+        let was_unresponsive = coordinator.get_health(now) >= Health::Silent;
+        coordinator.is_connected = true;
+        coordinator.is_draining = batch.draining;
+        coordinator.is_silent = false;
+        coordinator.has_replied = true;
+        coordinator.silent_tick_count = 0;
+        if batch.draining {
+            self.last_connection_error = "the coordinator is shutting down".into();
+        }
+        for reply in batch.replies {
+            match reply.response {
+                Some(Response::Error(error)) => self.handle_error(index, reply.tag, error, now),
+                Some(response) => self.finish_call(reply.tag, Ok(response)),
+                None => self.finish_call(reply.tag, Err(crate::client::create_reply_type_error())),
+            }
+        }
+        if was_unresponsive && !batch.draining {
+            self.resend_unassigned_calls(now);
+        }
+    }
+
+    pub(crate) fn handle_disconnection(&mut self, index: usize, reason: String, now: Instant) {
+        if std::mem::take(&mut self.coordinators[index]).is_connected {
+            for call in self.calls.values_mut().filter(|call| call.sent_to & (1 << index) != 0) {
+                call.sent_to &= !(1 << index);
+                call.unknown_outcome
+                    .get_or_insert_with(|| Error::new(ErrorCode::OutcomeUnknown, &reason));
+            }
+            self.resend_unassigned_calls(now);
+        }
+        self.last_connection_error = reason;
+    }
+
+    pub(crate) fn handle_tick(&mut self, now: Instant) {
+        let mut has_new_silence = false;
+        for coordinator in &mut self.coordinators {
+            if std::mem::take(&mut coordinator.has_replied)
+                || !coordinator.is_connected
+                || coordinator.is_silent
+            {
+                continue;
+            }
+            coordinator.needs_heartbeat |= coordinator.silent_tick_count == 0;
+            coordinator.is_silent =
+                TICK_INTERVAL * coordinator.silent_tick_count >= self.silence_timeout;
+            coordinator.silent_tick_count += 1;
+            has_new_silence |= coordinator.is_silent;
+        }
+        if has_new_silence {
+            self.resend_unassigned_calls(now);
+        }
+        if now >= self.next_expiry_scan {
+            self.next_expiry_scan = now + EXPIRY_INTERVAL;
+            self.expire_calls(now);
+        }
+    }
+
+    /// Passes each coordinator's queued calls to `send`. An empty list is a heartbeat.
+    pub(crate) fn flush_outboxes(&mut self, mut send: impl FnMut(usize, Vec<Call>)) {
+        for (index, coordinator) in self.coordinators.iter_mut().enumerate() {
+            if std::mem::take(&mut coordinator.needs_heartbeat) {
+                send(index, Vec::new());
+            }
+            if !coordinator.outbox.is_empty() {
+                self.rotation = index + 1;
+                send(index, std::mem::take(&mut coordinator.outbox));
+            }
+        }
+    }
+
+    fn handle_error(&mut self, index: usize, tag: u64, error: Error, now: Instant) {
+        let Some(call) = self.calls.get_mut(&tag) else { return };
+        let code = error.code();
+        if !code.is_rejection() && code != ErrorCode::OutcomeUnknown {
+            return self.finish_call(tag, Err(error));
+        }
+        call.sent_to &= !(1 << index);
+        let is_outstanding = call.sent_to != 0;
+        if code == ErrorCode::OutcomeUnknown {
+            call.unknown_outcome = Some(error.clone());
+        }
+        let final_error = call.unknown_outcome.clone().unwrap_or(error);
+        if code == ErrorCode::Overloaded && self.coordinators[index].is_draining {
+            // Without another coordinator, the call waits for this one to restart.
+            self.resend_call(tag, Health::Silent, now);
+            return;
+        }
+        if matches!(code, ErrorCode::Overloaded | ErrorCode::OutcomeUnknown) {
+            call.declined_by |= 1 << index;
+            self.coordinators[index].backoff_until = Some(now + BACKOFF);
+            // In a general overload no coordinator is healthy, so nothing is repeated.
+            if self.resend_call(tag, Health::Healthy, now) {
+                return;
+            }
+        }
+        if !is_outstanding {
+            self.finish_call(tag, Err(final_error));
+        }
+    }
+
+    fn finish_call(&mut self, tag: u64, result: Result<Response, Error>) {
+        if let Some(call) = self.calls.remove(&tag) {
+            (call.callback)(result);
+        }
+    }
+
+    /// Repeats, oldest first, every call that no responsive coordinator is working on.
+    fn resend_unassigned_calls(&mut self, now: Instant) {
+        let responsive_mask = (self.coordinators.iter().enumerate())
+            .filter(|(_, coordinator)| !coordinator.is_silent)
+            .fold(0, |mask, (index, _)| mask | (1 << index));
+        let mut unassigned: Vec<_> = (self.calls.iter())
+            .filter(|(_, call)| call.sent_to & responsive_mask == 0)
+            .map(|(tag, call)| {
+                (*tag, if call.sent_to == 0 { Health::Silent } else { Health::Overloaded })
+            })
+            .collect();
+        unassigned.sort_unstable();
+        for (tag, worst_health) in unassigned {
+            self.resend_call(tag, worst_health, now);
+        }
+    }
+
+    /// Sends a call with its remaining time, and returns whether that was possible.
+    fn resend_call(&mut self, tag: u64, worst_health: Health, now: Instant) -> bool {
+        let index =
+            self.calls.get(&tag).and_then(|call| self.select_coordinator(call, worst_health, now));
+        let (Some(index), Some(call)) = (index, self.calls.get_mut(&tag)) else { return false };
+        let remaining_ms = call.deadline.saturating_duration_since(now).as_millis();
+        let remaining_ms = u32::try_from(remaining_ms).unwrap_or(u32::MAX);
+        if remaining_ms < MIN_TIMEOUT_MS {
+            return false;
+        }
+        set_timeout(&mut call.request, remaining_ms);
+        enqueue_call(&mut self.coordinators, index, tag, call);
+        true
+    }
+
+    fn select_coordinator(
+        &self,
+        call: &PendingCall,
+        worst_health: Health,
+        now: Instant,
+    ) -> Option<usize> {
+        // These answers are one coordinator's view, so successive calls should reach the same one.
+        let is_sticky = matches!(call.request, Request::GetNonceEpoch(_) | Request::GetStatus(_));
+        let first = if is_sticky { 0 } else { self.rotation };
+        let count = self.coordinators.len();
+        (first..first + count)
+            .map(|index| index % count)
+            .filter(|index| (call.sent_to | call.declined_by) & (1 << index) == 0)
+            .map(|index| (index, self.coordinators[index].get_health(now)))
+            .min_by_key(|(_, health)| *health)
+            .and_then(|(index, health)| (health <= worst_health).then_some(index))
+    }
+
+    fn expire_calls(&mut self, now: Instant) {
+        let expired = self.calls.extract_if(|_, call| {
+            now >= call.deadline + if call.sent_to == 0 { Duration::ZERO } else { DEADLINE_GRACE }
+        });
+        for (_, call) in expired {
+            let error = call.unknown_outcome.unwrap_or_else(|| match call.sent_to {
+                0 => Error::new(
+                    ErrorCode::Overloaded,
+                    format!("no coordinator is available: {}", self.last_connection_error),
+                ),
+                _ => {
+                    Error::new(ErrorCode::OutcomeUnknown, "no coordinator answered by the deadline")
+                }
+            });
+            (call.callback)(Err(error));
+        }
+    }
+}
+
+fn enqueue_call(coordinators: &mut [Coordinator], index: usize, tag: u64, call: &mut PendingCall) {
+    call.sent_to |= 1 << index;
+    coordinators[index].outbox.push(Call { tag, request: Some(call.request.clone()) });
+}
+
+fn find_timeout_field(request: &mut Request) -> Option<&mut Option<u32>> {
+    match request {
+        Request::Sign(request) => Some(&mut request.timeout_ms),
+        Request::SignWithCounterparty(request) => Some(&mut request.timeout_ms),
+        Request::GetSession(request) | Request::EraseSession(request) => {
+            Some(&mut request.timeout_ms)
+        }
+        Request::ReserveNonce(request) => Some(&mut request.timeout_ms),
+        Request::GetNonce(request) | Request::ReleaseNonce(request) => {
+            Some(&mut request.timeout_ms)
+        }
+        Request::GetKey(_)
+        | Request::GetFundingKey(_)
+        | Request::GetNonceEpoch(_)
+        | Request::GetStatus(_) => None,
+    }
+}
+
+fn get_timeout(request: &mut Request) -> Duration {
+    let timeout_ms = match request {
+        Request::GetNonceEpoch(poll) if poll.known_epoch.is_some() => {
+            poll.wait_ms.unwrap_or(DEFAULT_WAIT_MS).saturating_add(DEFAULT_TIMEOUT_MS)
+        }
+        _ => find_timeout_field(request).and_then(|field| *field).unwrap_or(DEFAULT_TIMEOUT_MS),
+    };
+    Duration::from_millis(timeout_ms.into())
+}
+
+fn set_timeout(request: &mut Request, timeout_ms: u32) {
+    if let Request::GetNonceEpoch(poll) = request {
+        poll.wait_ms = Some(timeout_ms.saturating_sub(DEFAULT_TIMEOUT_MS));
+    } else if let Some(field) = find_timeout_field(request) {
+        *field = Some(timeout_ms);
+    }
+}
+
+#[cfg(test)]
+mod tests;

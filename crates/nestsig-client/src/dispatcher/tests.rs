@@ -1,0 +1,188 @@
+use std::sync::mpsc;
+
+use nestsig_proto::v1::Reply;
+
+use super::*;
+use crate::{Session, SignRequest};
+
+/// A dispatcher in virtual time, whose coordinators answer heartbeats unless paused.
+struct Scenario {
+    dispatcher: Dispatcher,
+    now: Instant,
+    paused_index: Option<usize>,
+    /// The coordinator index, tag and `timeout_ms` of each call sent.
+    sent: Vec<(usize, u64, Option<u32>)>,
+}
+
+type Outcome = mpsc::Receiver<Result<(), ErrorCode>>;
+
+impl Scenario {
+    fn new(coordinator_count: usize) -> Self {
+        let now = Instant::now();
+        let dispatcher = Dispatcher::new(coordinator_count, &ClientOptions::default(), now);
+        let mut scenario = Self { dispatcher, now, paused_index: None, sent: Vec::new() };
+        (0..coordinator_count)
+            .for_each(|index| scenario.deliver_batch(index, ReplyBatch::default()));
+        scenario
+    }
+
+    fn flush_outboxes(&mut self) {
+        let mut heartbeats = Vec::new();
+        self.dispatcher.flush_outboxes(|index, calls| {
+            heartbeats
+                .extend((calls.is_empty() && self.paused_index != Some(index)).then_some(index));
+            for call in calls {
+                self.sent.push((
+                    index,
+                    call.tag,
+                    *find_timeout_field(&mut call.request.unwrap()).unwrap(),
+                ));
+            }
+        });
+        heartbeats.into_iter().for_each(|index| self.deliver_batch(index, ReplyBatch::default()));
+    }
+
+    fn submit_call(&mut self) -> Outcome {
+        let (sender, receiver) = mpsc::channel();
+        let callback: Callback = Box::new(move |result| {
+            let _ = sender.send(result.map(drop).map_err(|error| error.code()));
+        });
+        self.dispatcher.submit_call(Request::Sign(SignRequest::default()), callback, self.now);
+        self.flush_outboxes();
+        receiver
+    }
+
+    fn deliver_batch(&mut self, index: usize, batch: ReplyBatch) {
+        self.dispatcher.handle_replies(index, batch, self.now);
+        self.flush_outboxes();
+    }
+
+    fn deliver_reply(&mut self, index: usize, tag: u64, result: Result<(), ErrorCode>) {
+        self.deliver_batch(index, build_batch(tag, result));
+    }
+
+    fn close_connection(&mut self, index: usize) {
+        self.dispatcher.handle_disconnection(index, "connection reset".into(), self.now);
+        self.flush_outboxes();
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        let end = self.now + Duration::from_millis(duration_ms);
+        while self.now < end {
+            self.now += TICK_INTERVAL;
+            self.dispatcher.handle_tick(self.now);
+            self.flush_outboxes();
+        }
+    }
+}
+
+fn build_batch(tag: u64, result: Result<(), ErrorCode>) -> ReplyBatch {
+    let response = match result {
+        Ok(()) => Response::Session(Session::default()),
+        Err(code) => Response::Error(Error::new(code, "")),
+    };
+    ReplyBatch { replies: vec![Reply { tag, response: Some(response) }], draining: false }
+}
+
+#[test]
+fn closed_connection_repeats_the_call_with_its_remaining_time() {
+    let mut scenario = Scenario::new(3);
+    let outcome = scenario.submit_call();
+    scenario.advance_time(500);
+    scenario.close_connection(0);
+    assert_eq!(scenario.sent, [(0, 0, None), (1, 0, Some(1500))]);
+    scenario.deliver_reply(1, 0, Ok(()));
+    assert_eq!(outcome.try_recv(), Ok(Ok(())));
+}
+
+#[test]
+fn paused_coordinator_is_avoided_until_it_answers() {
+    let mut scenario = Scenario::new(2);
+    scenario.paused_index = Some(0);
+    let outcome = scenario.submit_call();
+    scenario.advance_time(300);
+    scenario.submit_call();
+    scenario.submit_call();
+    assert_eq!(scenario.sent, [(0, 0, None), (1, 0, Some(1760)), (1, 1, None), (1, 2, None)]);
+
+    scenario.deliver_reply(0, 0, Ok(()));
+    assert_eq!(outcome.try_recv(), Ok(Ok(())));
+    scenario.submit_call();
+    assert_eq!(scenario.sent.last(), Some(&(0, 3, None)));
+}
+
+#[test]
+fn slow_sessions_are_not_repeated() {
+    let mut scenario = Scenario::new(3);
+    for _ in 0..90 {
+        // A tick and a submission share one flush, so the call must not displace the heartbeat.
+        scenario.now += TICK_INTERVAL;
+        scenario.dispatcher.handle_tick(scenario.now);
+        scenario.submit_call();
+    }
+    scenario.deliver_reply(0, 0, Err(ErrorCode::Failed));
+    assert_eq!(scenario.sent.len(), 90);
+}
+
+#[test]
+fn general_overload_stops_repeats() {
+    let mut scenario = Scenario::new(3);
+    let mut answered_count = 0;
+    for _ in 0..100 {
+        let outcome = scenario.submit_call();
+        while let Some(&(index, tag, _)) = scenario.sent.get(answered_count) {
+            answered_count += 1;
+            scenario.deliver_reply(index, tag, Err(ErrorCode::Overloaded));
+        }
+        assert_eq!(outcome.try_recv(), Ok(Err(ErrorCode::Overloaded)));
+    }
+    assert_eq!(scenario.sent.len(), 102);
+}
+
+#[test]
+fn rejection_after_a_lost_call_is_an_unknown_outcome() {
+    let mut scenario = Scenario::new(2);
+    let outcome = scenario.submit_call();
+    scenario.close_connection(0);
+    scenario.deliver_reply(1, 0, Err(ErrorCode::Overloaded));
+    assert_eq!(outcome.try_recv(), Ok(Err(ErrorCode::OutcomeUnknown)));
+}
+
+#[test]
+fn unknown_outcome_is_repeated_only_with_the_minimum_timeout() {
+    let mut scenario = Scenario::new(3);
+    let outcome = scenario.submit_call();
+    scenario.advance_time(1900);
+    scenario.deliver_reply(0, 0, Err(ErrorCode::OutcomeUnknown));
+    scenario.advance_time(20);
+    scenario.deliver_reply(1, 0, Err(ErrorCode::OutcomeUnknown));
+    assert_eq!(scenario.sent, [(0, 0, None), (1, 0, Some(100))]);
+    assert_eq!(outcome.try_recv(), Ok(Err(ErrorCode::OutcomeUnknown)));
+}
+
+#[test]
+fn calls_wait_for_the_only_coordinator_to_restart() {
+    let mut scenario = Scenario::new(1);
+    scenario.submit_call();
+    scenario.deliver_batch(
+        0,
+        ReplyBatch { draining: true, ..build_batch(0, Err(ErrorCode::Overloaded)) },
+    );
+    scenario.submit_call();
+    scenario.close_connection(0);
+    scenario.advance_time(400);
+    scenario.deliver_batch(0, ReplyBatch::default());
+    assert_eq!(scenario.sent, [(0, 0, None), (0, 0, Some(1600)), (0, 1, Some(1600))]);
+}
+
+#[test]
+fn expiry_distinguishes_sent_from_unsent_calls() {
+    let mut scenario = Scenario::new(1);
+    let sent_outcome = scenario.submit_call();
+    scenario.close_connection(0);
+    let unsent_outcome = scenario.submit_call();
+    scenario.advance_time(2100);
+    assert_eq!(sent_outcome.try_recv(), Ok(Err(ErrorCode::OutcomeUnknown)));
+    assert_eq!(unsent_outcome.try_recv(), Ok(Err(ErrorCode::Overloaded)));
+    assert!(scenario.dispatcher.is_idle());
+}
