@@ -4,6 +4,12 @@
 //! and in the seeded simulator. [`machine::StateMachine`] is the interface to both.
 
 pub mod coordinator;
+pub mod enrollment;
+mod hash;
 pub mod machine;
 pub mod outbox;
+pub mod parents;
+pub mod report;
+pub mod signer;
 pub mod wire;
+pub mod witness;

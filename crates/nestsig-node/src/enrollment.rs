@@ -1,0 +1,89 @@
+//! The trees that a node's owner has agreed to take part in.
+
+use std::sync::Arc;
+
+use nestsig_musig::KeyPath;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::report::AuditPublicKey;
+use crate::wire::KeyBytes;
+
+/// A node's membership in one tree.
+#[derive(Clone, Debug)]
+pub struct Enrollment {
+    /// The name by which policies refer to the tree.
+    pub tree_name: String,
+    /// The node's ancestors.
+    pub key_path: KeyPath,
+    /// The key to which the node seals its findings.
+    pub audit_key: AuditPublicKey,
+    /// Whether the node reserves nonces for, and signs with, a BIP-327 counterparty.
+    pub allow_counterparty: bool,
+}
+
+/// Two enrollments have one tree key but disagree. Two key paths under one tree key would defeat
+/// the path commitment.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("enrollments `{first}` and `{second}` have the same tree key, but a different {field}")]
+pub struct EnrollmentConflict {
+    first: String,
+    second: String,
+    field: &'static str,
+}
+
+/// A node's enrollments, at most one per tree key. Clones share their contents.
+#[derive(Clone, Debug, Default)]
+pub struct Enrollments(Arc<Index>);
+
+#[derive(Debug, Default)]
+struct Index {
+    by_tree_key: FxHashMap<KeyBytes, Arc<Enrollment>>,
+    tree_keys_by_name: FxHashMap<String, KeyBytes>,
+    parent_keys: FxHashSet<KeyBytes>,
+}
+
+impl Enrollments {
+    /// Indexes `enrollments`. Those that differ only in name are one tree, known by its first name.
+    pub fn new(enrollments: Vec<Enrollment>) -> Result<Self, EnrollmentConflict> {
+        let mut index = Index::default();
+        for enrollment in enrollments.into_iter().map(Arc::new) {
+            let tree_key = enrollment.key_path.tree_key().to_bytes();
+            index.parent_keys.insert(enrollment.key_path.parent_key().to_bytes());
+            index.tree_keys_by_name.insert(enrollment.tree_name.clone(), tree_key);
+            let first = index.by_tree_key.entry(tree_key).or_insert_with(|| enrollment.clone());
+            let comparisons = [
+                ("key path", first.key_path == enrollment.key_path),
+                ("audit_key", first.audit_key == enrollment.audit_key),
+                ("allow_counterparty", first.allow_counterparty == enrollment.allow_counterparty),
+            ];
+            if let Some((field, _)) = comparisons.into_iter().find(|(_, is_equal)| !is_equal) {
+                let (first, second) = (first.tree_name.clone(), enrollment.tree_name.clone());
+                return Err(EnrollmentConflict { first, second, field });
+            }
+        }
+        Ok(Self(Arc::new(index)))
+    }
+
+    /// Returns the enrollment for `tree_key`.
+    pub fn get(&self, tree_key: &KeyBytes) -> Option<&Arc<Enrollment>> {
+        self.0.by_tree_key.get(tree_key)
+    }
+
+    /// Returns whether the node is a direct child of `parent_key` in some tree.
+    pub fn has_parent(&self, parent_key: &KeyBytes) -> bool {
+        self.0.parent_keys.contains(parent_key)
+    }
+
+    /// Returns the enrollment for `tree_key` unless it forbids the requested counterparty.
+    pub(crate) fn get_for_mode(
+        &self,
+        tree_key: &KeyBytes,
+        has_counterparty: bool,
+    ) -> Option<&Arc<Enrollment>> {
+        self.get(tree_key).filter(|enrollment| enrollment.allow_counterparty || !has_counterparty)
+    }
+
+    pub(crate) fn find_tree_key(&self, tree_name: &str) -> Option<KeyBytes> {
+        self.0.tree_keys_by_name.get(tree_name).copied()
+    }
+}

@@ -1,0 +1,163 @@
+//! Decodes a parent's records and admits or refuses its requests.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+
+use super::failures::UnsealedFailure;
+use super::{ParentItem, Parents, Query, Request};
+use crate::enrollment::Enrollment;
+use crate::machine::LinkId;
+use crate::report::Reason;
+use crate::wire::{
+    ChildRecord, DecodeError, NonceState, NoticeKind, ParentRecord, RequestHeader, SignRequest,
+    decode_frame,
+};
+
+/// Why a node closes a parent's link.
+#[derive(Debug, thiserror::Error)]
+enum LinkError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("expected a hello as the first record")]
+    MissingHello,
+    #[error("membership mismatch: no enrollment is directly under any of its {0} aggregate key(s)")]
+    NotMember(usize),
+    #[error("{actual} requests are unanswered, expected at most {limit}")]
+    TooManyRequests { limit: usize, actual: usize },
+}
+
+impl<T> Parents<T> {
+    pub(super) fn handle_frame(&mut self, now: Instant, link_id: LinkId, frame: Bytes) {
+        let result =
+            decode_frame(frame).try_for_each(|record| self.handle_record(now, link_id, record?));
+        if let Err(error) = result
+            && let Some(link) = self.links.get(&link_id)
+        {
+            let reason = format!("`{}` refuses parent `{}`: {error}", self.name, link.parent_name);
+            self.links_to_close.push((link_id, reason));
+            self.remove_link(link_id);
+        }
+    }
+
+    fn handle_record(
+        &mut self,
+        now: Instant,
+        link_id: LinkId,
+        record: ParentRecord,
+    ) -> Result<(), LinkError> {
+        use ParentRecord::{Cancel, Commit, Hello, Refill, Release, Sign};
+
+        let Some(link) = self.links.get_mut(&link_id) else { return Ok(()) };
+        let limit = self.quotas.limits.max_requests_per_link;
+        if matches!(record, Commit { .. } | Sign(_) | ParentRecord::Query { .. }) {
+            link.request_count += 1;
+        }
+        // A refusal is also unanswered until its report is sealed, so refusals need a bound too.
+        if link.request_count > limit.saturating_mul(2) {
+            return Err(LinkError::TooManyRequests { limit, actual: link.request_count });
+        }
+        let is_overloaded = link.request_count > limit;
+        match record {
+            Hello { parent_keys } => {
+                if !parent_keys.iter().any(|key| self.enrollments.has_parent(key)) {
+                    return Err(LinkError::NotMember(parent_keys.len()));
+                }
+                link.announced_epoch = Some(self.epoch);
+                link.outbox.push(now, &ChildRecord::Hello { key: self.key, epoch: self.epoch });
+                if self.is_draining {
+                    link.send_notice(now, self.epoch, NoticeKind::Draining);
+                }
+            }
+            _ if link.announced_epoch.is_none() => return Err(LinkError::MissingHello),
+            Refill { count, is_urgent } => {
+                link.refills.due_count = link.refills.due_count.saturating_add(count as usize);
+                if is_urgent {
+                    link.refills.urgent_count = link.refills.due_count;
+                    link.must_flush = true;
+                }
+            }
+            Commit { header, is_reserved } => {
+                let account = link.get_account(is_reserved);
+                let is_full = is_overloaded || self.quotas.get_available(account) == 0;
+                match self.check_request(&header, is_reserved, is_full) {
+                    Ok(_) if self.is_draining => {
+                        self.refuse_request(link_id, header, Reason::NonceLost)
+                    }
+                    Ok(enrollment) => {
+                        self.quotas.acquire(account);
+                        let deadline = now + header.timeout;
+                        let request =
+                            Request { header, deadline, enrollment, link: link_id, account };
+                        self.items.push_back(ParentItem::Commit(request));
+                    }
+                    Err(reason) => self.refuse_request(link_id, header, reason),
+                }
+            }
+            Sign(request) => self.admit_signing(now, link_id, request, is_overloaded),
+            ParentRecord::Query { request_id, timeout, nonce_id } => {
+                let key = (link.parent_index, nonce_id);
+                let query = Query { deadline: now + timeout, link: link_id, request_id, key };
+                match self.get_queried_nonce(&query) {
+                    None => self.send_nonce_state(now, query, NonceState::Lost),
+                    Some(_) if is_overloaded => {
+                        self.send_nonce_state(now, query, NonceState::Unknown)
+                    }
+                    Some(_) => self.items.push_back(ParentItem::Query(query)),
+                }
+            }
+            Cancel { attempt_id } => {
+                let account = link.get_account(true);
+                self.cancel_reservation(account, attempt_id);
+            }
+            Release { nonce_id } => {
+                if let Some((account, value)) = self.remove_nonce(link_id, nonce_id) {
+                    self.release_nonce(account, value);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn admit_signing(&mut self, now: Instant, link: LinkId, request: SignRequest, is_full: bool) {
+        let SignRequest { header, nonce_id, context } = request;
+        // The nonce leaves the table before any check, so no outcome lets it be used again.
+        let Some((account, nonce)) = self.remove_nonce(link, nonce_id) else {
+            return self.refuse_request(link, header, Reason::NonceLost);
+        };
+        let has_counterparty = context.selector.counterparty.is_some();
+        let checked = if account.is_reserved && !has_counterparty {
+            Err(Reason::Refused)
+        } else {
+            self.check_request(&header, has_counterparty, is_full)
+        };
+        match checked {
+            Ok(enrollment) => {
+                let deadline = now + header.timeout;
+                let request = Request { header, deadline, enrollment, link, account };
+                self.items.push_back(ParentItem::Sign { request, context, nonce });
+            }
+            Err(reason) => {
+                self.release_nonce(account, nonce);
+                self.refuse_request(link, header, reason);
+            }
+        }
+    }
+
+    fn check_request(
+        &self,
+        header: &RequestHeader,
+        has_counterparty: bool,
+        is_full: bool,
+    ) -> Result<Arc<Enrollment>, Reason> {
+        let enrollment = self.enrollments.get_for_mode(&header.tree_key, has_counterparty);
+        let enrollment = enrollment.ok_or(Reason::Refused)?;
+        if is_full { Err(Reason::QuotaExceeded) } else { Ok(enrollment.clone()) }
+    }
+
+    fn refuse_request(&mut self, link: LinkId, header: RequestHeader, reason: Reason) {
+        let enrollment = self.enrollments.get(&header.tree_key).cloned();
+        self.queue_failure(UnsealedFailure::from_reason(link, header, enrollment, reason));
+    }
+}

@@ -1,0 +1,220 @@
+//! The parent-facing side of a node.
+//!
+//! A signer and a group send records to their parents only through [`Parents`], so a parent's view
+//! of the two is the same by construction.
+
+mod admission;
+mod failures;
+mod link;
+mod nonces;
+mod quota;
+mod request;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Instant;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use self::failures::Failures;
+use self::link::Link;
+pub use self::link::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
+pub use self::quota::ParentLimits;
+use self::quota::Quotas;
+use self::request::ReservationKey;
+pub use self::request::{NonceTicket, ParentItem, Query, RefillCredit, RefillDemand, Request};
+use crate::enrollment::Enrollments;
+use crate::hash::hash_parts;
+use crate::machine::{Action, Event, LinkId, Metric, StateMachine};
+use crate::outbox::MAX_DEFERRAL;
+use crate::wire::{ChildRecord, Epoch, KeyBytes, NonceState, NoticeKind};
+
+/// The links from a node's parents and the nonces issued on them. `T` is what the node keeps per
+/// nonce.
+pub struct Parents<T> {
+    name: Arc<str>,
+    key: KeyBytes,
+    enrollments: Enrollments,
+    rng: ChaCha20Rng,
+    epoch: Epoch,
+    /// Keys the prefixes of reserved nonce IDs.
+    reservation_id_key: [u8; 32],
+    is_draining: bool,
+    links: BTreeMap<LinkId, Link<T>>,
+    links_to_close: Vec<(LinkId, String)>,
+    /// The link that received the latest refill credit, for round-robin service.
+    last_refilled: LinkId,
+    /// A B-tree grows to 500,000 entries without a rehashing pause or a doubled peak.
+    reserved: BTreeMap<ReservationKey, T>,
+    quotas: Quotas,
+    items: VecDeque<ParentItem<T>>,
+    failures: Failures,
+}
+
+impl<T> Parents<T> {
+    /// Creates the parent-facing side of the node `name`, whose key at its parents is `key`.
+    pub fn new(
+        name: Arc<str>,
+        key: KeyBytes,
+        enrollments: Enrollments,
+        limits: ParentLimits,
+        seed: [u8; 32],
+    ) -> Self {
+        let mut rng = ChaCha20Rng::from_seed(hash_parts("nestsig/parents-seed", &[&seed]));
+        Self {
+            name,
+            key,
+            enrollments,
+            epoch: rng.random(),
+            reservation_id_key: rng.random(),
+            rng,
+            is_draining: false,
+            links: BTreeMap::new(),
+            links_to_close: Vec::new(),
+            last_refilled: LinkId(0),
+            reserved: BTreeMap::new(),
+            quotas: Quotas::new(limits),
+            items: VecDeque::new(),
+            failures: Failures::default(),
+        }
+    }
+
+    /// Replaces the enrollments and [`ParentLimits::parent_count`] for later requests.
+    pub fn reload(&mut self, enrollments: Enrollments, parent_count: usize) {
+        self.enrollments = enrollments;
+        self.quotas.limits.parent_count = parent_count;
+    }
+
+    /// Returns the current enrollments.
+    pub fn enrollments(&self) -> &Enrollments {
+        &self.enrollments
+    }
+
+    /// Makes all later nonce IDs and epochs depend on `entropy`. No reserved nonce may exist.
+    pub fn mix_entropy(&mut self, entropy: &[u8; 32]) {
+        let state: [u8; 32] = self.rng.random();
+        self.rng = ChaCha20Rng::from_seed(hash_parts("nestsig/parents-reseed", &[&state, entropy]));
+        self.reservation_id_key = self.rng.random();
+    }
+
+    /// Consumes an inbound event. Outbound events are ignored.
+    pub fn handle_event(&mut self, now: Instant, event: Event) {
+        match event {
+            Event::InboundOpened { link, peer_name } => {
+                let parent_index = self.quotas.register_parent(&peer_name);
+                self.links.entry(link).or_insert_with(|| Link::new(peer_name, parent_index));
+            }
+            Event::InboundFrame { link, frame } => self.handle_frame(now, link, frame),
+            Event::InboundClosed { link } => self.remove_link(link),
+            _ => {}
+        }
+    }
+
+    /// Returns the next item. The node takes all of them in every `advance`.
+    pub fn pop_item(&mut self) -> Option<ParentItem<T>> {
+        self.items.pop_front()
+    }
+
+    /// Answers a signing request.
+    pub fn send_partial_signature(&mut self, now: Instant, request: Request, signature: [u8; 32]) {
+        self.quotas.release(request.account);
+        let request_id = request.header.request_id;
+        self.send_reply(
+            now,
+            request.link,
+            &ChildRecord::PartialSignature { request_id, signature },
+        );
+    }
+
+    /// Answers a query.
+    pub fn send_nonce_state(&mut self, now: Instant, query: Query, state: NonceState) {
+        let reply = ChildRecord::NonceState { request_id: query.request_id, state };
+        self.send_reply(now, query.link, &reply);
+    }
+
+    /// Tells the parents to release the pooled nonces that they hold. With `has_new_epoch` they
+    /// also learn that reserved nonces may be lost.
+    pub fn send_notice(&mut self, now: Instant, kind: NoticeKind, has_new_epoch: bool) {
+        if has_new_epoch {
+            self.epoch = self.rng.random();
+        }
+        self.links.values_mut().for_each(|link| link.send_notice(now, self.epoch, kind));
+    }
+
+    /// Stops issuing nonces and tells the parents. Issued nonces can still sign.
+    pub fn begin_draining(&mut self, now: Instant) {
+        self.is_draining = true;
+        self.send_notice(now, NoticeKind::Draining, false);
+    }
+
+    /// Expires nonces, sends the frames that are due and starts sealing failures. The node calls it
+    /// after queuing its replies. `get_parents` finds `self` in the node when a job finishes.
+    ///
+    /// Expiry can queue [`ParentItem::Released`] items, which may wait for the next `advance`.
+    pub fn advance<M: StateMachine>(
+        &mut self,
+        now: Instant,
+        actions: &mut Vec<Action<M>>,
+        get_parents: fn(&mut M) -> &mut Self,
+    ) where
+        T: 'static,
+    {
+        for (&link_id, link) in &mut self.links {
+            for value in link.expire_nonces(now, self.epoch) {
+                self.quotas.release(link.get_account(false));
+                self.items.push_back(ParentItem::Released(value));
+            }
+            let due_by =
+                if std::mem::take(&mut link.must_flush) { now + MAX_DEFERRAL } else { now };
+            link.outbox
+                .flush(due_by, |frame| actions.push(Action::SendInbound { link: link_id, frame }));
+        }
+        let links_to_close = self.links_to_close.drain(..);
+        actions.extend(links_to_close.map(|(link, reason)| Action::CloseInbound { link, reason }));
+        self.start_sealing(actions, get_parents);
+    }
+
+    /// Returns when [`advance`](Self::advance) must run next.
+    pub fn get_next_timeout(&self) -> Option<Instant> {
+        self.links.values().filter_map(Link::get_next_timeout).min()
+    }
+
+    /// Returns whether every request is answered and sent. While draining, the parents must also
+    /// have used or released every pooled nonce, since a request for one may be in transit.
+    pub fn is_idle(&self) -> bool {
+        self.links.values().all(|link| {
+            link.request_count == 0
+                && link.outbox.get_next_timeout().is_none()
+                && (!self.is_draining || link.pooled.is_empty())
+        })
+    }
+
+    /// Appends the metrics that a signer and a group share.
+    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let request_count: usize = self.links.values().map(|link| link.request_count).sum();
+        metrics.extend([
+            Metric::new("parent_links", "Open links from parents", self.links.len() as f64),
+            Metric::new("parent_requests", "Unanswered requests of parents", request_count as f64),
+        ]);
+        metrics.extend([("pooled", false), ("reserved", true)].map(|(kind, is_reserved)| {
+            let count = self.quotas.get_total(is_reserved) as f64;
+            Metric::new("issued_nonces", "Nonces held for parents", count).with_label("kind", kind)
+        }));
+        self.failures.collect_metrics(metrics);
+    }
+
+    fn send_reply(&mut self, now: Instant, link: LinkId, reply: &ChildRecord) {
+        if let Some(link) = self.links.get_mut(&link) {
+            link.request_count -= 1;
+            link.outbox.push(now, reply);
+        }
+    }
+
+    fn remove_link(&mut self, link: LinkId) {
+        if let Some(link) = self.links.remove(&link) {
+            let account = link.get_account(false);
+            link.pooled.into_values().for_each(|nonce| self.release_nonce(account, nonce.value));
+        }
+    }
+}

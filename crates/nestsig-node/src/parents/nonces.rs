@@ -1,0 +1,169 @@
+//! Refill credits and the table of issued nonces.
+
+use std::time::Instant;
+
+use rand::RngExt;
+
+use super::quota::Account;
+use super::{NonceTicket, ParentItem, Parents, Query, RefillCredit, RefillDemand};
+use crate::hash::hash_parts;
+use crate::machine::LinkId;
+use crate::report::Reason;
+use crate::wire::{AttemptId, ChildRecord, NonceId, NoticeKind};
+
+/// This many leading bytes of a reserved nonce's ID are a keyed hash of its attempt ID, so that a
+/// cancellation finds the nonce without a second index.
+const RESERVATION_PREFIX_BYTES: usize = 10;
+
+impl<T> Parents<T> {
+    /// Returns an upper bound on the tickets that [`take_refill_tickets`](Self::take_refill_tickets)
+    /// can return now. A count is 0 only if it can return none.
+    pub fn get_refill_demand(&self) -> RefillDemand {
+        let mut demand = RefillDemand::default();
+        for link in self.links.values().filter(|link| link.refills.count_credits(false) > 0) {
+            let available = self.quotas.get_available(link.get_account(false));
+            demand.count += link.refills.count_credits(false).min(available);
+            demand.urgent_count += link.refills.count_credits(true).min(available);
+        }
+        if self.is_draining { RefillDemand::default() } else { demand }
+    }
+
+    /// Takes up to `max_count` refill tickets: urgent ones first, and starting at another link in
+    /// each call. Each must be passed to `issue_nonce` or `cancel_ticket`.
+    pub fn take_refill_tickets(&mut self, max_count: usize) -> Vec<NonceTicket> {
+        let max_count = if self.is_draining { 0 } else { max_count };
+        let mut tickets = Vec::new();
+        let cursor = self.last_refilled;
+        for (is_urgent, is_wrapped) in [(true, false), (true, true), (false, false), (false, true)]
+        {
+            let links = self.links.iter_mut().filter(|(id, _)| (**id <= cursor) == is_wrapped);
+            for (&link_id, link) in links {
+                let account = link.get_account(false);
+                let count = link.refills.count_credits(is_urgent).min(max_count - tickets.len());
+                for _ in 0..count.min(self.quotas.get_available(account)) {
+                    self.quotas.acquire(account);
+                    self.last_refilled = link_id;
+                    link.refills.taken_count += 1;
+                    tickets.push(NonceTicket::Refill(RefillCredit { link: link_id, account }));
+                }
+            }
+        }
+        tickets
+    }
+
+    /// Sends a contribution under a new ID and stores `value` for it. If the link has closed or the
+    /// node is draining, `value` comes back as [`ParentItem::Released`].
+    pub fn issue_nonce(
+        &mut self,
+        now: Instant,
+        ticket: NonceTicket,
+        nonce: [u8; 128],
+        digest: [u8; 32],
+        value: T,
+    ) {
+        let (link_id, account, request_id) = match &ticket {
+            NonceTicket::Commit(request) => {
+                (request.link, request.account, request.header.request_id)
+            }
+            NonceTicket::Refill(credit) => (credit.link, credit.account, 0),
+        };
+        let Some(link) = self.links.get_mut(&link_id).filter(|_| !self.is_draining) else {
+            self.items.push_back(ParentItem::Released(value));
+            return self.cancel_ticket(ticket);
+        };
+        let mut nonce_id = self.rng.random::<u128>().to_le_bytes();
+        match &ticket {
+            NonceTicket::Commit(request) if account.is_reserved => {
+                nonce_id = derive_reserved_id(
+                    &self.reservation_id_key,
+                    &request.header.attempt_id,
+                    nonce_id,
+                );
+                self.reserved.insert((account.parent_index, nonce_id), value);
+            }
+            _ => link.insert_pooled(now, nonce_id, value),
+        }
+        let record = ChildRecord::Nonce { request_id, nonce_id, nonce, digest };
+        if let NonceTicket::Commit(_) = ticket {
+            return self.send_reply(now, link_id, &record);
+        }
+        link.refills.due_count -= 1;
+        link.refills.taken_count -= 1;
+        if link.refills.urgent_count > 0 {
+            link.refills.urgent_count -= 1;
+            link.outbox.push(now, &record);
+        } else {
+            link.outbox.push_deferred(now, &record);
+        }
+    }
+
+    /// Returns an unused ticket. A refill is due again, and a commit request fails as retryable.
+    pub fn cancel_ticket(&mut self, ticket: NonceTicket) {
+        match ticket {
+            NonceTicket::Commit(request) => self.reject_request(request, Reason::NonceLost),
+            NonceTicket::Refill(credit) => {
+                self.quotas.release(credit.account);
+                if let Some(link) = self.links.get_mut(&credit.link) {
+                    link.refills.taken_count -= 1;
+                }
+            }
+        }
+    }
+
+    /// Returns the reserved nonce that `query` names, if the node still holds it.
+    pub fn get_queried_nonce(&self, query: &Query) -> Option<&T> {
+        self.reserved.get(&query.key)
+    }
+
+    /// Returns whether the table holds a reserved nonce.
+    pub fn has_reserved_nonces(&self) -> bool {
+        !self.reserved.is_empty()
+    }
+
+    /// Drops every issued nonce and announces a new epoch.
+    pub fn erase_nonces(&mut self, now: Instant) {
+        for link in self.links.values_mut() {
+            let account = link.get_account(false);
+            link.pooled.drain().for_each(|_| self.quotas.release(account));
+        }
+        for (parent_index, _) in std::mem::take(&mut self.reserved).into_keys() {
+            self.quotas.release(Account { parent_index, is_reserved: true });
+        }
+        self.send_notice(now, NoticeKind::Lost, true);
+    }
+
+    /// Removes a nonce that `link` may use. It still counts against the returned account.
+    pub(super) fn remove_nonce(&mut self, link: LinkId, id: NonceId) -> Option<(Account, T)> {
+        let link = self.links.get_mut(&link)?;
+        match link.pooled.remove(&id) {
+            Some(nonce) => Some((link.get_account(false), nonce.value)),
+            None => Some((link.get_account(true), self.reserved.remove(&(link.parent_index, id))?)),
+        }
+    }
+
+    pub(super) fn cancel_reservation(&mut self, account: Account, attempt_id: AttemptId) {
+        let [first, last] = [[0; 16], [0xff; 16]].map(|suffix| {
+            (
+                account.parent_index,
+                derive_reserved_id(&self.reservation_id_key, &attempt_id, suffix),
+            )
+        });
+        for (_, value) in self.reserved.extract_if(first..=last, |_, _| true) {
+            self.quotas.release(account);
+            self.items.push_back(ParentItem::Released(value));
+        }
+        self.items.push_back(ParentItem::Cancel(attempt_id));
+    }
+
+    pub(super) fn release_nonce(&mut self, account: Account, value: T) {
+        self.quotas.release(account);
+        self.items.push_back(ParentItem::Released(value));
+    }
+}
+
+/// Replaces the prefix of `nonce_id` by the one for `attempt_id`.
+fn derive_reserved_id(key: &[u8; 32], attempt_id: &AttemptId, mut nonce_id: NonceId) -> NonceId {
+    let hash = hash_parts("nestsig/reserved-nonce-id", &[key, attempt_id]);
+    nonce_id[..RESERVATION_PREFIX_BYTES].copy_from_slice(&hash[..RESERVATION_PREFIX_BYTES]);
+    nonce_id
+}

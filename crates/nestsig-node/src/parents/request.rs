@@ -1,0 +1,91 @@
+//! What [`Parents`](super::Parents) hands to its node.
+//!
+//! A [`Request`], [`Query`] or [`NonceTicket`] counts against a limit until the node passes it
+//! back, so none can be cloned and none may be dropped.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use super::quota::Account;
+use crate::enrollment::Enrollment;
+use crate::machine::LinkId;
+use crate::wire::{AttemptId, NonceId, RequestHeader, SigningContext};
+
+/// Work for the node. `T` is what the node keeps per issued nonce.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "the variants document their fields")]
+#[allow(clippy::large_enum_variant, reason = "nearly every item is the large variant")]
+pub enum ParentItem<T> {
+    /// Answer with `issue_nonce(NonceTicket::Commit(request))` or `send_failure`.
+    Commit(Request),
+    /// Answer with `send_partial_signature` or `send_failure`. `nonce` has left the table.
+    Sign { request: Request, context: SigningContext, nonce: T },
+    /// Answer with `send_nonce_state`.
+    Query(Query),
+    /// No parent can use this nonce any more.
+    Released(T),
+    /// The parent cancelled this attempt's reservation, whether or not the node held it.
+    Cancel(AttemptId),
+}
+
+/// An admitted commit or signing request.
+#[derive(Debug)]
+#[must_use]
+pub struct Request {
+    /// The header as the parent sent it.
+    pub header: RequestHeader,
+    /// The arrival time plus the header's timeout.
+    pub deadline: Instant,
+    /// The enrollment for the header's tree key.
+    pub enrollment: Arc<Enrollment>,
+    pub(super) link: LinkId,
+    pub(super) account: Account,
+}
+
+impl Request {
+    /// Returns whether the request creates or consumes a reserved nonce.
+    pub fn is_reserved(&self) -> bool {
+        self.account.is_reserved
+    }
+}
+
+/// A question about a reserved nonce.
+#[derive(Debug)]
+#[must_use]
+pub struct Query {
+    /// The arrival time plus the query's timeout.
+    pub deadline: Instant,
+    pub(super) link: LinkId,
+    pub(super) request_id: u64,
+    pub(super) key: ReservationKey,
+}
+
+/// The owning parent's index and the nonce ID.
+pub(super) type ReservationKey = (usize, NonceId);
+
+/// One nonce of a refill.
+#[derive(Debug)]
+#[must_use]
+pub struct RefillCredit {
+    pub(super) link: LinkId,
+    pub(super) account: Account,
+}
+
+/// The right and the obligation to issue one nonce.
+#[derive(Debug)]
+#[must_use]
+pub enum NonceTicket {
+    /// The nonce answers a commit request.
+    Commit(Request),
+    /// The nonce goes to a parent's pool.
+    Refill(RefillCredit),
+}
+
+/// The refill credits that the node can take now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RefillDemand {
+    /// All credits.
+    pub count: usize,
+    /// Those for which a parent is waiting.
+    pub urgent_count: usize,
+}

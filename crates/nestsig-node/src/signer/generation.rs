@@ -1,0 +1,122 @@
+//! Schedules nonce generation around signing.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use super::Signer;
+use super::locked_memory::run_and_zeroize_stack;
+use super::nonce::{IssuedNonce, NonceSource, compute_public_nonces};
+use super::witnesses::IncarnationId;
+use crate::machine::{Action, create_job};
+use crate::parents::{NonceTicket, Request};
+use crate::report::Reason;
+
+/// About 0.6 ms on libsecp256k1, which is how long a job can delay a signing request.
+const MAX_NONCES_PER_JOB: usize = 16;
+const MAX_GENERATION_JOBS: usize = 8;
+/// Refills that nobody waits for get one job at a time, and one more per this many due nonces.
+const DUE_NONCES_PER_EXTRA_JOB: usize = 64;
+
+pub(super) struct Generation {
+    source: NonceSource,
+    /// Commit requests that wait for an incarnation or a job, earliest deadline first.
+    commits: VecDeque<Request>,
+    /// How many non-urgent nonces may be generated before the next partial signatures are sent.
+    refill_budget: usize,
+    job_count: usize,
+    pub nonce_count: u64,
+}
+
+impl Generation {
+    pub fn new(source: NonceSource) -> Self {
+        Self { source, commits: VecDeque::new(), refill_budget: 0, job_count: 0, nonce_count: 0 }
+    }
+
+    pub fn queue_commit(&mut self, request: Request) {
+        let index = self.commits.partition_point(|queued| queued.deadline <= request.deadline);
+        self.commits.insert(index, request);
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Instant> {
+        self.commits.front().map(|request| request.deadline)
+    }
+}
+
+impl Signer {
+    pub(super) fn expire_commits(&mut self, now: Instant) {
+        while let Some(request) = self.generation.commits.pop_front_if(|next| next.deadline <= now)
+        {
+            self.parents.reject_request(request, Reason::Timeout);
+        }
+    }
+
+    /// Starts generation jobs. Non-urgent refills are served only if they were due at a call with
+    /// `may_refill`.
+    pub(super) fn start_generation(&mut self, may_refill: bool, actions: &mut Vec<Action<Self>>) {
+        let Some(incarnation) = self.witnesses.get_incarnation() else { return };
+        if may_refill {
+            self.generation.refill_budget = self.parents.get_refill_demand().count;
+        }
+        loop {
+            let tickets = self.take_job_tickets();
+            if tickets.is_empty() {
+                return;
+            }
+            let source = &mut self.generation.source;
+            let nonces = run_and_zeroize_stack(|| {
+                tickets.iter().map_while(|_| source.draw_nonce()).collect()
+            });
+            let secret_key = self.secret_key.clone();
+            let compute = move || compute_public_nonces(&secret_key, &incarnation.token, nonces);
+            self.generation.job_count += 1;
+            actions.push(Action::RunJob(create_job(
+                || run_and_zeroize_stack(compute),
+                move |signer: &mut Self, now, nonces| {
+                    signer.finish_generation(now, incarnation, tickets, nonces);
+                },
+            )));
+        }
+    }
+
+    fn take_job_tickets(&mut self) -> Vec<NonceTicket> {
+        let Generation { commits, refill_budget, job_count, .. } = &mut self.generation;
+        if *job_count >= MAX_GENERATION_JOBS {
+            return Vec::new();
+        }
+        let mut refill_count = self.parents.get_refill_demand().urgent_count;
+        if *job_count <= *refill_budget / DUE_NONCES_PER_EXTRA_JOB {
+            refill_count = refill_count.max(*refill_budget);
+        }
+        // Each kind gets half of a job, so a batch of reservations cannot empty the pools.
+        let commit_count = commits.len().min(MAX_NONCES_PER_JOB / 2);
+        let mut tickets =
+            self.parents.take_refill_tickets(refill_count.min(MAX_NONCES_PER_JOB - commit_count));
+        *refill_budget = refill_budget.saturating_sub(tickets.len());
+        let commit_count = commits.len().min(MAX_NONCES_PER_JOB - tickets.len());
+        tickets.extend(commits.drain(..commit_count).map(NonceTicket::Commit));
+        tickets
+    }
+
+    fn finish_generation(
+        &mut self,
+        now: Instant,
+        incarnation: IncarnationId,
+        tickets: Vec<NonceTicket>,
+        mut nonces: Vec<([u8; 128], IssuedNonce)>,
+    ) {
+        self.generation.job_count -= 1;
+        self.generation.nonce_count += nonces.len() as u64;
+        if self.witnesses.get_incarnation() != Some(incarnation) {
+            nonces.clear();
+        }
+        for ticket in tickets {
+            match (nonces.pop(), ticket) {
+                (Some((public_nonce, nonce)), ticket) => {
+                    self.parents.issue_nonce(now, ticket, public_nonce, nonce.digest, nonce);
+                }
+                (None, NonceTicket::Commit(request)) => self.generation.queue_commit(request),
+                (None, ticket) => self.parents.cancel_ticket(ticket),
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Storage that is locked into RAM, excluded from core dumps and zeroized on release.
+
+#![allow(unsafe_code, reason = "slots are carved out of one memory mapping")]
+
+use std::marker::PhantomData;
+use std::mem::MaybeUninit;
+use std::ops::{Deref, DerefMut};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::{io, slice};
+
+use memmap2::{MmapMut, MmapRaw};
+use zeroize::Zeroize;
+
+/// The operating system refused to lock memory.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "cannot lock {byte_count} more bytes of memory for secrets: raise RLIMIT_MEMLOCK (`ulimit -l`, \
+     or LimitMEMLOCK in a systemd unit) or lower the nonce quotas, which take 32 bytes per nonce"
+)]
+pub struct MemoryLockError {
+    byte_count: usize,
+    source: io::Error,
+}
+
+struct Mapping {
+    memory: MmapRaw,
+    free_slots: Mutex<FreeSlots>,
+}
+
+/// The indexes that no [`Locked`] owns.
+struct FreeSlots {
+    never_used: std::ops::Range<usize>,
+    returned: Vec<usize>,
+}
+
+/// A fixed number of slots for values of type `T`.
+pub(super) struct LockedSlab<T> {
+    mapping: Arc<Mapping>,
+    slot_type: PhantomData<fn(T) -> T>,
+}
+
+impl<T> LockedSlab<T> {
+    pub fn new(slot_count: usize) -> Result<Self, MemoryLockError> {
+        // A mapping starts at a page boundary, and a size is a multiple of its alignment.
+        const { assert!(align_of::<T>() <= 4096) };
+        let byte_count = slot_count.saturating_mul(size_of::<T>());
+        let memory = map_locked_memory(byte_count)
+            .map_err(|source| MemoryLockError { byte_count, source })?;
+        let free_slots = Mutex::new(FreeSlots { never_used: 0..slot_count, returned: Vec::new() });
+        Ok(Self { mapping: Arc::new(Mapping { memory, free_slots }), slot_type: PhantomData })
+    }
+
+    /// Moves `value` into a slot, or drops it if none is free.
+    pub fn insert(&self, value: T) -> Option<Locked<T>> {
+        let mut free_slots = self.mapping.free_slots.lock().unwrap_or_else(PoisonError::into_inner);
+        let index = free_slots.returned.pop().or_else(|| free_slots.never_used.next())?;
+        let locked = Locked::<T> { mapping: self.mapping.clone(), index, value_type: PhantomData };
+        // SAFETY: the slot is in bounds and aligned, and nothing refers to it, since it was free.
+        unsafe { locked.as_ptr().write(value) };
+        Some(locked)
+    }
+}
+
+fn map_locked_memory(byte_count: usize) -> io::Result<MmapRaw> {
+    let memory = MmapRaw::from(MmapMut::map_anon(byte_count.max(1))?);
+    memory.lock()?;
+    #[cfg(target_os = "linux")]
+    memory.advise(memmap2::Advice::DontDump)?;
+    Ok(memory)
+}
+
+/// Owns one slot, as a `Box` owns its allocation. Moving it, also to a worker thread, does not copy
+/// the value, and the slot cannot be reused or unmapped until it is dropped.
+pub(super) struct Locked<T> {
+    mapping: Arc<Mapping>,
+    index: usize,
+    value_type: PhantomData<T>,
+}
+
+impl<T> Locked<T> {
+    /// Moves `value` into a mapping of its own.
+    pub fn new(value: T) -> Result<Self, MemoryLockError> {
+        Ok(LockedSlab::new(1)?.insert(value).expect("a new slab has a free slot"))
+    }
+
+    fn as_ptr(&self) -> *mut T {
+        self.mapping.memory.as_mut_ptr().cast::<T>().wrapping_add(self.index)
+    }
+}
+
+impl<T> Deref for Locked<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        // SAFETY: `insert` initialized the slot, and `self` is its only owner.
+        unsafe { &*self.as_ptr() }
+    }
+}
+
+impl<T> DerefMut for Locked<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        // SAFETY: as in `deref`, and `self` is borrowed exclusively.
+        unsafe { &mut *self.as_ptr() }
+    }
+}
+
+impl<T> Drop for Locked<T> {
+    fn drop(&mut self) {
+        // SAFETY: `self` owns an initialized slot of `size_of::<T>()` bytes. After the value is
+        // dropped, nothing reads the slot until `insert` writes it again.
+        unsafe {
+            self.as_ptr().drop_in_place();
+            slice::from_raw_parts_mut(self.as_ptr().cast::<MaybeUninit<u8>>(), size_of::<T>())
+                .zeroize();
+        }
+        let mut free_slots = self.mapping.free_slots.lock().unwrap_or_else(PoisonError::into_inner);
+        free_slots.returned.push(self.index);
+    }
+}
+
+/// Runs `compute`, then overwrites the stack below the caller, where moves and register spills left
+/// copies of secrets.
+pub(super) fn run_and_zeroize_stack<R>(compute: impl FnOnce() -> R) -> R {
+    #[inline(never)]
+    fn run_in_own_frame<R>(compute: impl FnOnce() -> R) -> R {
+        compute()
+    }
+    let result = run_in_own_frame(compute);
+    zeroize::zeroize_stack::<{ 32 * 1024 }>();
+    result
+}

@@ -1,0 +1,188 @@
+//! The witness, which fences a rolled-back or cloned signer.
+//!
+//! It keeps one hash-chain head per incarnation and extends it by compare-and-swap. Of two copies of
+//! a signer that sign different batches, only one gets an acknowledgement.
+
+mod records;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+pub use self::records::{
+    Head, Token, WitnessReply, WitnessRequest, compute_initial_head, compute_next_head,
+};
+use crate::machine::{Action, Event, LinkId, Metric, StateMachine};
+use crate::outbox::Outbox;
+use crate::wire::decode_frame;
+
+/// Incarnations kept per signer name, over all of its replicas. Forgetting one is always safe: its
+/// signer erases its nonces and registers again.
+pub const MAX_INCARNATIONS_PER_SIGNER: usize = 256;
+
+struct Incarnation {
+    head: Head,
+    /// The link that used it last.
+    link: LinkId,
+    used_at: Instant,
+}
+
+struct SignerLink {
+    signer_name: Arc<str>,
+    outbox: Outbox,
+    /// The incarnation that this link used last.
+    token: Option<Token>,
+}
+
+/// The witness's state machine.
+pub struct Witness {
+    rng: ChaCha20Rng,
+    links: BTreeMap<LinkId, SignerLink>,
+    links_to_flush: Vec<LinkId>,
+    links_to_close: Vec<(LinkId, String)>,
+    incarnations: BTreeMap<Arc<str>, BTreeMap<Token, Incarnation>>,
+    registration_count: u64,
+    extension_count: u64,
+    conflict_count: u64,
+}
+
+impl Witness {
+    /// Creates a witness without incarnations. `seed` must differ at every start.
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self {
+            rng: ChaCha20Rng::from_seed(seed),
+            links: BTreeMap::new(),
+            links_to_flush: Vec::new(),
+            links_to_close: Vec::new(),
+            incarnations: BTreeMap::new(),
+            registration_count: 0,
+            extension_count: 0,
+            conflict_count: 0,
+        }
+    }
+
+    fn handle_frame(&mut self, now: Instant, link_id: LinkId, frame: Bytes) {
+        // While its requests run, the link is absent from `links`.
+        let Some(mut link) = self.links.remove(&link_id) else { return };
+        for request in decode_frame(frame) {
+            let reply = match request {
+                Ok(request) => self.handle_request(now, link_id, &mut link, request),
+                Err(error) => {
+                    let reason =
+                        format!("the witness refuses signer `{}`: {error}", link.signer_name);
+                    return self.links_to_close.push((link_id, reason));
+                }
+            };
+            link.outbox.push(now, &reply);
+        }
+        self.links.insert(link_id, link);
+        self.links_to_flush.push(link_id);
+    }
+
+    fn handle_request(
+        &mut self,
+        now: Instant,
+        link_id: LinkId,
+        link: &mut SignerLink,
+        request: WitnessRequest,
+    ) -> WitnessReply {
+        let token = match request {
+            WitnessRequest::Register => self.create_incarnation(now, link_id, &link.signer_name),
+            WitnessRequest::Extend { token, .. } | WitnessRequest::Resume { token } => token,
+        };
+        let incarnations = self.incarnations.get_mut(&link.signer_name);
+        let Some(incarnation) = incarnations.and_then(|by_token| by_token.get_mut(&token)) else {
+            return WitnessReply::UnknownIncarnation { token };
+        };
+        let reply = match request {
+            WitnessRequest::Register => WitnessReply::Registered { token },
+            WitnessRequest::Resume { .. } => {
+                WitnessReply::Resumed { token, head: incarnation.head }
+            }
+            WitnessRequest::Extend { previous_head, batch_digest, .. } => {
+                if previous_head != incarnation.head {
+                    self.conflict_count += 1;
+                    return WitnessReply::Conflict { token };
+                }
+                self.extension_count += 1;
+                incarnation.head = compute_next_head(&previous_head, &batch_digest);
+                WitnessReply::Extended { token, head: incarnation.head }
+            }
+        };
+        (incarnation.link, incarnation.used_at, link.token) = (link_id, now, Some(token));
+        reply
+    }
+
+    fn create_incarnation(&mut self, now: Instant, link: LinkId, signer_name: &Arc<str>) -> Token {
+        let incarnations = self.incarnations.entry(signer_name.clone()).or_default();
+        if incarnations.len() >= MAX_INCARNATIONS_PER_SIGNER {
+            // An idle replica keeps its incarnation however often another replica restarts.
+            let evicted = incarnations.iter().min_by_key(|(token, incarnation)| {
+                let last_link = self.links.get(&incarnation.link);
+                (last_link.is_some_and(|link| link.token == Some(**token)), incarnation.used_at)
+            });
+            if let Some((&token, _)) = evicted {
+                incarnations.remove(&token);
+            }
+        }
+        let token = self.rng.random();
+        incarnations
+            .insert(token, Incarnation { head: compute_initial_head(&token), link, used_at: now });
+        self.registration_count += 1;
+        token
+    }
+}
+
+impl StateMachine for Witness {
+    type Effect = std::convert::Infallible;
+
+    fn handle_event(&mut self, now: Instant, event: Event) {
+        match event {
+            Event::InboundOpened { link, peer_name: signer_name } => {
+                let outbox = Outbox::default();
+                self.links.entry(link).or_insert(SignerLink { signer_name, outbox, token: None });
+            }
+            Event::InboundFrame { link, frame } => self.handle_frame(now, link, frame),
+            Event::InboundClosed { link } => drop(self.links.remove(&link)),
+            _ => {}
+        }
+    }
+
+    fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
+        for link in self.links_to_flush.drain(..) {
+            if let Some(SignerLink { outbox, .. }) = self.links.get_mut(&link) {
+                outbox.flush(now, |frame| actions.push(Action::SendInbound { link, frame }));
+            }
+        }
+        let links_to_close = self.links_to_close.drain(..);
+        actions.extend(links_to_close.map(|(link, reason)| Action::CloseInbound { link, reason }));
+    }
+
+    fn get_next_timeout(&self) -> Option<Instant> {
+        None
+    }
+
+    fn is_ready(&self) -> bool {
+        true
+    }
+
+    fn begin_shutdown(&mut self, _now: Instant) {}
+
+    fn is_idle(&self) -> bool {
+        self.links_to_flush.is_empty()
+    }
+
+    fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let samples = [
+            ("witness_signer_links", "Open links from signers", self.links.len() as u64),
+            ("witness_registrations_total", "Incarnations started", self.registration_count),
+            ("witness_extensions_total", "Batches acknowledged", self.extension_count),
+            ("witness_conflicts_total", "Extensions refused for a stale head", self.conflict_count),
+        ];
+        metrics.extend(samples.map(|(name, help, value)| Metric::new(name, help, value as f64)));
+    }
+}

@@ -1,0 +1,109 @@
+//! The records that a signer and a witness exchange, and the hash chain that both compute.
+
+use bytes::{BufMut, BytesMut};
+
+use crate::hash::hash_parts;
+use crate::wire::{DecodeError, Reader, Record};
+
+/// Names an incarnation. A witness draws a new one at random for every registration.
+pub type Token = [u8; 32];
+/// The hash of everything that an incarnation has signed.
+pub type Head = [u8; 32];
+
+/// Returns the head of an incarnation that has signed nothing.
+pub fn compute_initial_head(token: &Token) -> Head {
+    hash_parts("nestsig/witness-initial-head", &[token])
+}
+
+/// Returns the head after one more batch.
+pub fn compute_next_head(head: &Head, batch_digest: &[u8; 32]) -> Head {
+    hash_parts("nestsig/witness-next-head", &[head, batch_digest])
+}
+
+/// A record from a signer to a witness. Each has one reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants document their fields")]
+pub enum WitnessRequest {
+    /// Starts an incarnation.
+    Register,
+    /// Appends a batch if the incarnation's head is `previous_head`.
+    Extend { token: Token, previous_head: Head, batch_digest: [u8; 32] },
+    /// Asks for the head, to continue an incarnation on a new link.
+    Resume { token: Token },
+}
+
+/// A record from a witness to a signer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants document their fields")]
+pub enum WitnessReply {
+    /// Answers a registration.
+    Registered { token: Token },
+    /// An extension succeeded and produced `head`.
+    Extended { token: Token, head: Head },
+    /// Answers a resumption with the current `head`.
+    Resumed { token: Token, head: Head },
+    /// The extension's previous head is not the current one.
+    Conflict { token: Token },
+    /// The witness holds no such incarnation for this signer.
+    UnknownIncarnation { token: Token },
+}
+
+const REGISTER: u8 = 1;
+const EXTEND: u8 = 2;
+const RESUME: u8 = 3;
+const CONFLICT: u8 = 4;
+const UNKNOWN_INCARNATION: u8 = 5;
+
+fn put_record(buffer: &mut BytesMut, record_type: u8, fields: &[[u8; 32]]) {
+    buffer.put_u8(record_type);
+    buffer.put_slice(fields.as_flattened());
+}
+
+impl Record for WitnessRequest {
+    fn encode(&self, buffer: &mut BytesMut) {
+        match *self {
+            Self::Register => put_record(buffer, REGISTER, &[]),
+            Self::Extend { token, previous_head, batch_digest } => {
+                put_record(buffer, EXTEND, &[token, previous_head, batch_digest]);
+            }
+            Self::Resume { token } => put_record(buffer, RESUME, &[token]),
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match reader.read_u8()? {
+            REGISTER => Self::Register,
+            EXTEND => Self::Extend {
+                token: reader.read_array()?,
+                previous_head: reader.read_array()?,
+                batch_digest: reader.read_array()?,
+            },
+            RESUME => Self::Resume { token: reader.read_array()? },
+            value => return Err(DecodeError::UnknownTag { field: "witness request type", value }),
+        })
+    }
+}
+
+impl Record for WitnessReply {
+    fn encode(&self, buffer: &mut BytesMut) {
+        match *self {
+            Self::Registered { token } => put_record(buffer, REGISTER, &[token]),
+            Self::Extended { token, head } => put_record(buffer, EXTEND, &[token, head]),
+            Self::Resumed { token, head } => put_record(buffer, RESUME, &[token, head]),
+            Self::Conflict { token } => put_record(buffer, CONFLICT, &[token]),
+            Self::UnknownIncarnation { token } => put_record(buffer, UNKNOWN_INCARNATION, &[token]),
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (record_type, token) = (reader.read_u8()?, reader.read_array()?);
+        Ok(match record_type {
+            REGISTER => Self::Registered { token },
+            EXTEND => Self::Extended { token, head: reader.read_array()? },
+            RESUME => Self::Resumed { token, head: reader.read_array()? },
+            CONFLICT => Self::Conflict { token },
+            UNKNOWN_INCARNATION => Self::UnknownIncarnation { token },
+            value => return Err(DecodeError::UnknownTag { field: "witness reply type", value }),
+        })
+    }
+}
