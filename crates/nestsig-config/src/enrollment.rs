@@ -7,7 +7,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::{FileContext, Result};
+use crate::error::{FileContext, Result, invalid};
 use crate::{FormatVersion, HexBytes, Name, files};
 
 /// A node's membership in one tree.
@@ -42,12 +42,13 @@ pub fn read_enrollments(path: &Path) -> Result<Vec<Enrollment>> {
     Ok(enrollments)
 }
 
-/// Replaces an enrollment file.
-pub fn write_enrollments(path: &Path, enrollments: &[Enrollment]) -> Result<()> {
+/// Returns the contents of an enrollment file.
+pub fn encode_enrollments(enrollments: &[Enrollment]) -> Result<Vec<u8>> {
     let mut contents = Vec::new();
     for enrollment in enrollments {
-        serde_json::to_writer(&mut contents, enrollment).in_file(path)?;
+        serde_json::to_writer(&mut contents, enrollment)
+            .map_err(|error| invalid!("cannot encode tree `{}`: {error}", enrollment.tree))?;
         contents.push(b'\n');
     }
-    files::replace_public_file(path, contents)
+    Ok(contents)
 }

@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
+use crate::SecretBytes;
 use crate::error::{FileContext, Result, invalid};
 
 const PRIVATE_FILE_MODE: u32 = 0o600;
@@ -30,6 +31,15 @@ pub fn read_secret_text(path: &Path) -> Result<Zeroizing<String>> {
             .in_file(path);
     }
     read_text(path).map(Zeroizing::new)
+}
+
+/// Reads a private file that holds a 32-byte key in hex.
+pub fn read_hex_secret(path: &Path) -> Result<SecretBytes> {
+    let mut key = SecretBytes::default();
+    hex::decode_to_slice(read_secret_text(path)?.trim(), &mut key[..])
+        .map_err(|_| "expected 32 bytes in hex")
+        .in_file(path)?;
+    Ok(key)
 }
 
 /// Reads and parses a TOML file.

@@ -9,6 +9,11 @@ use zeroize::Zeroizing;
 use crate::error::{FileContext, Result};
 use crate::files;
 
+/// Fixed scrypt costs (256 MiB and 4 GiB). By default age derives both from a timing of the current
+/// machine, so a slower or busy one could refuse a valid key file.
+const SCRYPT_LOG_N: u8 = 18;
+const MAX_SCRYPT_LOG_N: u8 = 22;
+
 /// A 32-byte secret key that is erased when dropped.
 pub type SecretBytes = Zeroizing<[u8; 32]>;
 
@@ -40,6 +45,37 @@ impl KeyProtection {
         Ok(Self::IdentityFile(path.to_owned()))
     }
 
+    /// Encrypts `plaintext` into the file at `path`, which must not exist.
+    pub fn create_encrypted_file(&self, path: &Path, plaintext: &[u8]) -> Result<()> {
+        let ciphertext = match self {
+            Self::PassphraseFile(secret_path) => {
+                let mut recipient = age::scrypt::Recipient::new(read_passphrase(secret_path)?);
+                recipient.set_work_factor(SCRYPT_LOG_N);
+                age::encrypt(&recipient, plaintext)
+            }
+            Self::IdentityFile(secret_path) => age::encrypt(&read_identity(secret_path)?.to_public(), plaintext),
+        };
+        files::create_secret_file(path, ciphertext.in_file(path)?)
+    }
+
+    /// Decrypts the file at `path`.
+    pub fn read_encrypted_file(&self, path: &Path) -> Result<Zeroizing<Vec<u8>>> {
+        let ciphertext = std::fs::read(path).in_file(path)?;
+        let (Self::PassphraseFile(secret_path) | Self::IdentityFile(secret_path)) = self;
+        let plaintext = match self {
+            Self::PassphraseFile(_) => {
+                let mut identity = age::scrypt::Identity::new(read_passphrase(secret_path)?);
+                identity.set_max_work_factor(MAX_SCRYPT_LOG_N);
+                age::decrypt(&identity, &ciphertext)
+            }
+            Self::IdentityFile(_) => age::decrypt(&read_identity(secret_path)?, &ciphertext),
+        };
+        plaintext
+            .map(Zeroizing::new)
+            .map_err(|error| format!("cannot decrypt with {}: {error}", secret_path.display()))
+            .in_file(path)
+    }
+
     pub(crate) fn path_mut(&mut self) -> &mut PathBuf {
         let (Self::PassphraseFile(path) | Self::IdentityFile(path)) = self;
         path
@@ -49,33 +85,12 @@ impl KeyProtection {
 impl KeyFile {
     /// Encrypts `secret_key` into the file, which must not exist.
     pub fn write_secret_key(&self, secret_key: &SecretBytes) -> Result<()> {
-        let ciphertext = match &self.protection {
-            KeyProtection::PassphraseFile(path) => {
-                age::encrypt(&age::scrypt::Recipient::new(read_passphrase(path)?), &secret_key[..])
-            }
-            KeyProtection::IdentityFile(path) => {
-                age::encrypt(&read_identity(path)?.to_public(), &secret_key[..])
-            }
-        };
-        files::create_secret_file(&self.file, ciphertext.in_file(&self.file)?)
+        self.protection.create_encrypted_file(&self.file, &secret_key[..])
     }
 
     /// Decrypts the secret key.
     pub fn read_secret_key(&self) -> Result<SecretBytes> {
-        let ciphertext = std::fs::read(&self.file).in_file(&self.file)?;
-        let (plaintext, secret_path) = match &self.protection {
-            KeyProtection::PassphraseFile(path) => (
-                age::decrypt(&age::scrypt::Identity::new(read_passphrase(path)?), &ciphertext),
-                path,
-            ),
-            KeyProtection::IdentityFile(path) => {
-                (age::decrypt(&read_identity(path)?, &ciphertext), path)
-            }
-        };
-        let plaintext = plaintext
-            .map(Zeroizing::new)
-            .map_err(|error| format!("cannot decrypt with {}: {error}", secret_path.display()))
-            .in_file(&self.file)?;
+        let plaintext = self.protection.read_encrypted_file(&self.file)?;
         <[u8; 32]>::try_from(plaintext.as_slice())
             .map(Zeroizing::new)
             .map_err(|_| format!("expected a key of 32 bytes, got {}", plaintext.len()))

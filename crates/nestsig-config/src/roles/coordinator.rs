@@ -117,15 +117,11 @@ impl CoordinatorConfig {
 
     /// Reads the key in the `audit_secret_key` file.
     pub fn read_audit_secret_key(&self) -> Result<SecretBytes> {
-        let text = files::read_secret_text(&self.audit_secret_key)?;
-        let mut key = SecretBytes::default();
-        hex::decode_to_slice(text.trim(), &mut key[..])
-            .map_err(|_| "expected 32 bytes in hex")
-            .in_file(&self.audit_secret_key)?;
-        Ok(key)
+        files::read_hex_secret(&self.audit_secret_key)
     }
 
-    pub(crate) fn validate(&self) -> Result<()> {
+    /// Checks the limits and cross-references of the values. Reads no file.
+    pub fn validate(&self) -> Result<()> {
         self.node.validate()?;
         self.store.validate()?;
         validate_children(&self.children)?;

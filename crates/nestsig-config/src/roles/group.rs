@@ -42,7 +42,8 @@ impl GroupConfig {
         Ok(config)
     }
 
-    pub(crate) fn validate(&self) -> Result<()> {
+    /// Checks the limits and cross-references of the values. Reads no file.
+    pub fn validate(&self) -> Result<()> {
         self.node.validate()?;
         ensure_unique("parents", &self.parents)?;
         ensure!(!self.children.is_empty(), "children: expected at least 1, got 0");

@@ -150,7 +150,8 @@ impl SignerConfig {
         Ok(config)
     }
 
-    pub(crate) fn validate(&self) -> Result<()> {
+    /// Checks the limits and cross-references of the values. Reads no file.
+    pub fn validate(&self) -> Result<()> {
         self.node.validate()?;
         self.nonces.validate()?;
         ensure_unique("parents", &self.parents)?;

@@ -35,7 +35,8 @@ impl WitnessConfig {
         Ok(config)
     }
 
-    pub(crate) fn validate(&self) -> Result<()> {
+    /// Checks the limits and cross-references of the values. Reads no file.
+    pub fn validate(&self) -> Result<()> {
         self.node.validate()?;
         ensure_unique("signers", &self.signers)
     }

@@ -1,0 +1,92 @@
+//! A minimal certificate authority, for deployments that have none.
+
+use std::num::NonZeroU16;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use nestsig_config::{Name, files};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DnType, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose,
+};
+use time::{Duration, OffsetDateTime};
+
+use crate::certificate::{build_node_parameters, generate_key_pair, read_key_pair};
+use crate::file_names::CA_CERTIFICATE;
+
+const CA_KEY: &str = "ca.key";
+const CA_VALIDITY_DAYS: u16 = 3650;
+/// Certificates are backdated by this much, so that a peer with a slow clock accepts them.
+const CLOCK_SKEW: Duration = Duration::days(1);
+
+/// A CA key with its self-signed certificate.
+pub struct CertificateAuthority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate_pem: String,
+}
+
+impl CertificateAuthority {
+    /// Creates `ca.key` and `ca.crt` in `directory`. Fails if either exists.
+    pub fn create(directory: &Path) -> Result<()> {
+        files::create_private_directory(directory)?;
+        let key_pair = generate_key_pair(&directory.join(CA_KEY))?;
+        let mut parameters = CertificateParams::default();
+        // Distinct subjects keep two CAs apart in one trust bundle during a CA rotation.
+        let subject = format!("nestsig CA {:08x}", getrandom::u32()?);
+        parameters.distinguished_name.push(DnType::CommonName, subject);
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        set_serial_and_validity(&mut parameters, CA_VALIDITY_DAYS)?;
+        let certificate = parameters.self_signed(&key_pair)?;
+        Ok(files::create_public_file(&directory.join(CA_CERTIFICATE), certificate.pem())?)
+    }
+
+    /// Reads the CA in `directory`.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let certificate_pem = files::read_text(&directory.join(CA_CERTIFICATE))?;
+        let key_pair = read_key_pair(&directory.join(CA_KEY))?;
+        let issuer = Issuer::from_ca_cert_pem(&certificate_pem, key_pair)
+            .with_context(|| format!("invalid {CA_CERTIFICATE} in {}", directory.display()))?;
+        Ok(Self { issuer, certificate_pem })
+    }
+
+    /// Returns the CA's certificate.
+    pub fn certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    /// Issues a certificate for the identity `name` and for `hosts`, the DNS names and IP addresses
+    /// under which HTTPS clients reach a coordinator.
+    ///
+    /// Only the public key is taken from the request, so it cannot obtain another identity.
+    pub fn issue_certificate(
+        &self,
+        request_pem: &str,
+        name: &Name,
+        hosts: &[String],
+        validity_days: NonZeroU16,
+    ) -> Result<String> {
+        let request = CertificateSigningRequestParams::from_pem(request_pem)?;
+        let identity = build_node_parameters(name, &[])?.subject_alt_names;
+        ensure!(
+            identity.iter().all(|entry| request.params.subject_alt_names.contains(entry)),
+            "the signing request is not for `{name}`: expected {identity:?}, got {:?}",
+            request.params.subject_alt_names
+        );
+        let mut parameters = build_node_parameters(name, hosts)?;
+        parameters.is_ca = IsCa::ExplicitNoCa;
+        // Strict verifiers, such as Python's, require this extension.
+        parameters.use_authority_key_identifier_extension = true;
+        set_serial_and_validity(&mut parameters, validity_days.get())?;
+        Ok(parameters.signed_by(&request.public_key, &self.issuer)?.pem())
+    }
+}
+
+fn set_serial_and_validity(parameters: &mut CertificateParams, validity_days: u16) -> Result<()> {
+    let now = OffsetDateTime::now_utc();
+    parameters.not_before = now - CLOCK_SKEW;
+    parameters.not_after = now + Duration::days(validity_days.into());
+    // rcgen derives its default from the public key, which a renewal would repeat.
+    parameters.serial_number = Some(getrandom::u64()?.into());
+    Ok(())
+}

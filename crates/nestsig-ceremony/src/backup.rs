@@ -1,0 +1,99 @@
+//! A signer's backup: one age file with its key, configuration, enrollments and TLS identity.
+//!
+//! No nonce is ever on disk, so restoring an old backup, or one backup twice, is safe.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use nestsig_config::{FormatVersion, KeyProtection, SecretBytes, SignerConfig, files};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::edit::encode_item;
+use crate::{NodeDirectory, file_names};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Backup {
+    version: FormatVersion,
+    config: String,
+    descriptor: Option<String>,
+    enrollments: String,
+    ca_certificate: String,
+    tls_certificate: String,
+    tls_key: Zeroizing<String>,
+    secret_key: SecretBytes,
+}
+
+/// What differs between a restored signer and the original.
+pub struct RestoreOptions {
+    /// The secret that protects the restored key.
+    pub protection: KeyProtection,
+    /// Replaces `listen`.
+    pub listen: Option<SocketAddr>,
+    /// Replaces `node.metrics_listen`.
+    pub metrics_listen: Option<SocketAddr>,
+}
+
+impl NodeDirectory {
+    /// Writes this signer's backup to `backup_path`, which must not exist.
+    pub fn create_backup(&self, backup_path: &Path, backup_protection: &KeyProtection) -> Result<()> {
+        let _lock = self.lock_directory()?;
+        let config_path = self.join(file_names::CONFIG);
+        let config = SignerConfig::load(&config_path)?;
+        let backup = Backup {
+            version: FormatVersion,
+            config: files::read_text(&config_path)?,
+            descriptor: files::read_text(&self.join(file_names::DESCRIPTOR)).ok(),
+            enrollments: files::read_text(&config.enrollments)?,
+            ca_certificate: files::read_text(&config.tls.ca)?,
+            tls_certificate: files::read_text(&config.tls.certificate)?,
+            tls_key: files::read_secret_text(&config.tls.key)?,
+            secret_key: config.key.read_secret_key()?,
+        };
+        let plaintext = Zeroizing::new(serde_json::to_vec(&backup)?);
+        Ok(backup_protection.create_encrypted_file(backup_path, &plaintext)?)
+    }
+
+    /// Creates this directory from a signer's backup.
+    pub fn restore_backup(
+        &self,
+        backup_path: &Path,
+        backup_protection: &KeyProtection,
+        options: &RestoreOptions,
+    ) -> Result<()> {
+        let backup: Backup = serde_json::from_slice(&backup_protection.read_encrypted_file(backup_path)?)
+            .with_context(|| format!("{}: expected a signer's backup", backup_path.display()))?;
+        self.create_atomically(|directory| {
+            directory.get_key_file(&options.protection).write_secret_key(&backup.secret_key)?;
+            files::create_secret_file(&directory.join(file_names::TLS_KEY), backup.tls_key.as_bytes())?;
+            let public_files = [
+                (file_names::CONFIG, &backup.config),
+                (file_names::ENROLLMENTS, &backup.enrollments),
+                (file_names::CA_CERTIFICATE, &backup.ca_certificate),
+                (file_names::TLS_CERTIFICATE, &backup.tls_certificate),
+            ];
+            let descriptor = backup.descriptor.as_ref().map(|text| (file_names::DESCRIPTOR, text));
+            for (file_name, contents) in public_files.into_iter().chain(descriptor) {
+                files::create_public_file(&directory.join(file_name), contents)?;
+            }
+            // The original may have kept these files outside its directory.
+            directory.edit_config(|config| {
+                config["enrollments"] = file_names::ENROLLMENTS.into();
+                config["tls"]["ca"] = file_names::CA_CERTIFICATE.into();
+                config["tls"]["certificate"] = file_names::TLS_CERTIFICATE.into();
+                config["tls"]["key"] = file_names::TLS_KEY.into();
+                config["key"]["file"] = file_names::SIGNER_KEY.into();
+                config["key"]["protection"] = encode_item(&options.protection)?;
+                if let Some(listen) = &options.listen {
+                    config["listen"] = encode_item(listen)?;
+                }
+                if let Some(metrics_listen) = &options.metrics_listen {
+                    config["node"]["metrics_listen"] = encode_item(metrics_listen)?;
+                }
+                Ok(())
+            })
+        })
+    }
+}

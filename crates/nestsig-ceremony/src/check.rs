@@ -1,0 +1,106 @@
+//! Offline validation of a configuration and of every file that it names.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use nestsig_config::{
+    CoordinatorConfig, GroupConfig, HexBytes, NodeConfig, SignerConfig, StoreConfig, TlsFiles,
+    Topology, WitnessConfig, files, read_enrollments,
+};
+use nestsig_tls::{CredentialFiles, Credentials};
+use serde::de::IgnoredAny;
+
+use crate::descriptor::parse_key;
+use crate::directory::{read_audit_public_key, read_public_key};
+use crate::enroll::{compute_group_key, verify_enrollment};
+
+/// The kinds of TOML file that [`check_file`] accepts.
+#[derive(Clone, Copy)]
+pub(crate) enum FileKind {
+    Coordinator,
+    Signer,
+    Group,
+    Topology,
+    Witness,
+}
+
+impl FileKind {
+    /// Each kind has several marker fields, so that one misspelled field is reported as such.
+    pub(crate) fn detect(path: &Path) -> Result<Self> {
+        let markers: [(_, &[_]); _] = [
+            (Self::Coordinator, &["grpc_listen", "http_listen", "store"]),
+            (Self::Signer, &["key", "policy", "witnesses"]),
+            (Self::Group, &["children", "parents"]),
+            (Self::Witness, &["listen", "node"]),
+            (Self::Topology, &["signers", "trees"]),
+        ];
+        let fields: std::collections::HashMap<String, IgnoredAny> = files::read_toml(path)?;
+        let (kind, _) = markers
+            .into_iter()
+            .find(|(_, markers)| markers.iter().any(|marker| fields.contains_key(*marker)))
+            .with_context(|| format!("{}: expected a role's configuration or a topology", path.display()))?;
+        Ok(kind)
+    }
+}
+
+/// Validates a role's configuration or a topology, and returns a one-line summary of it.
+pub fn check_file(path: &Path) -> Result<String> {
+    match FileKind::detect(path)? {
+        FileKind::Signer => {
+            let config = SignerConfig::load(path)?;
+            check_credentials(&config.node, &config.tls)?;
+            let enrollments = check_enrollments(&config.enrollments, read_public_key(&config.key)?)?;
+            Ok(format!("signer `{}`, {enrollments}", config.node.name))
+        }
+        FileKind::Group => {
+            let config = GroupConfig::load(path)?;
+            check_credentials(&config.node, &config.tls)?;
+            let key = compute_group_key(&config).with_context(|| format!("{}: children", path.display()))?;
+            Ok(format!("group `{}`, {}", config.node.name, check_enrollments(&config.enrollments, key)?))
+        }
+        FileKind::Witness => {
+            let config = WitnessConfig::load(path)?;
+            let pin = check_credentials(&config.node, &config.tls)?;
+            Ok(format!("witness `{}`, pin {pin}, signers: {}", config.node.name, config.signers.len()))
+        }
+        FileKind::Coordinator => {
+            let config = CoordinatorConfig::load(path)?;
+            check_credentials(&config.node, &config.tls)?;
+            for child in &config.children {
+                parse_key(&child.key).with_context(|| format!("{}: child `{}`", path.display(), child.name))?;
+            }
+            if let StoreConfig::Postgres { url_file, .. } = &config.store {
+                files::read_secret_text(url_file)?;
+            }
+            let audit_key = read_audit_public_key(&config.audit_secret_key)?;
+            Ok(format!("coordinator `{}`, audit key {audit_key}, trees: {}", config.node.name, config.trees.len()))
+        }
+        FileKind::Topology => {
+            let Topology { signers, groups, trees, .. } = Topology::load(path)?;
+            Ok(format!("topology, signers: {}, groups: {}, trees: {}", signers.len(), groups.len(), trees.len()))
+        }
+    }
+}
+
+/// Returns the pin of the node's TLS key.
+fn check_credentials(node: &NodeConfig, tls: &TlsFiles) -> Result<HexBytes<32>> {
+    files::read_secret_text(&tls.key)?;
+    let TlsFiles { ca, certificate, key } = tls.clone();
+    let identity = Credentials::load(&CredentialFiles { ca, certificate, key })?.get_identity();
+    ensure!(
+        *identity.name == *node.name,
+        "{}: expected a certificate for `{}`, got one for `{}`",
+        tls.certificate.display(),
+        node.name,
+        identity.name
+    );
+    Ok(HexBytes(identity.pin))
+}
+
+fn check_enrollments(path: &Path, own_key: HexBytes<33>) -> Result<String> {
+    let enrollments = read_enrollments(path)?;
+    for enrollment in &enrollments {
+        verify_enrollment(enrollment, &own_key).with_context(|| path.display().to_string())?;
+    }
+    Ok(format!("key {own_key}, trees: {}", enrollments.len()))
+}

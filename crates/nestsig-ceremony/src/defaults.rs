@@ -1,0 +1,84 @@
+//! The initial configuration of each role, with paths relative to its node directory.
+
+use std::net::SocketAddr;
+
+use nestsig_config::{
+    CoordinatorConfig, FormatVersion, GroupConfig, KeyFile, KeyProtection, NodeConfig,
+    PolicyConfig, SignerConfig, StoreConfig, TlsFiles, WitnessConfig,
+};
+
+use crate::{Descriptor, WitnessDescriptor, file_names};
+
+/// The record store's directory inside a coordinator's node directory.
+pub const STORE_DIRECTORY: &str = "store";
+
+/// Returns the TLS files of a node directory.
+pub fn build_tls_files() -> TlsFiles {
+    TlsFiles {
+        ca: file_names::CA_CERTIFICATE.into(),
+        certificate: file_names::TLS_CERTIFICATE.into(),
+        key: file_names::TLS_KEY.into(),
+    }
+}
+
+/// Returns the configuration of a witness that accepts no signer yet.
+pub fn build_witness_config(node: NodeConfig, listen: SocketAddr) -> WitnessConfig {
+    WitnessConfig { version: FormatVersion, listen, signers: Vec::new(), node, tls: build_tls_files() }
+}
+
+/// Returns the configuration of a signer that has no parent yet.
+pub fn build_signer_config(
+    node: NodeConfig,
+    listen: SocketAddr,
+    protection: KeyProtection,
+    policy: PolicyConfig,
+    witnesses: &[WitnessDescriptor],
+) -> SignerConfig {
+    SignerConfig {
+        version: FormatVersion,
+        listen,
+        parents: Vec::new(),
+        enrollments: file_names::ENROLLMENTS.into(),
+        vector_nonce_generation: false,
+        node,
+        tls: build_tls_files(),
+        key: KeyFile { file: file_names::SIGNER_KEY.into(), protection },
+        policy,
+        nonces: Default::default(),
+        witnesses: witnesses.iter().map(WitnessDescriptor::to_peer).collect(),
+    }
+}
+
+/// Returns the configuration of a group that has no parent yet.
+pub fn build_group_config(node: NodeConfig, listen: SocketAddr, children: &[Descriptor]) -> GroupConfig {
+    GroupConfig {
+        version: FormatVersion,
+        listen,
+        parents: Vec::new(),
+        enrollments: file_names::ENROLLMENTS.into(),
+        node,
+        tls: build_tls_files(),
+        children: children.iter().map(Descriptor::to_child_config).collect(),
+    }
+}
+
+/// Returns the configuration of a coordinator with an embedded store and no trees or clients yet.
+pub fn build_coordinator_config(
+    node: NodeConfig,
+    grpc_listen: SocketAddr,
+    http_listen: SocketAddr,
+) -> CoordinatorConfig {
+    CoordinatorConfig {
+        version: FormatVersion,
+        grpc_listen,
+        http_listen,
+        audit_secret_key: file_names::AUDIT_KEY.into(),
+        hedging: Default::default(),
+        node,
+        tls: build_tls_files(),
+        store: StoreConfig::Embedded { directory: STORE_DIRECTORY.into() },
+        clients: Vec::new(),
+        children: Vec::new(),
+        trees: Default::default(),
+    }
+}

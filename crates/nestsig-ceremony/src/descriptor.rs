@@ -1,0 +1,67 @@
+//! The public files that describe a node to its peers' owners.
+
+use anyhow::{Context, Result};
+use nestsig_config::{Address, ChildConfig, FormatVersion, HexBytes, Name, WitnessPeer};
+use nestsig_musig::{GroupKey, PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// What a parent learns about a child. A signer's and a group's have the same fields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Descriptor {
+    /// The format version.
+    pub version: FormatVersion,
+    /// The identity in the node's certificate.
+    pub name: Name,
+    /// The node's compressed public key.
+    pub key: HexBytes<33>,
+    /// One address per replica.
+    pub addresses: Vec<Address>,
+}
+
+impl Descriptor {
+    /// Returns the descriptor of the group `name` whose members are `children`.
+    pub fn combine(name: Name, addresses: Vec<Address>, children: &[Self]) -> Result<Self> {
+        let keys: Vec<_> = children.iter().map(|child| child.key).collect();
+        let group_key = aggregate_keys(&keys).with_context(|| format!("group `{name}`"))?;
+        let key = HexBytes(group_key.key().to_bytes());
+        Ok(Self { version: FormatVersion, name, key, addresses })
+    }
+
+    /// Returns the entry for this node in a parent's configuration.
+    pub fn to_child_config(&self) -> ChildConfig {
+        ChildConfig { name: self.name.clone(), key: self.key, addresses: self.addresses.clone() }
+    }
+}
+
+/// What a signer learns about a witness.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WitnessDescriptor {
+    /// The format version.
+    pub version: FormatVersion,
+    /// The identity in the witness's certificate.
+    pub name: Name,
+    /// The witness's address.
+    pub address: Address,
+    /// The hash of the witness's TLS public key.
+    pub pin: HexBytes<32>,
+}
+
+impl WitnessDescriptor {
+    pub(crate) fn to_peer(&self) -> WitnessPeer {
+        WitnessPeer { name: self.name.clone(), address: self.address.clone(), pin: self.pin }
+    }
+}
+
+pub(crate) fn parse_key(key: &HexBytes<33>) -> Result<PublicKey> {
+    PublicKey::from_bytes(&key.0).with_context(|| format!("invalid key {key}"))
+}
+
+pub(crate) fn parse_keys(keys: &[HexBytes<33>]) -> Result<Vec<PublicKey>> {
+    keys.iter().map(parse_key).collect()
+}
+
+pub(crate) fn aggregate_keys(keys: &[HexBytes<33>]) -> Result<GroupKey> {
+    Ok(GroupKey::new(parse_keys(keys)?)?)
+}

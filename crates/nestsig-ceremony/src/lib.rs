@@ -1,0 +1,29 @@
+//! The key ceremony, by which separate owners set up a deployment without sharing a secret.
+//!
+//! Each process has a private [`NodeDirectory`]. Only public files move between owners:
+//! [`Descriptor`]s up the tree, [`Invitation`]s down the tree, and certificate signing requests and
+//! certificates to and from a [`CertificateAuthority`].
+
+mod authority;
+mod certificate;
+pub mod defaults;
+mod descriptor;
+mod directory;
+mod invitation;
+mod backup;
+mod check;
+mod edit;
+mod enroll;
+mod export;
+mod init;
+mod tree;
+
+pub use authority::CertificateAuthority;
+pub use descriptor::{Descriptor, WitnessDescriptor};
+pub use directory::{NodeDirectory, file_names};
+pub use backup::RestoreOptions;
+use check::FileKind;
+pub use check::check_file;
+pub use enroll::Review;
+pub use export::build_output_descriptor;
+pub use invitation::Invitation;

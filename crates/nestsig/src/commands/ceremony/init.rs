@@ -1,0 +1,219 @@
+//! `nestsig init`.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use nestsig_ceremony::{NodeDirectory, defaults, file_names};
+use nestsig_client::{ClientTls, ClusterFile, CoordinatorUrls};
+use nestsig_config::{Address, CallKind, ClientConfig, Name, NodeConfig, PolicyConfig, files};
+
+use super::options::{ProtectionOptions, read_descriptors};
+
+const CLIENT_CALLS: [CallKind; 4] = [CallKind::GetKey, CallKind::Sign, CallKind::GetSession, CallKind::Status];
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// A witness, which must run outside its signers' snapshot domain.
+    Witness {
+        #[command(flatten)]
+        node: NodeOptions,
+        #[command(flatten)]
+        link: LinkOptions,
+        /// A signer that may use this witness. Repeatable.
+        #[arg(long = "signer", value_name = "NAME", required = true)]
+        signers: Vec<Name>,
+    },
+    /// A signer with a new secret key.
+    Signer {
+        #[command(flatten)]
+        node: NodeOptions,
+        #[command(flatten)]
+        link: LinkOptions,
+        #[command(flatten)]
+        protection: ProtectionOptions,
+        /// The descriptor of a witness to pin. Repeatable.
+        #[arg(long = "witness", value_name = "FILE", required = true)]
+        witnesses: Vec<PathBuf>,
+        /// The initial policy. Edit config.toml for local rules or an approver.
+        #[arg(long)]
+        policy: InitialPolicy,
+    },
+    /// A group, from the descriptors of its members.
+    Group {
+        #[command(flatten)]
+        node: NodeOptions,
+        #[command(flatten)]
+        link: LinkOptions,
+        /// The descriptor of a member. Repeatable.
+        #[arg(long = "child", value_name = "FILE", required = true)]
+        children: Vec<PathBuf>,
+    },
+    /// A coordinator with an embedded store and a new audit key.
+    Coordinator {
+        #[command(flatten)]
+        node: NodeOptions,
+        /// The address of the gRPC API.
+        #[arg(long, value_name = "IP:PORT")]
+        grpc_listen: SocketAddr,
+        /// The address of the HTTP/JSON API.
+        #[arg(long, value_name = "IP:PORT")]
+        http_listen: SocketAddr,
+        /// A DNS name or IP address in clients' URLs, for the signing request. Repeatable.
+        #[arg(long = "host", value_name = "HOST")]
+        hosts: Vec<String>,
+        /// A client that may sign with every tree. Repeatable. Edit config.toml for other rights.
+        #[arg(long = "client", value_name = "NAME")]
+        clients: Vec<Name>,
+    },
+    /// A client's TLS key and cluster file.
+    Client {
+        #[command(flatten)]
+        identity: IdentityOptions,
+        /// A coordinator's gRPC address. One per coordinator.
+        #[arg(long = "grpc-address", value_name = "HOST:PORT", required = true)]
+        grpc_addresses: Vec<Address>,
+        /// A coordinator's HTTP address. One per coordinator, in the same order.
+        #[arg(long = "http-address", value_name = "HOST:PORT", required = true)]
+        http_addresses: Vec<Address>,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct IdentityOptions {
+    /// The directory to create. It must be absent or empty.
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: NodeDirectory,
+    /// The identity in the certificate.
+    #[arg(long)]
+    name: Name,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct NodeOptions {
+    #[command(flatten)]
+    identity: IdentityOptions,
+    /// The plain HTTP address of /metrics, /health and /ready.
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+}
+
+impl NodeOptions {
+    fn build_config(&self) -> NodeConfig {
+        NodeConfig { metrics_listen: self.metrics_listen, ..NodeConfig::new(self.identity.name.clone()) }
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct LinkOptions {
+    /// The address that peers connect to. Repeat it for each replica of a signer or group.
+    #[arg(long = "address", value_name = "HOST:PORT", required = true)]
+    addresses: Vec<Address>,
+    /// The address to bind [default: the first --address if it is loopback, else its port on all interfaces]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+}
+
+impl LinkOptions {
+    fn get_listen_address(&self) -> Result<SocketAddr> {
+        let address = self.addresses.first().context("expected --address")?;
+        let port = address.rsplit(':').next().unwrap_or_default().parse()?;
+        Ok(self.listen.unwrap_or(match address.parse::<SocketAddr>() {
+            Ok(address) if address.ip().is_loopback() => address,
+            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
+            _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+        }))
+    }
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub(crate) enum InitialPolicy {
+    /// Sign every request for an enrolled tree.
+    AllowAll,
+    /// Refuse every request until the policy is edited.
+    Frozen,
+}
+
+impl From<InitialPolicy> for PolicyConfig {
+    fn from(policy: InitialPolicy) -> Self {
+        match policy {
+            InitialPolicy::AllowAll => Self::AllowAll {},
+            InitialPolicy::Frozen => {
+                Self::Rules { trees: None, channels: None, max_signatures_per_second: None, frozen: true }
+            }
+        }
+    }
+}
+
+pub(crate) fn run(command: Command) -> Result<()> {
+    let identity = match command {
+        Command::Witness { node, link, signers } => {
+            let mut config = defaults::build_witness_config(node.build_config(), link.get_listen_address()?);
+            config.signers = signers;
+            let [address] = link.addresses.try_into().ok().context("a witness has exactly one --address")?;
+            node.identity.directory.initialize_witness(&config, address)?;
+            node.identity
+        }
+        Command::Signer { node, link, protection, witnesses, policy } => {
+            let witnesses = read_descriptors(&witnesses)?;
+            let (listen, protection) = (link.get_listen_address()?, protection.prepare_protection()?);
+            let config = defaults::build_signer_config(node.build_config(), listen, protection, policy.into(), &witnesses);
+            println!("key: {}", node.identity.directory.initialize_signer(&config, link.addresses)?.key);
+            node.identity
+        }
+        Command::Group { node, link, children } => {
+            let (listen, children) = (link.get_listen_address()?, read_descriptors(&children)?);
+            let directory = &node.identity.directory;
+            let descriptor = directory.initialize_group(node.build_config(), listen, &children, link.addresses)?;
+            println!("key: {}", descriptor.key);
+            node.identity
+        }
+        Command::Coordinator { node, grpc_listen, http_listen, hosts, clients } => {
+            let mut config = defaults::build_coordinator_config(node.build_config(), grpc_listen, http_listen);
+            let authorize_client = |name| ClientConfig { name, trees: None, calls: CLIENT_CALLS.to_vec() };
+            config.clients = clients.into_iter().map(authorize_client).collect();
+            node.identity.directory.initialize_coordinator(&config, &hosts)?;
+            node.identity
+        }
+        Command::Client { identity, grpc_addresses, http_addresses } => {
+            initialize_client(&identity, &grpc_addresses, &http_addresses)?;
+            identity
+        }
+    };
+    for file_name in [file_names::TLS_REQUEST, file_names::DESCRIPTOR] {
+        let path = identity.directory.join(file_name);
+        if path.exists() {
+            println!("public file: {}", path.display());
+        }
+    }
+    Ok(())
+}
+
+fn initialize_client(identity: &IdentityOptions, grpc_addresses: &[Address], http_addresses: &[Address]) -> Result<()> {
+    let (expected, actual) = (grpc_addresses.len(), http_addresses.len());
+    ensure!(expected == actual, "--http-address: expected {expected} values, got {actual}");
+    let coordinators = grpc_addresses.iter().zip(http_addresses).map(|(grpc, http)| CoordinatorUrls {
+        http_url: format!("https://{http}"),
+        grpc_url: format!("https://{grpc}"),
+    });
+    let cluster = serde_json::to_vec_pretty(&ClusterFile {
+        coordinators: coordinators.collect(),
+        client_tls: build_client_tls(Path::new("")),
+        signer_keys: Default::default(),
+        processes: Vec::new(),
+    })?;
+    identity.directory.create_atomically(|directory| {
+        directory.create_request_file(&identity.name, &[])?;
+        Ok(files::create_public_file(&directory.join(file_names::CLUSTER), cluster)?)
+    })
+}
+
+/// Returns the paths of the client's credentials in `client_directory`.
+pub(crate) fn build_client_tls(client_directory: &Path) -> ClientTls {
+    ClientTls {
+        ca: client_directory.join(file_names::CA_CERTIFICATE),
+        certificate: client_directory.join(file_names::TLS_CERTIFICATE),
+        key: client_directory.join(file_names::TLS_KEY),
+    }
+}
+

@@ -1,0 +1,43 @@
+//! The commands of the key ceremony. `docs/deployment.md` shows them in order.
+
+mod backup;
+mod ca;
+mod certificate;
+mod enroll;
+mod init;
+mod options;
+mod tree;
+
+pub(super) use init::build_client_tls;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Create a node's or client's directory, with new keys and a certificate signing request.
+    #[command(subcommand)]
+    Init(init::Command),
+    /// Run a certificate authority, if you have none.
+    #[command(subcommand)]
+    Ca(ca::Command),
+    /// Install or renew a node's certificate.
+    #[command(subcommand)]
+    Certificate(certificate::Command),
+    /// Assemble a tree, or export its key.
+    #[command(subcommand)]
+    Tree(tree::Command),
+    /// Review an invitation to a tree, and accept it for a signer or group.
+    Enroll(enroll::Arguments),
+    /// Back up a signer, restore it, or provision a replica.
+    #[command(subcommand)]
+    Backup(backup::Command),
+}
+
+pub(crate) fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Init(command) => init::run(command),
+        Command::Ca(command) => ca::run(command),
+        Command::Certificate(command) => certificate::run(command),
+        Command::Tree(command) => tree::run(command),
+        Command::Enroll(arguments) => enroll::run(arguments),
+        Command::Backup(command) => backup::run(command),
+    }
+}

@@ -1,0 +1,44 @@
+//! Options and file handling that several ceremony commands share.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use nestsig_config::{KeyProtection, files};
+use serde::de::DeserializeOwned;
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub(crate) struct ProtectionOptions {
+    /// Encrypt the signer's key with the passphrase on this file's first line.
+    #[arg(long, value_name = "FILE")]
+    passphrase_file: Option<PathBuf>,
+    /// Encrypt the signer's key to the age identity in this file, which is created if absent.
+    #[arg(long, value_name = "FILE")]
+    identity_file: Option<PathBuf>,
+}
+
+impl ProtectionOptions {
+    /// The path becomes absolute, because the secret stays outside the node's directory.
+    pub(super) fn prepare_protection(self) -> Result<KeyProtection> {
+        if let Some(path) = self.passphrase_file {
+            return Ok(KeyProtection::PassphraseFile(std::path::absolute(path)?));
+        }
+        let path = std::path::absolute(self.identity_file.context("expected --identity-file")?)?;
+        if !path.exists() {
+            KeyProtection::create_identity_file(&path)?;
+        }
+        Ok(KeyProtection::IdentityFile(path))
+    }
+}
+
+pub(super) fn read_descriptors<T: DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>> {
+    paths.iter().map(|path| Ok(files::read_toml(path)?)).collect()
+}
+
+/// Writes an `--output` file. A mistyped path could name a key, so other contents are never replaced.
+pub(super) fn write_output(path: &Path, contents: &str) -> Result<()> {
+    if !files::read_text(path).is_ok_and(|existing| existing == contents) {
+        files::create_public_file(path, contents)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,20 @@
+//! `nestsig config`.
+
+use std::path::PathBuf;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Validate a topology, or a role's configuration with its keys, certificate and enrollments.
+    Check {
+        /// The TOML files. No socket or record store is opened, so the node may be running.
+        #[arg(value_name = "FILE", required = true)]
+        paths: Vec<PathBuf>,
+    },
+}
+
+pub(crate) fn run(Command::Check { paths }: Command) -> anyhow::Result<()> {
+    for path in paths {
+        println!("valid: {}", nestsig_ceremony::check_file(&path)?);
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! The configuration and enrollment files of a test cluster.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use nestsig_ceremony::{defaults, file_names};
+use nestsig_client::Role;
+use nestsig_config::{
+    CallKind, ClientConfig, CoordinatorConfig, GroupConfig, KeyProtection, Name, NodeConfig,
+    NonceQuotas, PolicyConfig, SignerConfig, StoreConfig, StoreMember, WitnessConfig,
+    encode_enrollments, files,
+};
+
+use super::identity::IDENTITY_FILE;
+use super::plan::{HTTP_ENDPOINT, MAIN_ENDPOINT, Node, Plan, STORE_ENDPOINT};
+use super::{ClusterOptions, Membership, write_generated_file};
+
+pub(super) fn write_config(
+    node: &Node,
+    plan: &Plan,
+    membership: &Membership,
+    options: &ClusterOptions,
+) -> Result<()> {
+    let builder = ConfigBuilder { node, plan, membership, options };
+    let config = match node.role {
+        Role::Coordinator => files::encode_toml(&builder.build_coordinator()?),
+        Role::Group => files::encode_toml(&builder.build_group()),
+        Role::Signer => files::encode_toml(&builder.build_signer()),
+        Role::Witness => files::encode_toml(&builder.build_witness()),
+    }?;
+    write_generated_file(&node.directory.join(file_names::CONFIG), config)?;
+
+    if let Some(descriptor) = membership.descriptors.get(&node.name) {
+        let invitations = membership.invitations.get(&node.name).into_iter().flatten();
+        let allow_counterparty = options.allow_counterparty || node.role == Role::Group;
+        let enrollments = invitations
+            .map(|invitation| invitation.to_enrollment(&descriptor.key, allow_counterparty))
+            .collect::<Result<Vec<_>>>()?;
+        let path = node.directory.join(file_names::ENROLLMENTS);
+        write_generated_file(&path, encode_enrollments(&enrollments)?)?;
+    }
+    Ok(())
+}
+
+struct ConfigBuilder<'a> {
+    node: &'a Node,
+    plan: &'a Plan,
+    membership: &'a Membership<'a>,
+    options: &'a ClusterOptions,
+}
+
+impl ConfigBuilder<'_> {
+    fn build_node(&self) -> NodeConfig {
+        let Self { node, plan, options, .. } = self;
+        let is_child = matches!(node.role, Role::Signer | Role::Group);
+        let mut config = NodeConfig::new(node.name.clone());
+        config.metrics_listen = Some(plan.processes[node.process_index].metrics.listen);
+        config.worker_threads = options.worker_threads.filter(|_| is_child);
+        config.arithmetic = options.arithmetic;
+        config.max_batch_delay_us = options.max_batch_delay_us.filter(|_| node.role == Role::Coordinator);
+        config
+    }
+
+    fn get_parents(&self) -> Vec<Name> {
+        let parents = self.membership.parents.get(&self.node.name).into_iter().flatten();
+        parents.copied().cloned().collect()
+    }
+
+    fn build_witness(&self) -> WitnessConfig {
+        let listen = self.node.endpoints[MAIN_ENDPOINT].listen;
+        WitnessConfig {
+            signers: self.membership.topology.signers.iter().cloned().collect(),
+            ..defaults::build_witness_config(self.build_node(), listen)
+        }
+    }
+
+    fn build_signer(&self) -> SignerConfig {
+        // Consecutive processes, and so the replicas of one signer, prefer different witnesses.
+        let witnesses = &self.membership.witnesses;
+        let witnesses =
+            [0, 1].map(|offset| witnesses[(self.node.process_index + offset) % witnesses.len()].clone());
+        SignerConfig {
+            parents: self.get_parents(),
+            vector_nonce_generation: self.options.vector_nonce_generation,
+            nonces: NonceQuotas { reserved: self.options.reserved_nonces, ..Default::default() },
+            ..defaults::build_signer_config(
+                self.build_node(),
+                self.node.endpoints[MAIN_ENDPOINT].listen,
+                KeyProtection::IdentityFile(IDENTITY_FILE.into()),
+                PolicyConfig::AllowAll {},
+                &witnesses,
+            )
+        }
+    }
+
+    fn build_group(&self) -> GroupConfig {
+        let listen = self.node.endpoints[MAIN_ENDPOINT].listen;
+        let children = &self.membership.children[&self.node.name];
+        GroupConfig {
+            parents: self.get_parents(),
+            ..defaults::build_group_config(self.build_node(), listen, children)
+        }
+    }
+
+    fn build_coordinator(&self) -> Result<CoordinatorConfig> {
+        let Membership { topology, descriptors, .. } = self.membership;
+        let children: BTreeSet<_> = topology.trees.values().flatten().collect();
+        let name = self.plan.client_name.clone();
+        Ok(CoordinatorConfig {
+            hedging: self.options.hedging,
+            store: self.build_store()?,
+            clients: vec![ClientConfig { name, trees: None, calls: CallKind::ALL.to_vec() }],
+            children: children.into_iter().map(|name| descriptors[name].to_child_config()).collect(),
+            trees: topology.trees.clone(),
+            ..defaults::build_coordinator_config(
+                self.build_node(),
+                self.node.endpoints[MAIN_ENDPOINT].listen,
+                self.node.endpoints[HTTP_ENDPOINT].listen,
+            )
+        })
+    }
+
+    fn build_store(&self) -> Result<StoreConfig> {
+        let directory = match &self.options.store_dir {
+            Some(parent) => std::path::absolute(parent.join(self.node.replica.to_string()))?,
+            None => defaults::STORE_DIRECTORY.into(),
+        };
+        if self.options.coordinators == 1 {
+            return Ok(StoreConfig::Embedded { directory });
+        }
+        let members = self.plan.get_replicas(&self.node.name).map(|member| StoreMember {
+            id: member.replica as u64,
+            address: member.endpoints[STORE_ENDPOINT].address.clone(),
+        });
+        Ok(StoreConfig::Replicated {
+            directory,
+            member_id: self.node.replica as u64,
+            listen: self.node.endpoints[STORE_ENDPOINT].listen,
+            members: members.collect(),
+            election_timeout_ms: None,
+            log_retention_s: None,
+        })
+    }
+}

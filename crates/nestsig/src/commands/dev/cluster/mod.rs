@@ -1,0 +1,78 @@
+//! Turns a topology into the node directories of a test cluster, by playing every owner's part in
+//! the key ceremony.
+
+mod configure;
+mod identity;
+mod membership;
+mod options;
+mod plan;
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use nestsig_client::{ClusterFile, CoordinatorUrls, Process, Role};
+use nestsig_config::Topology;
+use rayon::prelude::*;
+
+use self::membership::Membership;
+pub(super) use self::options::ClusterOptions;
+pub(super) use self::plan::{Placement, Plan};
+use crate::commands::ceremony::build_client_tls;
+
+/// The directory of the client's credentials, below the cluster's directory.
+pub(super) const CLIENT_DIRECTORY: &str = "client";
+
+/// Key generation waits for syncs, which the file system commits together if they are concurrent.
+const WRITER_THREAD_COUNT: usize = 32;
+
+/// Writes the directory of every node in `plan`. Existing keys and records are kept, and all other
+/// files are replaced.
+///
+/// In the returned file, each command starts with `program` and each `pid` is 0.
+pub(super) fn write_cluster(
+    topology: &Topology,
+    options: &ClusterOptions,
+    plan: &Plan,
+    directory: &Path,
+    program: &Path,
+) -> Result<ClusterFile> {
+    let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(WRITER_THREAD_COUNT).build()?;
+    let membership = thread_pool.install(|| {
+        identity::write_identities(plan, directory)?;
+        let membership = Membership::new(topology, plan)?;
+        plan.nodes.par_iter().try_for_each(|node| {
+            configure::write_config(node, plan, &membership, options)
+                .with_context(|| format!("cannot configure `{}`", node.name))
+        })?;
+        anyhow::Ok(membership)
+    })?;
+
+    let coordinators = plan.get_replicas(&plan.coordinator_name).map(|node| CoordinatorUrls {
+        http_url: format!("https://{}", node.endpoints[plan::HTTP_ENDPOINT].address),
+        grpc_url: format!("https://{}", node.endpoints[plan::MAIN_ENDPOINT].address),
+    });
+    let signer_keys = topology
+        .signers
+        .iter()
+        .map(|name| (name.to_string(), membership.descriptors[name].key.to_string()));
+    let processes = plan.nodes.iter().map(|node| Process {
+        role: node.role,
+        name: node.name.to_string(),
+        replica: node.replica,
+        pid: 0,
+        data_dir: node.directory.path().to_owned(),
+        metrics_url: format!("http://{}/metrics", plan.processes[node.process_index].metrics.address),
+        command: plan.build_command(&plan.processes[node.process_index], program, Path::new("")),
+    });
+    Ok(ClusterFile {
+        coordinators: coordinators.collect(),
+        client_tls: build_client_tls(&directory.join(CLIENT_DIRECTORY)),
+        signer_keys: signer_keys.collect(),
+        processes: processes.collect(),
+    })
+}
+
+/// Writes a file that every run generates again, and that therefore needs no sync.
+fn write_generated_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    std::fs::write(path, contents).with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,60 @@
+//! The options that `dev up` and `dev layout` share.
+
+use std::path::PathBuf;
+
+use clap::builder::RangedU64ValueParser;
+use nestsig_config::{Arithmetic, HedgingPolicy};
+use serde::de::DeserializeOwned;
+use serde::de::value::{Error, StrDeserializer};
+
+#[derive(clap::Args)]
+pub(crate) struct ClusterOptions {
+    /// The signers, groups and trees.
+    #[arg(long, value_name = "FILE")]
+    pub topology: PathBuf,
+    /// Processes per signer.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = build_count_parser(1, 16))]
+    pub signer_replicas: usize,
+    /// Processes per group.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = build_count_parser(1, 16))]
+    pub group_replicas: usize,
+    /// The number of coordinators. More than one means a replicated store.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = build_count_parser(1, 9))]
+    pub coordinators: usize,
+    /// The number of witnesses that the signers share [default: one per 10 signer processes, 2 to 8]
+    #[arg(long, value_name = "N", value_parser = build_count_parser(2, 1024))]
+    pub witnesses: Option<usize>,
+    /// Enroll every signer for sessions with a BIP-327 counterparty.
+    #[arg(long)]
+    pub allow_counterparty: bool,
+    /// Each signer's quota of nonces reserved for counterparties [default: 160000]
+    #[arg(long, value_name = "N", requires = "allow_counterparty")]
+    pub reserved_nonces: Option<usize>,
+    /// Set `vector_nonce_generation` on every signer.
+    #[arg(long)]
+    pub vector_nonce_generation: bool,
+    /// The curve back end: auto or library.
+    #[arg(long, default_value = "auto", value_parser = parse_variant::<Arithmetic>)]
+    pub arithmetic: Arithmetic,
+    /// The hedging policy: off, sequential or doubling.
+    #[arg(long, default_value = "sequential", value_parser = parse_variant::<HedgingPolicy>)]
+    pub hedging: HedgingPolicy,
+    /// The coordinators' longest wait for a fuller batch under load.
+    #[arg(long, value_name = "MICROSECONDS")]
+    pub max_batch_delay_us: Option<u64>,
+    /// Arithmetic threads per signer and group, where 0 means the I/O thread.
+    #[arg(long, value_name = "N")]
+    pub worker_threads: Option<usize>,
+    /// Keep coordinator I's records in DIR/I instead of in its node directory.
+    #[arg(long, value_name = "DIR")]
+    pub store_dir: Option<PathBuf>,
+}
+
+fn build_count_parser(min: u64, max: u64) -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(min..=max)
+}
+
+/// Parses an enum variant as it is spelled in a configuration file.
+fn parse_variant<T: DeserializeOwned>(text: &str) -> Result<T, Error> {
+    T::deserialize(StrDeserializer::new(text))
+}
