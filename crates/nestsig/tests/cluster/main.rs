@@ -1,0 +1,6 @@
+//! Tests on real processes, one module per topic.
+#![allow(clippy::unwrap_used, reason = "helpers of tests panic like the tests themselves")]
+
+mod dev_up;
+
+mod support;

@@ -1,0 +1,48 @@
+//! Helpers that several topics share.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use nestsig_client::{Client, Session, SignRequest};
+use nestsig_harness::{Cluster, wait_until};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_nestsig");
+
+/// The smallest nested tree, `main`.
+pub const SMALL_TOPOLOGY: &str = r#"
+signers = ["alice", "bob", "carol"]
+groups = { pair = ["bob", "carol"] }
+trees = { main = ["alice", "pair"] }
+"#;
+
+/// Starts `dev up` on the TOML text `topology` with further `arguments`.
+pub async fn start_cluster(topology: &str, arguments: &[&str]) -> Cluster {
+    Cluster::start(BINARY, topology, arguments).await.unwrap()
+}
+
+/// Returns a request with a new session ID and message, and a timeout that a loaded machine meets.
+pub fn build_request(tree: &str) -> SignRequest {
+    static NEXT_INDEX: AtomicU64 = AtomicU64::new(0);
+    let index = NEXT_INDEX.fetch_add(1, Ordering::Relaxed);
+    SignRequest {
+        session_id: format!("session-{index}"),
+        tree: tree.into(),
+        message: format!("message {index}").into(),
+        timeout_ms: Some(30_000),
+        ..SignRequest::default()
+    }
+}
+
+/// Signs `request` and asserts that the signature verifies under the returned key.
+pub async fn sign_and_verify(client: &Client, request: &SignRequest) -> Session {
+    let session = client.sign(request.clone()).await.unwrap();
+    let public_key = session.public_key[..].try_into().unwrap();
+    let signature = session.signature()[..].try_into().unwrap();
+    nestsig_musig::verify_signature(public_key, &request.message, signature).unwrap();
+    session
+}
+
+/// Submits new sessions until one is signed, as is needed after a fault.
+pub async fn wait_until_signing(client: &Client, tree: &str) {
+    let is_signing = || async { client.sign(build_request(tree)).await.is_ok() };
+    wait_until("signing resumes", is_signing).await.unwrap();
+}
