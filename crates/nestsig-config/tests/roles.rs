@@ -1,0 +1,70 @@
+//! The rules of role configurations, checked on the examples in `docs/configuration.md`.
+
+use std::fs;
+use std::path::Path;
+
+use nestsig_config::{CoordinatorConfig, GroupConfig, Result, SignerConfig, WitnessConfig};
+
+const MANUAL: &str = include_str!("../../../docs/configuration.md");
+
+/// Returns the first TOML block below `heading`, followed by the common tables.
+fn read_example(heading: &str) -> String {
+    let find_block = |heading| MANUAL.split_once(&format!("\n## {heading}\n"))?.1.split("```").nth(1)?.strip_prefix("toml");
+    [heading, "Common tables"].map(|heading| find_block(heading).expect(heading)).concat()
+}
+
+fn load_text<T>(text: &str, load_config: fn(&Path) -> Result<T>) -> Result<T> {
+    let file = tempfile::NamedTempFile::new().expect("temporary file");
+    fs::write(&file, text).expect("temporary file");
+    load_config(file.path())
+}
+
+fn assert_errors<T>(heading: &str, load_config: fn(&Path) -> Result<T>, cases: &[(&str, &str, &str)]) {
+    for (original, replacement, expected) in cases {
+        let text = read_example(heading).replacen(original, replacement, 1);
+        let actual = load_text(&text, load_config).err().expect(expected).to_string();
+        assert!(actual.contains(expected), "expected {expected:?} in {actual:?}");
+    }
+}
+
+#[test]
+fn examples_load_with_paths_relative_to_the_file() {
+    load_text(&read_example("Witness"), WitnessConfig::load).unwrap();
+    load_text(&read_example("Group"), GroupConfig::load).unwrap();
+    load_text(&read_example("Coordinator"), CoordinatorConfig::load).unwrap();
+    let signer = load_text(&read_example("Signer"), SignerConfig::load).unwrap();
+    assert_eq!(signer.key.file, std::env::temp_dir().join("signer.key.age"));
+    assert_eq!(signer.tls.ca, std::env::temp_dir().join("ca.crt"));
+}
+
+#[test]
+fn line_endings_and_hex_case_have_no_meaning() {
+    let example = read_example("Signer");
+    let variant = format!("\u{feff}{}", example.replace('\n', "\r\n").replace("abcdef", "ABCDEF"));
+    assert_eq!(load_text(&variant, SignerConfig::load).unwrap(), load_text(&example, SignerConfig::load).unwrap());
+}
+
+#[test]
+fn signer_errors_name_their_cause() {
+    assert_errors("Signer", SignerConfig::load, &[
+        ("[policy]\nkind = \"allow-all\"", "", "missing field `policy`"),
+        ("\"allow-all\"", "\"allow-all\"\nfrozen = true", "unknown field `frozen`"),
+        ("\"allow-all\"", "\"rules\"\nfreeze = true", "unknown field `freeze`"),
+        ("\"allow-all\"", "\"rules\"\nchannels = [{first = 2, last = 1}]", "got 2 and 1"),
+        ("version = 1", "version = 2", "expected 1, got 2"),
+        ("abcdef", "", "expected 32 bytes in hex"),
+        (":7100", "", "expected host:port"),
+        ("[policy]", "[nonces]\npooled = 0\n[policy]", "nonces.pooled"),
+    ]);
+}
+
+#[test]
+fn coordinator_errors_name_their_cause() {
+    assert_errors("Coordinator", CoordinatorConfig::load, &[
+        ("\"alice\", \"compliance\"]", "\"alice\"]", "expected at least 2 children, got 1"),
+        ("\"compliance\"]", "\"legal\"]", "tree `custody`: unknown child `legal`"),
+        ("\"compliance\"]", "\"alice\"]", "appears twice"),
+        ("[\"custody\"]", "[\"other\"]", "client `payments`: unknown tree `other`"),
+        ("\"sign\"", "\"everything\"", "unknown variant `everything`"),
+    ]);
+}
