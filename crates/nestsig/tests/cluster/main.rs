@@ -1,6 +1,9 @@
 //! Tests on real processes, one module per topic.
 #![allow(clippy::unwrap_used, reason = "helpers of tests panic like the tests themselves")]
 
+mod ceremony;
+mod deployment_guide;
 mod dev_up;
 
 mod support;
+mod workspace;

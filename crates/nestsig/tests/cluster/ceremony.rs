@@ -1,0 +1,103 @@
+//! Mistakes in the key ceremony are refused and change nothing.
+
+use crate::workspace::Workspace;
+
+const INIT_SIGNER: &str = "nestsig init signer --address 127.0.0.1:7101 --witness w/descriptor.toml \
+    --policy allow-all";
+
+/// Creates the signers `a`, `b` and `c`, and the coordinator `top` with the tree `t = [a, b]`.
+fn prepare_workspace() -> Workspace {
+    let workspace = Workspace::new();
+    let script = format!(
+        "nestsig ca create --dir ca
+        nestsig init witness --dir w --name w --address 127.0.0.1:7100 --signer a
+        nestsig init coordinator --dir top --name top --grpc-listen 127.0.0.1:7103 --http-listen 127.0.0.1:7104
+        for name in a b c; do
+            {INIT_SIGNER} --dir $name --name $name --identity-file $name.identity
+            nestsig ca issue --dir ca --name $name --request $name/tls.csr --output $name.crt
+            nestsig certificate install --dir $name --certificate $name.crt --ca ca/ca.crt
+        done
+        cp -r top other
+        nestsig tree create --dir top --name t --child a/descriptor.toml --child b/descriptor.toml --output t.toml > t.hex"
+    );
+    workspace.run_script(".", &script).unwrap();
+    workspace
+}
+
+fn assert_refusals(workspace: &Workspace, cases: &[(&str, &str)]) {
+    let hash_files = || workspace.run_script(".", "find . -type f -exec cksum {} + | sort").unwrap();
+    let expected_files = hash_files();
+    for (command, expected) in cases {
+        let actual = workspace.run_script(".", &format!("! {command} 2>&1")).unwrap();
+        assert!(actual.contains(expected), "{command}: expected {expected:?} in {actual:?}");
+        assert_eq!(hash_files(), expected_files, "{command}");
+    }
+}
+
+#[test]
+fn no_command_overwrites_a_key() {
+    let workspace = prepare_workspace();
+    let backup = "--backup-passphrase-file passphrase --file";
+    let script = format!("umask 077; echo words > passphrase; nestsig backup create --dir a {backup} a.age");
+    workspace.run_script(".", &script).unwrap();
+    assert_refusals(&workspace, &[
+        ("nestsig ca create --dir ca", "ca.key: File exists"),
+        (&format!("{INIT_SIGNER} --dir a --name a --identity-file a.identity"), "cannot create a"),
+        ("nestsig ca issue --dir ca --name a --request a/tls.csr --output a/tls.key", "File exists"),
+        (&format!("nestsig backup create --dir a {backup} b/signer.key.age"), "File exists"),
+        (&format!("nestsig backup restore --dir b {backup} a.age --identity-file b.identity"), "cannot create b"),
+    ]);
+}
+
+#[test]
+fn certificate_is_bound_to_its_name_and_key() {
+    assert_refusals(&prepare_workspace(), &[
+        ("nestsig ca issue --dir ca --name b --request a/tls.csr --output x.crt", "is not for `b`"),
+        ("nestsig certificate install --dir a --certificate b.crt", "for `a`, got one for `b`"),
+        ("nestsig certificate install --dir w --certificate b.crt --ca ca/ca.crt", "w/tls.key"),
+    ]);
+}
+
+#[test]
+fn enrollment_requires_membership_and_the_confirmed_key() {
+    let workspace = prepare_workspace();
+    let create_tree = "nestsig tree create --name t --child a/descriptor.toml --child c/descriptor.toml --output u.toml";
+    let script = format!(
+        "echo '# A comment.' >> a/config.toml
+        nestsig enroll --dir a --invitation t.toml --tree-key $(cat t.hex)
+        nestsig enroll --dir a --invitation t.toml --tree-key $(cat t.hex) --allow-counterparty
+        grep 'A comment' a/config.toml
+        nestsig config check a/config.toml | grep 'trees: 1'
+        nestsig enroll --dir b --invitation t.toml
+        {create_tree} --dir other > u.hex
+        sed \"s/key_path = ./&['$(cat t.hex)', '$(cat u.hex)'],/\" t.toml > disconnected.toml"
+    );
+    workspace.run_script(".", &script).unwrap();
+    assert!(workspace.read_file("b/enrollments.jsonl").is_empty());
+    assert_refusals(&workspace, &[
+        ("nestsig enroll --dir c --invitation t.toml --tree-key $(cat t.hex)", "is not a child of `top`"),
+        ("nestsig enroll --dir b --invitation t.toml --tree-key $(cat u.hex)", "key of tree `t`: expected"),
+        ("nestsig enroll --dir a --invitation u.toml --tree-key $(cat u.hex)", "already enrolled with another key"),
+        ("nestsig enroll --dir b --invitation disconnected.toml", "invalid path"),
+        (&format!("{create_tree} --dir top"), "tree `t` already exists with children a, b"),
+    ]);
+}
+
+#[test]
+fn passphrase_protects_the_signer_key() {
+    let workspace = prepare_workspace();
+    let script = format!(
+        "umask 077; printf 'some words\\r\\n' > passphrase
+        {INIT_SIGNER} --dir d --name d --passphrase-file passphrase
+        printf 'some words' > passphrase
+        nestsig tree create --dir top --name u --child a/descriptor.toml --child d/descriptor.toml --output u.toml
+        nestsig enroll --dir d --invitation u.toml
+        echo other words > passphrase
+        chmod 644 a.identity"
+    );
+    workspace.run_script(".", &script).unwrap();
+    assert_refusals(&workspace, &[
+        ("nestsig enroll --dir d --invitation u.toml", "d/signer.key.age: cannot decrypt"),
+        ("nestsig config check a/config.toml", "expected mode 600, got 644"),
+    ]);
+}

@@ -1,0 +1,116 @@
+//! Follows `docs/deployment.md`, with one directory and one loopback address per owner.
+
+use std::collections::HashMap;
+use std::fs;
+
+use nestsig_client::{Client, ClusterFile, ErrorCode};
+use nestsig_harness::wait_until;
+use nestsig_tls::{CredentialFiles, Credentials, Target};
+use tokio::sync::oneshot;
+
+use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify};
+use crate::workspace::{Workspace, allocate_host};
+
+const GUIDE: &str = include_str!("../../../../docs/deployment.md");
+
+struct Deployment {
+    workspace: Workspace,
+    hosts: HashMap<&'static str, String>,
+}
+
+impl Deployment {
+    /// Runs each block of a section for each of its owners, and returns the output.
+    fn run_section(&mut self, heading: &str) -> String {
+        let section = GUIDE.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
+        let mut output = String::new();
+        for block in section.split("```").filter_map(|block| block.strip_prefix("sh\n# Owners: ")) {
+            let (owners, script) = block.split_once('\n').unwrap();
+            assert!(!script.replace("../public", "").contains(".."), "private path in {script}");
+            for owner in owners.split(' ') {
+                let host = self.hosts.entry(owner).or_insert_with(allocate_host);
+                let script = format!("OWNER={owner} HOST={host}\n{script}");
+                output += &self.workspace.run_script(owner, &script).unwrap();
+            }
+        }
+        output
+    }
+
+    async fn rotate_certificate_under_load(&mut self, client: Client) {
+        let (stop_sender, mut stop_receiver) = oneshot::channel();
+        let load = tokio::spawn(async move {
+            let mut session_count = 0;
+            while session_count < 20 || stop_receiver.try_recv().is_err() {
+                sign_and_verify(&client, &build_request("custody")).await;
+                session_count += 1;
+            }
+        });
+        let certificate_path = self.workspace.join("alice/signer/tls.crt");
+        let old_pin = nestsig_tls::read_identity(&certificate_path).unwrap().pin;
+        self.run_section("Rotate a certificate");
+        let new_pin = nestsig_tls::read_identity(&certificate_path).unwrap().pin;
+        assert_ne!(new_pin, old_pin);
+
+        let [ca, certificate, key] =
+            ["ca.crt", "tls.crt", "tls.key"].map(|name| self.workspace.join("operator/client").join(name));
+        let credentials = Credentials::load(&CredentialFiles { ca, certificate, key }).unwrap();
+        let target = Target::for_node("alice", &format!("{}:7101", self.hosts["alice"])).with_pin(new_pin);
+        let has_new_key = || async { nestsig_tls::connect(&credentials, &target).await.is_ok() };
+        wait_until("the signer presents its new certificate", has_new_key).await.unwrap();
+        stop_sender.send(()).unwrap();
+        load.await.unwrap();
+    }
+}
+
+async fn connect_client(workspace: &Workspace, cluster_path: &str) -> Client {
+    Client::connect(&ClusterFile::load(workspace.join(cluster_path)).unwrap()).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owners_sign_restore_rotate_and_refuse() {
+    let mut deployment = Deployment { workspace: Workspace::new(), hosts: HashMap::new() };
+    assert!(deployment.run_section("The ceremony").contains("\ntr(xpub"));
+    let client = connect_client(&deployment.workspace, "operator/client/cluster.json").await;
+    let session = sign_and_verify(&client, &build_request("custody")).await;
+    let tree_key = deployment.workspace.read_file("public/custody.hex");
+    assert_eq!(hex::encode(&session.public_key).as_bytes(), &tree_key[2..66]);
+
+    deployment.run_section("Back up and restore a signer");
+    sign_and_verify(&client, &build_request("custody")).await;
+
+    deployment.rotate_certificate_under_load(client.clone()).await;
+
+    deployment.run_section("Change a policy");
+    let is_refused = || async { client.sign(build_request("custody")).await.is_err() };
+    wait_until("the freeze takes effect", is_refused).await.unwrap();
+    let error = client.sign(build_request("custody")).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::Failed);
+    let [culprit] = &error.culprits[..] else { panic!("expected one culprit: {error:?}") };
+    assert_eq!(culprit.path, ["compliance", "carol"]);
+    assert_eq!(culprit.reason, "refused");
+
+    for entry in fs::read_dir(deployment.workspace.join("public")).unwrap() {
+        let text = fs::read_to_string(entry.unwrap().path()).unwrap();
+        assert!(!text.contains("PRIVATE KEY") && !text.contains("AGE-SECRET-KEY"));
+    }
+}
+
+#[tokio::test]
+async fn layout_signs_after_its_directories_have_moved() {
+    let workspace = Workspace::new();
+    fs::write(workspace.join("topology.toml"), SMALL_TOPOLOGY).unwrap();
+    let (first, second) = (allocate_host(), allocate_host());
+    let script = format!(
+        "nestsig dev layout --topology topology.toml --output-dir layout --hosts {first},{second} --signer-replicas 2
+        mv layout/hosts/{first} 'host one'; mv layout/hosts/{second} host-two; mv layout/client .
+        rm -r layout
+        'host one'/start.sh; host-two/start.sh"
+    );
+    let assignment = workspace.run_script(".", &script).unwrap();
+    assert!(assignment.contains(&format!("{first}\tsigner\talice\t0\n{second}\tsigner\talice\t1\n")));
+    let client = connect_client(&workspace, "client/cluster.json").await;
+    sign_and_verify(&client, &build_request("main")).await;
+
+    let pid = workspace.read_file("host-two/signer/alice.1/process.pid");
+    workspace.run_script(".", "host-two/start.sh").unwrap();
+    assert_eq!(workspace.read_file("host-two/signer/alice.1/process.pid"), pid);
+}
