@@ -1,6 +1,9 @@
 //! One module per command. Each has an `Arguments` type and a `run` function.
 
+mod ceremony;
 mod completions;
+mod config;
+mod dev;
 
 /// The top-level commands.
 #[derive(clap::Subcommand)]
@@ -10,18 +13,30 @@ pub(crate) enum Command {
     // Client calls.
 
     // Setup and operation.
+    #[command(flatten)]
+    Ceremony(ceremony::Command),
+    /// Check configuration files.
+    #[command(subcommand)]
+    Config(config::Command),
+    /// Run test clusters.
+    #[command(subcommand)]
+    Dev(dev::Command),
     /// Print a completion script for a shell.
     Completions(completions::Arguments),
 }
 
 impl Command {
     pub(crate) fn run(self) -> anyhow::Result<()> {
+        dev::bind_lifetime_to_supervisor()?;
         match self {
             // Roles.
 
             // Client calls.
 
             // Setup and operation.
+            Self::Ceremony(command) => ceremony::run(command),
+            Self::Config(command) => config::run(command),
+            Self::Dev(command) => dev::run(command),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

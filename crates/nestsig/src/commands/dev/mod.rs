@@ -1,0 +1,27 @@
+//! `nestsig dev`: test clusters whose keys are all created by one user.
+
+mod cluster;
+mod layout;
+mod ports;
+mod supervisor;
+mod up;
+
+pub(crate) use supervisor::bind_lifetime_to_supervisor;
+
+/// The output of a process, in its node directory.
+const LOG_FILE: &str = "process.log";
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Run a whole cluster on loopback until SIGINT or SIGTERM.
+    Up(up::Arguments),
+    /// Write one relocatable directory per host for a cluster on several machines.
+    Layout(layout::Arguments),
+}
+
+pub(crate) fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Up(arguments) => up::run(arguments),
+        Command::Layout(arguments) => layout::run(arguments),
+    }
+}
