@@ -38,7 +38,11 @@ pub struct RestoreOptions {
 
 impl NodeDirectory {
     /// Writes this signer's backup to `backup_path`, which must not exist.
-    pub fn create_backup(&self, backup_path: &Path, backup_protection: &KeyProtection) -> Result<()> {
+    pub fn create_backup(
+        &self,
+        backup_path: &Path,
+        backup_protection: &KeyProtection,
+    ) -> Result<()> {
         let _lock = self.lock_directory()?;
         let config_path = self.join(file_names::CONFIG);
         let config = SignerConfig::load(&config_path)?;
@@ -63,11 +67,17 @@ impl NodeDirectory {
         backup_protection: &KeyProtection,
         options: &RestoreOptions,
     ) -> Result<()> {
-        let backup: Backup = serde_json::from_slice(&backup_protection.read_encrypted_file(backup_path)?)
-            .with_context(|| format!("{}: expected a signer's backup", backup_path.display()))?;
+        let backup: Backup =
+            serde_json::from_slice(&backup_protection.read_encrypted_file(backup_path)?)
+                .with_context(|| {
+                    format!("{}: expected a signer's backup", backup_path.display())
+                })?;
         self.create_atomically(|directory| {
             directory.get_key_file(&options.protection).write_secret_key(&backup.secret_key)?;
-            files::create_secret_file(&directory.join(file_names::TLS_KEY), backup.tls_key.as_bytes())?;
+            files::create_secret_file(
+                &directory.join(file_names::TLS_KEY),
+                backup.tls_key.as_bytes(),
+            )?;
             let public_files = [
                 (file_names::CONFIG, &backup.config),
                 (file_names::ENROLLMENTS, &backup.enrollments),

@@ -5,10 +5,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use nestsig_config::{HexBytes, Name, files};
+use nestsig_tls::{CredentialFiles, Credentials};
 use rcgen::{
     CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose, PublicKeyData,
 };
-use nestsig_tls::{CredentialFiles, Credentials};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
@@ -31,17 +31,27 @@ impl NodeDirectory {
     pub fn request_renewal(&self, hosts: &[String], use_new_key: bool) -> Result<()> {
         let name = nestsig_tls::read_identity(&self.join(TLS_CERTIFICATE))?.name.parse()?;
         let key_path = self.join(if use_new_key { NEXT_TLS_KEY } else { TLS_KEY });
-        Ok(files::replace_public_file(&self.join(TLS_REQUEST), build_request(&key_path, &name, hosts)?)?)
+        Ok(files::replace_public_file(
+            &self.join(TLS_REQUEST),
+            build_request(&key_path, &name, hosts)?,
+        )?)
     }
 
     /// Installs a certificate that is valid now and matches `tls.key` or `tls.next.key`, and the
     /// trusted CAs in `ca_path`. A superseded key is kept as `tls.PIN.key`.
-    pub fn install_certificate(&self, certificate_path: &Path, ca_path: Option<&Path>) -> Result<()> {
+    pub fn install_certificate(
+        &self,
+        certificate_path: &Path,
+        ca_path: Option<&Path>,
+    ) -> Result<()> {
         let _lock = self.lock_directory()?;
         let identity = nestsig_tls::read_identity(certificate_path)?;
         if let Ok(installed) = nestsig_tls::read_identity(&self.join(TLS_CERTIFICATE)) {
             let (expected, actual) = (&installed.name, &identity.name);
-            ensure!(expected == actual, "expected a certificate for `{expected}`, got one for `{actual}`");
+            ensure!(
+                expected == actual,
+                "expected a certificate for `{expected}`, got one for `{actual}`"
+            );
         }
         let (key_path, next_key_path) = (self.join(TLS_KEY), self.join(NEXT_TLS_KEY));
         let uses_next_key = next_key_path.exists() && read_pin(&next_key_path)?.0 == identity.pin;
@@ -58,14 +68,20 @@ impl NodeDirectory {
             }
             fs::rename(next_key_path, key_path)?;
         }
-        files::replace_public_file(&self.join(TLS_CERTIFICATE), files::read_text(certificate_path)?)?;
-        Ok(files::replace_public_file(&self.join(CA_CERTIFICATE), files::read_text(&candidate.ca)?)?)
+        files::replace_public_file(
+            &self.join(TLS_CERTIFICATE),
+            files::read_text(certificate_path)?,
+        )?;
+        Ok(files::replace_public_file(
+            &self.join(CA_CERTIFICATE),
+            files::read_text(&candidate.ca)?,
+        )?)
     }
 }
 
 fn read_pin(key_path: &Path) -> Result<HexBytes<32>> {
-        let key_pair = read_key_pair(key_path)?;
-        Ok(HexBytes(Sha256::digest(key_pair.subject_public_key_info()).into()))
+    let key_pair = read_key_pair(key_path)?;
+    Ok(HexBytes(Sha256::digest(key_pair.subject_public_key_info()).into()))
 }
 
 pub(crate) fn build_request(key_path: &Path, name: &Name, hosts: &[String]) -> Result<String> {
@@ -76,7 +92,8 @@ pub(crate) fn build_request(key_path: &Path, name: &Name, hosts: &[String]) -> R
 
 /// All roles get the same extensions, so a certificate does not tell a signer from a group.
 pub(crate) fn build_node_parameters(name: &Name, hosts: &[String]) -> Result<CertificateParams> {
-    let mut parameters = CertificateParams::new([&[nestsig_tls::get_dns_name(name)], hosts].concat())?;
+    let mut parameters =
+        CertificateParams::new([&[nestsig_tls::get_dns_name(name)], hosts].concat())?;
     parameters.distinguished_name.push(DnType::CommonName, name.as_str());
     parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     parameters.extended_key_usages =

@@ -12,7 +12,8 @@ use serde::de::IgnoredAny;
 
 use crate::descriptor::parse_key;
 use crate::directory::{read_audit_public_key, read_public_key};
-use crate::enroll::{compute_group_key, verify_enrollment};
+use crate::enroll::compute_group_key;
+use crate::verify_enrollments;
 
 /// The kinds of TOML file that [`check_file`] accepts.
 #[derive(Clone, Copy)]
@@ -38,7 +39,9 @@ impl FileKind {
         let (kind, _) = markers
             .into_iter()
             .find(|(_, markers)| markers.iter().any(|marker| fields.contains_key(*marker)))
-            .with_context(|| format!("{}: expected a role's configuration or a topology", path.display()))?;
+            .with_context(|| {
+                format!("{}: expected a role's configuration or a topology", path.display())
+            })?;
         Ok(kind)
     }
 }
@@ -49,35 +52,55 @@ pub fn check_file(path: &Path) -> Result<String> {
         FileKind::Signer => {
             let config = SignerConfig::load(path)?;
             check_credentials(&config.node, &config.tls)?;
-            let enrollments = check_enrollments(&config.enrollments, read_public_key(&config.key)?)?;
+            let enrollments =
+                check_enrollments(&config.enrollments, read_public_key(&config.key)?)?;
             Ok(format!("signer `{}`, {enrollments}", config.node.name))
         }
         FileKind::Group => {
             let config = GroupConfig::load(path)?;
             check_credentials(&config.node, &config.tls)?;
-            let key = compute_group_key(&config).with_context(|| format!("{}: children", path.display()))?;
-            Ok(format!("group `{}`, {}", config.node.name, check_enrollments(&config.enrollments, key)?))
+            let key = compute_group_key(&config)
+                .with_context(|| format!("{}: children", path.display()))?;
+            Ok(format!(
+                "group `{}`, {}",
+                config.node.name,
+                check_enrollments(&config.enrollments, key)?
+            ))
         }
         FileKind::Witness => {
             let config = WitnessConfig::load(path)?;
             let pin = check_credentials(&config.node, &config.tls)?;
-            Ok(format!("witness `{}`, pin {pin}, signers: {}", config.node.name, config.signers.len()))
+            Ok(format!(
+                "witness `{}`, pin {pin}, signers: {}",
+                config.node.name,
+                config.signers.len()
+            ))
         }
         FileKind::Coordinator => {
             let config = CoordinatorConfig::load(path)?;
             check_credentials(&config.node, &config.tls)?;
             for child in &config.children {
-                parse_key(&child.key).with_context(|| format!("{}: child `{}`", path.display(), child.name))?;
+                parse_key(&child.key)
+                    .with_context(|| format!("{}: child `{}`", path.display(), child.name))?;
             }
             if let StoreConfig::Postgres { url_file, .. } = &config.store {
                 files::read_secret_text(url_file)?;
             }
             let audit_key = read_audit_public_key(&config.audit_secret_key)?;
-            Ok(format!("coordinator `{}`, audit key {audit_key}, trees: {}", config.node.name, config.trees.len()))
+            Ok(format!(
+                "coordinator `{}`, audit key {audit_key}, trees: {}",
+                config.node.name,
+                config.trees.len()
+            ))
         }
         FileKind::Topology => {
             let Topology { signers, groups, trees, .. } = Topology::load(path)?;
-            Ok(format!("topology, signers: {}, groups: {}, trees: {}", signers.len(), groups.len(), trees.len()))
+            Ok(format!(
+                "topology, signers: {}, groups: {}, trees: {}",
+                signers.len(),
+                groups.len(),
+                trees.len()
+            ))
         }
     }
 }
@@ -99,8 +122,7 @@ fn check_credentials(node: &NodeConfig, tls: &TlsFiles) -> Result<HexBytes<32>> 
 
 fn check_enrollments(path: &Path, own_key: HexBytes<33>) -> Result<String> {
     let enrollments = read_enrollments(path)?;
-    for enrollment in &enrollments {
-        verify_enrollment(enrollment, &own_key).with_context(|| path.display().to_string())?;
-    }
+    verify_enrollments(&enrollments, parse_key(&own_key)?)
+        .with_context(|| path.display().to_string())?;
     Ok(format!("key {own_key}, trees: {}", enrollments.len()))
 }

@@ -23,7 +23,13 @@ pub fn build_tls_files() -> TlsFiles {
 
 /// Returns the configuration of a witness that accepts no signer yet.
 pub fn build_witness_config(node: NodeConfig, listen: SocketAddr) -> WitnessConfig {
-    WitnessConfig { version: FormatVersion, listen, signers: Vec::new(), node, tls: build_tls_files() }
+    WitnessConfig {
+        version: FormatVersion,
+        listen,
+        signers: Vec::new(),
+        node,
+        tls: build_tls_files(),
+    }
 }
 
 /// Returns the configuration of a signer that has no parent yet.
@@ -50,7 +56,11 @@ pub fn build_signer_config(
 }
 
 /// Returns the configuration of a group that has no parent yet.
-pub fn build_group_config(node: NodeConfig, listen: SocketAddr, children: &[Descriptor]) -> GroupConfig {
+pub fn build_group_config(
+    node: NodeConfig,
+    listen: SocketAddr,
+    children: &[Descriptor],
+) -> GroupConfig {
     GroupConfig {
         version: FormatVersion,
         listen,

@@ -42,7 +42,9 @@ pub mod file_names {
 pub struct NodeDirectory(PathBuf);
 
 impl From<OsString> for NodeDirectory {
- fn from(path: OsString) -> Self { Self::new(path) }
+    fn from(path: OsString) -> Self {
+        Self::new(path)
+    }
 }
 
 impl NodeDirectory {
@@ -97,8 +99,8 @@ impl NodeDirectory {
     pub fn generate_audit_key(&self) -> Result<()> {
         // Any 32 bytes are an X25519 secret key.
         let mut key = SecretBytes::default();
-getrandom::fill(&mut key[..])?;
-let text = Zeroizing::new(hex::encode(&key[..]));
+        getrandom::fill(&mut key[..])?;
+        let text = Zeroizing::new(hex::encode(&key[..]));
         Ok(files::create_secret_file(&self.join(file_names::AUDIT_KEY), text.as_bytes())?)
     }
 
@@ -113,5 +115,7 @@ pub(crate) fn read_public_key(key_file: &KeyFile) -> Result<HexBytes<33>> {
 }
 
 pub(crate) fn read_audit_public_key(path: &Path) -> Result<HexBytes<32>> {
-    Ok(HexBytes(AuditSecretKey::from_bytes(&*files::read_hex_secret(path)?).public_key().to_bytes()))
+    Ok(HexBytes(
+        AuditSecretKey::from_bytes(&*files::read_hex_secret(path)?).public_key().to_bytes(),
+    ))
 }

@@ -18,7 +18,10 @@ impl NodeDirectory {
         Ok(handle)
     }
 
-    pub(crate) fn edit_config(&self, edit: impl FnOnce(&mut DocumentMut) -> Result<()>) -> Result<()> {
+    pub(crate) fn edit_config(
+        &self,
+        edit: impl FnOnce(&mut DocumentMut) -> Result<()>,
+    ) -> Result<()> {
         let path = self.join(file_names::CONFIG);
         let mut document = files::read_text(&path)?.parse()?;
         edit(&mut document)?;

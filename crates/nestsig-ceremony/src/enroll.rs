@@ -4,15 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use nestsig_config::{
-    Enrollment, GroupConfig, HexBytes, Name, SignerConfig, encode_enrollments, files,
-    read_enrollments,
+    GroupConfig, HexBytes, Name, SignerConfig, encode_enrollments, files, read_enrollments,
 };
-use nestsig_musig::KeyPath;
-use nestsig_node::report::AuditPublicKey;
 
-use crate::descriptor::{aggregate_keys, parse_key, parse_keys};
+use crate::descriptor::{aggregate_keys, parse_key};
 use crate::directory::read_public_key;
-use crate::{FileKind, Invitation, NodeDirectory, file_names};
+use crate::{FileKind, Invitation, NodeDirectory, file_names, verify_enrollments};
 
 /// A verified invitation that the node's owner may accept. It holds the directory's lock.
 pub struct Review {
@@ -35,7 +32,8 @@ impl NodeDirectory {
     pub fn review_invitation(&self, invitation: Invitation) -> Result<Review> {
         let _lock = self.lock_directory()?;
         let path = self.join(file_names::CONFIG);
-        let (own_key, parents, enrollments_path, child_invitation) = match FileKind::detect(&path)? {
+        let (own_key, parents, enrollments_path, child_invitation) = match FileKind::detect(&path)?
+        {
             FileKind::Signer => {
                 let config = SignerConfig::load(&path)?;
                 (read_public_key(&config.key)?, config.parents, config.enrollments, None)
@@ -48,17 +46,30 @@ impl NodeDirectory {
             }
             _ => bail!("{}: expected the configuration of a signer or a group", path.display()),
         };
-        let key_path = verify_enrollment(&invitation.to_enrollment(&own_key, false)?, &own_key)?;
-        let tree_key = HexBytes(key_path.tree_key().to_bytes());
+        verify_enrollments(&[invitation.to_enrollment(&own_key, false)?], parse_key(&own_key)?)?;
+        let tree_key = HexBytes(invitation.compute_tree_key()?.key().to_bytes());
         let directory = self.clone();
-        Ok(Review { invitation, own_key, tree_key, child_invitation, directory, parents, enrollments_path, _lock })
+        Ok(Review {
+            invitation,
+            own_key,
+            tree_key,
+            child_invitation,
+            directory,
+            parents,
+            enrollments_path,
+            _lock,
+        })
     }
 }
 
 impl Review {
     /// Enrolls the path and authorizes the inviting parent, if the tree key is `expected_tree_key`.
     /// A repeat replaces the enrollment's options. An enrolled tree cannot change its key.
-    pub fn accept_invitation(&self, expected_tree_key: &HexBytes<33>, allow_counterparty: bool) -> Result<()> {
+    pub fn accept_invitation(
+        &self,
+        expected_tree_key: &HexBytes<33>,
+        allow_counterparty: bool,
+    ) -> Result<()> {
         let Invitation { tree, parent, .. } = &self.invitation;
         ensure!(
             *expected_tree_key == self.tree_key,
@@ -70,17 +81,24 @@ impl Review {
         let enrollment = self.invitation.to_enrollment(&self.own_key, allow_counterparty)?;
         let mut enrollments = read_enrollments(&self.enrollments_path)?;
         if let Some(existing) = enrollments.iter_mut().find(|entry| entry.tree == *tree) {
-            ensure!(existing.key_path == enrollment.key_path, "tree `{tree}` is already enrolled with another key");
+            ensure!(
+                existing.key_path == enrollment.key_path,
+                "tree `{tree}` is already enrolled with another key"
+            );
             *existing = enrollment;
         } else {
             enrollments.push(enrollment);
         }
+        verify_enrollments(&enrollments, parse_key(&self.own_key)?)?;
         files::replace_public_file(&self.enrollments_path, encode_enrollments(&enrollments)?)?;
         if self.parents.contains(parent) {
             return Ok(());
         }
         self.directory.edit_config(|document| {
-            document["parents"].as_array_mut().context("parents: expected an array")?.push(parent.as_str());
+            document["parents"]
+                .as_array_mut()
+                .context("parents: expected an array")?
+                .push(parent.as_str());
             Ok(())
         })
     }
@@ -89,13 +107,4 @@ impl Review {
 pub(crate) fn compute_group_key(config: &GroupConfig) -> Result<HexBytes<33>> {
     let keys: Vec<_> = config.children.iter().map(|child| child.key).collect();
     Ok(HexBytes(aggregate_keys(&keys)?.key().to_bytes()))
-}
-
-pub(crate) fn verify_enrollment(enrollment: &Enrollment, own_key: &HexBytes<33>) -> Result<KeyPath> {
-    let verify = || {
-        AuditPublicKey::from_bytes(&enrollment.audit_public_key.0)?;
-        let levels: Vec<_> = enrollment.key_path.iter().map(|keys| parse_keys(keys)).collect::<Result<_>>()?;
-        anyhow::Ok(KeyPath::new(&levels, parse_key(own_key)?)?)
-    };
-    verify().with_context(|| format!("invalid path of key {own_key} in tree `{}`", enrollment.tree))
 }

@@ -13,7 +13,8 @@ pub fn build_output_descriptor(tree_key: &GroupKey) -> String {
 }
 
 fn append_checksum(descriptor: &str) -> String {
-    let positions: Vec<_> = descriptor.chars().filter_map(|character| INPUT_CHARSET.find(character)).collect();
+    let positions: Vec<_> =
+        descriptor.chars().filter_map(|character| INPUT_CHARSET.find(character)).collect();
     let symbols = positions.chunks(3).flat_map(|chunk| {
         let groups = chunk.iter().fold(0, |groups, position| groups * 3 + (position >> 5));
         chunk.iter().map(|position| position & 31).chain([groups])
@@ -22,7 +23,8 @@ fn append_checksum(descriptor: &str) -> String {
         let terms = (0..5).filter(|bit| (state >> (35 + bit)) & 1 == 1).map(|bit| GENERATOR[bit]);
         terms.fold(((state & 0x7_ffff_ffff) << 5) ^ symbol as u64, |sum, term| sum ^ term)
     });
-    let digits = (0..8).rev().map(|index| CHECKSUM_CHARSET[(checksum >> (5 * index)) as usize & 31]);
+    let digits =
+        (0..8).rev().map(|index| CHECKSUM_CHARSET[(checksum >> (5 * index)) as usize & 31]);
     format!("{descriptor}#{}", digits.map(char::from).collect::<String>())
 }
 

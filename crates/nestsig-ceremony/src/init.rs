@@ -26,14 +26,21 @@ impl NodeDirectory {
     }
 
     /// Creates the directory of a signer, with a new key, that parents reach at `addresses`.
-    pub fn initialize_signer(&self, config: &SignerConfig, addresses: Vec<Address>) -> Result<Descriptor> {
+    pub fn initialize_signer(
+        &self,
+        config: &SignerConfig,
+        addresses: Vec<Address>,
+    ) -> Result<Descriptor> {
         config.validate()?;
         self.create_atomically(|directory| {
             directory.generate_signer_key(&config.key.protection)?;
             // The key is published only after its file has been decrypted once.
             let key = directory.read_signer_public_key(&config.key.protection)?;
             let name = config.node.name.clone();
-            directory.create_child_files(config, Descriptor { version: FormatVersion, name, key, addresses })
+            directory.create_child_files(
+                config,
+                Descriptor { version: FormatVersion, name, key, addresses },
+            )
         })
     }
 
@@ -52,7 +59,11 @@ impl NodeDirectory {
     }
 
     /// Creates the directory of a coordinator, with a new audit key, that clients reach at `hosts`.
-    pub fn initialize_coordinator(&self, config: &CoordinatorConfig, hosts: &[String]) -> Result<()> {
+    pub fn initialize_coordinator(
+        &self,
+        config: &CoordinatorConfig,
+        hosts: &[String],
+    ) -> Result<()> {
         config.validate()?;
         self.create_atomically(|directory| {
             directory.generate_audit_key()?;
@@ -63,10 +74,17 @@ impl NodeDirectory {
 
     /// Writes `tls.csr` for the identity `name`.
     pub fn create_request_file(&self, name: &Name, hosts: &[String]) -> Result<()> {
-        Ok(files::create_public_file(&self.join(TLS_REQUEST), self.request_certificate(name, hosts)?)?)
+        Ok(files::create_public_file(
+            &self.join(TLS_REQUEST),
+            self.request_certificate(name, hosts)?,
+        )?)
     }
 
-    fn create_child_files(&self, config: &impl Serialize, descriptor: Descriptor) -> Result<Descriptor> {
+    fn create_child_files(
+        &self,
+        config: &impl Serialize,
+        descriptor: Descriptor,
+    ) -> Result<Descriptor> {
         self.create_request_file(&descriptor.name, &[])?;
         files::create_public_file(&self.join(ENROLLMENTS), "")?;
         self.create_toml_file(CONFIG, config)?;

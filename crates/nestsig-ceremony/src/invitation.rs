@@ -34,7 +34,13 @@ impl Invitation {
         child_keys: impl IntoIterator<Item = HexBytes<33>>,
     ) -> Self {
         let key_path = vec![sort_keys(child_keys)];
-        Self { version: FormatVersion, tree, parent: coordinator.clone(), audit_public_key, key_path }
+        Self {
+            version: FormatVersion,
+            tree,
+            parent: coordinator.clone(),
+            audit_public_key,
+            key_path,
+        }
     }
 
     /// Returns the invitation that the invited `group` passes to its own children.

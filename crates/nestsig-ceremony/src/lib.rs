@@ -5,25 +5,27 @@
 //! certificates to and from a [`CertificateAuthority`].
 
 mod authority;
+mod backup;
 mod certificate;
+mod check;
 pub mod defaults;
 mod descriptor;
 mod directory;
-mod invitation;
-mod backup;
-mod check;
 mod edit;
 mod enroll;
 mod export;
 mod init;
+mod invitation;
+mod key_paths;
 mod tree;
 
 pub use authority::CertificateAuthority;
-pub use descriptor::{Descriptor, WitnessDescriptor};
-pub use directory::{NodeDirectory, file_names};
 pub use backup::RestoreOptions;
 use check::FileKind;
 pub use check::check_file;
+pub use descriptor::{Descriptor, WitnessDescriptor};
+pub use directory::{NodeDirectory, file_names};
 pub use enroll::Review;
 pub use export::build_output_descriptor;
 pub use invitation::Invitation;
+pub use key_paths::verify_enrollments;

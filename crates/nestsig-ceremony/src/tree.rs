@@ -18,12 +18,20 @@ impl NodeDirectory {
         child_names.sort();
         if let Some(mut existing) = config.trees.insert(name.clone(), child_names.clone()) {
             existing.sort();
-            ensure!(existing == child_names, "tree `{name}` already exists with children {}", existing.join(", "));
+            ensure!(
+                existing == child_names,
+                "tree `{name}` already exists with children {}",
+                existing.join(", ")
+            );
         }
         for child in children {
             if let Some(existing) = config.children.iter().find(|entry| entry.name == child.name) {
                 let (expected, actual) = (existing.key, child.key);
-                ensure!(expected == actual, "key of child `{}`: expected {expected}, got {actual}", child.name);
+                ensure!(
+                    expected == actual,
+                    "key of child `{}`: expected {expected}, got {actual}",
+                    child.name
+                );
             }
             config.children.retain(|entry| entry.name != child.name);
             config.children.push(child.to_child_config());
@@ -35,7 +43,8 @@ impl NodeDirectory {
         let invitation = Invitation::new(name.clone(), &config.node.name, audit_public_key, keys);
         invitation.compute_tree_key()?;
         self.edit_config(|document| {
-            document["trees"].or_insert(toml_edit::table())[name.as_str()] = encode_item(&child_names)?;
+            document["trees"].or_insert(toml_edit::table())[name.as_str()] =
+                encode_item(&child_names)?;
             upsert_children(document, children)
         })?;
         Ok(invitation)

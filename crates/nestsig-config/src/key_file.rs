@@ -53,7 +53,9 @@ impl KeyProtection {
                 recipient.set_work_factor(SCRYPT_LOG_N);
                 age::encrypt(&recipient, plaintext)
             }
-            Self::IdentityFile(secret_path) => age::encrypt(&read_identity(secret_path)?.to_public(), plaintext),
+            Self::IdentityFile(secret_path) => {
+                age::encrypt(&read_identity(secret_path)?.to_public(), plaintext)
+            }
         };
         files::create_secret_file(path, ciphertext.in_file(path)?)
     }

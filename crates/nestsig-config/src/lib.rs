@@ -11,7 +11,7 @@ mod roles;
 mod topology;
 mod values;
 
-pub use enrollment::{Enrollment, read_enrollments, encode_enrollments};
+pub use enrollment::{Enrollment, encode_enrollments, read_enrollments};
 pub use error::{Error, Result};
 pub use key_file::{KeyFile, KeyProtection, SecretBytes};
 pub use roles::*;

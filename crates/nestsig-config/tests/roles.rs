@@ -9,7 +9,9 @@ const MANUAL: &str = include_str!("../../../docs/configuration.md");
 
 /// Returns the first TOML block below `heading`, followed by the common tables.
 fn read_example(heading: &str) -> String {
-    let find_block = |heading| MANUAL.split_once(&format!("\n## {heading}\n"))?.1.split("```").nth(1)?.strip_prefix("toml");
+    let find_block = |heading| {
+        MANUAL.split_once(&format!("\n## {heading}\n"))?.1.split("```").nth(1)?.strip_prefix("toml")
+    };
     [heading, "Common tables"].map(|heading| find_block(heading).expect(heading)).concat()
 }
 
@@ -19,7 +21,11 @@ fn load_text<T>(text: &str, load_config: fn(&Path) -> Result<T>) -> Result<T> {
     load_config(file.path())
 }
 
-fn assert_errors<T>(heading: &str, load_config: fn(&Path) -> Result<T>, cases: &[(&str, &str, &str)]) {
+fn assert_errors<T>(
+    heading: &str,
+    load_config: fn(&Path) -> Result<T>,
+    cases: &[(&str, &str, &str)],
+) {
     for (original, replacement, expected) in cases {
         let text = read_example(heading).replacen(original, replacement, 1);
         let actual = load_text(&text, load_config).err().expect(expected).to_string();
@@ -41,30 +47,41 @@ fn examples_load_with_paths_relative_to_the_file() {
 fn line_endings_and_hex_case_have_no_meaning() {
     let example = read_example("Signer");
     let variant = format!("\u{feff}{}", example.replace('\n', "\r\n").replace("abcdef", "ABCDEF"));
-    assert_eq!(load_text(&variant, SignerConfig::load).unwrap(), load_text(&example, SignerConfig::load).unwrap());
+    assert_eq!(
+        load_text(&variant, SignerConfig::load).unwrap(),
+        load_text(&example, SignerConfig::load).unwrap()
+    );
 }
 
 #[test]
 fn signer_errors_name_their_cause() {
-    assert_errors("Signer", SignerConfig::load, &[
-        ("[policy]\nkind = \"allow-all\"", "", "missing field `policy`"),
-        ("\"allow-all\"", "\"allow-all\"\nfrozen = true", "unknown field `frozen`"),
-        ("\"allow-all\"", "\"rules\"\nfreeze = true", "unknown field `freeze`"),
-        ("\"allow-all\"", "\"rules\"\nchannels = [{first = 2, last = 1}]", "got 2 and 1"),
-        ("version = 1", "version = 2", "expected 1, got 2"),
-        ("abcdef", "", "expected 32 bytes in hex"),
-        (":7100", "", "expected host:port"),
-        ("[policy]", "[nonces]\npooled = 0\n[policy]", "nonces.pooled"),
-    ]);
+    assert_errors(
+        "Signer",
+        SignerConfig::load,
+        &[
+            ("[policy]\nkind = \"allow-all\"", "", "missing field `policy`"),
+            ("\"allow-all\"", "\"allow-all\"\nfrozen = true", "unknown field `frozen`"),
+            ("\"allow-all\"", "\"rules\"\nfreeze = true", "unknown field `freeze`"),
+            ("\"allow-all\"", "\"rules\"\nchannels = [{first = 2, last = 1}]", "got 2 and 1"),
+            ("version = 1", "version = 2", "expected 1, got 2"),
+            ("abcdef", "", "expected 32 bytes in hex"),
+            (":7100", "", "expected host:port"),
+            ("[policy]", "[nonces]\npooled = 0\n[policy]", "nonces.pooled"),
+        ],
+    );
 }
 
 #[test]
 fn coordinator_errors_name_their_cause() {
-    assert_errors("Coordinator", CoordinatorConfig::load, &[
-        ("\"alice\", \"compliance\"]", "\"alice\"]", "expected at least 2 children, got 1"),
-        ("\"compliance\"]", "\"legal\"]", "tree `custody`: unknown child `legal`"),
-        ("\"compliance\"]", "\"alice\"]", "appears twice"),
-        ("[\"custody\"]", "[\"other\"]", "client `payments`: unknown tree `other`"),
-        ("\"sign\"", "\"everything\"", "unknown variant `everything`"),
-    ]);
+    assert_errors(
+        "Coordinator",
+        CoordinatorConfig::load,
+        &[
+            ("\"alice\", \"compliance\"]", "\"alice\"]", "expected at least 2 children, got 1"),
+            ("\"compliance\"]", "\"legal\"]", "tree `custody`: unknown child `legal`"),
+            ("\"compliance\"]", "\"alice\"]", "appears twice"),
+            ("[\"custody\"]", "[\"other\"]", "client `payments`: unknown tree `other`"),
+            ("\"sign\"", "\"everything\"", "unknown variant `everything`"),
+        ],
+    );
 }

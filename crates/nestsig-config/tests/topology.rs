@@ -35,7 +35,8 @@ fn errors_name_their_cause() {
 #[test]
 fn depth_is_limited_to_8() {
     let parse_chain = |depth: usize| {
-        let groups: String = (2..depth).map(|level| format!("g{} = ['g{level}']\n", level - 1)).collect();
+        let groups: String =
+            (2..depth).map(|level| format!("g{} = ['g{level}']\n", level - 1)).collect();
         parse_topology(&format!("{groups}g{} = ['b']", depth - 1), "t = ['a', 'g1']")
     };
     parse_chain(8).unwrap();

@@ -33,7 +33,11 @@ pub struct Cluster {
 impl Cluster {
     /// Runs `binary dev up` on the TOML text `topology` with further `arguments`, and waits until
     /// the cluster can sign.
-    pub async fn start(binary: impl AsRef<Path>, topology: &str, arguments: &[&str]) -> Result<Self> {
+    pub async fn start(
+        binary: impl AsRef<Path>,
+        topology: &str,
+        arguments: &[&str],
+    ) -> Result<Self> {
         let (binary, directory) = (binary.as_ref().to_owned(), TempDir::with_prefix("nestsig-")?);
         let (dev_up, file) = DevUp::start(&binary, directory.path(), topology, arguments).await?;
         Ok(Self { dev_up, binary, file, replacements: Mutex::default(), directory })
@@ -42,7 +46,8 @@ impl Cluster {
     /// Stops every process and runs `dev up` again on the same data directory.
     pub async fn restart_cluster(&mut self, topology: &str, arguments: &[&str]) -> Result<()> {
         self.stop_cluster(Signal::SIGTERM);
-        (self.dev_up, self.file) = DevUp::start(&self.binary, self.directory.path(), topology, arguments).await?;
+        (self.dev_up, self.file) =
+            DevUp::start(&self.binary, self.directory.path(), topology, arguments).await?;
         Ok(())
     }
 
@@ -100,8 +105,11 @@ impl Cluster {
     /// Returns a process's current ID. Fails if the process was stopped and not restarted.
     pub fn get_pid(&self, name: &str, replica: usize) -> Result<u32> {
         let original_pid = self.get_process(name, replica)?.pid;
-        let replacement = self.lock_replacements().get(&original_pid).map(|child| child.as_ref().map(Child::id));
-        replacement.unwrap_or(Some(original_pid)).with_context(|| format!("replica {replica} of `{name}` is down"))
+        let replacement =
+            self.lock_replacements().get(&original_pid).map(|child| child.as_ref().map(Child::id));
+        replacement
+            .unwrap_or(Some(original_pid))
+            .with_context(|| format!("replica {replica} of `{name}` is down"))
     }
 
     /// Sends `signal` to a process, such as SIGHUP to reload its configuration.
@@ -128,7 +136,8 @@ impl Cluster {
 
     /// Sends `signal`, such as SIGTERM for a graceful shutdown, and waits until the process has ended.
     pub async fn stop_process(&self, name: &str, replica: usize, signal: Signal) -> Result<()> {
-        let (original_pid, pid) = (self.get_process(name, replica)?.pid, self.get_pid(name, replica)?);
+        let (original_pid, pid) =
+            (self.get_process(name, replica)?.pid, self.get_pid(name, replica)?);
         send_signal(pid, signal)?;
         wait_until("the process has ended", || async { self.has_ended(original_pid) }).await?;
         self.lock_replacements().insert(original_pid, None);
@@ -160,14 +169,25 @@ impl Cluster {
         let url = process.metrics_url.replace("/metrics", "/ready");
         let is_settled = || async { self.has_ended(process.pid) || fetch_text(&url).await.is_ok() };
         wait_until(&format!("replica {replica} of `{name}` is ready"), is_settled).await?;
-        ensure!(!self.has_ended(process.pid), "`{name}` has ended:\n{}", self.read_log(name, replica)?);
+        ensure!(
+            !self.has_ended(process.pid),
+            "`{name}` has ended:\n{}",
+            self.read_log(name, replica)?
+        );
         Ok(())
     }
 
     /// Returns the sum of a process's samples of `metric` that have all `labels`. Fails if none has.
-    pub async fn read_metric(&self, name: &str, replica: usize, metric: &str, labels: &[(&str, &str)]) -> Result<f64> {
+    pub async fn read_metric(
+        &self,
+        name: &str,
+        replica: usize,
+        metric: &str,
+        labels: &[(&str, &str)],
+    ) -> Result<f64> {
         let text = fetch_text(&self.get_process(name, replica)?.metrics_url).await?;
-        sum_metric(&text, metric, labels).with_context(|| format!("`{name}` has no metric {metric} with labels {labels:?}"))
+        sum_metric(&text, metric, labels)
+            .with_context(|| format!("`{name}` has no metric {metric} with labels {labels:?}"))
     }
 
     /// Returns a process's output over all its restarts.
@@ -193,7 +213,9 @@ impl Drop for Cluster {
         if std::thread::panicking() {
             for Process { name, replica, .. } in &self.file.processes {
                 let log = self.read_log(name, *replica).unwrap_or_default();
-                for line in log.lines().skip(log.lines().count().saturating_sub(LOG_TAIL_LINE_COUNT)) {
+                for line in
+                    log.lines().skip(log.lines().count().saturating_sub(LOG_TAIL_LINE_COUNT))
+                {
                     eprintln!("{name}.{replica}: {line}");
                 }
             }
@@ -206,14 +228,23 @@ impl Drop for Cluster {
 struct DevUp(Child);
 
 impl DevUp {
-    async fn start(binary: &Path, directory: &Path, topology: &str, arguments: &[&str]) -> Result<(Self, ClusterFile)> {
+    async fn start(
+        binary: &Path,
+        directory: &Path,
+        topology: &str,
+        arguments: &[&str],
+    ) -> Result<(Self, ClusterFile)> {
         let [topology_path, cluster_path, log_path] =
             ["topology.toml", "cluster.json", "dev-up.log"].map(|name| directory.join(name));
         fs::write(&topology_path, topology)?;
         // A killed `dev up` leaves its cluster file behind.
         let _ = fs::remove_file(&cluster_path);
         let mut command = Command::new(binary);
-        command.args(["dev", "up", "--topology"]).arg(topology_path).arg("--data-dir").arg(directory);
+        command
+            .args(["dev", "up", "--topology"])
+            .arg(topology_path)
+            .arg("--data-dir")
+            .arg(directory);
         let mut dev_up = Self(spawn_with_log(command.args(arguments), &log_path)?);
         let is_settled = || std::future::ready(cluster_path.exists() || !dev_up.is_running());
         wait_until("`dev up` has written cluster.json", is_settled).await?;
@@ -249,10 +280,14 @@ fn spawn_with_log(command: &mut Command, log_path: &Path) -> Result<Child> {
 }
 
 fn send_signal(pid: u32, signal: Signal) -> Result<()> {
-    kill(Pid::from_raw(pid.try_into()?), signal).with_context(|| format!("cannot send {signal} to process {pid}"))
+    kill(Pid::from_raw(pid.try_into()?), signal)
+        .with_context(|| format!("cannot send {signal} to process {pid}"))
 }
 
 fn is_stopped(pid: u32) -> bool {
     let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    threads.all(|thread| fs::read_to_string(thread.path().join("status")).is_ok_and(|status| status.contains("State:\tT")))
+    threads.all(|thread| {
+        fs::read_to_string(thread.path().join("status"))
+            .is_ok_and(|status| status.contains("State:\tT"))
+    })
 }

@@ -16,15 +16,18 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(150);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Polls `condition` until it holds. Fails with `description` after 150 s.
-pub async fn wait_until<F: Future<Output = bool>>(description: &str, mut condition: impl FnMut() -> F) -> Result<()> {
+pub async fn wait_until<F: Future<Output = bool>>(
+    description: &str,
+    mut condition: impl FnMut() -> F,
+) -> Result<()> {
     let poll_condition = async {
         while !condition().await {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     };
-    tokio::time::timeout(WAIT_TIMEOUT, poll_condition)
-        .await
-        .with_context(|| format!("timeout after {WAIT_TIMEOUT:?} while waiting until {description}"))
+    tokio::time::timeout(WAIT_TIMEOUT, poll_condition).await.with_context(|| {
+        format!("timeout after {WAIT_TIMEOUT:?} while waiting until {description}")
+    })
 }
 
 /// Runs `command` and returns its standard output. The error has its standard error output.

@@ -26,8 +26,10 @@ pub fn sum_metric(text: &str, name: &str, labels: &[(&str, &str)]) -> Option<f64
     let values = text.lines().filter_map(|line| {
         let (label_set, value) = line.strip_prefix(name)?.rsplit_once(' ')?;
         let pairs: Vec<_> = label_set.trim_matches(['{', '}']).split(',').collect();
-        let has_label = |(key, value): &(&str, &str)| pairs.contains(&&*format!("{key}=\"{value}\""));
-        let is_match = (label_set.is_empty() || label_set.starts_with('{')) && labels.iter().all(has_label);
+        let has_label =
+            |(key, value): &(&str, &str)| pairs.contains(&&*format!("{key}=\"{value}\""));
+        let is_match =
+            (label_set.is_empty() || label_set.starts_with('{')) && labels.iter().all(has_label);
         value.parse::<f64>().ok().filter(|_| is_match)
     });
     values.reduce(|sum, value| sum + value)

@@ -40,7 +40,7 @@ pub struct SignerConfig {
     /// Limits on outstanding secret nonces.
     #[serde(default)]
     pub nonces: NonceQuotas,
-    /// The witnesses, in order of preference.
+    /// The witnesses. The signer registers with the first one that answers.
     pub witnesses: Vec<WitnessPeer>,
 }
 

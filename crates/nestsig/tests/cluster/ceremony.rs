@@ -25,7 +25,8 @@ fn prepare_workspace() -> Workspace {
 }
 
 fn assert_refusals(workspace: &Workspace, cases: &[(&str, &str)]) {
-    let hash_files = || workspace.run_script(".", "find . -type f -exec cksum {} + | sort").unwrap();
+    let hash_files =
+        || workspace.run_script(".", "find . -type f -exec cksum {} + | sort").unwrap();
     let expected_files = hash_files();
     for (command, expected) in cases {
         let actual = workspace.run_script(".", &format!("! {command} 2>&1")).unwrap();
@@ -38,24 +39,45 @@ fn assert_refusals(workspace: &Workspace, cases: &[(&str, &str)]) {
 fn no_command_overwrites_a_key() {
     let workspace = prepare_workspace();
     let backup = "--backup-passphrase-file passphrase --file";
-    let script = format!("umask 077; echo words > passphrase; nestsig backup create --dir a {backup} a.age");
+    let script =
+        format!("umask 077; echo words > passphrase; nestsig backup create --dir a {backup} a.age");
     workspace.run_script(".", &script).unwrap();
-    assert_refusals(&workspace, &[
-        ("nestsig ca create --dir ca", "ca.key: File exists"),
-        (&format!("{INIT_SIGNER} --dir a --name a --identity-file a.identity"), "cannot create a"),
-        ("nestsig ca issue --dir ca --name a --request a/tls.csr --output a/tls.key", "File exists"),
-        (&format!("nestsig backup create --dir a {backup} b/signer.key.age"), "File exists"),
-        (&format!("nestsig backup restore --dir b {backup} a.age --identity-file b.identity"), "cannot create b"),
-    ]);
+    assert_refusals(
+        &workspace,
+        &[
+            ("nestsig ca create --dir ca", "ca.key: File exists"),
+            (
+                &format!("{INIT_SIGNER} --dir a --name a --identity-file a.identity"),
+                "cannot create a",
+            ),
+            (
+                "nestsig ca issue --dir ca --name a --request a/tls.csr --output a/tls.key",
+                "File exists",
+            ),
+            (&format!("nestsig backup create --dir a {backup} b/signer.key.age"), "File exists"),
+            (
+                &format!(
+                    "nestsig backup restore --dir b {backup} a.age --identity-file b.identity"
+                ),
+                "cannot create b",
+            ),
+        ],
+    );
 }
 
 #[test]
 fn certificate_is_bound_to_its_name_and_key() {
-    assert_refusals(&prepare_workspace(), &[
-        ("nestsig ca issue --dir ca --name b --request a/tls.csr --output x.crt", "is not for `b`"),
-        ("nestsig certificate install --dir a --certificate b.crt", "for `a`, got one for `b`"),
-        ("nestsig certificate install --dir w --certificate b.crt --ca ca/ca.crt", "w/tls.key"),
-    ]);
+    assert_refusals(
+        &prepare_workspace(),
+        &[
+            (
+                "nestsig ca issue --dir ca --name b --request a/tls.csr --output x.crt",
+                "is not for `b`",
+            ),
+            ("nestsig certificate install --dir a --certificate b.crt", "for `a`, got one for `b`"),
+            ("nestsig certificate install --dir w --certificate b.crt --ca ca/ca.crt", "w/tls.key"),
+        ],
+    );
 }
 
 #[test]
@@ -74,13 +96,25 @@ fn enrollment_requires_membership_and_the_confirmed_key() {
     );
     workspace.run_script(".", &script).unwrap();
     assert!(workspace.read_file("b/enrollments.jsonl").is_empty());
-    assert_refusals(&workspace, &[
-        ("nestsig enroll --dir c --invitation t.toml --tree-key $(cat t.hex)", "is not a child of `top`"),
-        ("nestsig enroll --dir b --invitation t.toml --tree-key $(cat u.hex)", "key of tree `t`: expected"),
-        ("nestsig enroll --dir a --invitation u.toml --tree-key $(cat u.hex)", "already enrolled with another key"),
-        ("nestsig enroll --dir b --invitation disconnected.toml", "invalid path"),
-        (&format!("{create_tree} --dir top"), "tree `t` already exists with children a, b"),
-    ]);
+    assert_refusals(
+        &workspace,
+        &[
+            (
+                "nestsig enroll --dir c --invitation t.toml --tree-key $(cat t.hex)",
+                "is not a child of `top`",
+            ),
+            (
+                "nestsig enroll --dir b --invitation t.toml --tree-key $(cat u.hex)",
+                "key of tree `t`: expected",
+            ),
+            (
+                "nestsig enroll --dir a --invitation u.toml --tree-key $(cat u.hex)",
+                "already enrolled with another key",
+            ),
+            ("nestsig enroll --dir b --invitation disconnected.toml", "invalid path"),
+            (&format!("{create_tree} --dir top"), "tree `t` already exists with children a, b"),
+        ],
+    );
 }
 
 #[test]
@@ -96,8 +130,11 @@ fn passphrase_protects_the_signer_key() {
         chmod 644 a.identity"
     );
     workspace.run_script(".", &script).unwrap();
-    assert_refusals(&workspace, &[
-        ("nestsig enroll --dir d --invitation u.toml", "d/signer.key.age: cannot decrypt"),
-        ("nestsig config check a/config.toml", "expected mode 600, got 644"),
-    ]);
+    assert_refusals(
+        &workspace,
+        &[
+            ("nestsig enroll --dir d --invitation u.toml", "d/signer.key.age: cannot decrypt"),
+            ("nestsig config check a/config.toml", "expected mode 600, got 644"),
+        ],
+    );
 }

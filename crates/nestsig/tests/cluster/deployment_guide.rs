@@ -50,10 +50,11 @@ impl Deployment {
         let new_pin = nestsig_tls::read_identity(&certificate_path).unwrap().pin;
         assert_ne!(new_pin, old_pin);
 
-        let [ca, certificate, key] =
-            ["ca.crt", "tls.crt", "tls.key"].map(|name| self.workspace.join("operator/client").join(name));
+        let [ca, certificate, key] = ["ca.crt", "tls.crt", "tls.key"]
+            .map(|name| self.workspace.join("operator/client").join(name));
         let credentials = Credentials::load(&CredentialFiles { ca, certificate, key }).unwrap();
-        let target = Target::for_node("alice", &format!("{}:7101", self.hosts["alice"])).with_pin(new_pin);
+        let target =
+            Target::for_node("alice", &format!("{}:7101", self.hosts["alice"])).with_pin(new_pin);
         let has_new_key = || async { nestsig_tls::connect(&credentials, &target).await.is_ok() };
         wait_until("the signer presents its new certificate", has_new_key).await.unwrap();
         stop_sender.send(()).unwrap();
@@ -106,7 +107,9 @@ async fn layout_signs_after_its_directories_have_moved() {
         'host one'/start.sh; host-two/start.sh"
     );
     let assignment = workspace.run_script(".", &script).unwrap();
-    assert!(assignment.contains(&format!("{first}\tsigner\talice\t0\n{second}\tsigner\talice\t1\n")));
+    assert!(
+        assignment.contains(&format!("{first}\tsigner\talice\t0\n{second}\tsigner\talice\t1\n"))
+    );
     let client = connect_client(&workspace, "client/cluster.json").await;
     sign_and_verify(&client, &build_request("main")).await;
 

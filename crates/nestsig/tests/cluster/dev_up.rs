@@ -7,7 +7,9 @@ use nestsig_client::Role;
 use nestsig_config::SignerConfig;
 use nestsig_harness::{Cluster, Signal, run_command, wait_until};
 
-use crate::support::{BINARY, SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster, wait_until_signing};
+use crate::support::{
+    BINARY, SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster, wait_until_signing,
+};
 
 #[tokio::test]
 async fn every_process_restarts_from_its_command() {
@@ -37,7 +39,10 @@ async fn same_directory_keeps_keys_and_records_with_more_replicas_and_trees() {
     let session = sign_and_verify(&cluster.connect_client().await.unwrap(), &request).await;
 
     let topology = SMALL_TOPOLOGY.replace("main =", r#"added = ["alice", "bob"], main ="#);
-    cluster.restart_cluster(&topology, &["--signer-replicas", "2", "--group-replicas", "2"]).await.unwrap();
+    cluster
+        .restart_cluster(&topology, &["--signer-replicas", "2", "--group-replicas", "2"])
+        .await
+        .unwrap();
     assert_eq!(cluster.file().signer_keys, signer_keys);
     let client = cluster.connect_client().await.unwrap();
     assert_eq!(sign_and_verify(&client, &request).await.signature(), session.signature());
@@ -65,7 +70,10 @@ async fn nodes_with_equal_children_share_a_key_under_any_valid_name() {
     let cluster = start_cluster(&topology, &[]).await;
     let client = cluster.connect_client().await.unwrap();
     let first = sign_and_verify(&client, &build_request("first")).await;
-    assert_eq!(sign_and_verify(&client, &build_request("second")).await.public_key, first.public_key);
+    assert_eq!(
+        sign_and_verify(&client, &build_request("second")).await.public_key,
+        first.public_key
+    );
     assert_ne!(sign_and_verify(&client, &build_request("A_")).await.public_key, first.public_key);
 }
 
@@ -78,7 +86,10 @@ async fn children_end_with_dev_up() {
         for process in &cluster.file().processes {
             // An orphan stays a zombie if the container's first process does not reap it.
             let status_path = format!("/proc/{}/status", process.pid);
-            let is_running = || std::fs::read_to_string(&status_path).is_ok_and(|status| !status.contains("State:\tZ"));
+            let is_running = || {
+                std::fs::read_to_string(&status_path)
+                    .is_ok_and(|status| !status.contains("State:\tZ"))
+            };
             wait_until("the child has ended", || async { !is_running() }).await.unwrap();
         }
         assert_eq!(cluster.get_cluster_path().exists(), signal == Signal::SIGKILL);
@@ -89,7 +100,8 @@ async fn children_end_with_dev_up() {
 async fn second_dev_up_on_one_directory_is_refused() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     let arguments = ["dev", "up", "--topology", "topology.toml", "--data-dir", "."];
-    let error = run_command(Command::new(BINARY).args(arguments).current_dir(cluster.directory())).unwrap_err();
+    let error = run_command(Command::new(BINARY).args(arguments).current_dir(cluster.directory()))
+        .unwrap_err();
     assert!(error.to_string().contains("another `dev up` is using"), "{error}");
     assert!(cluster.get_cluster_path().exists());
 }

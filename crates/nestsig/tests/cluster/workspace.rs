@@ -1,11 +1,11 @@
 //! A temporary directory in which shell commands run as a user would type them.
 
 use std::fs;
+use std::net::UdpSocket;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
-use std::net::UdpSocket;
 
 use anyhow::Result;
 use nestsig_harness::run_command;

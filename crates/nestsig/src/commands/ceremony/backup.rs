@@ -49,7 +49,11 @@ pub(crate) fn run(command: Command) -> Result<()> {
         }
         Command::Restore { backup, protection, listen, metrics_listen } => {
             let passphrase = KeyProtection::PassphraseFile(backup.backup_passphrase_file);
-            let options = RestoreOptions { protection: protection.prepare_protection()?, listen, metrics_listen };
+            let options = RestoreOptions {
+                protection: protection.prepare_protection()?,
+                listen,
+                metrics_listen,
+            };
             backup.directory.restore_backup(&backup.file, &passphrase, &options)
         }
     }

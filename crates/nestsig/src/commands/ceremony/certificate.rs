@@ -35,7 +35,11 @@ pub(crate) enum Command {
 
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
-        Command::Request { directory, hosts, new_key } => directory.request_renewal(&hosts, new_key),
-        Command::Install { directory, certificate, ca } => directory.install_certificate(&certificate, ca.as_deref()),
+        Command::Request { directory, hosts, new_key } => {
+            directory.request_renewal(&hosts, new_key)
+        }
+        Command::Install { directory, certificate, ca } => {
+            directory.install_certificate(&certificate, ca.as_deref())
+        }
     }
 }

@@ -10,7 +10,8 @@ use nestsig_config::{Address, CallKind, ClientConfig, Name, NodeConfig, PolicyCo
 
 use super::options::{ProtectionOptions, read_descriptors};
 
-const CLIENT_CALLS: [CallKind; 4] = [CallKind::GetKey, CallKind::Sign, CallKind::GetSession, CallKind::Status];
+const CLIENT_CALLS: [CallKind; 4] =
+    [CallKind::GetKey, CallKind::Sign, CallKind::GetSession, CallKind::Status];
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -100,7 +101,10 @@ pub(crate) struct NodeOptions {
 
 impl NodeOptions {
     fn build_config(&self) -> NodeConfig {
-        NodeConfig { metrics_listen: self.metrics_listen, ..NodeConfig::new(self.identity.name.clone()) }
+        NodeConfig {
+            metrics_listen: self.metrics_listen,
+            ..NodeConfig::new(self.identity.name.clone())
+        }
     }
 }
 
@@ -138,9 +142,12 @@ impl From<InitialPolicy> for PolicyConfig {
     fn from(policy: InitialPolicy) -> Self {
         match policy {
             InitialPolicy::AllowAll => Self::AllowAll {},
-            InitialPolicy::Frozen => {
-                Self::Rules { trees: None, channels: None, max_signatures_per_second: None, frozen: true }
-            }
+            InitialPolicy::Frozen => Self::Rules {
+                trees: None,
+                channels: None,
+                max_signatures_per_second: None,
+                frozen: true,
+            },
         }
     }
 }
@@ -148,29 +155,48 @@ impl From<InitialPolicy> for PolicyConfig {
 pub(crate) fn run(command: Command) -> Result<()> {
     let identity = match command {
         Command::Witness { node, link, signers } => {
-            let mut config = defaults::build_witness_config(node.build_config(), link.get_listen_address()?);
+            let mut config =
+                defaults::build_witness_config(node.build_config(), link.get_listen_address()?);
             config.signers = signers;
-            let [address] = link.addresses.try_into().ok().context("a witness has exactly one --address")?;
+            let [address] =
+                link.addresses.try_into().ok().context("a witness has exactly one --address")?;
             node.identity.directory.initialize_witness(&config, address)?;
             node.identity
         }
         Command::Signer { node, link, protection, witnesses, policy } => {
             let witnesses = read_descriptors(&witnesses)?;
-            let (listen, protection) = (link.get_listen_address()?, protection.prepare_protection()?);
-            let config = defaults::build_signer_config(node.build_config(), listen, protection, policy.into(), &witnesses);
-            println!("key: {}", node.identity.directory.initialize_signer(&config, link.addresses)?.key);
+            let (listen, protection) =
+                (link.get_listen_address()?, protection.prepare_protection()?);
+            let config = defaults::build_signer_config(
+                node.build_config(),
+                listen,
+                protection,
+                policy.into(),
+                &witnesses,
+            );
+            println!(
+                "key: {}",
+                node.identity.directory.initialize_signer(&config, link.addresses)?.key
+            );
             node.identity
         }
         Command::Group { node, link, children } => {
             let (listen, children) = (link.get_listen_address()?, read_descriptors(&children)?);
             let directory = &node.identity.directory;
-            let descriptor = directory.initialize_group(node.build_config(), listen, &children, link.addresses)?;
+            let descriptor = directory.initialize_group(
+                node.build_config(),
+                listen,
+                &children,
+                link.addresses,
+            )?;
             println!("key: {}", descriptor.key);
             node.identity
         }
         Command::Coordinator { node, grpc_listen, http_listen, hosts, clients } => {
-            let mut config = defaults::build_coordinator_config(node.build_config(), grpc_listen, http_listen);
-            let authorize_client = |name| ClientConfig { name, trees: None, calls: CLIENT_CALLS.to_vec() };
+            let mut config =
+                defaults::build_coordinator_config(node.build_config(), grpc_listen, http_listen);
+            let authorize_client =
+                |name| ClientConfig { name, trees: None, calls: CLIENT_CALLS.to_vec() };
             config.clients = clients.into_iter().map(authorize_client).collect();
             node.identity.directory.initialize_coordinator(&config, &hosts)?;
             node.identity
@@ -189,12 +215,15 @@ pub(crate) fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
-fn initialize_client(identity: &IdentityOptions, grpc_addresses: &[Address], http_addresses: &[Address]) -> Result<()> {
+fn initialize_client(
+    identity: &IdentityOptions,
+    grpc_addresses: &[Address],
+    http_addresses: &[Address],
+) -> Result<()> {
     let (expected, actual) = (grpc_addresses.len(), http_addresses.len());
     ensure!(expected == actual, "--http-address: expected {expected} values, got {actual}");
-    let coordinators = grpc_addresses.iter().zip(http_addresses).map(|(grpc, http)| CoordinatorUrls {
-        http_url: format!("https://{http}"),
-        grpc_url: format!("https://{grpc}"),
+    let coordinators = grpc_addresses.iter().zip(http_addresses).map(|(grpc, http)| {
+        CoordinatorUrls { http_url: format!("https://{http}"), grpc_url: format!("https://{grpc}") }
     });
     let cluster = serde_json::to_vec_pretty(&ClusterFile {
         coordinators: coordinators.collect(),
@@ -216,4 +245,3 @@ pub(crate) fn build_client_tls(client_directory: &Path) -> ClientTls {
         key: client_directory.join(file_names::TLS_KEY),
     }
 }
-

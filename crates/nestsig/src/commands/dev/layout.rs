@@ -12,10 +12,8 @@ use anyhow::{Context, Result, ensure};
 use nestsig_ceremony::file_names;
 use nestsig_config::{Address, Topology, files};
 
-use super::cluster::{
-    CLIENT_DIRECTORY, ClusterOptions, Placement, Plan, write_cluster,
-};
 use super::LOG_FILE;
+use super::cluster::{CLIENT_DIRECTORY, ClusterOptions, Placement, Plan, write_cluster};
 use crate::commands::ceremony::build_client_tls;
 
 const START_SCRIPT_HEADER: &str = include_str!("start.sh");
@@ -56,7 +54,10 @@ pub(crate) fn run(Arguments { output_dir, hosts, base_port, options }: Arguments
         let host = next_hosts.next().context("--hosts is empty")?;
         let ports = free_ports.entry(host).or_insert(base_port.get()..=u16::MAX);
         let ports: Vec<_> = ports.take(port_count).collect();
-        ensure!(ports.len() == port_count, "--base-port {base_port} leaves too few ports on {host}");
+        ensure!(
+            ports.len() == port_count,
+            "--base-port {base_port} leaves too few ports on {host}"
+        );
         Ok(Placement {
             host: host.clone(),
             listen_ip: Ipv4Addr::UNSPECIFIED.into(),
@@ -76,7 +77,8 @@ pub(crate) fn run(Arguments { output_dir, hosts, base_port, options }: Arguments
             entry.command.clone_from(&command);
         }
         // These paths consist of roles and names, which need no quoting.
-        let script = scripts.entry(host_directory).or_insert_with(|| START_SCRIPT_HEADER.to_owned());
+        let script =
+            scripts.entry(host_directory).or_insert_with(|| START_SCRIPT_HEADER.to_owned());
         let log_path = entries[0].data_dir.join(LOG_FILE);
         writeln!(script, "start_process {} {}", log_path.display(), command[1..].join(" "))?;
     }

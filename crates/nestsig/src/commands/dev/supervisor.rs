@@ -44,7 +44,12 @@ pub(super) struct Supervisor {
 
 impl Supervisor {
     /// Starts `command` with its output in `log_path`, and returns its process ID.
-    pub(super) fn start_process(&mut self, description: String, command: &[String], log_path: PathBuf) -> Result<u32> {
+    pub(super) fn start_process(
+        &mut self,
+        description: String,
+        command: &[String],
+        log_path: PathBuf,
+    ) -> Result<u32> {
         let (program, arguments) = command.split_first().context("the command is empty")?;
         let log = File::options().create(true).append(true).open(&log_path)?;
         let mut child = Command::new(program)
@@ -64,7 +69,9 @@ impl Supervisor {
 
     /// Waits until a process ends. Never returns if none is running.
     pub(super) async fn wait_for_exit(&mut self) -> Result<Exit> {
-        let Some(result) = self.exits.join_next().await else { return std::future::pending().await };
+        let Some(result) = self.exits.join_next().await else {
+            return std::future::pending().await;
+        };
         let (pid, status) = result?;
         let (description, log_path) = self.running.remove(&pid).context("unknown child process")?;
         Ok(Exit { description, status: status?, log_path })

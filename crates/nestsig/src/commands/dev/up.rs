@@ -8,17 +8,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
-use nestsig_client::{ClusterFile, Role};
 use nestsig_ceremony::file_names;
+use nestsig_client::{ClusterFile, Role};
 use nestsig_config::{Topology, files};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
+use super::LOG_FILE;
 use super::cluster::{ClusterOptions, Placement, Plan, write_cluster};
 use super::ports::PortAllocator;
 use super::supervisor::{Exit, Supervisor, read_log_tail};
-use super::LOG_FILE;
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -37,7 +37,8 @@ pub(crate) fn run(Arguments { data_dir, options }: Arguments) -> Result<()> {
     files::create_private_directory(&data_dir)?;
     let directory = fs::canonicalize(&data_dir)?;
     let lock = File::open(&directory)?;
-    lock.try_lock().with_context(|| format!("another `dev up` is using {}", directory.display()))?;
+    lock.try_lock()
+        .with_context(|| format!("another `dev up` is using {}", directory.display()))?;
     // Scripts wait for this file, so one left by a killed `dev up` must not be visible.
     let cluster_path = directory.join(file_names::CLUSTER);
     remove_cluster_file(&cluster_path)?;
@@ -52,7 +53,8 @@ pub(crate) fn run(Arguments { data_dir, options }: Arguments) -> Result<()> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let (plan, _ports) = plan_cluster(&topology, &options, &directory)?;
-        let cluster = write_cluster(&topology, &options, &plan, &directory, &std::env::current_exe()?)?;
+        let cluster =
+            write_cluster(&topology, &options, &plan, &directory, &std::env::current_exe()?)?;
 
         let mut supervisor = Supervisor::default();
         let result = tokio::select! {
@@ -75,7 +77,11 @@ fn remove_cluster_file(path: &Path) -> Result<()> {
 }
 
 /// Assigns loopback ports, the same ones as in the previous run if they are free.
-fn plan_cluster(topology: &Topology, options: &ClusterOptions, directory: &Path) -> Result<(Plan, PortAllocator)> {
+fn plan_cluster(
+    topology: &Topology,
+    options: &ClusterOptions,
+    directory: &Path,
+) -> Result<(Plan, PortAllocator)> {
     let port_path = directory.join("first-port");
     let previous_port = fs::read_to_string(&port_path).ok().and_then(|text| text.parse().ok());
     let mut ports = PortAllocator::new(previous_port.unwrap_or_else(rand::random));
@@ -129,7 +135,8 @@ async fn run_cluster(
 }
 
 async fn wait_until_ready(plan: &Plan) -> Result<()> {
-    let client = Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http::<String>();
+    let client =
+        Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http::<String>();
     let deadline = Instant::now() + READINESS_TIMEOUT;
     for process in &plan.processes {
         let url = format!("http://{}/ready", process.metrics.address);

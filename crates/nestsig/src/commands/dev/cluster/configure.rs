@@ -57,7 +57,8 @@ impl ConfigBuilder<'_> {
         config.metrics_listen = Some(plan.processes[node.process_index].metrics.listen);
         config.worker_threads = options.worker_threads.filter(|_| is_child);
         config.arithmetic = options.arithmetic;
-        config.max_batch_delay_us = options.max_batch_delay_us.filter(|_| node.role == Role::Coordinator);
+        config.max_batch_delay_us =
+            options.max_batch_delay_us.filter(|_| node.role == Role::Coordinator);
         config
     }
 
@@ -75,10 +76,10 @@ impl ConfigBuilder<'_> {
     }
 
     fn build_signer(&self) -> SignerConfig {
-        // Consecutive processes, and so the replicas of one signer, prefer different witnesses.
+        // Consecutive processes, and so the replicas of one signer, get different pairs of witnesses.
         let witnesses = &self.membership.witnesses;
-        let witnesses =
-            [0, 1].map(|offset| witnesses[(self.node.process_index + offset) % witnesses.len()].clone());
+        let witnesses = [0, 1]
+            .map(|offset| witnesses[(self.node.process_index + offset) % witnesses.len()].clone());
         SignerConfig {
             parents: self.get_parents(),
             vector_nonce_generation: self.options.vector_nonce_generation,
@@ -110,7 +111,10 @@ impl ConfigBuilder<'_> {
             hedging: self.options.hedging,
             store: self.build_store()?,
             clients: vec![ClientConfig { name, trees: None, calls: CallKind::ALL.to_vec() }],
-            children: children.into_iter().map(|name| descriptors[name].to_child_config()).collect(),
+            children: children
+                .into_iter()
+                .map(|name| descriptors[name].to_child_config())
+                .collect(),
             trees: topology.trees.clone(),
             ..defaults::build_coordinator_config(
                 self.build_node(),

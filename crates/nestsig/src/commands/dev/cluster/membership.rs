@@ -43,12 +43,15 @@ impl<'a> Membership<'a> {
             let node = plan.get_first_replica(name);
             let key = node.directory.read_signer_public_key(&get_key_protection(node))?;
             let addresses = get_addresses(plan, name);
-            let descriptor = Descriptor { version: FormatVersion, name: name.clone(), key, addresses };
+            let descriptor =
+                Descriptor { version: FormatVersion, name: name.clone(), key, addresses };
             self.descriptors.insert(name, descriptor);
         }
         for (name, children) in &self.topology.groups {
-            let children: Vec<_> = children.iter().map(|child| self.descriptors[child].clone()).collect();
-            let descriptor = Descriptor::combine(name.clone(), get_addresses(plan, name), &children)?;
+            let children: Vec<_> =
+                children.iter().map(|child| self.descriptors[child].clone()).collect();
+            let descriptor =
+                Descriptor::combine(name.clone(), get_addresses(plan, name), &children)?;
             self.descriptors.insert(name, descriptor);
             self.children.insert(name, children);
         }
@@ -57,7 +60,8 @@ impl<'a> Membership<'a> {
 
     fn distribute_invitations(&mut self, plan: &'a Plan) -> Result<()> {
         let coordinator = &plan.coordinator_name;
-        let audit_public_key = plan.get_first_replica(coordinator).directory.read_audit_public_key()?;
+        let audit_public_key =
+            plan.get_first_replica(coordinator).directory.read_audit_public_key()?;
         for (tree, children) in &self.topology.trees {
             let keys = children.iter().map(|child| self.descriptors[child].key);
             let invitation = Invitation::new(tree.clone(), coordinator, audit_public_key, keys);
@@ -66,14 +70,20 @@ impl<'a> Membership<'a> {
         for (name, children) in self.topology.groups.iter().rev() {
             let keys = self.children[name].iter().map(|child| child.key);
             let received = self.invitations.get(name).into_iter().flatten();
-            let extended: Vec<_> =
-                received.map(|invitation| Arc::new(invitation.extend_path(name, keys.clone()))).collect();
+            let extended: Vec<_> = received
+                .map(|invitation| Arc::new(invitation.extend_path(name, keys.clone())))
+                .collect();
             self.invite_children(name, children, &extended);
         }
         Ok(())
     }
 
-    fn invite_children(&mut self, parent: &'a Name, children: &'a [Name], invitations: &[Arc<Invitation>]) {
+    fn invite_children(
+        &mut self,
+        parent: &'a Name,
+        children: &'a [Name],
+        invitations: &[Arc<Invitation>],
+    ) {
         for child in children {
             self.parents.entry(child).or_default().insert(parent);
             self.invitations.entry(child).or_default().extend_from_slice(invitations);

@@ -10,7 +10,7 @@ mod plan;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use nestsig_client::{ClusterFile, CoordinatorUrls, Process, Role};
+use nestsig_client::{ClusterFile, CoordinatorUrls, Process};
 use nestsig_config::Topology;
 use rayon::prelude::*;
 
@@ -61,7 +61,10 @@ pub(super) fn write_cluster(
         replica: node.replica,
         pid: 0,
         data_dir: node.directory.path().to_owned(),
-        metrics_url: format!("http://{}/metrics", plan.processes[node.process_index].metrics.address),
+        metrics_url: format!(
+            "http://{}/metrics",
+            plan.processes[node.process_index].metrics.address
+        ),
         command: plan.build_command(&plan.processes[node.process_index], program, Path::new("")),
     });
     Ok(ClusterFile {

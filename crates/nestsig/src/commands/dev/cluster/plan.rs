@@ -116,7 +116,13 @@ impl Plan {
         Ok(plan)
     }
 
-    fn add_process(&mut self, role: Role, names: &[Name], replica: usize, placement: Placement) -> Result<()> {
+    fn add_process(
+        &mut self,
+        role: Role,
+        names: &[Name],
+        replica: usize,
+        placement: Placement,
+    ) -> Result<()> {
         let Placement { host, listen_ip, host_directory, ports } = placement;
         let mut endpoints = ports.into_iter().map(|port| {
             let address = format!("{host}:{port}").parse()?;
@@ -159,7 +165,12 @@ impl Plan {
     }
 
     /// Returns the command line of `process`, with paths relative to `base_directory`.
-    pub(crate) fn build_command(&self, process: &PlannedProcess, program: &Path, base_directory: &Path) -> Vec<String> {
+    pub(crate) fn build_command(
+        &self,
+        process: &PlannedProcess,
+        program: &Path,
+        base_directory: &Path,
+    ) -> Vec<String> {
         let role = self.get_first_node(process).role;
         let mut command = vec![program.display().to_string(), role.as_str().into()];
         for node in &self.nodes[process.node_indexes.clone()] {
