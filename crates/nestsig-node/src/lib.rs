@@ -11,5 +11,6 @@ pub mod outbox;
 pub mod parents;
 pub mod report;
 pub mod signer;
+pub mod synthetic_tree;
 pub mod wire;
 pub mod witness;

@@ -129,3 +129,45 @@ pub(super) fn run_and_zeroize_stack<R>(compute: impl FnOnce() -> R) -> R {
     zeroize::zeroize_stack::<{ 32 * 1024 }>();
     result
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dropped_slot_is_zeroized_and_reused() {
+        let slab = LockedSlab::new(2).unwrap();
+        let (first, second) = (slab.insert([1u8; 32]).unwrap(), slab.insert([2; 32]).unwrap());
+        assert!(slab.insert([3; 32]).is_none());
+        let address = first.as_ptr();
+        drop(first);
+        // SAFETY: `slab` keeps the slot mapped, and nothing else refers to it.
+        assert_eq!(unsafe { *address }, [0; 32]);
+        assert_eq!(slab.insert([4; 32]).unwrap().as_ptr(), address);
+        drop(slab);
+        assert_eq!(*second, [2; 32]);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn kernel_reports_slot_as_locked_and_not_dumpable() {
+        let locked = Locked::new([1u8; 32]).unwrap();
+        let contains_slot = |line: &str| {
+            let (start, end) = line.split(' ').next()?.split_once('-')?;
+            let range =
+                usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?;
+            Some(range.contains(&locked.as_ptr().addr()))
+        };
+        let mappings = std::fs::read_to_string("/proc/self/smaps").unwrap();
+        let mut lines = mappings.lines().skip_while(|line| contains_slot(line) != Some(true));
+        let flags: Vec<_> =
+            lines.find(|line| line.starts_with("VmFlags:")).unwrap().split(' ').collect();
+        assert!(flags.contains(&"lo") && flags.contains(&"dd"), "{flags:?}");
+    }
+
+    #[test]
+    fn oversized_slab_names_the_resource_limit() {
+        let error = LockedSlab::<[u8; 32]>::new(usize::MAX).err().unwrap();
+        assert!(error.to_string().contains("RLIMIT_MEMLOCK"));
+    }
+}

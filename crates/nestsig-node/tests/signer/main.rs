@@ -1,0 +1,10 @@
+//! Scenario tests of the signer, the witness and the parent-facing side, in virtual time.
+#![allow(clippy::unwrap_used, reason = "test support")]
+
+mod network;
+mod parents;
+mod policy;
+mod reports;
+mod rollback;
+mod signing;
+mod witnesses;

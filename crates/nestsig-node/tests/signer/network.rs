@@ -1,0 +1,369 @@
+//! One signer and two witnesses on a lossless network, with the test as the parent.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::{Bytes, BytesMut};
+use nestsig_musig::{
+    Contribution, KeySelector, PublicNonce, SecretKey, Taproot, verify_partial_signatures,
+};
+use nestsig_node::enrollment::Enrollments;
+use nestsig_node::machine::{Action, Event, Job, LinkId, PeerId, StateMachine};
+use nestsig_node::parents::ParentLimits;
+use nestsig_node::report::{Reason, open_report};
+use nestsig_node::signer::{ApprovalRequest, Policy, Signer, SignerSettings, WitnessAddress};
+use nestsig_node::synthetic_tree::{SessionParameters, SyntheticSession, SyntheticTree};
+use nestsig_node::wire::{
+    ChildRecord, NonceId, NonceState, ParentRecord, Record, RequestHeader, SignRequest,
+    decode_frame,
+};
+use nestsig_node::witness::Witness;
+
+pub const LINK: LinkId = LinkId(1);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+pub const LIMITS: ParentLimits = ParentLimits {
+    parent_count: 2,
+    max_pooled_nonces: 128,
+    max_reserved_nonces: 16,
+    max_requests_per_link: 100,
+};
+
+pub fn encode_frame<R: Record>(records: &[R]) -> Bytes {
+    let mut buffer = BytesMut::new();
+    records.iter().for_each(|record| record.encode(&mut buffer));
+    buffer.freeze()
+}
+
+pub fn create_counterparty_selector() -> KeySelector {
+    let counterparty = Some(SyntheticTree::create_counterparty().unwrap());
+    KeySelector { channel: Some(3), taproot: Some(Taproot::Bip86), counterparty }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Nonce {
+    pub id: NonceId,
+    pub contribution: Contribution,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Reply {
+    Nonce(Nonce),
+    /// A partial signature that verified.
+    Signed,
+    State(NonceState),
+    Failed(Option<Reason>),
+}
+
+pub struct WitnessNode {
+    pub machine: Witness,
+    pub is_paused: bool,
+    pub drops_replies: bool,
+    pub frame_count: usize,
+    /// Every frame that the witness sent.
+    pub replies: Vec<Bytes>,
+    link: Option<LinkId>,
+    inbox: VecDeque<Bytes>,
+}
+
+pub struct Network {
+    pub now: Instant,
+    pub signer: Signer,
+    pub enrollments: Enrollments,
+    pub witnesses: [WitnessNode; 2],
+    /// The tree of the next requests. Initially `main`, which allows a counterparty.
+    pub tree: SyntheticTree,
+    /// The enrolled tree `other`, which does not allow a counterparty.
+    pub other_tree: SyntheticTree,
+    /// The link of the next requests.
+    pub link: LinkId,
+    pub holds_jobs: bool,
+    pub held_jobs: Vec<Job<Signer>>,
+    pub approval_requests: Vec<ApprovalRequest>,
+    pub frames: Vec<(LinkId, Vec<ChildRecord>)>,
+    pub close_reasons: BTreeMap<LinkId, String>,
+    sessions: BTreeMap<u64, SyntheticSession>,
+    next_id: u64,
+}
+
+impl Network {
+    /// Returns a signer that is registered at witness 0 and has an open link from a parent.
+    pub fn start() -> Self {
+        let mut network = Self::start_without_witnesses();
+        network.connect_witness(0);
+        network.connect_witness(1);
+        network.frames.clear();
+        network
+    }
+
+    /// Every call uses the same seeds, so repeating a scenario clones a signer's memory.
+    pub fn start_without_witnesses() -> Self {
+        let secret_key = SecretKey::from_bytes(&[7; 32]).unwrap();
+        let tree = SyntheticTree::new("main", secret_key.public_key(), 3).unwrap();
+        let other_tree = SyntheticTree::new("other", secret_key.public_key(), 1).unwrap();
+        let enrollments = vec![tree.create_enrollment(true), other_tree.create_enrollment(false)];
+        let enrollments = Enrollments::new(enrollments).unwrap();
+        let settings = SignerSettings {
+            name: "leaf".into(),
+            secret_key,
+            enrollments: enrollments.clone(),
+            policy: Policy::AllowAll,
+            limits: LIMITS,
+            witnesses: ["w0", "w1"]
+                .map(|name| WitnessAddress { name: name.into(), address: name.into() })
+                .into(),
+        };
+        let mut network = Self {
+            now: Instant::now(),
+            signer: Signer::new(settings, &[9; 32]).unwrap(),
+            enrollments,
+            witnesses: [0, 1].map(|seed| WitnessNode {
+                machine: Witness::new([seed; 32]),
+                is_paused: false,
+                drops_replies: false,
+                frame_count: 0,
+                replies: Vec::new(),
+                link: None,
+                inbox: VecDeque::new(),
+            }),
+            tree,
+            other_tree,
+            link: LINK,
+            holds_jobs: false,
+            held_jobs: Vec::new(),
+            approval_requests: Vec::new(),
+            frames: Vec::new(),
+            close_reasons: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+            next_id: 0,
+        };
+        network.open_link(LINK, "parent");
+        network
+    }
+
+    pub fn deliver_event(&mut self, event: Event) {
+        self.signer.handle_event(self.now, event);
+        self.run_until_idle();
+    }
+
+    /// Opens `link` and selects it for the next requests.
+    pub fn open_link(&mut self, link: LinkId, parent_name: &str) {
+        self.link = link;
+        self.deliver_event(Event::InboundOpened { link, peer_name: parent_name.into() });
+        self.send_records(&[ParentRecord::Hello { parent_keys: vec![self.tree.parent_key()] }]);
+    }
+
+    pub fn send_records(&mut self, records: &[ParentRecord]) {
+        self.deliver_event(Event::InboundFrame { link: self.link, frame: encode_frame(records) });
+    }
+
+    pub fn connect_witness(&mut self, index: usize) {
+        let link = LinkId(self.allocate_id());
+        self.witnesses[index].link = Some(link);
+        let event = Event::InboundOpened { link, peer_name: "leaf".into() };
+        self.witnesses[index].machine.handle_event(self.now, event);
+        self.deliver_event(Event::OutboundOpened { peer: PeerId(index as u32) });
+    }
+
+    pub fn disconnect_witness(&mut self, index: usize) {
+        let witness = &mut self.witnesses[index];
+        witness.inbox.clear();
+        witness
+            .machine
+            .handle_event(self.now, Event::InboundClosed { link: witness.link.take().unwrap() });
+        self.deliver_event(Event::OutboundClosed { peer: PeerId(index as u32) });
+    }
+
+    /// Delivers frames and runs jobs until none is left, without advancing the clock.
+    pub fn run_until_idle(&mut self) {
+        loop {
+            let mut actions = Vec::new();
+            self.signer.advance(self.now, &mut actions);
+            if actions.is_empty() && !self.step_witnesses() {
+                return;
+            }
+            actions.into_iter().for_each(|action| self.execute_action(action));
+        }
+    }
+
+    /// Advances the clock. The signer runs only at the timeouts that it asked for.
+    pub fn advance_clock(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while let Some(timeout) = self.signer.get_next_timeout().filter(|timeout| *timeout <= end) {
+            assert!(timeout > self.now, "an expired timeout would make the driver spin");
+            self.now = timeout;
+            self.run_until_idle();
+        }
+        self.now = end;
+    }
+
+    pub fn run_held_jobs(&mut self) {
+        self.held_jobs.drain(..).for_each(|job| job()(&mut self.signer, self.now));
+        self.run_until_idle();
+    }
+
+    fn execute_action(&mut self, action: Action<Signer>) {
+        match action {
+            Action::SendInbound { link, frame } => {
+                self.frames.push((link, decode_frame(frame).map(Result::unwrap).collect()));
+            }
+            Action::SendOutbound { peer, frame } => {
+                self.witnesses[peer.0 as usize].inbox.push_back(frame)
+            }
+            Action::RunJob(job) if self.holds_jobs => self.held_jobs.push(job),
+            Action::RunJob(job) => job()(&mut self.signer, self.now),
+            Action::Effect(request) => self.approval_requests.push(request),
+            Action::CloseInbound { link, reason } => {
+                self.close_reasons.insert(link, reason);
+                self.signer.handle_event(self.now, Event::InboundClosed { link });
+            }
+            Action::ResetOutbound { peer, .. } => self.disconnect_witness(peer.0 as usize),
+            _ => {}
+        }
+    }
+
+    fn step_witnesses(&mut self) -> bool {
+        for (peer, witness) in std::iter::zip((0..).map(PeerId), &mut self.witnesses) {
+            let Some(frame) = witness.inbox.pop_front_if(|_| !witness.is_paused) else { continue };
+            witness.frame_count += 1;
+            witness
+                .machine
+                .handle_event(self.now, Event::InboundFrame { link: witness.link.unwrap(), frame });
+            let mut actions = Vec::new();
+            witness.machine.advance(self.now, &mut actions);
+            let [Action::SendInbound { frame, .. }] = &actions[..] else {
+                panic!("expected one frame")
+            };
+            witness.replies.push(frame.clone());
+            if !witness.drops_replies {
+                self.signer
+                    .handle_event(self.now, Event::OutboundFrame { peer, frame: frame.clone() });
+            }
+            return true;
+        }
+        false
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    pub fn create_header(&mut self) -> RequestHeader {
+        let request_id = self.allocate_id();
+        let attempt_id = u128::from(request_id).to_be_bytes();
+        RequestHeader {
+            request_id,
+            timeout: REQUEST_TIMEOUT,
+            attempt_id,
+            tree_key: self.tree.tree_key(),
+        }
+    }
+
+    /// Iterates over the records received on the selected link.
+    pub fn iter_records(&self) -> impl Iterator<Item = &ChildRecord> {
+        self.frames.iter().filter(|(link, _)| *link == self.link).flat_map(|(_, records)| records)
+    }
+
+    pub fn get_replies(&self, id: u64) -> Vec<Reply> {
+        let replies = self.iter_records().filter_map(|record| match record {
+            &ChildRecord::Nonce { request_id, nonce_id, nonce, digest } if request_id == id => {
+                let nonce = PublicNonce::from_uncompressed(&nonce).unwrap();
+                Some(Reply::Nonce(Nonce {
+                    id: nonce_id,
+                    contribution: Contribution { nonce, digest },
+                }))
+            }
+            ChildRecord::PartialSignature { request_id, signature } if *request_id == id => {
+                let check = self.sessions[&id].create_check(signature).unwrap();
+                assert_eq!(verify_partial_signatures(&[check]), [true]);
+                Some(Reply::Signed)
+            }
+            &ChildRecord::NonceState { request_id, state } if request_id == id => {
+                Some(Reply::State(state))
+            }
+            ChildRecord::Failure { request_id, failure } if *request_id == id => {
+                let attempt_id = u128::from(id).to_be_bytes();
+                let (path, reason) =
+                    open_report(&SyntheticTree::get_audit_key(), &attempt_id, &failure.report);
+                assert!(path.is_empty());
+                assert_eq!(
+                    failure.is_retryable,
+                    matches!(reason, Some(Reason::NonceLost | Reason::Timeout))
+                );
+                Some(Reply::Failed(reason))
+            }
+            _ => None,
+        });
+        replies.collect()
+    }
+
+    pub fn get_reply(&self, request_id: u64) -> Option<Reply> {
+        let mut replies = self.get_replies(request_id);
+        assert!(replies.len() <= 1, "expected at most one reply, got {replies:?}");
+        replies.pop()
+    }
+
+    pub fn count_pooled_nonces(&self) -> usize {
+        self.get_replies(0).len()
+    }
+
+    pub fn request_nonce(&mut self, is_reserved: bool) -> Reply {
+        let header = self.create_header();
+        self.send_records(&[ParentRecord::Commit { header, is_reserved }]);
+        self.get_reply(header.request_id).unwrap()
+    }
+
+    pub fn commit_nonce(&mut self, is_reserved: bool) -> Nonce {
+        match self.request_nonce(is_reserved) {
+            Reply::Nonce(nonce) => nonce,
+            reply => panic!("expected a nonce, got {reply:?}"),
+        }
+    }
+
+    pub fn query_nonce(&mut self, nonce: Nonce) -> Reply {
+        let request_id = self.allocate_id();
+        self.send_records(&[ParentRecord::Query {
+            request_id,
+            timeout: REQUEST_TIMEOUT,
+            nonce_id: nonce.id,
+        }]);
+        self.get_reply(request_id).unwrap()
+    }
+
+    /// Creates a valid request, whose message differs from those of earlier requests.
+    pub fn create_sign_request(&mut self, nonce: Nonce, selector: KeySelector) -> SignRequest {
+        let header = self.create_header();
+        let message = Bytes::copy_from_slice(&header.attempt_id);
+        let parameters = SessionParameters { contribution: nonce.contribution, selector, message };
+        let session = self.tree.create_sessions(&[parameters]).unwrap().remove(0);
+        self.sessions.insert(header.request_id, session.clone());
+        SignRequest { header, nonce_id: nonce.id, context: session.context }
+    }
+
+    /// Sends `request` and returns its ID.
+    pub fn send_sign_request(&mut self, request: SignRequest) -> u64 {
+        let request_id = request.header.request_id;
+        self.send_records(&[ParentRecord::Sign(request)]);
+        request_id
+    }
+
+    /// Sends a valid request and returns its ID.
+    pub fn start_signing(&mut self, nonce: Nonce, selector: KeySelector) -> u64 {
+        let request = self.create_sign_request(nonce, selector);
+        self.send_sign_request(request)
+    }
+
+    pub fn sign_with_nonce(&mut self, nonce: Nonce, selector: KeySelector) -> Reply {
+        let request_id = self.start_signing(nonce, selector);
+        self.get_reply(request_id).unwrap()
+    }
+
+    pub fn sign_with_fresh_nonce(&mut self, selector: KeySelector) -> Reply {
+        let nonce = self.commit_nonce(false);
+        self.sign_with_nonce(nonce, selector)
+    }
+}
+
+pub const TREE_KEY: KeySelector = KeySelector { channel: None, taproot: None, counterparty: None };
+pub const NONCE_LOST: Reply = Reply::Failed(Some(Reason::NonceLost));
+pub const REFUSED: Reply = Reply::Failed(Some(Reason::Refused));

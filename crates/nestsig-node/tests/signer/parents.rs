@@ -1,0 +1,151 @@
+use std::time::Duration;
+
+use nestsig_node::machine::{Event, LinkId, StateMachine};
+use nestsig_node::parents::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
+use nestsig_node::report::Reason;
+use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, ParentRecord};
+
+use crate::network::*;
+
+const QUOTA_EXCEEDED: Reply = Reply::Failed(Some(Reason::QuotaExceeded));
+
+fn get_notices(network: &Network) -> Vec<NoticeKind> {
+    let kinds = network.iter_records().filter_map(|record| match record {
+        ChildRecord::Notice { kind, .. } => Some(*kind),
+        _ => None,
+    });
+    kinds.collect()
+}
+
+#[test]
+fn protocol_violation_closes_the_link_and_names_both_nodes() {
+    let cases = [
+        (
+            encode_frame(&[ParentRecord::Hello { parent_keys: vec![[2; 33]] }]),
+            "membership mismatch",
+        ),
+        (encode_frame(&[ParentRecord::Refill { count: 1, is_urgent: true }]), "expected a hello"),
+        (vec![200].into(), "unknown parent record type 200"),
+    ];
+    for (frame, expected) in cases {
+        let (mut network, link) = (Network::start(), LinkId(2));
+        network.deliver_event(Event::InboundOpened { link, peer_name: "desk".into() });
+        network.deliver_event(Event::InboundFrame { link, frame });
+        let reason = &network.close_reasons[&link];
+        assert!(
+            reason.starts_with(&format!("`leaf` refuses parent `desk`: {expected}")),
+            "{reason}"
+        );
+        assert!(network.frames.is_empty());
+    }
+}
+
+#[test]
+fn parent_cannot_take_the_guarantee_of_another() {
+    let mut network = Network::start();
+    let unbounded_refill = [ParentRecord::Refill { count: u32::MAX, is_urgent: true }];
+    network.send_records(&unbounded_refill);
+    assert_eq!(network.count_pooled_nonces(), 120);
+    assert_eq!(network.request_nonce(false), QUOTA_EXCEEDED);
+
+    network.open_link(LinkId(2), "second-parent");
+    network.send_records(&unbounded_refill);
+    assert_eq!(network.count_pooled_nonces(), 8);
+    network.deliver_event(Event::InboundClosed { link: LINK });
+    assert_eq!(network.count_pooled_nonces(), 120);
+}
+
+#[test]
+fn full_reserved_quota_refuses_without_evicting() {
+    let mut network = Network::start();
+    let nonces = [(); 15].map(|()| network.commit_nonce(true));
+    assert_eq!(network.request_nonce(true), QUOTA_EXCEEDED);
+    network.advance_clock(Duration::from_hours(24));
+    assert!(
+        nonces.iter().all(|nonce| network.query_nonce(*nonce) == Reply::State(NonceState::Live))
+    );
+    network.send_records(&[ParentRecord::Release { nonce_id: nonces[0].id }]);
+    assert_eq!(network.query_nonce(nonces[0]), Reply::State(NonceState::Lost));
+    assert!(matches!(network.request_nonce(true), Reply::Nonce(_)));
+}
+
+#[test]
+fn pooled_nonce_belongs_to_a_link_and_reserved_nonce_to_a_parent() {
+    let mut network = Network::start();
+    let (pooled, reserved) = (network.commit_nonce(false), network.commit_nonce(true));
+    network.open_link(LinkId(2), "second-parent");
+    assert_eq!(network.sign_with_nonce(pooled, TREE_KEY), NONCE_LOST);
+    assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), NONCE_LOST);
+
+    network.deliver_event(Event::InboundClosed { link: LINK });
+    network.open_link(LinkId(3), "parent");
+    assert_eq!(network.sign_with_nonce(pooled, TREE_KEY), NONCE_LOST);
+    assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), Reply::Signed);
+}
+
+#[test]
+fn cancel_removes_only_the_reservation_of_its_attempt() {
+    let mut network = Network::start();
+    let (kept, header) = (network.commit_nonce(true), network.create_header());
+    network.send_records(&[ParentRecord::Commit { header, is_reserved: true }]);
+    let Some(Reply::Nonce(cancelled)) = network.get_reply(header.request_id) else {
+        panic!("expected a nonce")
+    };
+    network.send_records(&[ParentRecord::Cancel { attempt_id: header.attempt_id }]);
+    assert_eq!(network.query_nonce(cancelled), Reply::State(NonceState::Lost));
+    assert_eq!(network.query_nonce(kept), Reply::State(NonceState::Live));
+}
+
+#[test]
+fn pooled_nonces_expire_a_grace_period_after_the_notice() {
+    let mut network = Network::start();
+    let old_nonces = [(); 2].map(|()| network.commit_nonce(false));
+    network.advance_clock(POOLED_NONCE_LIFETIME);
+    assert_eq!(get_notices(&network), [NoticeKind::Stale]);
+    let new_nonce = network.commit_nonce(false);
+    network.advance_clock(EXPIRY_GRACE_PERIOD - Duration::from_secs(1));
+    assert_eq!(network.sign_with_nonce(old_nonces[0], TREE_KEY), Reply::Signed);
+    network.advance_clock(Duration::from_secs(1));
+    assert_eq!(network.sign_with_nonce(old_nonces[1], TREE_KEY), NONCE_LOST);
+    assert_eq!(network.sign_with_nonce(new_nonce, TREE_KEY), Reply::Signed);
+}
+
+#[test]
+fn urgent_refill_flushes_deferred_nonces() {
+    let mut network = Network::start();
+    network.send_records(&[ParentRecord::Refill { count: 5, is_urgent: false }]);
+    assert_eq!(network.count_pooled_nonces(), 0);
+    network.send_records(&[ParentRecord::Refill { count: 0, is_urgent: true }]);
+    assert_eq!(network.count_pooled_nonces(), 5);
+}
+
+#[test]
+fn excess_requests_are_refused_and_then_close_the_link() {
+    let mut network = Network::start_without_witnesses();
+    let headers = [(); LIMITS.max_requests_per_link + 1].map(|()| network.create_header());
+    let commits = headers.map(|header| ParentRecord::Commit { header, is_reserved: false });
+    network.send_records(&commits);
+    let replies: Vec<_> =
+        headers.iter().filter_map(|header| network.get_reply(header.request_id)).collect();
+    assert_eq!(replies, [QUOTA_EXCEEDED]);
+    network.send_records(&commits);
+    assert!(network.close_reasons[&LINK].contains("201 requests are unanswered"));
+
+    network.connect_witness(0);
+    network.open_link(LinkId(2), "parent");
+    network.send_records(&[ParentRecord::Refill { count: 500, is_urgent: true }]);
+    assert_eq!(network.count_pooled_nonces(), 120, "the closed link must return its whole quota");
+}
+
+#[test]
+fn draining_signer_signs_with_issued_nonces_and_issues_no_more() {
+    let mut network = Network::start();
+    let nonce = network.commit_nonce(false);
+    network.signer.begin_shutdown(network.now);
+    network.send_records(&[ParentRecord::Refill { count: 5, is_urgent: true }]);
+    assert_eq!(get_notices(&network), [NoticeKind::Draining]);
+    assert_eq!((network.count_pooled_nonces(), network.request_nonce(false)), (0, NONCE_LOST));
+    assert!(!network.signer.is_idle());
+    assert_eq!(network.sign_with_nonce(nonce, TREE_KEY), Reply::Signed);
+    assert!(network.signer.is_idle());
+}

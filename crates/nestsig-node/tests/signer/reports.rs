@@ -1,0 +1,73 @@
+use curve25519_dalek::MontgomeryPoint;
+use nestsig_node::report::{
+    AuditPublicKey, AuditSecretKey, Finding, Reason, open_report, seal_report,
+};
+use nestsig_node::wire::{AttemptId, REPORT_SLOT_BYTES, Report};
+
+const ATTEMPT_ID: AttemptId = [3; 16];
+
+fn create_key(byte: u8) -> AuditSecretKey {
+    AuditSecretKey::from_bytes(&[byte; 32])
+}
+
+fn blame_child(
+    key: &AuditSecretKey,
+    child: &str,
+    reason: Option<Reason>,
+    inner: Option<&Report>,
+) -> Report {
+    let finding = Finding { child: Some(child.into()), reason };
+    seal_report(Some(&key.public_key()), &ATTEMPT_ID, &finding, inner, [0; 32])
+}
+
+#[test]
+fn report_carries_the_deepest_path_with_the_longest_names() {
+    let key = create_key(1);
+    let path: Vec<_> = (1..nestsig_musig::MAX_DEPTH).map(|level| format!("{level:x>64}")).collect();
+    for reason in Reason::ALL {
+        let leaf_report =
+            seal_report(Some(&key.public_key()), &ATTEMPT_ID, &reason.into(), None, [0; 32]);
+        let report = path
+            .iter()
+            .rfold(leaf_report, |inner, child| blame_child(&key, child, None, Some(&inner)));
+        assert_eq!(open_report(&key, &ATTEMPT_ID, &report), (path.clone(), Some(reason)));
+    }
+}
+
+#[test]
+fn path_ends_at_a_slot_for_another_auditor_or_attempt_or_with_an_invalid_name() {
+    let key = create_key(1);
+    let inner_reports = [
+        blame_child(&create_key(2), "leaf", Some(Reason::Timeout), None),
+        seal_report(Some(&key.public_key()), &[4; 16], &Reason::Refused.into(), None, [0; 32]),
+        blame_child(&key, "two\nlines", Some(Reason::Timeout), None),
+    ];
+    for inner in &inner_reports {
+        let report = blame_child(&key, "team", None, Some(inner));
+        assert_eq!(open_report(&key, &ATTEMPT_ID, &report), (vec!["team".to_owned()], None));
+    }
+}
+
+#[test]
+fn real_and_dummy_slots_start_with_distinct_points_of_prime_order() {
+    // Both reports have one seed, as after a rollback.
+    let reports = ["first", "second"]
+        .map(|child| blame_child(&create_key(1), child, Some(Reason::Timeout), None));
+    let mut points = std::collections::HashSet::new();
+    for slot in reports.iter().flat_map(|report| report.chunks(REPORT_SLOT_BYTES)) {
+        let point = MontgomeryPoint(*slot.first_chunk().unwrap());
+        assert!(point.to_edwards(0).unwrap().is_torsion_free() && slot[31] < 0x80);
+        assert!(points.insert(point));
+    }
+}
+
+#[test]
+fn audit_key_of_small_order_is_rejected() {
+    let valid = create_key(1).public_key();
+    assert_eq!(AuditPublicKey::from_bytes(&valid.to_bytes()), Ok(valid));
+    for u_coordinate in [0, 1] {
+        let mut bytes = [0; 32];
+        bytes[0] = u_coordinate;
+        assert!(AuditPublicKey::from_bytes(&bytes).is_err());
+    }
+}

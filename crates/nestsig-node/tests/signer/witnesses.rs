@@ -1,0 +1,141 @@
+use std::time::Duration;
+
+use nestsig_node::machine::{Event, LinkId, StateMachine};
+use nestsig_node::report::Reason;
+use nestsig_node::signer::{ACKNOWLEDGEMENT_TIMEOUT, MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT};
+use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind};
+use nestsig_node::witness::{MAX_INCARNATIONS_PER_SIGNER, Witness, WitnessRequest};
+
+use crate::network::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// Returns a signer whose witness owes an acknowledgement, the request's ID and an unused nonce.
+fn start_with_paused_witness(is_reserved: bool) -> (Network, u64, Nonce) {
+    let mut network = Network::start();
+    let (used, unused) = (network.commit_nonce(false), network.commit_nonce(is_reserved));
+    network.witnesses[0].is_paused = true;
+    let request_id = network.start_signing(used, TREE_KEY);
+    (network, request_id, unused)
+}
+
+#[test]
+fn signer_issues_no_nonce_without_a_witness() {
+    let mut network = Network::start_without_witnesses();
+    let header = network.create_header();
+    network
+        .send_records(&[nestsig_node::wire::ParentRecord::Commit { header, is_reserved: false }]);
+    network.advance_clock(REQUEST_TIMEOUT);
+    assert_eq!(network.get_reply(header.request_id), Some(Reply::Failed(Some(Reason::Timeout))));
+    assert!(!network.signer.is_ready());
+}
+
+#[test]
+fn paused_witness_is_replaced_later_if_reserved_nonces_exist() {
+    for (is_reserved, timeout) in [(false, MIN_FAILOVER_TIMEOUT), (true, MAX_FAILOVER_TIMEOUT)] {
+        let (mut network, request_id, unused) = start_with_paused_witness(is_reserved);
+        network.advance_clock(timeout - MILLISECOND);
+        assert_eq!(network.get_reply(request_id), None);
+        network.advance_clock(MILLISECOND);
+        assert!(
+            network
+                .iter_records()
+                .any(|record| matches!(record, ChildRecord::Notice { kind: NoticeKind::Lost, .. }))
+        );
+        assert_eq!(network.sign_with_nonce(unused, create_counterparty_selector()), NONCE_LOST);
+
+        // The late acknowledgement neither releases the old batch nor disturbs the new chain.
+        network.witnesses[0].is_paused = false;
+        assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
+        assert_eq!(network.get_reply(request_id), Some(NONCE_LOST));
+    }
+}
+
+#[test]
+fn late_acknowledgement_keeps_the_nonces_and_raises_the_failover_timeout() {
+    let (mut network, request_id, unused) = start_with_paused_witness(false);
+    network.witnesses[1].is_paused = true;
+    network.advance_clock(Duration::from_secs(5));
+    network.witnesses.iter_mut().for_each(|witness| witness.is_paused = false);
+    network.run_until_idle();
+    assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
+
+    network.witnesses[0].is_paused = true;
+    let request_id = network.start_signing(unused, TREE_KEY);
+    network.advance_clock(MAX_FAILOVER_TIMEOUT - MILLISECOND);
+    network.witnesses[0].is_paused = false;
+    network.run_until_idle();
+    assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
+}
+
+#[test]
+fn unacknowledged_batch_ends_the_incarnation_without_another_witness() {
+    let (mut network, request_id, reserved) = start_with_paused_witness(true);
+    network.disconnect_witness(1);
+    network.advance_clock(ACKNOWLEDGEMENT_TIMEOUT);
+    assert_eq!(network.get_reply(request_id), Some(NONCE_LOST));
+    assert_eq!(network.query_nonce(reserved), Reply::State(NonceState::Lost));
+    network.witnesses[0].is_paused = false;
+    assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
+}
+
+#[test]
+fn killed_witness_is_replaced_at_once() {
+    let (mut network, request_id, _) = start_with_paused_witness(false);
+    network.disconnect_witness(0);
+    assert_eq!(network.get_reply(request_id), Some(NONCE_LOST));
+    assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
+}
+
+#[test]
+fn reconnection_keeps_reserved_nonces_whether_the_extension_or_its_reply_was_lost() {
+    for is_extension_lost in [true, false] {
+        let (mut network, request_id, reserved) = start_with_paused_witness(true);
+        (network.witnesses[0].is_paused, network.witnesses[0].drops_replies) =
+            (is_extension_lost, true);
+        network.run_until_idle();
+        network.disconnect_witness(0);
+        assert_eq!(network.query_nonce(reserved), Reply::State(NonceState::Unknown));
+        assert_eq!(network.get_reply(request_id), None);
+
+        (network.witnesses[0].is_paused, network.witnesses[0].drops_replies) = (false, false);
+        network.connect_witness(0);
+        assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
+        assert_eq!(
+            network.sign_with_nonce(reserved, create_counterparty_selector()),
+            Reply::Signed
+        );
+    }
+}
+
+#[test]
+fn restarted_witness_ends_the_incarnation() {
+    let mut network = Network::start();
+    let reserved = network.commit_nonce(true);
+    network.disconnect_witness(0);
+    network.witnesses[0].machine = Witness::new([5; 32]);
+    network.connect_witness(0);
+    assert_eq!(network.query_nonce(reserved), Reply::State(NonceState::Lost));
+    assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
+}
+
+#[test]
+fn witness_evicts_an_idle_incarnation_only_if_its_link_is_closed() {
+    for (is_connected, expected) in [(true, Reply::Signed), (false, NONCE_LOST)] {
+        let mut network = Network::start();
+        let reserved = network.commit_nonce(true);
+        if !is_connected {
+            network.disconnect_witness(0);
+        }
+        let (witness, link, now) =
+            (&mut network.witnesses[0].machine, LinkId(1000), network.now + MILLISECOND);
+        let frame = encode_frame(&[WitnessRequest::Register; 2 * MAX_INCARNATIONS_PER_SIGNER]);
+        witness.handle_event(now, Event::InboundOpened { link, peer_name: "leaf".into() });
+        witness.handle_event(now, Event::InboundFrame { link, frame });
+        witness.advance(now, &mut Vec::new());
+        if !is_connected {
+            network.connect_witness(0);
+        }
+        assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), expected);
+    }
+}
