@@ -92,7 +92,7 @@ fn enrollment_requires_membership_and_the_confirmed_key() {
         nestsig config check a/config.toml | grep 'trees: 1'
         nestsig enroll --dir b --invitation t.toml
         {create_tree} --dir other > u.hex
-        sed \"s/key_path = ./&['$(cat t.hex)', '$(cat u.hex)'],/\" t.toml > disconnected.toml"
+        sed \"s/key_path = ./&[$(sed -n 's/^key = //p' c/descriptor.toml), '$(cat u.hex)'],/\" t.toml > disconnected.toml"
     );
     workspace.run_script(".", &script).unwrap();
     assert!(workspace.read_file("b/enrollments.jsonl").is_empty());
