@@ -1,1 +1,29 @@
-//! The replicated record store.
+//! The replicated record store: [`nestsig_store::RecordStore`] on openraft over RocksDB.
+//!
+//! A call on any member is merged with concurrent calls (`batcher`), sent to the leader (`router`),
+//! and committed as one log entry (`replica`, `storage`). After every start, a member assumes that
+//! its disk may be old or empty, and takes no part in consensus until `guard` allows it.
+
+mod admin;
+mod batcher;
+mod config;
+mod error;
+mod guard;
+mod maintenance;
+mod member;
+mod network;
+mod replica;
+mod router;
+mod server;
+mod storage;
+mod store;
+#[cfg(test)]
+mod tests;
+mod types;
+
+pub use admin::{AdminClient, MemberReport};
+pub use config::{MAX_MEMBERS, MemberAddresses, MemberId, ReplicationConfig};
+pub use error::ReplicationError;
+pub use network::message::Phase;
+pub use storage::initialize::{initialize_store, is_replicated_store, recover_store};
+pub use store::ReplicatedStore;

@@ -1,0 +1,180 @@
+//! Listing and changing the members of a running store.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nestsig_tls::Credentials;
+use serde::Serialize;
+
+use crate::config::{MAX_MEMBERS, MemberAddresses, MemberId};
+use crate::error::{ReplicationError, Result};
+use crate::network::Transport;
+use crate::network::grpc::GrpcTransport;
+use crate::network::message::{Operation, Outcome, Phase};
+use crate::network::peers::Peers;
+use crate::router::Router;
+
+/// How long one step waits for a quorum, or for a new member that does not answer.
+const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The state of one member.
+#[derive(Clone, Debug, Serialize)]
+pub struct MemberReport {
+    /// The member's ID.
+    pub id: MemberId,
+    /// The address at which it was contacted.
+    pub address: String,
+    /// Whether it counts toward quorums. Otherwise it is a learner, being added or removed.
+    pub is_voter: bool,
+    /// What it is doing, or `None` if it did not answer.
+    pub phase: Option<Phase>,
+    /// The term of its last log entry.
+    pub last_log_term: Option<u64>,
+    /// The index of its last log entry.
+    pub last_log_index: Option<u64>,
+    /// Why it did not answer.
+    pub error: Option<String>,
+}
+
+/// A client for membership changes. An interrupted change is completed by repeating it.
+pub struct AdminClient {
+    transport: Arc<dyn Transport>,
+    peers: Arc<Peers>,
+    router: Router,
+}
+
+impl AdminClient {
+    /// Creates a client that finds the store through `members`, as a coordinator.
+    pub fn new(members: MemberAddresses, credentials: &Credentials) -> Self {
+        Self::with_transport(members, Arc::new(GrpcTransport::new(credentials)))
+    }
+
+    pub(crate) fn with_transport(members: MemberAddresses, transport: Arc<dyn Transport>) -> Self {
+        let peers = Arc::new(Peers::new(transport.clone(), members));
+        Self { transport, router: Router::new(peers.clone()), peers }
+    }
+
+    /// Returns the members named by the latest log that is reachable. Needs no quorum.
+    pub async fn list_members(&self) -> Result<Vec<MemberReport>> {
+        let poll = self.peers.poll_members().await?;
+        if let Some(store_id) = poll.latest.store_id {
+            self.peers.store_id.get_or_init(|| store_id);
+        }
+        let mut addresses = self.peers.get_addresses();
+        let membership = poll.latest.state.membership;
+        let statuses =
+            poll.statuses.into_iter().filter(|(id, _)| membership.get_node(id).is_some());
+        let reports = statuses.map(|(id, status)| {
+            let last_log_id = status.as_ref().ok().and_then(|status| status.state.last_log_id);
+            MemberReport {
+                id,
+                address: addresses.remove(&id).unwrap_or_default(),
+                is_voter: membership.voter_ids().any(|voter_id| voter_id == id),
+                phase: status.as_ref().ok().map(|status| status.phase),
+                last_log_term: last_log_id.map(|log_id| log_id.leader_id.term),
+                last_log_index: last_log_id.map(|log_id| log_id.index),
+                error: status.err().map(|error| error.to_string()),
+            }
+        });
+        Ok(reports.collect())
+    }
+
+    /// Copies the store to the running coordinator at `address`, and then makes it a voter.
+    pub async fn add_member(&self, member_id: MemberId, address: &str) -> Result<()> {
+        let members = self.list_members().await?;
+        match members.iter().find(|member| member.id == member_id) {
+            Some(member) if member.address != address => {
+                return Err(ReplicationError::Invalid(format!(
+                    "member {member_id} already exists at {}, expected an unused ID for {address}",
+                    member.address
+                )));
+            }
+            None if members.len() >= MAX_MEMBERS => {
+                let message = format!("the store already has the maximum of {MAX_MEMBERS} members");
+                return Err(ReplicationError::Invalid(message));
+            }
+            _ => {}
+        }
+        // An unreachable learner would block the rejoin guard after a restart of all members.
+        let new_peer = Peers::new(self.transport.clone(), [(member_id, address.to_owned())].into());
+        let describe_error = |error| {
+            ReplicationError::Unavailable(format!("new member {member_id} at {address}: {error}"))
+        };
+        let status = new_peer.get_status(member_id).await.map_err(describe_error)?;
+        crate::guard::check_store_id(status.store_id, self.peers.store_id.get().copied())?;
+
+        let operation = Operation::AddLearner { member_id, address: address.to_owned() };
+        let learner_log_id = self.execute_step(operation).await?.log_id;
+        let mut last_contact_time = Instant::now();
+        loop {
+            match new_peer.get_status(member_id).await {
+                Ok(status)
+                    if status.phase.is_ready() && status.state.last_log_id >= learner_log_id =>
+                {
+                    break;
+                }
+                Ok(_) => last_contact_time = Instant::now(),
+                Err(error) if last_contact_time.elapsed() > STEP_TIMEOUT => {
+                    return Err(describe_error(error));
+                }
+                Err(_) => {}
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        self.execute_step(Operation::PromoteLearner(member_id)).await.map(drop)
+    }
+
+    /// Removes a member, running or not. Refuses if the remaining voters would have no quorum.
+    pub async fn remove_member(&self, member_id: MemberId) -> Result<()> {
+        let members = self.list_members().await?;
+        check_member_exists(&members, member_id)?;
+        let voters = members.iter().filter(|member| member.is_voter && member.id != member_id);
+        let voter_count = voters.clone().count();
+        let running_count = voters
+            .filter(|member| member.phase.is_some_and(|phase| phase != Phase::Rejoining))
+            .count();
+        if running_count <= voter_count / 2 {
+            return Err(ReplicationError::Invalid(format!(
+                "removing member {member_id} leaves {running_count} of {voter_count} voters \
+                 running, expected a majority"
+            )));
+        }
+        // In two steps: while the member may still campaign, the rejoin guard must poll it.
+        self.execute_step(Operation::DemoteVoter(member_id)).await?;
+        self.execute_step(Operation::RemoveLearner(member_id)).await.map(drop)
+    }
+
+    /// Adds the member `new_id` at `address`, and then removes the member `old_id`.
+    pub async fn replace_member(
+        &self,
+        old_id: MemberId,
+        new_id: MemberId,
+        address: &str,
+    ) -> Result<()> {
+        if old_id == new_id {
+            return Err(ReplicationError::Invalid(format!(
+                "the old and the new member both have ID {old_id}, expected different IDs; a \
+                 member that keeps its ID only needs to be started with an empty directory"
+            )));
+        }
+        check_member_exists(&self.list_members().await?, old_id)?;
+        self.add_member(new_id, address).await?;
+        self.remove_member(old_id).await
+    }
+
+    async fn execute_step(&self, operation: Operation) -> Result<Outcome> {
+        self.router.execute_operation(operation, STEP_TIMEOUT).await
+    }
+}
+
+fn check_member_exists(members: &[MemberReport], member_id: MemberId) -> Result<()> {
+    let member_ids: BTreeSet<_> = members.iter().map(|member| member.id).collect();
+    if member_ids.contains(&member_id) {
+        return Ok(());
+    }
+    Err(ReplicationError::Invalid(format!(
+        "member ID is {member_id}, expected one of {member_ids:?}"
+    )))
+}

@@ -1,0 +1,122 @@
+//! The rejoin guard.
+//!
+//! Raft is safe only if a member remembers its vote and the entries that it acknowledged. A member
+//! that starts cannot tell a current disk from an old or empty one, so it first obtains from the
+//! others a [`Floor`]: an upper bound on everything that it promised before and that still matters.
+//! journal/rejoin-guard.md has the safety argument.
+
+use std::time::{Duration, Instant};
+
+use crate::error::{ReplicationError, Result};
+use crate::network::message::Operation;
+use crate::network::peers::{Peers, Poll};
+use crate::router::Router;
+use crate::storage::StoreId;
+use crate::types::{LogId, Vote};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The member adopts `vote`. Until its log reaches `log_id` it does not campaign, and refuses
+/// every candidate that it would refuse if its log ended there.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Floor {
+    pub(crate) store_id: StoreId,
+    pub(crate) vote: Option<Vote>,
+    pub(crate) log_id: Option<LogId>,
+}
+
+/// Waits for a floor from a quorum of the other members, or else from all members.
+///
+/// The caller must not process any Raft message until this returns.
+pub(crate) async fn obtain_floor(peers: &Peers, router: &Router) -> Floor {
+    tokio::select! {
+        floor = commit_barrier(router) => floor,
+        floor = poll_until_complete(peers) => floor,
+    }
+}
+
+pub(crate) fn select_greater_vote(left: Option<Vote>, right: Option<Vote>) -> Option<Vote> {
+    if right > left { right } else { left }
+}
+
+/// An entry that is proposed after this member's start and commits without it follows every entry
+/// that the member acknowledged, and defeats every candidate that holds its forgotten vote.
+async fn commit_barrier(router: &Router) -> Floor {
+    loop {
+        if let Ok(outcome) = router.execute_operation(Operation::Barrier, BARRIER_TIMEOUT).await
+            && let Some(log_id) = outcome.log_id
+        {
+            let vote = Vote::new_committed(log_id.leader_id.term, log_id.leader_id.node_id);
+            return Floor { store_id: outcome.store_id, vote: Some(vote), log_id: Some(log_id) };
+        }
+    }
+}
+
+/// Recovers when no quorum is running, as after a restart of all members.
+async fn poll_until_complete(peers: &Peers) -> Floor {
+    let mut last_warning_time = Instant::now();
+    loop {
+        match poll_twice(peers).await {
+            Ok(floor) => return floor,
+            Err(error) if last_warning_time.elapsed() >= WARNING_INTERVAL => {
+                last_warning_time = Instant::now();
+                tracing::warn!(%error, "cannot rejoin the store without a leader or all members");
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// One round is not atomic: it can reach a follower before an entry arrives there, and the leader
+/// after it has committed that entry and lost its disk. The second round finds such an entry.
+async fn poll_twice(peers: &Peers) -> Result<Floor> {
+    let first = compute_floor(peers.poll_members().await?)?;
+    let second = compute_floor(peers.poll_members().await?)?;
+    check_store_id(Some(second.store_id), Some(first.store_id))?;
+    let vote = select_greater_vote(first.vote, second.vote);
+    Ok(Floor { store_id: first.store_id, vote, log_id: first.log_id.max(second.log_id) })
+}
+
+fn compute_floor(Poll { latest, statuses }: Poll) -> Result<Floor> {
+    let store_id = latest
+        .store_id
+        .ok_or_else(|| ReplicationError::from_storage("the latest log has no store ID"))?;
+    let mut vote = latest.state.vote;
+    let mut empty_ids = Vec::new();
+    for (member_id, status) in statuses {
+        let status = status
+            .and_then(|status| check_store_id(status.store_id, Some(store_id)).map(|()| status))
+            .map_err(|error| {
+                ReplicationError::Unavailable(format!("member {member_id}: {error}"))
+            })?;
+        vote = select_greater_vote(vote, status.state.vote);
+        if status.store_id.is_none() {
+            empty_ids.push(member_id);
+        }
+    }
+    let is_new_store = latest.state.last_log_id.is_some_and(|log_id| log_id.index == 0);
+    let is_majority_empty = latest.state.membership.get_joint_config().iter().any(|voter_ids| {
+        empty_ids.iter().filter(|id| voter_ids.contains(id)).count() > voter_ids.len() / 2
+    });
+    if is_majority_empty && !is_new_store {
+        return Err(ReplicationError::Unavailable(format!(
+            "members {empty_ids:?} are a majority and have empty directories, so records may be \
+             lost; restore a directory, or accept the loss with `nestsig store recover`"
+        )));
+    }
+    Ok(Floor { store_id, vote, log_id: latest.state.last_log_id })
+}
+
+/// Fails if both IDs are known and differ.
+pub(crate) fn check_store_id(actual: Option<StoreId>, expected: Option<StoreId>) -> Result<()> {
+    match actual.zip(expected) {
+        Some((actual, expected)) if actual != expected => Err(ReplicationError::Invalid(format!(
+            "store ID is {actual:016x}, expected {expected:016x}: the two directories come from \
+             different runs of `nestsig store init` or `nestsig store recover`"
+        ))),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,142 @@
+//! Messages between members. A request frame is an [`Envelope`], and a response frame is a
+//! `Result<Response>`.
+
+use std::fmt;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::config::MemberId;
+use crate::error::ReplicationError;
+use crate::storage::StoreId;
+use crate::storage::state_machine::Applied;
+use crate::types::{Command, LogId, Membership, Records, Types, Values, Vote};
+
+pub(crate) const PROTOCOL_VERSION: u32 = 1;
+/// A batch, a page of the log or a page of a snapshot ends with the item that reaches this size.
+pub(crate) const PAGE_BYTES: usize = 512 << 10;
+/// A larger call is split. With the limit on values, this bounds the size of a response.
+pub(crate) const MAX_OPERATION_ENTRIES: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    /// Stays the first field in every version.
+    pub(crate) version: u32,
+    /// `None` from an empty disk or from the command line.
+    pub(crate) store_id: Option<StoreId>,
+    /// Prevents one process from being counted as two members after an address changes.
+    pub(crate) target_id: MemberId,
+    pub(crate) request: Request,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    GetStatus,
+    /// If `may_relay` is set, a follower passes the operation on to its leader.
+    Execute {
+        operation: Operation,
+        may_relay: bool,
+    },
+    /// Followed by more of the same.
+    Append(AppendEntriesRequest<Types>),
+    Vote {
+        request: VoteRequest<Types>,
+        is_pre_vote: bool,
+    },
+    TransferLeader(TransferLeaderRequest<Types>),
+    /// Followed by any number of `SnapshotPage` and one `FinishSnapshot`.
+    BeginSnapshot {
+        vote: Vote,
+        applied: Applied,
+    },
+    SnapshotPage(Records),
+    FinishSnapshot,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    Status(Status),
+    Execute(Outcome),
+    Append(StreamAppendResult<Types>),
+    Vote(VoteResponse<Types>),
+    TransferLeader(TransferLeaderResponse<Types>),
+    Snapshot(SnapshotResponse<Types>),
+}
+
+/// Work for the leader. Every operation may be repeated.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    Get(Vec<Bytes>),
+    Write(Command),
+    /// Commits an empty entry, for the rejoin guard.
+    Barrier,
+    AddLearner {
+        member_id: MemberId,
+        address: String,
+    },
+    PromoteLearner(MemberId),
+    DemoteVoter(MemberId),
+    RemoveLearner(MemberId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    pub(crate) store_id: StoreId,
+    /// The entry that the operation committed. `None` for a read.
+    pub(crate) log_id: Option<LogId>,
+    pub(crate) values: Values,
+}
+
+/// What Raft assumes that a member never loses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ConsensusState {
+    pub(crate) vote: Option<Vote>,
+    pub(crate) last_log_id: Option<LogId>,
+    /// The last membership in the log.
+    pub(crate) membership: Membership,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Status {
+    /// `None` for an empty disk.
+    pub(crate) store_id: Option<StoreId>,
+    pub(crate) phase: Phase,
+    pub(crate) state: ConsensusState,
+}
+
+/// What a member is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It does not know yet what its disk may have lost, and takes no part in consensus.
+    Rejoining,
+    /// It is receiving or applying entries that it lacks.
+    CatchingUp,
+    /// It votes, but has no contact with a leader.
+    NoLeader,
+    /// It is current and follows a leader.
+    Follower,
+    /// It leads a quorum.
+    Leader,
+}
+
+impl Phase {
+    /// Returns whether the member is current and part of a working quorum.
+    pub fn is_ready(self) -> bool {
+        matches!(self, Self::Follower | Self::Leader)
+    }
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+pub(crate) fn build_sequence_error(expected: &str) -> ReplicationError {
+    ReplicationError::Invalid(format!("unexpected message or end of stream, expected {expected}"))
+}

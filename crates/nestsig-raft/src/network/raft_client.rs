@@ -1,0 +1,185 @@
+//! The sending side of openraft's RPCs.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+
+use super::message::{Phase, Request, Response, build_sequence_error};
+use super::peers::Peers;
+use crate::config::MemberId;
+use crate::error::{ReplicationError, Result};
+use crate::storage::run_blocking;
+use crate::storage::state_machine::{Applied, StateMachine};
+use crate::types::{Snapshot, Types, Vote};
+
+type RpcResult<T> = Result<T, RPCError<Types>>;
+
+impl From<ReplicationError> for RPCError<Types> {
+    fn from(error: ReplicationError) -> Self {
+        Self::Unreachable(Unreachable::new(&error))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct RaftClientFactory {
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) state_machine: StateMachine,
+    /// When a snapshot page was last sent. Log compaction pauses during a transfer.
+    pub(crate) last_snapshot_activity: Arc<Mutex<Option<Instant>>>,
+}
+
+impl RaftNetworkFactory<Types> for RaftClientFactory {
+    type Network = RaftClient;
+
+    async fn new_client(&mut self, target_id: MemberId, _: &BasicNode) -> RaftClient {
+        RaftClient { shared: self.clone(), target_id }
+    }
+}
+
+pub(crate) struct RaftClient {
+    shared: RaftClientFactory,
+    target_id: MemberId,
+}
+
+impl RaftClient {
+    async fn send_request(&self, request: Request) -> Result<Response> {
+        self.shared.peers.send_request(self.target_id, request).await
+    }
+
+    async fn request_vote(
+        &self,
+        request: VoteRequest<Types>,
+        is_pre_vote: bool,
+    ) -> RpcResult<VoteResponse<Types>> {
+        match self.send_request(Request::Vote { request, is_pre_vote }).await? {
+            Response::Vote(response) => Ok(response),
+            _ => Err(build_sequence_error("a vote response").into()),
+        }
+    }
+
+    async fn send_snapshot(&self, vote: Vote, applied: Applied) -> Result<SnapshotResponse<Types>> {
+        let (sender, receiver) = mpsc::channel(1);
+        let requests = futures::stream::iter([Request::BeginSnapshot { vote, applied }])
+            .chain(ReceiverStream::new(receiver));
+        // Reading pages for a member that is down would pause log compaction indefinitely.
+        if self.shared.peers.get_status(self.target_id).await?.phase == Phase::Rejoining {
+            return Err(ReplicationError::from_unavailable("the snapshot's receiver is rejoining"));
+        }
+        let response = tokio::select! {
+            response = self.shared.peers.send_requests(self.target_id, requests) => response?,
+            Err(error) = self.produce_pages(sender) => return Err(error),
+        };
+        match response {
+            Response::Snapshot(response) => Ok(response),
+            _ => Err(build_sequence_error("a snapshot response")),
+        }
+    }
+
+    async fn produce_pages(&self, sender: mpsc::Sender<Request>) -> Result<()> {
+        let mut previous_key = None;
+        // If the call has ended, its response gives the reason.
+        while let Ok(permit) = sender.reserve().await {
+            *self.shared.last_snapshot_activity.lock() = Some(Instant::now());
+            let state_machine = self.shared.state_machine.clone();
+            let page = run_blocking(move || state_machine.read_page(previous_key)).await?;
+            let Some(last_entry) = page.last() else {
+                permit.send(Request::FinishSnapshot);
+                break;
+            };
+            previous_key = Some(last_entry.key.clone());
+            permit.send(Request::SnapshotPage(page.into()));
+        }
+        Ok(())
+    }
+}
+
+fn parse_append_response(response: Result<Response>) -> RpcResult<AppendResult<Types>> {
+    match response? {
+        Response::Append(result) => Ok(result.map_err(Into::into)),
+        _ => Err(build_sequence_error("an append response").into()),
+    }
+}
+
+/// `RPCOption`'s timeouts are as short as the heartbeat interval, so they would fail calls on a
+/// loaded machine. The transport's keep-alive detects a dead peer instead, as openraft recommends.
+impl RaftNetworkV2<Types> for RaftClient {
+    type SnapshotData = ();
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<AppendResult<Types>> {
+        parse_append_response(self.send_request(Request::Append(request)).await)
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let requests = requests.map(Request::Append).boxed();
+        Box::pin(async move {
+            let responses = self.shared.peers.open_stream(self.target_id, requests).await?;
+            Ok(responses.map(parse_append_response).boxed())
+        })
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<Types>> {
+        self.request_vote(request, false).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<Types>> {
+        self.request_vote(request, true).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancellation: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            closed = cancellation => Err(closed.into()),
+            result = self.send_snapshot(vote, snapshot.meta.into()) => {
+                result.map_err(|error| Unreachable::new(&error).into())
+            }
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<Types>> {
+        match self.send_request(Request::TransferLeader(request)).await? {
+            Response::TransferLeader(response) => Ok(response),
+            _ => Err(build_sequence_error("a leadership transfer response").into()),
+        }
+    }
+}

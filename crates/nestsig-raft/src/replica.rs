@@ -1,0 +1,193 @@
+//! A running Raft node, under the floor that the rejoin guard gave it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use bytes::Bytes;
+use nestsig_store::StoreError;
+use nestsig_store::rocks::read_records;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
+use openraft::storage::RaftLogStorage;
+use openraft::{BasicNode, ChangeMembers, Raft, RaftMetrics, ReadPolicy};
+use parking_lot::Mutex;
+
+use crate::config::{MemberId, ReplicationConfig};
+use crate::error::{ReplicationError, Result};
+use crate::guard::{Floor, select_greater_vote};
+use crate::network::message::{ConsensusState, Operation, Outcome, Phase};
+use crate::network::peers::Peers;
+use crate::network::raft_client::RaftClientFactory;
+use crate::storage::Storage;
+use crate::storage::state_machine::StateMachine;
+use crate::types::{Types, Values, Vote};
+
+pub(crate) struct Replica {
+    pub(crate) raft: Raft<Types, StateMachine>,
+    pub(crate) state_machine: StateMachine,
+    pub(crate) floor: Floor,
+    /// Updated by `maintenance`.
+    pub(crate) phase: Mutex<Phase>,
+    pub(crate) last_snapshot_activity: Arc<Mutex<Option<Instant>>>,
+    has_reached_floor: AtomicBool,
+}
+
+impl Replica {
+    /// Builds the node. It processes nothing until `raft.run()` is called.
+    pub(crate) async fn build(
+        config: &ReplicationConfig,
+        mut storage: Storage,
+        disk_state: &ConsensusState,
+        floor: Floor,
+        peers: Arc<Peers>,
+    ) -> Result<Self> {
+        if let Some(mut vote) = select_greater_vote(disk_state.vote, floor.vote)
+            && Some(vote) != disk_state.vote
+        {
+            if vote.leader_id.node_id == config.member_id {
+                // The disk lacks a leadership of this member, so that term must not resume.
+                vote = Vote::new(vote.leader_id.term.saturating_add(1), config.member_id);
+            }
+            storage.log.save_vote(&vote).await.map_err(ReplicationError::from_storage)?;
+        }
+        let has_reached_floor = disk_state.last_log_id >= floor.log_id;
+        let raft_config = Arc::new(config.build_raft_config(has_reached_floor)?);
+        let Storage { log, state_machine } = storage;
+        let last_snapshot_activity = Arc::new(Mutex::new(None));
+        let network = RaftClientFactory {
+            peers,
+            state_machine: state_machine.clone(),
+            last_snapshot_activity: last_snapshot_activity.clone(),
+        };
+        let raft = Raft::build(config.member_id, raft_config, network, log, state_machine.clone());
+        Ok(Self {
+            raft: raft.await.map_err(ReplicationError::from_storage)?,
+            state_machine,
+            floor,
+            phase: Mutex::new(Phase::CatchingUp),
+            last_snapshot_activity,
+            has_reached_floor: AtomicBool::new(has_reached_floor),
+        })
+    }
+
+    pub(crate) fn get_metrics(&self) -> RaftMetrics<Types> {
+        self.raft.metrics().borrow_watched().clone()
+    }
+
+    /// Returns whether the log has reached the floor, and enables elections when it first has.
+    pub(crate) fn update_guard(&self) -> bool {
+        if self.has_reached_floor.load(Ordering::Acquire) {
+            return true;
+        }
+        let has_reached_floor =
+            self.raft.data_metrics().borrow_watched().last_log >= self.floor.log_id;
+        if has_reached_floor {
+            self.has_reached_floor.store(true, Ordering::Release);
+            self.raft.runtime_config().elect(true);
+        }
+        has_reached_floor
+    }
+
+    /// Reads from the Raft core, because metrics may lag behind messages that it has sent.
+    pub(crate) async fn get_consensus_state(&self) -> Result<ConsensusState> {
+        let state = self.raft.with_raft_state(|state| ConsensusState {
+            vote: Some(*state.vote_ref()),
+            last_log_id: state.log_ids.last().copied(),
+            membership: state.membership_state.effective().membership().clone(),
+        });
+        state.await.map_err(ReplicationError::from_unavailable)
+    }
+
+    pub(crate) async fn handle_vote(
+        &self,
+        request: VoteRequest<Types>,
+        is_pre_vote: bool,
+    ) -> Result<VoteResponse<Types>> {
+        if request.last_log_id < self.floor.log_id {
+            self.check_floor_reached()?;
+        }
+        let result = match is_pre_vote {
+            true => self.raft.pre_vote(request).await,
+            false => self.raft.vote(request).await,
+        };
+        result.map_err(ReplicationError::from_unavailable)
+    }
+
+    /// A leadership transfer starts an election even while elections are disabled.
+    pub(crate) async fn handle_transfer_leader(
+        &self,
+        request: TransferLeaderRequest<Types>,
+    ) -> Result<TransferLeaderResponse<Types>> {
+        self.check_floor_reached()?;
+        self.raft.handle_transfer_leader(request).await.map_err(ReplicationError::from_unavailable)
+    }
+
+    fn check_floor_reached(&self) -> Result<()> {
+        if self.update_guard() {
+            return Ok(());
+        }
+        let (member_id, log_id) = (self.raft.node_id(), self.floor.log_id);
+        Err(ReplicationError::Unavailable(format!("member {member_id} lacks log entry {log_id:?}")))
+    }
+
+    pub(crate) async fn read_local(&self, keys: Vec<Bytes>) -> Result<Values, StoreError> {
+        read_records(self.state_machine.get_database().clone(), keys).await
+    }
+
+    /// Fails unless this member is the leader.
+    pub(crate) async fn execute_operation(&self, operation: Operation) -> Result<Outcome> {
+        let store_id = self.floor.store_id;
+        let change_membership = |change: ChangeMembers<MemberId, BasicNode>| {
+            Box::pin(self.raft.change_membership(change, true))
+        };
+        let result = match operation {
+            Operation::Get(keys) => {
+                // Unlike a lease read, ReadIndex does not depend on clocks.
+                let barrier = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+                barrier.map_err(ReplicationError::from_unavailable)?;
+                return Ok(Outcome {
+                    store_id,
+                    log_id: None,
+                    values: self.read_local(keys).await?,
+                });
+            }
+            Operation::Write(command) => self.raft.client_write(command).await,
+            Operation::Barrier => self.raft.write_blank().await,
+            Operation::AddLearner { member_id, address } => {
+                let nodes = [(member_id, BasicNode::new(address))];
+                change_membership(ChangeMembers::AddNodes(nodes.into())).await
+            }
+            Operation::PromoteLearner(id) => {
+                change_membership(ChangeMembers::AddVoterIds([id].into())).await
+            }
+            // openraft would keep a demoted leader in its role.
+            Operation::DemoteVoter(id) if id == *self.raft.node_id() => {
+                self.transfer_leadership().await;
+                return Err(ReplicationError::from_unavailable("leadership is in transfer"));
+            }
+            Operation::DemoteVoter(id) => {
+                change_membership(ChangeMembers::RemoveVoters([id].into())).await
+            }
+            Operation::RemoveLearner(id) => {
+                change_membership(ChangeMembers::RemoveNodes([id].into())).await
+            }
+        };
+        let response = result.map_err(ReplicationError::from_unavailable)?;
+        Ok(Outcome { store_id, log_id: Some(response.log_id), values: response.data })
+    }
+
+    /// If this member leads, starts a transfer to the most current other voter and returns its ID.
+    pub(crate) async fn transfer_leadership(&self) -> Option<MemberId> {
+        let metrics = self.get_metrics();
+        let (matched, contact_times) = metrics.replication.zip(metrics.heartbeat)?;
+        let successor_id = (metrics.membership_config.voter_ids())
+            .filter(|voter_id| *voter_id != metrics.id)
+            .max_by_key(|voter_id| {
+                let contact_time = contact_times.get(voter_id).copied().flatten();
+                (matched.get(voter_id).copied(), contact_time.map(|time| time.into_inner()))
+            })?;
+        self.raft.trigger().transfer_leader(successor_id).await.ok()?;
+        Some(successor_id)
+    }
+}

@@ -1,0 +1,95 @@
+//! Offline creation of a replicated store.
+//!
+//! A member never creates a store by itself, so an empty disk is never mistaken for a new store.
+
+use std::path::Path;
+
+use nestsig_store::RocksConfig;
+use openraft::{BasicNode, LogIdOptionExt};
+
+use super::LOG_DIRECTORY_NAME;
+use super::log_database::{LogDatabase, Mutation};
+use super::state_machine::{Applied, StateMachine};
+use crate::config::{MAX_MEMBERS, ReplicationConfig};
+use crate::error::{ReplicationError, Result};
+use crate::types::{LogId, Membership, StoredMembership, Vote};
+
+/// Returns whether a member of a replicated store has used `directory`.
+pub fn is_replicated_store(directory: &Path) -> bool {
+    directory.join(LOG_DIRECTORY_NAME).exists()
+}
+
+/// Creates a replicated store whose voters are `config.members`, keeping the records of an
+/// embedded store in the directory. Run it for one member; the others start with empty directories.
+pub fn initialize_store(config: &ReplicationConfig) -> Result<()> {
+    let membership = build_membership(config)?;
+    let state_machine = StateMachine::open(&config.database)?;
+    if let Some(store_id) = state_machine.read_store_id()? {
+        return Err(ReplicationError::Invalid(format!(
+            "directory {} already belongs to replicated store {store_id:016x}",
+            config.database.directory.display()
+        )));
+    }
+    write_initial_state(config, &state_machine, membership)
+}
+
+/// Creates a new replicated store from one stopped member of a store that has lost its majority.
+/// Records that never reached this member are lost.
+pub fn recover_store(config: &ReplicationConfig) -> Result<()> {
+    let membership = build_membership(config)?;
+    let no_data_error = ReplicationError::Invalid(format!(
+        "directory {} holds no complete copy of a replicated store",
+        config.database.directory.display()
+    ));
+    if !config.database.directory.exists() {
+        return Err(no_data_error);
+    }
+    let state_machine = StateMachine::open(&config.database)?;
+    if state_machine.get_applied().log_id.is_none() {
+        return Err(no_data_error);
+    }
+    apply_entire_log(&config.database, &state_machine)?;
+    write_initial_state(config, &state_machine, membership)
+}
+
+/// Any entry in the log may have been acknowledged, even if this member never learned that.
+fn apply_entire_log(config: &RocksConfig, state_machine: &StateMachine) -> Result<()> {
+    let log = LogDatabase::open(config)?;
+    loop {
+        let entries = log.read_page(state_machine.get_applied().log_id.next_index()..u64::MAX)?;
+        if entries.is_empty() {
+            return Ok(state_machine.get_database().sync()?);
+        }
+        state_machine.apply_entries(&entries)?;
+    }
+}
+
+fn build_membership(config: &ReplicationConfig) -> Result<Membership> {
+    let ReplicationConfig { member_id, members, .. } = config;
+    if !members.contains_key(member_id) || members.len() > MAX_MEMBERS {
+        return Err(ReplicationError::Invalid(format!(
+            "members has IDs {:?}, expected at most {MAX_MEMBERS} including member_id {member_id}",
+            members.keys()
+        )));
+    }
+    let nodes = members.iter().map(|(member_id, address)| (*member_id, BasicNode::new(address)));
+    Ok(nodes.collect::<std::collections::BTreeMap<_, _>>().into())
+}
+
+/// Presents the records as a snapshot at index 0, which the other members then need.
+fn write_initial_state(
+    config: &ReplicationConfig,
+    state_machine: &StateMachine,
+    membership: Membership,
+) -> Result<()> {
+    let vote = Vote::new(1, config.member_id);
+    let log_id = LogId::new(*vote.leader_id(), 0);
+    // The store ID is written last, so an interrupted call can be repeated.
+    let mutations = [Mutation::TruncateFrom(0), Mutation::Purge(log_id), Mutation::SaveVote(vote)];
+    LogDatabase::open(&config.database)?.write(&mutations)?;
+    let applied = Applied {
+        log_id: Some(log_id),
+        membership: StoredMembership::new(Some(log_id), membership),
+    };
+    state_machine.join_store(getrandom::u64().map_err(ReplicationError::from_storage)?, applied)
+}

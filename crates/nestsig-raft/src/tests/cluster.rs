@@ -1,0 +1,220 @@
+//! The fixture: members that can crash, and disks that can be copied, reverted and wiped.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nestsig_store::testing::generate_entry;
+use nestsig_store::{Consistency, RecordStore, RocksConfig};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+
+use super::network::{Endpoint, Network};
+use crate::network::peers::Peers;
+use crate::replica::Replica;
+use crate::{
+    AdminClient, MemberAddresses, MemberId, Phase, ReplicatedStore, ReplicationConfig,
+    initialize_store,
+};
+
+pub(super) const ELECTION_TIMEOUT: Duration = Duration::from_millis(300);
+/// Only a failing test waits this long.
+pub(super) const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
+const CLIENT_ID: MemberId = 1000;
+
+pub(super) type Stores = Arc<Mutex<BTreeMap<MemberId, Arc<ReplicatedStore>>>>;
+
+/// The content of each file, by its path relative to the member's directory.
+pub(super) type DiskImage = BTreeMap<PathBuf, Vec<u8>>;
+
+pub(super) struct Cluster {
+    pub(super) network: Arc<Mutex<Network>>,
+    pub(super) stores: Stores,
+    /// Every member's settings, except for its ID and its directory.
+    pub(super) config: ReplicationConfig,
+    directory: TempDir,
+}
+
+impl Cluster {
+    /// Creates `member_count` stopped members with empty disks.
+    pub(super) fn new(member_count: u64, seed: u64) -> Self {
+        let members: MemberAddresses = (0..member_count).map(|id| (id, id.to_string())).collect();
+        let mut config = ReplicationConfig::new(RocksConfig::new(""), 0, members);
+        config.election_timeout = ELECTION_TIMEOUT;
+        Self {
+            network: Arc::new(Mutex::new(Network::new(seed))),
+            stores: Stores::default(),
+            config,
+            directory: TempDir::new().unwrap(),
+        }
+    }
+
+    pub(super) async fn create_running(member_count: u64) -> Self {
+        let cluster = Self::new(member_count, 0);
+        cluster.bootstrap_store().await;
+        cluster
+    }
+
+    pub(super) async fn bootstrap_store(&self) {
+        initialize_store(&self.get_config(0)).unwrap();
+        self.start_all().await;
+        self.wait_until_ready().await;
+    }
+
+    pub(super) fn get_config(&self, member_id: MemberId) -> ReplicationConfig {
+        let mut config = ReplicationConfig { member_id, ..self.config.clone() };
+        config.database.directory = self.directory.path().join(member_id.to_string());
+        config
+    }
+
+    pub(super) async fn try_start_member(&self, member_id: MemberId) -> crate::error::Result<()> {
+        let endpoint = Endpoint::new(self.network.clone(), member_id);
+        let config = self.get_config(member_id);
+        let store = ReplicatedStore::start_with_transport(config, endpoint.clone(), |handler| {
+            endpoint.register_handler(handler);
+            Ok(Box::pin(std::future::pending()))
+        });
+        let store = Arc::new(store.await?);
+        self.stores.lock().insert(member_id, store);
+        Ok(())
+    }
+
+    /// Starts the member unless it is running.
+    pub(super) async fn start_member(&self, member_id: MemberId) {
+        if !self.stores.lock().contains_key(&member_id) {
+            self.try_start_member(member_id).await.unwrap();
+        }
+    }
+
+    pub(super) async fn start_all(&self) {
+        let member_ids = self.config.members.keys();
+        futures::future::join_all(member_ids.map(|id| self.start_member(*id))).await;
+    }
+
+    /// Stops the members at the same instant, without a leadership transfer.
+    pub(super) async fn crash_members(&self, member_ids: &[MemberId]) {
+        let stores: Vec<_> = {
+            let (mut network, mut stores) = (self.network.lock(), self.stores.lock());
+            member_ids.iter().for_each(|member_id| network.disconnect_member(*member_id));
+            member_ids.iter().filter_map(|member_id| stores.remove(member_id)).collect()
+        };
+        futures::future::join_all(stores.iter().map(|store| store.shutdown())).await;
+    }
+
+    /// RocksDB's background threads must stop before the process exits.
+    pub(super) async fn crash_all(&self) {
+        self.crash_members(&self.get_running_ids()).await;
+    }
+
+    pub(super) fn get_running_ids(&self) -> Vec<MemberId> {
+        self.stores.lock().keys().copied().collect()
+    }
+
+    pub(super) fn get_store(&self, member_id: MemberId) -> Arc<ReplicatedStore> {
+        self.stores.lock()[&member_id].clone()
+    }
+
+    pub(super) fn get_replica(&self, member_id: MemberId) -> Option<Arc<Replica>> {
+        self.get_store(member_id).member.get_replica().ok()
+    }
+
+    pub(super) fn create_admin_client(&self) -> AdminClient {
+        AdminClient::with_transport(self.config.members.clone(), self.create_endpoint())
+    }
+
+    pub(super) fn create_peers(&self) -> Peers {
+        Peers::new(self.create_endpoint(), self.config.members.clone())
+    }
+
+    pub(super) fn create_endpoint(&self) -> Arc<Endpoint> {
+        Endpoint::new(self.network.clone(), CLIENT_ID)
+    }
+
+    pub(super) fn find_leader(&self) -> Option<MemberId> {
+        let is_leader = |replica: Arc<Replica>| *replica.phase.lock() == Phase::Leader;
+        self.get_running_ids().into_iter().find(|id| self.get_replica(*id).is_some_and(is_leader))
+    }
+
+    pub(super) async fn wait_for_leader(&self) -> MemberId {
+        wait_for_value("a leader", async || self.find_leader()).await
+    }
+
+    pub(super) async fn wait_until_ready(&self) {
+        let is_ready = async || self.stores.lock().values().all(|store| store.is_ready());
+        wait_until("all running members are ready", is_ready).await;
+    }
+
+    pub(super) async fn insert_records(&self, member_id: MemberId, indexes: Range<u64>) {
+        let entries: Vec<_> = indexes.map(generate_entry).collect();
+        let store = self.get_store(member_id);
+        let insert = async || store.insert_if_absent(entries.clone()).await.ok();
+        let values = wait_for_value("an insert", insert).await;
+        assert!(values.iter().eq(entries.iter().map(|entry| &entry.value)));
+    }
+
+    /// Checks that every running member returns the records, and then holds them itself.
+    pub(super) async fn check_records(&self, indexes: Range<u64>) {
+        let (keys, expected): (Vec<_>, Vec<_>) =
+            indexes.map(generate_entry).map(|entry| (entry.key, Some(entry.value))).unzip();
+        for member_id in self.get_running_ids() {
+            let store = self.get_store(member_id);
+            let read = async || store.get(keys.clone(), Consistency::Linearizable).await.ok();
+            assert!(wait_for_value("a read", read).await == expected, "member {member_id}");
+            wait_until("the member holds the records", async || {
+                let Some(replica) = self.get_replica(member_id) else { return false };
+                replica.read_local(keys.clone()).await.unwrap() == expected
+            })
+            .await;
+        }
+    }
+
+    pub(super) fn read_disk(&self, member_id: MemberId) -> DiskImage {
+        let mut image = DiskImage::new();
+        read_files(&self.get_config(member_id).database.directory, Path::new(""), &mut image);
+        image
+    }
+
+    /// Replaces the disk of a stopped member. An empty image gives an empty disk.
+    pub(super) fn write_disk(&self, member_id: MemberId, image: &DiskImage) {
+        let directory = self.get_config(member_id).database.directory;
+        std::fs::remove_dir_all(&directory).unwrap();
+        std::fs::create_dir(&directory).unwrap();
+        for (relative_path, content) in image {
+            let path = directory.join(relative_path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, content).unwrap();
+        }
+    }
+}
+
+/// Skips files that a running member deletes meanwhile.
+fn read_files(root: &Path, relative_directory: &Path, image: &mut DiskImage) {
+    for entry in std::fs::read_dir(root.join(relative_directory)).unwrap().flatten() {
+        let relative_path = relative_directory.join(entry.file_name());
+        if entry.path().is_dir() {
+            read_files(root, &relative_path, image);
+        } else if let Ok(content) = std::fs::read(entry.path()) {
+            image.insert(relative_path, content);
+        }
+    }
+}
+
+pub(super) async fn wait_for_value<T>(
+    description: &str,
+    mut get_value: impl AsyncFnMut() -> Option<T>,
+) -> T {
+    let start_time = Instant::now();
+    loop {
+        if let Some(value) = get_value().await {
+            return value;
+        }
+        assert!(start_time.elapsed() < WAIT_TIMEOUT, "timeout while waiting for: {description}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+pub(super) async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
+    wait_for_value(description, async || condition().await.then_some(())).await;
+}

@@ -1,0 +1,212 @@
+//! Restarts with current, old and empty disks.
+
+use std::time::Duration;
+
+use nestsig_store::testing::generate_entry;
+use nestsig_store::{Consistency, Entry, RecordStore, RocksStore};
+use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteRequest};
+
+use super::cluster::{Cluster, DiskImage, ELECTION_TIMEOUT, wait_for_value, wait_until};
+use crate::network::message::{Request, Response};
+use crate::types::Vote;
+use crate::{Phase, initialize_store, recover_store};
+
+/// Commits records 10 to 19 on members 0 and 1 only, stops both, gives member 1 an old or empty
+/// disk, and starts members 1 and 2. These two are a majority that lacks the records.
+async fn start_stale_majority(cluster: &Cluster, is_disk_empty: bool) {
+    cluster.insert_records(0, 0..10).await;
+    cluster.check_records(0..10).await;
+    cluster.crash_members(&[1]).await;
+    let image = if is_disk_empty { DiskImage::new() } else { cluster.read_disk(1) };
+    cluster.start_member(1).await;
+    cluster.wait_until_ready().await;
+
+    cluster.crash_members(&[2]).await;
+    cluster.insert_records(0, 10..20).await;
+    cluster.crash_all().await;
+    cluster.write_disk(1, &image);
+    cluster.start_member(1).await;
+    cluster.start_member(2).await;
+}
+
+/// Checks that no running member answers or leaves the guard within several election timeouts.
+async fn check_no_service(cluster: &Cluster) {
+    let key = generate_entry(10).key;
+    let calls = cluster.get_running_ids().into_iter().map(async |member_id| {
+        let store = cluster.get_store(member_id);
+        tokio::select! {
+            Ok(values) = store.get(vec![key.clone()], Consistency::Local) => panic!("{values:?}"),
+            Ok(values) = store.insert_if_absent(vec![Entry::new(key.clone(), "other")]) => {
+                panic!("{values:?}")
+            }
+            () = tokio::time::sleep(4 * ELECTION_TIMEOUT) => {}
+        }
+        assert!(cluster.get_replica(member_id).is_none());
+    });
+    futures::future::join_all(calls).await;
+}
+
+async fn check_stale_majority_waits(is_disk_empty: bool) {
+    let cluster = Cluster::create_running(3).await;
+    start_stale_majority(&cluster, is_disk_empty).await;
+    check_no_service(&cluster).await;
+    cluster.start_member(0).await;
+    cluster.check_records(0..20).await;
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn old_disk_loses_no_record() {
+    check_stale_majority_waits(false).await;
+}
+
+#[tokio::test]
+async fn empty_disk_loses_no_record() {
+    check_stale_majority_waits(true).await;
+}
+
+#[tokio::test]
+async fn old_disk_loses_records_without_the_guard() {
+    let mut cluster = Cluster::create_running(3).await;
+    cluster.config.is_guard_disabled = true;
+    start_stale_majority(&cluster, false).await;
+    let store = cluster.get_store(2);
+    let read =
+        async || store.get(vec![generate_entry(10).key], Consistency::Linearizable).await.ok();
+    assert_eq!(wait_for_value("a read", read).await, [None]);
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn member_below_its_floor_refuses_stale_candidates_and_leaders() {
+    let mut cluster = Cluster::create_running(3).await;
+    start_stale_majority(&cluster, true).await;
+    cluster.crash_all().await;
+    // Without an election, member 1 obtains its floor but cannot catch up.
+    cluster.config.election_timeout = Duration::from_secs(3600);
+    cluster.start_member(1).await;
+    cluster.start_member(2).await;
+    let addresses = cluster.config.members.clone();
+    // Member 0 answers polls, but its own polls fail.
+    cluster.config.members.insert(2, "99".to_owned());
+    cluster.start_member(0).await;
+    cluster.config.members = addresses;
+    let replica = wait_for_value("the floor", async || cluster.get_replica(1)).await;
+    assert!(!replica.raft.runtime_config().is_elect_enabled());
+    drop(replica);
+
+    let peers = cluster.create_peers();
+    assert_eq!(peers.get_status(1).await.unwrap().phase, Phase::CatchingUp);
+    let stale_log_id = peers.get_status(2).await.unwrap().state.last_log_id;
+    let request = VoteRequest::new(Vote::new(1000, 2), stale_log_id);
+    let result = peers.send_request(1, Request::Vote { request, is_pre_vote: false }).await;
+    assert!(result.err().unwrap().to_string().contains("member 1 lacks log entry"));
+
+    let vote = Vote::new_committed(1, 0);
+    let append =
+        AppendEntriesRequest { vote, prev_log_id: None, entries: vec![], leader_commit: None };
+    let response = peers.send_request(1, Request::Append(append)).await;
+    assert!(matches!(response, Ok(Response::Append(Err(StreamAppendError::HigherVote(_))))));
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn member_rejoins_through_a_quorum_while_another_is_down() {
+    let cluster = Cluster::create_running(5).await;
+    cluster.insert_records(0, 0..10).await;
+    cluster.crash_members(&[3, 4]).await;
+    cluster.write_disk(3, &DiskImage::new());
+    cluster.start_member(3).await;
+    cluster.wait_until_ready().await;
+    // Every quorum now needs member 3.
+    cluster.crash_members(&[0]).await;
+    cluster.insert_records(3, 10..20).await;
+    cluster.check_records(0..20).await;
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn empty_disks_never_form_a_store() {
+    let cluster = Cluster::new(3, 0);
+    cluster.start_all().await;
+    check_no_service(&cluster).await;
+    let error = cluster.create_admin_client().list_members().await.unwrap_err();
+    assert!(error.to_string().contains("nestsig store init"), "{error}");
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn lost_majority_needs_explicit_recovery() {
+    let cluster = Cluster::create_running(3).await;
+    cluster.crash_members(&[0]).await;
+    cluster.insert_records(1, 0..20).await;
+    cluster.crash_all().await;
+    cluster.write_disk(0, &DiskImage::new());
+    cluster.write_disk(1, &DiskImage::new());
+    cluster.start_all().await;
+    check_no_service(&cluster).await;
+    cluster.crash_all().await;
+
+    assert!(recover_store(&cluster.get_config(0)).is_err());
+    let error = initialize_store(&cluster.get_config(2)).unwrap_err();
+    assert!(error.to_string().contains("already belongs"), "{error}");
+    recover_store(&cluster.get_config(2)).unwrap();
+    cluster.start_all().await;
+    cluster.insert_records(0, 20..30).await;
+    cluster.check_records(0..30).await;
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn member_initialized_again_stays_out_of_the_store() {
+    let cluster = Cluster::create_running(3).await;
+    cluster.insert_records(0, 0..10).await;
+    cluster.crash_members(&[0]).await;
+    cluster.write_disk(0, &DiskImage::new());
+    initialize_store(&cluster.get_config(0)).unwrap();
+    cluster.start_member(0).await;
+    cluster.insert_records(1, 10..20).await;
+    tokio::time::sleep(2 * ELECTION_TIMEOUT).await;
+    assert!(cluster.get_replica(0).is_none());
+    cluster.crash_members(&[0]).await;
+    cluster.check_records(0..20).await;
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn embedded_store_grows_with_its_records() {
+    let cluster = Cluster::new(3, 0);
+    let embedded = RocksStore::open(cluster.get_config(0).database).unwrap();
+    embedded.insert_if_absent((0..10_000).map(generate_entry).collect()).await.unwrap();
+    embedded.shutdown().await;
+    let error = cluster.try_start_member(0).await.unwrap_err();
+    assert!(error.to_string().contains("holds an embedded store"), "{error}");
+
+    cluster.bootstrap_store().await;
+    cluster.check_records(0..10_000).await;
+    cluster.crash_all().await;
+    assert!(RocksStore::open(cluster.get_config(0).database).is_err());
+}
+
+#[tokio::test]
+async fn disk_from_before_growth_does_not_make_an_only_voter() {
+    let mut cluster = Cluster::create_running(1).await;
+    cluster.insert_records(0, 0..10).await;
+    cluster.crash_all().await;
+    let single_voter_image = cluster.read_disk(0);
+    cluster.config.members = (0..3).map(|id| (id, id.to_string())).collect();
+    cluster.start_all().await;
+    wait_until("member 0 is ready", async || cluster.get_store(0).is_ready()).await;
+    let admin = cluster.create_admin_client();
+    admin.add_member(1, "1").await.unwrap();
+    admin.add_member(2, "2").await.unwrap();
+    cluster.insert_records(2, 10..20).await;
+
+    cluster.crash_all().await;
+    cluster.write_disk(0, &single_voter_image);
+    cluster.start_member(0).await;
+    check_no_service(&cluster).await;
+    cluster.start_all().await;
+    cluster.check_records(0..20).await;
+    cluster.crash_all().await;
+}

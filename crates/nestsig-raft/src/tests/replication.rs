@@ -1,0 +1,143 @@
+//! The store contract, failover, compaction, snapshots and membership changes.
+
+use std::time::Duration;
+
+use nestsig_store::testing::{generate_entry, run_conformance_suite};
+use nestsig_store::{Entry, RecordStore};
+
+use super::cluster::{Cluster, wait_for_value, wait_until};
+use crate::{MemberId, initialize_store};
+
+#[tokio::test]
+async fn leader_and_follower_pass_the_conformance_suite() {
+    for member_id in [0, 1] {
+        let mut cluster = Cluster::new(3, 0);
+        // The suite expects the member to stay ready, also on a loaded machine.
+        cluster.config.election_timeout = Duration::from_secs(8);
+        initialize_store(&cluster.get_config(0)).unwrap();
+        cluster.start_all().await;
+        wait_until("member 1 votes", async || cluster.get_replica(1).is_some()).await;
+        let replica = wait_for_value("member 0 votes", async || cluster.get_replica(0)).await;
+        replica.raft.trigger().elect(false).await.unwrap();
+        drop(replica);
+        cluster.wait_until_ready().await;
+        run_conformance_suite(cluster.get_store(member_id)).await;
+        cluster.crash_all().await;
+    }
+}
+
+#[tokio::test]
+async fn one_way_partitions_of_the_leader_do_not_stop_the_others() {
+    let cluster = Cluster::create_running(3).await;
+    for (index, is_inbound_blocked) in [(0, true), (2, false)] {
+        let leader_id = cluster.wait_for_leader().await;
+        let follower_ids = [(leader_id + 1) % 3, (leader_id + 2) % 3];
+        let links = follower_ids
+            .map(|id| if is_inbound_blocked { (id, leader_id) } else { (leader_id, id) });
+        cluster.network.lock().blocked_links = links.into();
+        cluster.insert_records(follower_ids[0], index..index + 1).await;
+        cluster.insert_records(follower_ids[1], index + 1..index + 2).await;
+        cluster.network.lock().blocked_links.clear();
+        cluster.check_records(0..index + 2).await;
+    }
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn follower_partitioned_from_the_leader_writes_through_a_relay() {
+    let cluster = Cluster::create_running(3).await;
+    let leader_id = cluster.wait_for_leader().await;
+    let follower_id = (leader_id + 1) % 3;
+    cluster.network.lock().blocked_links =
+        [(leader_id, follower_id), (follower_id, leader_id)].into();
+    cluster.insert_records(follower_id, 0..10).await;
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn member_rejoins_by_itself_after_raft_stops() {
+    let cluster = Cluster::create_running(3).await;
+    let leader_id = cluster.wait_for_leader().await;
+    // A storage error, such as a full disk, stops the Raft core in the same way.
+    cluster.get_replica(leader_id).unwrap().raft.shutdown().await.unwrap();
+    cluster.insert_records(leader_id, 0..10).await;
+    cluster.check_records(0..10).await;
+    cluster.wait_until_ready().await;
+    cluster.crash_all().await;
+}
+
+fn is_on_disk(cluster: &Cluster, member_id: MemberId, value: &[u8]) -> bool {
+    // A log block boundary can split a value, but not both halves of it.
+    let files = cluster.read_disk(member_id);
+    value.chunks(value.len() / 2).any(|half| {
+        files.values().any(|content| content.windows(half.len()).any(|window| window == half))
+    })
+}
+
+#[tokio::test]
+async fn erased_value_leaves_every_log_and_a_snapshot_carries_its_tombstone() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.config.log_retention = Duration::from_millis(500);
+    cluster.config.database.erasure_purge_delay = Duration::from_millis(100);
+    cluster.bootstrap_store().await;
+    cluster.insert_records(0, 0..10).await;
+    cluster.check_records(0..10).await;
+    cluster.crash_members(&[2]).await;
+    let Entry { key, value } = generate_entry(0);
+    assert!(is_on_disk(&cluster, 2, &value));
+
+    let store = cluster.get_store(0);
+    let erase = async || store.erase(vec![Entry::new(key.clone(), "tombstone")]).await.ok();
+    wait_for_value("the erasure", erase).await;
+    // These records span several snapshot pages.
+    cluster.insert_records(1, 10..6000).await;
+    let applied = cluster.get_replica(1).unwrap().get_metrics().last_applied;
+    wait_until("both logs are purged", async || {
+        (0..2).all(|id| cluster.get_replica(id).unwrap().get_metrics().purged >= applied)
+    })
+    .await;
+
+    cluster.start_member(2).await;
+    cluster.check_records(1..6000).await;
+    cluster.wait_until_ready().await;
+    let values = cluster.get_replica(2).unwrap().read_local(vec![key]).await.unwrap();
+    assert_eq!(values, [Some("tombstone".into())]);
+    wait_until("the value is on no disk", async || {
+        (0..3).all(|member_id| !is_on_disk(&cluster, member_id, &value))
+    })
+    .await;
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn leader_and_dead_member_are_replaced() {
+    let cluster = Cluster::create_running(3).await;
+    cluster.insert_records(0, 0..100).await;
+    let admin = cluster.create_admin_client();
+    let error = admin.add_member(3, "3").await.unwrap_err();
+    assert_eq!(error.to_string(), "new member 3 at 3: connection refused");
+    let error = admin.remove_member(7).await.unwrap_err();
+    assert_eq!(error.to_string(), "member ID is 7, expected one of {0, 1, 2}");
+
+    let leader_id = cluster.wait_for_leader().await;
+    cluster.start_member(3).await;
+    admin.replace_member(leader_id, 3, "3").await.unwrap();
+    let (dead_id, remaining_id) = ((leader_id + 1) % 3, (leader_id + 2) % 3);
+    cluster.crash_members(&[leader_id, dead_id]).await;
+    let error = admin.remove_member(3).await.unwrap_err();
+    assert!(error.to_string().contains("leaves 1 of 2 voters running"), "{error}");
+    cluster.start_member(4).await;
+    admin.replace_member(dead_id, 4, "4").await.unwrap();
+    cluster.insert_records(4, 100..200).await;
+
+    // The configuration still lists only the original members.
+    cluster.crash_all().await;
+    for member_id in [remaining_id, 3, 4] {
+        cluster.start_member(member_id).await;
+    }
+    cluster.check_records(0..200).await;
+    let members = admin.list_members().await.unwrap();
+    let voters: Vec<_> = members.iter().map(|member| (member.id, member.is_voter)).collect();
+    assert_eq!(voters, [(remaining_id, true), (3, true), (4, true)]);
+    cluster.crash_all().await;
+}
