@@ -45,7 +45,7 @@ impl Default for ClientOptions {
 pub enum ConnectError {
     #[error("coordinators: expected 1 to {MAX_COORDINATOR_COUNT} entries, got {0}")]
     CoordinatorCount(usize),
-    #[error("grpc_url: expected https://HOST:PORT, got {0:?}")]
+    #[error("coordinator URL: expected https://HOST:PORT, got {0:?}")]
     InvalidUrl(String),
     #[error("cannot load client_tls")]
     Credentials(#[from] nestsig_tls::Error),

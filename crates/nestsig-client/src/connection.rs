@@ -35,17 +35,17 @@ pub(crate) struct Connector {
     credentials: Credentials,
 }
 
+/// Parses a coordinator's URL. Its certificate must list the URL's host, as in HTTPS.
+pub fn parse_target(url: &str) -> Result<Target, ConnectError> {
+    let uri = url.parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("https"));
+    uri.and_then(|uri| Some(format!("{}:{}", uri.host()?, uri.port_u16().unwrap_or(443))))
+        .map(|address| Target::for_host(&address))
+        .ok_or_else(|| ConnectError::InvalidUrl(url.into()))
+}
+
 impl Connector {
     pub(crate) fn new(url: &str, credentials: &Credentials) -> Result<Self, ConnectError> {
-        let uri = url.parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("https"));
-        let address = uri
-            .and_then(|uri| Some(format!("{}:{}", uri.host()?, uri.port_u16().unwrap_or(443))))
-            .ok_or_else(|| ConnectError::InvalidUrl(url.into()))?;
-        Ok(Self {
-            url: url.into(),
-            target: Target::for_host(&address),
-            credentials: credentials.clone(),
-        })
+        Ok(Self { url: url.into(), target: parse_target(url)?, credentials: credentials.clone() })
     }
 
     pub(crate) async fn maintain_stream(self, emit: impl Fn(Event) + Sync) {

@@ -26,11 +26,13 @@ mod cluster;
 mod connection;
 mod dispatcher;
 mod driver;
+pub mod metrics;
 mod watcher;
 
 pub use bytes::Bytes;
 pub use client::{Client, ClientOptions, ConnectError};
 pub use cluster::{ClientTls, ClusterFile, ClusterFileError, CoordinatorUrls, Process, Role};
+pub use connection::parse_target;
 pub use nestsig_proto::v1::call::Request;
 pub use nestsig_proto::v1::reply::Response;
 pub use nestsig_proto::v1::{

@@ -1,0 +1,102 @@
+//! The open-loop load generator behind `nestsig bench`.
+//!
+//! During the run it only sends and records. Keys are derived before it and signatures are
+//! verified after it, so neither competes with the service for CPU.
+
+mod history;
+mod options;
+mod recorder;
+mod report;
+mod resources;
+mod sender;
+mod transport;
+mod verifier;
+mod workload;
+
+use std::fs::File;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use nestsig_client::ClusterFile;
+
+pub use crate::options::{Options, TransportKind};
+use crate::recorder::Recorder;
+pub use crate::report::Report;
+use crate::report::Statistics;
+use crate::resources::{Snapshot, Usage};
+use crate::transport::Transport;
+use crate::verifier::Outcome;
+use crate::workload::Workload;
+
+/// The peer is timed for this long both before and after the load, because CPU speed drifts.
+const PEER_DURATION: Duration = Duration::from_millis(250);
+/// The transports without batching need more than one core at high rates.
+const UNBATCHED_THREAD_COUNT: usize = 4;
+
+/// Sends the load that `options` describes to `cluster`. Must be called outside a Tokio runtime.
+pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Report> {
+    let history_file = (options.history.as_ref())
+        .map(|path| File::create(path).with_context(|| format!("cannot create {}", path.display())))
+        .transpose()?;
+    let peer_signer_count = options.peer_signers.map_or(cluster.signer_keys.len(), usize::from);
+    let measure_peer = || {
+        (peer_signer_count > 0)
+            .then(|| nestsig_curve::measure_peer(peer_signer_count, PEER_DURATION))
+    };
+    let thread_count =
+        if options.transport == TransportKind::Grpc { 1 } else { UNBATCHED_THREAD_COUNT };
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .enable_all()
+        .build()?;
+
+    let transport = runtime.block_on(Transport::connect(cluster, &options))?;
+    let client = &transport.client;
+    if options.all_trees {
+        let trees = runtime.block_on(client.get_status())?.trees;
+        options.trees = trees.into_iter().map(|tree| tree.name).collect();
+    }
+    let workload = Workload::generate(options, rand::random())?;
+    let recorder = Arc::new(Recorder::new(&workload));
+    let keys = runtime.block_on(verifier::fetch_channel_keys(&workload, client))?;
+    runtime.block_on(sender::reserve_initial_nonces(&workload, client, &recorder))?;
+
+    let peer_before = measure_peer();
+    let before = runtime.block_on(Snapshot::capture(cluster));
+    let start_unix_ms = report::convert_to_ms(UNIX_EPOCH.elapsed()?);
+    sender::send_sessions(&workload, &transport, &recorder);
+    let after = runtime.block_on(Snapshot::capture(cluster));
+    let peer_cpu_time = peer_before.zip(measure_peer()).map(|(before, after)| (before + after) / 2);
+
+    let outcomes = verifier::verify_sessions(&workload, &keys, &recorder);
+    let unused_indexes = (0..workload.get_reservation_count())
+        .filter(|index| outcomes.get(*index) != Some(&Outcome::Signed))
+        .filter(|index| recorder.wait_for_reservation(*index).is_some());
+    if let Err(error) =
+        runtime.block_on(sender::release_nonces(&workload, client, unused_indexes.collect()))
+    {
+        eprintln!("warning: {error:#}");
+    }
+    if let Some(file) = history_file {
+        history::write_history(file, &workload, &recorder, &outcomes)
+            .context("cannot write the history")?;
+    }
+
+    let total = Statistics::compute(&workload, &recorder, &outcomes, 0..outcomes.len());
+    Ok(Report {
+        usage: Usage::compute(
+            &before,
+            &after,
+            total.signed,
+            total.sent - total.rejected,
+            peer_cpu_time,
+        ),
+        total,
+        offered_rate: workload.options.rate,
+        duration_s: workload.options.duration_s,
+        start_unix_ms,
+        errors: recorder.list_errors(),
+        seconds: Statistics::compute_series(&workload, &recorder, &outcomes),
+    })
+}

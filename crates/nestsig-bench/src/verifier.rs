@@ -1,0 +1,175 @@
+//! Verifies every answer with libsecp256k1. Keys are derived here, with none of the service's code.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use hmac::{Hmac, KeyInit, Mac};
+use nestsig_client::{Client, ErrorCode};
+use rayon::prelude::*;
+use secp256k1::musig::{AggregatedNonce, KeyAggCache, PartialSignature, PublicNonce, Session};
+use secp256k1::{PublicKey, Scalar, schnorr};
+use sha2::{Digest, Sha256, Sha512};
+
+use crate::recorder::{Answer, Recorder};
+use crate::sender::{SETUP_CONCURRENCY, create_progress_bar};
+use crate::workload::Workload;
+
+/// The final outcome of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Outcome {
+    Signed,
+    Failed,
+    Rejected,
+    Unknown,
+    /// The service reported a success that does not verify.
+    Invalid,
+}
+
+/// The key of each channel: its funding key in counterparty sessions, else its signing key.
+pub(crate) type ChannelKeys = HashMap<u32, PublicKey>;
+
+/// Runs before the load, so that verification works even if the cluster does not survive it.
+pub(crate) async fn fetch_channel_keys(
+    workload: &Workload,
+    client: &Client,
+) -> Result<ChannelKeys> {
+    if workload.options.counterparty {
+        let keys = stream::iter(workload.list_channels()).map(async |channel| {
+            let key = client.get_funding_key(workload.get_tree(channel), channel).await?;
+            Ok((channel, PublicKey::from_slice(&key.funding_key)?))
+        });
+        return keys.buffered(SETUP_CONCURRENCY).try_collect().await;
+    }
+    let tree_keys = stream::iter(&workload.options.trees).map(async |tree| {
+        anyhow::Ok(PublicKey::from_slice(
+            &client.get_key(tree, None, None).await?.plain_public_key,
+        )?)
+    });
+    let tree_keys: Vec<_> = tree_keys.buffered(SETUP_CONCURRENCY).try_collect().await?;
+    let keys = workload.list_channels().into_par_iter().map(|channel| {
+        Ok((channel, derive_child_key(tree_keys[workload.get_tree_index(channel)], channel)?))
+    });
+    keys.collect()
+}
+
+/// Returns the outcome of each session, in order.
+pub(crate) fn verify_sessions(
+    workload: &Workload,
+    keys: &ChannelKeys,
+    recorder: &Recorder,
+) -> Vec<Outcome> {
+    const PROGRESS_STEP: usize = 1_000;
+    let progress = create_progress_bar("verifying", workload.sessions.len());
+    let outcomes = (0..workload.sessions.len()).into_par_iter().map(|index| {
+        if (index + 1) % PROGRESS_STEP == 0 {
+            progress.inc(PROGRESS_STEP as u64);
+        }
+        match &recorder.wait_for_session(index).answer {
+            Answer::Error { code: ErrorCode::OutcomeUnknown, .. } => Outcome::Unknown,
+            Answer::Error { code, .. } if code.is_rejection() => Outcome::Rejected,
+            Answer::Error { .. } => Outcome::Failed,
+            _ if verify_answer(workload, keys, recorder, index).unwrap_or(false) => Outcome::Signed,
+            _ => Outcome::Invalid,
+        }
+    });
+    outcomes.collect()
+}
+
+fn verify_answer(
+    workload: &Workload,
+    keys: &ChannelKeys,
+    recorder: &Recorder,
+    index: usize,
+) -> Result<bool> {
+    let channel = workload.sessions[index].channel;
+    let key = *keys.get(&channel).context("the channel has no key")?;
+    let message = workload.derive_message(index);
+    match (&recorder.wait_for_session(index).answer, workload.options.counterparty) {
+        (Answer::Signature { public_key, signature }, false) => {
+            let (key, _) = key.x_only_public_key();
+            schnorr::verify(&schnorr::Signature::from_byte_array(*signature), &message, &key)?;
+            Ok(*public_key == key.to_byte_array())
+        }
+        (Answer::Partial { public_key, partial_signature, public_nonce }, true) => {
+            let has_expected_nonce = workload.options.reservations.is_none()
+                || recorder.wait_for_reservation(index) == Some(public_nonce);
+            let cache = aggregate_funding_keys([key, workload.derive_counterparty_key(channel)])?;
+            let nonce = PublicNonce::from_byte_array(public_nonce)?;
+            let counterparty_nonce = workload.derive_counterparty_nonce(index);
+            let counterparty_nonce =
+                PublicNonce::from_byte_array(counterparty_nonce[..].try_into()?)?;
+            let session = Session::new(
+                &cache,
+                AggregatedNonce::new(&[&nonce, &counterparty_nonce]),
+                &message,
+            );
+            let partial_signature = PartialSignature::from_byte_array(partial_signature)?;
+            Ok(has_expected_nonce
+                && *public_key == cache.agg_pk().to_byte_array()
+                && session.partial_verify(&cache, &partial_signature, &nonce, key))
+        }
+        _ => Ok(false),
+    }
+}
+
+/// BIP-32 `CKDpub`, with the chain code that BIP-328 fixes for aggregate keys.
+fn derive_child_key(parent: PublicKey, index: u32) -> Result<PublicKey> {
+    let mac = Hmac::<Sha512>::new_from_slice(&Sha256::digest("MuSig2MuSig2MuSig2"))?;
+    let output = mac.chain_update(parent.serialize()).chain_update(index.to_be_bytes()).finalize();
+    let tweak = Scalar::from_be_bytes(output.into_bytes()[..32].try_into()?)?;
+    Ok(parent.add_exp_tweak(&tweak)?)
+}
+
+/// BIP-327 `KeyAgg` of the sorted keys, with the BIP-86 tweak.
+fn aggregate_funding_keys(mut keys: [PublicKey; 2]) -> Result<KeyAggCache> {
+    keys.sort_by_key(PublicKey::serialize);
+    let mut cache = KeyAggCache::new(&keys.each_ref());
+    let tag = Sha256::digest("TapTweak");
+    let tweak = Sha256::digest([&tag[..], &tag, &cache.agg_pk().to_byte_array()].concat());
+    cache.pubkey_xonly_tweak_add(&Scalar::from_be_bytes(tweak.into())?)?;
+    Ok(cache)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use nestsig_client::Response;
+    use secp256k1::Keypair;
+
+    use super::*;
+    use crate::workload::tests::generate_workload;
+
+    #[test]
+    fn a_signature_for_another_message_or_key_is_invalid() {
+        let mut workload = generate_workload("--rate 100 --channels 1");
+        workload.sessions.truncate(4);
+        let [keypair, other_keypair] =
+            ["01", "02"].map(|byte| byte.repeat(32).parse::<Keypair>().unwrap());
+        let sign_message = |keypair: &Keypair, index| {
+            let signature = schnorr::sign_no_aux_rand(&workload.derive_message(index), keypair);
+            nestsig_client::Session {
+                signature: Some(signature.to_byte_array().to_vec().into()),
+                public_key: keypair.x_only_public_key().0.to_byte_array().to_vec().into(),
+                ..Default::default()
+            }
+        };
+        let recorder = Recorder::new(&workload);
+        let sessions = [
+            sign_message(&keypair, 0),
+            sign_message(&keypair, 0),
+            sign_message(&other_keypair, 2),
+            Default::default(),
+        ];
+        for (index, session) in sessions.into_iter().enumerate() {
+            recorder.record_session(index, Duration::ZERO, Ok(Response::Session(session)));
+        }
+        let outcomes = verify_sessions(&workload, &[(0, keypair.public_key())].into(), &recorder);
+        assert_eq!(
+            outcomes,
+            [Outcome::Signed, Outcome::Invalid, Outcome::Invalid, Outcome::Invalid]
+        );
+    }
+}
