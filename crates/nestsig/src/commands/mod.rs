@@ -1,6 +1,7 @@
 //! One module per command. Each has an `Arguments` type and a `run` function.
 
 mod ceremony;
+mod client;
 mod completions;
 mod config;
 mod dev;
@@ -11,6 +12,8 @@ pub(crate) enum Command {
     // Roles.
 
     // Client calls.
+    #[command(flatten)]
+    Client(client::Command),
 
     // Setup and operation.
     #[command(flatten)]
@@ -32,6 +35,7 @@ impl Command {
             // Roles.
 
             // Client calls.
+            Self::Client(command) => client::run(command),
 
             // Setup and operation.
             Self::Ceremony(command) => ceremony::run(command),

@@ -1,0 +1,22 @@
+//! `nestsig bench`.
+
+use anyhow::{Result, ensure};
+use nestsig_client::ClusterFile;
+
+use super::{CommonArguments, print_line};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    common: CommonArguments,
+    #[command(flatten)]
+    options: nestsig_bench::Options,
+}
+
+pub(super) fn run(Arguments { common, options }: Arguments) -> Result<()> {
+    let report = nestsig_bench::run_benchmark(&ClusterFile::load(&common.cluster)?, options)?;
+    print_line(if common.json { serde_json::to_string(&report)? } else { report.to_string() })?;
+    let invalid_count = report.get_invalid_count();
+    ensure!(invalid_count == 0, "{invalid_count} signatures do not verify");
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! The commands that act as a client of a running cluster.
+
+mod bench;
+mod key;
+mod message;
+mod nonce;
+mod session;
+mod sign;
+mod status;
+mod verify;
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use nestsig_client::{Client, ClusterFile};
+use serde_json::{Value, json};
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Print a public key of a tree.
+    Key(key::Arguments),
+    /// Sign a message, and verify the signature.
+    Sign(Box<sign::Arguments>),
+    /// Verify a BIP-340 signature offline.
+    Verify(verify::Arguments),
+    /// Read or erase a recorded session.
+    #[command(subcommand)]
+    Session(session::Command),
+    /// Manage the nonces reserved for counterparty sessions.
+    #[command(subcommand)]
+    Nonce(nonce::Command),
+    /// Show the health and latency of each node.
+    Status(status::Arguments),
+    /// Send open-loop load, verify every signature, and report latency and cost.
+    Bench(bench::Arguments),
+}
+
+pub(crate) fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Key(arguments) => key::run(arguments),
+        Command::Sign(arguments) => sign::run(*arguments),
+        Command::Verify(arguments) => verify::run(arguments),
+        Command::Session(command) => session::run(command),
+        Command::Nonce(command) => nonce::run(command),
+        Command::Status(arguments) => status::run(arguments),
+        Command::Bench(arguments) => bench::run(arguments),
+    }
+}
+
+#[derive(clap::Args)]
+struct CommonArguments {
+    /// The cluster file, with the coordinators' URLs and the client's certificate.
+    #[arg(long, value_name = "FILE", env = "NESTSIG_CLUSTER")]
+    cluster: PathBuf,
+    /// Print JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+impl CommonArguments {
+    /// Connects and runs `action`. With `--json`, an API error is also printed in its JSON form.
+    fn run_with_client(&self, action: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+        let cluster = ClusterFile::load(&self.cluster)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let result = runtime.block_on(async { action(Client::connect(&cluster).await?).await });
+        if self.json
+            && let Err(error) = &result
+            && let Some(error) = error.downcast_ref::<nestsig_client::Error>()
+        {
+            print_line(json!({ "error": error }))?;
+        }
+        result
+    }
+
+    /// Prints a flat struct as one JSON line, or with one field per line.
+    fn print_fields(&self, fields: impl serde::Serialize) -> Result<()> {
+        let value = serde_json::to_value(fields)?;
+        let (false, Value::Object(fields)) = (self.json, &value) else { return print_line(value) };
+        let width = fields.keys().map(String::len).max().unwrap_or(0);
+        fields.iter().try_for_each(|(name, value)| match value {
+            Value::String(text) => print_line(format!("{name:width$}  {text}")),
+            value => print_line(format!("{name:width$}  {value}")),
+        })
+    }
+}
+
+/// Unlike `println!`, this does not panic on a closed pipe.
+fn print_line(line: impl std::fmt::Display) -> Result<()> {
+    Ok(writeln!(std::io::stdout().lock(), "{line}")?)
+}

@@ -1,0 +1,87 @@
+//! `nestsig nonce`.
+
+use anyhow::{Result, ensure};
+use nestsig_client::NonceWatcher;
+use serde_json::json;
+
+use super::CommonArguments;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Reserve nonces for a channel. Repeating an ID returns the same nonce.
+    Reserve {
+        #[command(flatten)]
+        arguments: Arguments,
+        /// The tree's name.
+        #[arg(long, value_name = "NAME")]
+        tree: String,
+        /// The channel's index.
+        #[arg(long, value_name = "INDEX")]
+        channel: u32,
+    },
+    /// Print the state of reservations.
+    Get(Arguments),
+    /// Discard reserved nonces.
+    Release(Arguments),
+    /// Wait until one of the reservations is lost, and print the lost ones.
+    Watch {
+        #[command(flatten)]
+        arguments: Arguments,
+        /// The tree's name.
+        #[arg(long, value_name = "NAME")]
+        tree: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    common: CommonArguments,
+    /// The reservations' IDs.
+    #[arg(required = true, value_name = "NONCE_ID")]
+    nonce_ids: Vec<String>,
+}
+
+pub(super) fn run(command: Command) -> Result<()> {
+    let (Command::Reserve { arguments, .. }
+    | Command::Get(arguments)
+    | Command::Release(arguments)
+    | Command::Watch { arguments, .. }) = &command;
+    let nonce_ids = arguments.nonce_ids.clone();
+    arguments.common.run_with_client(async |client| match &command {
+        Command::Reserve { tree, channel, .. } => {
+            let reservations = nonce_ids.into_iter().map(|nonce_id| (nonce_id, *channel));
+            arguments.print_results(client.reserve_nonces(tree, reservations.collect()).await)
+        }
+        Command::Get(_) => arguments.print_results(client.get_nonces(nonce_ids).await),
+        Command::Release(_) => arguments.print_results(client.release_nonces(nonce_ids).await),
+        Command::Watch { tree, .. } => {
+            let watcher = NonceWatcher::new(client, tree);
+            nonce_ids.iter().for_each(|nonce_id| watcher.track_nonce(nonce_id));
+            for nonce_id in watcher.wait_for_losses().await? {
+                arguments.common.print_fields(json!({ "nonce_id": nonce_id, "state": "lost" }))?;
+            }
+            Ok(())
+        }
+    })
+}
+
+impl Arguments {
+    fn print_results(
+        &self,
+        results: Vec<Result<impl serde::Serialize, nestsig_client::Error>>,
+    ) -> Result<()> {
+        for (nonce_id, result) in self.nonce_ids.iter().zip(&results) {
+            let mut fields = match result {
+                Ok(fields) => json!(fields),
+                Err(error) if self.common.json => json!({ "error": error }),
+                Err(error) => json!({ "error": error.to_string() }),
+            };
+            fields["nonce_id"] = json!(nonce_id);
+            self.common.print_fields(fields)?;
+        }
+        let error_count = results.iter().filter(|result| result.is_err()).count();
+        ensure!(error_count == 0, "{error_count} of {} calls failed", results.len());
+        Ok(())
+    }
+}

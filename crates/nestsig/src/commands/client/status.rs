@@ -1,0 +1,176 @@
+//! `nestsig status`.
+//!
+//! A coordinator sees only the children of each top node. Deeper levels come from the metrics of
+//! the groups that the cluster file lists, so the tree ends where the caller's access ends.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use nestsig_client::metrics::{fetch_text, parse_samples};
+use nestsig_client::{ChildStatus, Client, ClusterFile, ReplicaStatus, Role};
+use nestsig_musig::MAX_DEPTH;
+use serde::Serialize;
+
+use super::{CommonArguments, print_line};
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    common: CommonArguments,
+    /// Show only this tree.
+    #[arg(long, value_name = "NAME")]
+    tree: Option<String>,
+    /// Refresh every second.
+    #[arg(long)]
+    watch: bool,
+}
+
+#[derive(Serialize)]
+struct Tree {
+    name: String,
+    plain_public_key: String,
+    children: Vec<Node>,
+}
+
+/// A node as its parent sees it.
+#[derive(Serialize)]
+struct Node {
+    #[serde(flatten)]
+    status: ChildStatus,
+    children: Vec<Node>,
+}
+
+/// The children of each group, by the group's name.
+type Groups = HashMap<String, Vec<ChildStatus>>;
+
+pub(super) fn run(Arguments { common, tree, watch }: Arguments) -> Result<()> {
+    let cluster = ClusterFile::load(&common.cluster)?;
+    let prefix =
+        if watch && !common.json && std::io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
+    common.run_with_client(async |client| {
+        loop {
+            match fetch_trees(&client, &cluster, tree.as_deref()).await {
+                Ok(trees) if common.json => print_line(serde_json::json!({ "trees": trees }))?,
+                Ok(trees) => print_line(format!("{prefix}{}", format_trees(&trees)))?,
+                Err(error) if watch => eprintln!("{prefix}error: {error:#}"),
+                Err(error) => return Err(error),
+            }
+            if !watch {
+                return Ok(());
+            }
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+        }
+    })
+}
+
+async fn fetch_trees(
+    client: &Client,
+    cluster: &ClusterFile,
+    name: Option<&str>,
+) -> Result<Vec<Tree>> {
+    let group_processes = cluster.processes.iter().filter(|process| process.role == Role::Group);
+    let urls: BTreeSet<_> = group_processes.map(|process| process.metrics_url.as_str()).collect();
+    let (status, pages) =
+        tokio::join!(client.get_status(), join_all(urls.into_iter().map(fetch_text)));
+    // An unreachable group is shown without children. Its parent reports its state.
+    let groups: Groups = pages.iter().flatten().flat_map(|text| parse_groups(text)).collect();
+
+    let mut trees = status?.trees;
+    if let Some(name) = name {
+        trees.retain(|tree| tree.name == name);
+        ensure!(!trees.is_empty(), "--tree: this client has no tree {name:?}");
+    }
+    let trees = trees.into_iter().map(|tree| Tree {
+        children: build_nodes(&tree.children, &groups, 1),
+        plain_public_key: hex::encode(tree.plain_public_key),
+        name: tree.name,
+    });
+    Ok(trees.collect())
+}
+
+fn build_nodes(children: &[ChildStatus], groups: &Groups, depth: usize) -> Vec<Node> {
+    let nodes = children.iter().map(|status| {
+        // Different owners may use one name at different levels, which would look like a cycle.
+        let children = groups.get(&status.name).filter(|_| depth < MAX_DEPTH);
+        let children = children.map(|children| build_nodes(children, groups, depth + 1));
+        Node { status: status.clone(), children: children.unwrap_or_default() }
+    });
+    let mut nodes: Vec<_> = nodes.collect();
+    nodes.sort_by(|a, b| a.status.name.cmp(&b.status.name));
+    nodes
+}
+
+fn parse_groups(text: &str) -> Groups {
+    let mut values = HashMap::new();
+    for sample in parse_samples(text) {
+        if let Some(edge) = sample.get_label("node").zip(sample.get_label("child")) {
+            let replica = sample.get_label("replica").and_then(|index| index.parse::<usize>().ok());
+            values.insert((sample.name, edge, replica), sample.value);
+        }
+    }
+    let read_replica = |edge, index| {
+        let get_value = |name| values.get(&(name, edge, Some(index))).copied();
+        let state = if get_value("nestsig_child_connected")? == 0.0 {
+            "disconnected"
+        } else if get_value("nestsig_child_quarantined")? > 0.0 {
+            "quarantined"
+        } else if get_value("nestsig_child_slow")? > 0.0 {
+            "slow"
+        } else {
+            "healthy"
+        };
+        Some(ReplicaStatus {
+            state: state.into(),
+            latency_ms: get_value("nestsig_child_latency_seconds")? * 1e3,
+        })
+    };
+    let mut groups = Groups::new();
+    for (&(name, edge @ (group, child), _), &value) in &values {
+        if name == "nestsig_pool_depth" {
+            groups.entry(group.into()).or_default().push(ChildStatus {
+                name: child.into(),
+                pooled_nonce_count: value as u64,
+                fault: None,
+                replicas: (0..).map_while(|index| read_replica(edge, index)).collect(),
+            });
+        }
+    }
+    groups
+}
+
+fn format_trees(trees: &[Tree]) -> String {
+    let mut rows = Vec::new();
+    for tree in trees {
+        rows.push((tree.name.clone(), tree.plain_public_key.clone()));
+        append_rows(&tree.children, "", &mut rows);
+    }
+    let width = rows.iter().map(|(label, _)| label.chars().count()).max().unwrap_or(0);
+    let lines: Vec<_> =
+        rows.iter().map(|(label, details)| format!("{label:width$}  {details}")).collect();
+    lines.join("\n")
+}
+
+fn append_rows(nodes: &[Node], indent: &str, rows: &mut Vec<(String, String)>) {
+    for (index, Node { status, children }) in nodes.iter().enumerate() {
+        let (branch, continuation) =
+            if index + 1 == nodes.len() { ("└─ ", "   ") } else { ("├─ ", "│  ") };
+        let replicas = status
+            .replicas
+            .iter()
+            .map(|replica| format!("{:12} {:6.2} ms  ", replica.state, replica.latency_ms));
+        let fault = status.fault.as_ref().map(|fault| format!("  [{fault}]")).unwrap_or_default();
+        let details = format!(
+            "{}{:5} nonces{fault}",
+            replicas.collect::<String>(),
+            status.pooled_nonce_count
+        );
+        rows.push((format!("{indent}{branch}{}", status.name), details));
+        append_rows(children, &format!("{indent}{continuation}"), rows);
+    }
+}
