@@ -4,7 +4,9 @@
 
 pub mod backup;
 mod error;
+mod merged_requests;
 mod metrics;
+mod postgres;
 mod record_store;
 pub mod rocks;
 #[cfg(feature = "testing")]
@@ -12,6 +14,7 @@ pub mod testing;
 
 pub use error::StoreError;
 pub use metrics::{SYNC_DURATION_BOUNDS_SECONDS, StoreMetrics};
+pub use postgres::{ConnectError, PostgresConfig, PostgresStore};
 pub use record_store::{
     Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordStore,
     validate_entries, validate_keys,

@@ -9,20 +9,25 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
+
 use self::file::{BackupReader, BackupWriter};
 use crate::rocks::checkpoint::StoreView;
 use crate::rocks::directory::{create_directory, sync_path};
 use crate::rocks::{Database, Durability};
-use crate::{OpenError, RocksConfig, StoreError};
+use crate::{Entry, OpenError, RecordStore, RocksConfig, StoreError};
 
 const BUFFER_BYTES: usize = 1 << 20;
+const IMPORT_BATCH_ENTRIES: usize = 1024;
 
-/// A failed backup or restore. It leaves nothing at its output path.
+/// A failed backup or restore.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum BackupError {
     #[error("{path} already exists and is never overwritten")]
     OutputExists { path: PathBuf },
+    #[error("the store already holds a different value for key {key:?}")]
+    Conflict { key: Bytes },
     #[error("{path}: {error}")]
     Io { path: PathBuf, error: io::Error },
     #[error(transparent)]
@@ -92,9 +97,7 @@ pub fn restore_backup(backup_file: &Path, store_directory: &Path) -> Result<u64,
 
 fn load_records(backup_file: &Path, directory: &Path) -> Result<u64, BackupError> {
     let convert_error = |error| BackupError::Io { path: backup_file.into(), error };
-    let input =
-        BufReader::with_capacity(BUFFER_BYTES, File::open(backup_file).map_err(convert_error)?);
-    let mut reader = BackupReader::new(input).map_err(convert_error)?;
+    let mut reader = open_backup(backup_file).map_err(convert_error)?;
     let database = Database::open(&RocksConfig::new(directory), &[])?;
     let mut batch = database.create_batch();
     let mut record_count = 0;
@@ -111,6 +114,45 @@ fn load_records(backup_file: &Path, directory: &Path) -> Result<u64, BackupError
     // Advances the watermark past the restored records.
     database.sync()?;
     Ok(record_count)
+}
+
+/// Inserts the records of `backup_file` into `store`, and returns the record count.
+///
+/// The whole file is verified before the first insert. An interrupted import can be repeated.
+/// File reads block the calling thread.
+pub async fn import_backup(
+    backup_file: &Path,
+    store: &dyn RecordStore,
+) -> Result<u64, BackupError> {
+    let convert_error = |error| BackupError::Io { path: backup_file.into(), error };
+    let mut reader = open_backup(backup_file).map_err(convert_error)?;
+    let mut record_count = 0;
+    while reader.read_record().map_err(convert_error)?.is_some() {
+        record_count += 1;
+    }
+
+    let mut reader = open_backup(backup_file).map_err(convert_error)?;
+    let mut entries = Vec::new();
+    while let Some(entry) = reader.read_record().map_err(convert_error)? {
+        entries.push(entry);
+        if entries.len() == IMPORT_BATCH_ENTRIES {
+            import_entries(std::mem::take(&mut entries), store).await?;
+        }
+    }
+    import_entries(entries, store).await?;
+    Ok(record_count)
+}
+
+async fn import_entries(entries: Vec<Entry>, store: &dyn RecordStore) -> Result<(), BackupError> {
+    let stored_values = store.insert_if_absent(entries.clone()).await?;
+    match entries.into_iter().zip(stored_values).find(|(entry, value)| entry.value != value) {
+        Some((entry, _)) => Err(BackupError::Conflict { key: entry.key }),
+        None => Ok(()),
+    }
+}
+
+fn open_backup(backup_file: &Path) -> io::Result<BackupReader<BufReader<File>>> {
+    BackupReader::new(BufReader::with_capacity(BUFFER_BYTES, File::open(backup_file)?))
 }
 
 fn get_parent_directory(path: &Path) -> &Path {

@@ -10,13 +10,12 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
-use super::writer::{ReplySender, SharedState, WriteRequest, Writer};
+use super::writer::{SharedState, Writer};
 use super::{Database, OpenError, RocksConfig, read_records};
+use crate::merged_requests::{MAX_QUEUED_REQUESTS, ReplySender, WriteRequest};
 use crate::{
     Consistency, Entry, RecordStore, StoreError, StoreMetrics, validate_entries, validate_keys,
 };
-
-const MAX_QUEUED_REQUESTS: usize = 65_536;
 
 /// A [`RecordStore`] in a local directory.
 ///

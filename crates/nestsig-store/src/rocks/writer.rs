@@ -8,23 +8,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::oneshot;
 
 use super::directory::has_space_for_recovery;
 use super::watermark::read_watermark;
 use super::{Database, Durability, RocksConfig};
-use crate::{Entry, StoreError, StoreMetrics};
+use crate::merged_requests::{CommitGroup, WriteRequest};
+use crate::{StoreError, StoreMetrics};
 
-/// A group takes no further request once it has this many entries.
-const MAX_GROUP_ENTRIES: usize = 4096;
 const REOPEN_INTERVAL: Duration = Duration::from_millis(250);
-
-pub(super) type ReplySender<T> = oneshot::Sender<Result<Vec<T>, StoreError>>;
-
-pub(super) enum WriteRequest {
-    Insert(Vec<Entry>, ReplySender<Bytes>),
-    Erase(Vec<Entry>, ReplySender<Option<Bytes>>),
-}
 
 /// The state that the writer thread publishes.
 pub(super) struct SharedState {
@@ -32,55 +23,6 @@ pub(super) struct SharedState {
     pub(super) database: RwLock<Result<Arc<Database>, StoreError>>,
     pub(super) is_writable: AtomicBool,
     pub(super) metrics: Mutex<StoreMetrics>,
-}
-
-/// Requests of one kind, concatenated so that they share one batched lookup.
-#[derive(Default)]
-struct MergedRequests<T> {
-    entries: Vec<Entry>,
-    /// The entry count and the reply channel of each request.
-    replies: Vec<(usize, ReplySender<T>)>,
-}
-
-impl<T> MergedRequests<T> {
-    fn push(&mut self, entries: Vec<Entry>, reply: ReplySender<T>) {
-        self.replies.push((entries.len(), reply));
-        self.entries.extend(entries);
-    }
-
-    fn send_replies(self, result: Result<Vec<T>, StoreError>) {
-        let mut result = result.map(Vec::into_iter);
-        for (entry_count, reply) in self.replies {
-            // The caller may have dropped its future.
-            let _ = reply.send(match &mut result {
-                Ok(values) => Ok(values.take(entry_count).collect()),
-                Err(error) => Err(error.clone()),
-            });
-        }
-    }
-}
-
-/// The requests that share one sync. They are concurrent, so any order among them is linearizable.
-#[derive(Default)]
-struct CommitGroup {
-    inserts: MergedRequests<Bytes>,
-    erasures: MergedRequests<Option<Bytes>>,
-}
-
-impl CommitGroup {
-    fn collect_requests(requests: impl Iterator<Item = WriteRequest>) -> Self {
-        let mut group = Self::default();
-        for request in requests {
-            match request {
-                WriteRequest::Insert(entries, reply) => group.inserts.push(entries, reply),
-                WriteRequest::Erase(entries, reply) => group.erasures.push(entries, reply),
-            }
-            if group.inserts.entries.len() + group.erasures.entries.len() >= MAX_GROUP_ENTRIES {
-                break;
-            }
-        }
-        group
-    }
 }
 
 struct WriteFailure {
@@ -137,10 +79,8 @@ impl Writer {
     ) -> Result<(Vec<Bytes>, Vec<Option<Bytes>>), StoreError> {
         let database = self.state.database.read().clone()?;
         let mut batch = database.create_batch();
-        let values = (
-            batch.insert_if_absent(&group.inserts.entries)?,
-            batch.erase(&group.erasures.entries)?,
-        );
+        let values =
+            (batch.insert_if_absent(&group.inserts.inputs)?, batch.erase(&group.erasures.inputs)?);
         let record_count = batch.get_changed_record_count();
         if record_count == 0 {
             // Every visible value is already durable.

@@ -4,6 +4,8 @@
 mod backup;
 mod erasure;
 mod io_faults;
+mod postgres;
+mod postgres_server;
 mod recovery;
 mod rocks;
 mod support;

@@ -1,0 +1,112 @@
+//! Measures a record store with 200-byte random-key records. See `docs/storage.md`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, Subcommand, value_parser};
+use futures::{StreamExt, TryStreamExt};
+use nestsig_store::testing::{BenchmarkOptions, generate_entry, run_benchmark};
+use nestsig_store::{
+    Consistency, PostgresConfig, PostgresStore, RecordStore, RocksConfig, RocksStore,
+};
+
+#[derive(Parser)]
+struct Arguments {
+    /// The directory of a RocksDB store.
+    #[arg(long, conflicts_with = "postgres_url")]
+    directory: Option<PathBuf>,
+    /// The connection string of a PostgreSQL store.
+    #[arg(long)]
+    postgres_url: Option<String>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Send open-loop load: a local read and an insert for each new record.
+    Load {
+        /// Records per second.
+        #[arg(long, value_parser = value_parser!(u64).range(1..))]
+        rate: u64,
+        #[arg(long, default_value_t = 16, value_parser = value_parser!(u64).range(1..))]
+        batch_size: u64,
+        #[arg(long, default_value_t = 20)]
+        duration_s: u64,
+    },
+    /// Insert the first RECORD_COUNT records of a fixed sequence at the highest rate.
+    Fill { record_count: u64 },
+    /// Time single lookups of present and absent keys after `fill RECORD_COUNT`.
+    Lookup { record_count: u64 },
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let start_time = Instant::now();
+    let store: Arc<dyn RecordStore> = match arguments.directory {
+        Some(directory) => Arc::new(RocksStore::open(RocksConfig::new(directory))?),
+        None => {
+            let url = arguments.postgres_url.context("expected --directory or --postgres-url")?;
+            Arc::new(PostgresStore::connect(PostgresConfig::new(url)).await?)
+        }
+    };
+    println!("start-up: {:.0?}", start_time.elapsed());
+
+    match arguments.command {
+        Command::Load { rate, batch_size, duration_s } => {
+            let duration = Duration::from_secs(duration_s);
+            let options = BenchmarkOptions { records_per_second: rate, batch_size, duration };
+            println!("{}", run_benchmark(Arc::clone(&store), options).await);
+        }
+        Command::Fill { record_count } => fill_store(&*store, record_count).await?,
+        Command::Lookup { record_count } => measure_lookups(&*store, record_count).await?,
+    }
+    store.shutdown().await;
+    Ok(())
+}
+
+async fn fill_store(store: &dyn RecordStore, record_count: u64) -> Result<()> {
+    const BATCH_SIZE: u64 = 256;
+    const CONCURRENT_BATCHES: usize = 32;
+    const REPORT_INTERVAL_RECORDS: u64 = 10_000_000;
+
+    for first_index in (0..record_count).step_by(REPORT_INTERVAL_RECORDS as usize) {
+        let end_index = record_count.min(first_index + REPORT_INTERVAL_RECORDS);
+        let start_time = Instant::now();
+        futures::stream::iter((first_index..end_index).step_by(BATCH_SIZE as usize))
+            .map(|index| {
+                Ok((index..end_index.min(index + BATCH_SIZE)).map(generate_entry).collect())
+            })
+            .try_for_each_concurrent(CONCURRENT_BATCHES, async |entries| {
+                store.insert_if_absent(entries).await.map(drop)
+            })
+            .await?;
+        let rate = (end_index - first_index) as f64 / start_time.elapsed().as_secs_f64();
+        println!("records {first_index}..{end_index}: {rate:.0} records/s");
+    }
+    Ok(())
+}
+
+async fn measure_lookups(store: &dyn RecordStore, record_count: u64) -> Result<()> {
+    const LOOKUP_COUNT: usize = 100_000;
+
+    for (label, first_index) in [("present", 0), ("absent", record_count)] {
+        let mut latencies = Vec::with_capacity(LOOKUP_COUNT);
+        for lookup_index in 0..LOOKUP_COUNT as u64 {
+            let index = first_index + lookup_index * record_count / LOOKUP_COUNT as u64;
+            let entry = generate_entry(index);
+            let start_time = Instant::now();
+            let values = store.get(vec![entry.key], Consistency::Local).await?;
+            latencies.push(start_time.elapsed());
+            let expected = (index < record_count).then_some(entry.value);
+            ensure!(values == [expected], "record {index} has an unexpected value");
+        }
+        latencies.sort();
+        let [p50, p99] = [50, 99].map(|percentile| latencies[LOOKUP_COUNT * percentile / 100]);
+        println!("{label} keys: p50 {p50:.1?}, p99 {p99:.1?}");
+    }
+    Ok(())
+}

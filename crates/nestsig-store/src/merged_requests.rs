@@ -1,0 +1,71 @@
+//! Merging of queued calls, so that they share one lookup, statement or sync.
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+
+use crate::{Entry, StoreError};
+
+/// Capacity of a store's request queue.
+pub(crate) const MAX_QUEUED_REQUESTS: usize = 65_536;
+/// Merging stops once a group has this many keys.
+pub(crate) const MAX_MERGED_KEYS: usize = 4096;
+
+pub(crate) type ReplySender<Output> = oneshot::Sender<Result<Vec<Output>, StoreError>>;
+
+/// Calls of one method with their inputs concatenated.
+pub(crate) struct MergedRequests<Input, Output> {
+    pub(crate) inputs: Vec<Input>,
+    /// The input count and the reply channel of each call.
+    replies: Vec<(usize, ReplySender<Output>)>,
+}
+
+impl<Input, Output> MergedRequests<Input, Output> {
+    pub(crate) fn new() -> Self {
+        Self { inputs: Vec::new(), replies: Vec::new() }
+    }
+
+    pub(crate) fn push(&mut self, inputs: Vec<Input>, reply: ReplySender<Output>) {
+        self.replies.push((inputs.len(), reply));
+        self.inputs.extend(inputs);
+    }
+
+    /// Splits `result`, which has one output per input, among the calls.
+    pub(crate) fn send_replies(self, result: Result<Vec<Output>, StoreError>) {
+        let mut result = result.map(Vec::into_iter);
+        for (input_count, reply) in self.replies {
+            // The caller may have dropped its future.
+            let _ = reply.send(match &mut result {
+                Ok(outputs) => Ok(outputs.take(input_count).collect()),
+                Err(error) => Err(error.clone()),
+            });
+        }
+    }
+}
+
+pub(crate) enum WriteRequest {
+    Insert(Vec<Entry>, ReplySender<Bytes>),
+    Erase(Vec<Entry>, ReplySender<Option<Bytes>>),
+}
+
+/// Writes that were queued together. They are concurrent, so any order among them is linearizable.
+pub(crate) struct CommitGroup {
+    pub(crate) inserts: MergedRequests<Entry, Bytes>,
+    pub(crate) erasures: MergedRequests<Entry, Option<Bytes>>,
+}
+
+impl CommitGroup {
+    /// Consumes `requests` until the group is full.
+    pub(crate) fn collect_requests(requests: impl Iterator<Item = WriteRequest>) -> Self {
+        let mut group = Self { inserts: MergedRequests::new(), erasures: MergedRequests::new() };
+        for request in requests {
+            match request {
+                WriteRequest::Insert(entries, reply) => group.inserts.push(entries, reply),
+                WriteRequest::Erase(entries, reply) => group.erasures.push(entries, reply),
+            }
+            if group.inserts.inputs.len() + group.erasures.inputs.len() >= MAX_MERGED_KEYS {
+                break;
+            }
+        }
+        group
+    }
+}

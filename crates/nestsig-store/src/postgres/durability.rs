@@ -1,0 +1,37 @@
+//! The server settings under which a commit is durable.
+
+use tokio_postgres::Row;
+
+use super::ConnectError;
+
+pub(super) const SELECT_SETTINGS: &str = "
+    SELECT current_setting('fsync'), current_setting('synchronous_commit'),
+           current_setting('synchronous_standby_names') <> '', relpersistence = 'p'
+    FROM pg_class WHERE oid = 'nestsig_records'::regclass";
+
+/// The servers that have synced a commit when it is acknowledged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CommitScope {
+    Primary,
+    PrimaryAndStandbys,
+}
+
+/// Checks the result of [`SELECT_SETTINGS`].
+pub(super) fn check_settings(row: &Row) -> Result<CommitScope, ConnectError> {
+    let create_error = |setting, actual: &str, expected| {
+        Err(ConnectError::UnsafeSetting { setting, expected, actual: actual.into() })
+    };
+    let (fsync, synchronous_commit): (&str, &str) = (row.try_get(0)?, row.try_get(1)?);
+    let (has_standbys, is_table_logged): (bool, bool) = (row.try_get(2)?, row.try_get(3)?);
+    if fsync != "on" {
+        return create_error("fsync", fsync, "on");
+    }
+    if !is_table_logged {
+        return create_error("table nestsig_records", "UNLOGGED", "LOGGED");
+    }
+    match (synchronous_commit, has_standbys) {
+        ("on" | "remote_apply", true) => Ok(CommitScope::PrimaryAndStandbys),
+        ("on" | "remote_apply" | "remote_write" | "local", false) => Ok(CommitScope::Primary),
+        _ => create_error("synchronous_commit", synchronous_commit, "on or remote_apply"),
+    }
+}

@@ -1,0 +1,13 @@
+//! Records in a PostgreSQL table. Any number of coordinators may share one database.
+
+mod config;
+mod connect_error;
+mod connection;
+mod durability;
+mod pool;
+mod schema;
+mod store;
+
+pub use config::PostgresConfig;
+pub use connect_error::ConnectError;
+pub use store::PostgresStore;

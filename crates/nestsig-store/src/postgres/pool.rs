@@ -1,0 +1,163 @@
+//! A request queue served by workers that each keep one connection open.
+//!
+//! A pool that lends one connection per call could not merge the calls that wait for it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::ConnectError;
+use super::config::ConnectionParameters;
+use super::connection::{Connection, SchemaMode};
+use crate::merged_requests::MAX_QUEUED_REQUESTS;
+use crate::{StoreError, StoreMetrics};
+
+/// A connection that takes longer for one operation is replaced.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Requests that one worker executes together.
+pub(super) trait RequestGroup: Send + Sized + 'static {
+    type Request: Send;
+
+    /// Consumes `requests` until the group is full.
+    fn merge_requests(requests: impl Iterator<Item = Self::Request>) -> Self;
+
+    /// Executes and answers the requests. An error means that `connection` is unusable.
+    fn execute_requests(
+        self,
+        connection: &Connection,
+        metrics: &Mutex<StoreMetrics>,
+    ) -> impl Future<Output = Result<(), ConnectError>> + Send;
+
+    fn fail_requests(self, error: StoreError);
+}
+
+struct PoolHealth {
+    connected_count: usize,
+    last_error: StoreError,
+}
+
+pub(super) struct Pool<Group: RequestGroup> {
+    sender: mpsc::Sender<Group::Request>,
+    receiver: tokio::sync::Mutex<mpsc::Receiver<Group::Request>>,
+    health: Mutex<PoolHealth>,
+    pub(super) metrics: Mutex<StoreMetrics>,
+}
+
+impl<Group: RequestGroup> Pool<Group> {
+    /// The caller must start [`Self::run_worker`] `worker_count` times.
+    pub(super) fn new(worker_count: usize) -> Arc<Self> {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let health = PoolHealth { connected_count: worker_count, last_error: StoreError::ShutDown };
+        Arc::new(Self {
+            sender,
+            receiver: receiver.into(),
+            health: health.into(),
+            metrics: Mutex::default(),
+        })
+    }
+
+    /// Fails if the pool is closed or has no connection.
+    pub(super) fn check_health(&self) -> Result<(), StoreError> {
+        if self.sender.is_closed() {
+            return Err(StoreError::ShutDown);
+        }
+        let health = self.health.lock();
+        if health.connected_count == 0 { Err(health.last_error.clone()) } else { Ok(()) }
+    }
+
+    pub(super) fn submit_request(&self, request: Group::Request) -> Result<(), StoreError> {
+        self.check_health()?;
+        self.sender.try_send(request).map_err(|error| match error {
+            mpsc::error::TrySendError::Full(_) => {
+                StoreError::QueueFull { limit: MAX_QUEUED_REQUESTS }
+            }
+            mpsc::error::TrySendError::Closed(_) => StoreError::ShutDown,
+        })
+    }
+
+    /// Rejects new requests and drops the queued ones. The workers must have stopped.
+    pub(super) async fn close_queue(&self) {
+        let mut receiver = self.receiver.lock().await;
+        receiver.close();
+        while receiver.recv().await.is_some() {}
+    }
+
+    /// Serves requests on `connection` and its replacements until the task is aborted.
+    pub(super) async fn run_worker(
+        self: Arc<Self>,
+        mut connection: Connection,
+        parameters: Arc<ConnectionParameters>,
+    ) {
+        loop {
+            let Err(error) = self.serve_requests(connection).await;
+            self.record_error(error, 1);
+            connection = loop {
+                self.fail_queued_requests_if_disconnected();
+                match apply_timeout(Connection::connect(&parameters, SchemaMode::RequireExisting))
+                    .await
+                {
+                    Ok(connection) => break connection,
+                    Err(error) => self.record_error(error, 0),
+                }
+                tokio::time::sleep(RECONNECT_INTERVAL).await;
+            };
+            self.health.lock().connected_count += 1;
+        }
+    }
+
+    async fn serve_requests(&self, mut connection: Connection) -> Result<Infallible, ConnectError> {
+        loop {
+            tokio::select! {
+                biased;
+                () = connection.wait_until_closed() => {
+                    return Err(ConnectError::Server("connection closed".into()));
+                }
+                Some(group) = self.receive_group() => {
+                    group.execute_requests(&connection, &self.metrics).await?;
+                }
+                () = tokio::time::sleep(IDLE_CHECK_INTERVAL) => {
+                    apply_timeout(connection.check_durability()).await?;
+                }
+            }
+        }
+    }
+
+    async fn receive_group(&self) -> Option<Group> {
+        let mut receiver = self.receiver.lock().await;
+        let first_request = receiver.recv().await?;
+        let queued_requests = std::iter::from_fn(|| receiver.try_recv().ok());
+        Some(Group::merge_requests(std::iter::once(first_request).chain(queued_requests)))
+    }
+
+    fn record_error(&self, error: ConnectError, lost_connection_count: usize) {
+        let error = StoreError::from(error);
+        let mut health = self.health.lock();
+        if lost_connection_count > 0 || error != health.last_error {
+            tracing::warn!(%error, "reconnecting to PostgreSQL");
+        }
+        health.connected_count -= lost_connection_count;
+        health.last_error = error;
+    }
+
+    fn fail_queued_requests_if_disconnected(&self) {
+        if let (Err(error), Ok(mut receiver)) = (self.check_health(), self.receiver.try_lock()) {
+            while let Ok(request) = receiver.try_recv() {
+                Group::merge_requests(std::iter::once(request)).fail_requests(error.clone());
+            }
+        }
+    }
+}
+
+pub(super) async fn apply_timeout<T>(
+    operation: impl Future<Output = Result<T, ConnectError>>,
+) -> Result<T, ConnectError> {
+    tokio::time::timeout(OPERATION_TIMEOUT, operation)
+        .await
+        .map_err(|_| ConnectError::Timeout(OPERATION_TIMEOUT))?
+}

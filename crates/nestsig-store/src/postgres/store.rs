@@ -1,0 +1,193 @@
+//! The [`RecordStore`] on PostgreSQL.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+use super::config::ConnectionParameters;
+use super::connection::{Connection, SchemaMode};
+use super::pool::{Pool, RequestGroup, apply_timeout};
+use super::{ConnectError, PostgresConfig};
+use crate::merged_requests::{
+    CommitGroup, MAX_MERGED_KEYS, MergedRequests, ReplySender, WriteRequest,
+};
+use crate::{
+    Consistency, Entry, RecordStore, StoreError, StoreMetrics, validate_entries, validate_keys,
+};
+
+type ReadGroup = MergedRequests<Bytes, Option<Bytes>>;
+
+/// A [`RecordStore`] in a PostgreSQL database. It reconnects after errors.
+pub struct PostgresStore {
+    /// Reads have their own connections, so that they do not wait for commits.
+    read_pool: Arc<Pool<ReadGroup>>,
+    write_pool: Arc<Pool<CommitGroup>>,
+    workers: Mutex<JoinSet<()>>,
+}
+
+impl PostgresStore {
+    /// Connects, and creates the tables on first use.
+    ///
+    /// Fails if the server is unreachable or would acknowledge unsynced commits.
+    pub async fn connect(config: PostgresConfig) -> Result<Self, ConnectError> {
+        let parameters = Arc::new(ConnectionParameters::try_from(&config)?);
+        let reader_count = config.connection_count / 2;
+        let read_pool = Pool::new(reader_count);
+        let write_pool = Pool::new(config.connection_count - reader_count);
+        let mut workers = JoinSet::new();
+        for index in 0..config.connection_count {
+            let connection =
+                apply_timeout(Connection::connect(&parameters, SchemaMode::CreateIfMissing))
+                    .await?;
+            let parameters = Arc::clone(&parameters);
+            if index < reader_count {
+                workers.spawn(Arc::clone(&read_pool).run_worker(connection, parameters));
+            } else {
+                workers.spawn(Arc::clone(&write_pool).run_worker(connection, parameters));
+            }
+        }
+        Ok(Self { read_pool, write_pool, workers: Mutex::new(workers) })
+    }
+}
+
+async fn call_pool<Group: RequestGroup, Output>(
+    pool: &Pool<Group>,
+    create_request: impl FnOnce(ReplySender<Output>) -> Group::Request,
+) -> Result<Vec<Output>, StoreError> {
+    let (reply_sender, reply_receiver) = oneshot::channel();
+    pool.submit_request(create_request(reply_sender))?;
+    reply_receiver.await.map_err(|_| StoreError::ShutDown)?
+}
+
+#[async_trait]
+impl RecordStore for PostgresStore {
+    async fn get(
+        &self,
+        keys: Vec<Bytes>,
+        _consistency: Consistency,
+    ) -> Result<Vec<Option<Bytes>>, StoreError> {
+        validate_keys(&keys)?;
+        call_pool(&self.read_pool, |reply| (keys, reply)).await
+    }
+
+    async fn insert_if_absent(&self, entries: Vec<Entry>) -> Result<Vec<Bytes>, StoreError> {
+        validate_entries(&entries)?;
+        call_pool(&self.write_pool, |reply| WriteRequest::Insert(entries, reply)).await
+    }
+
+    async fn erase(&self, entries: Vec<Entry>) -> Result<Vec<Option<Bytes>>, StoreError> {
+        validate_entries(&entries)?;
+        call_pool(&self.write_pool, |reply| WriteRequest::Erase(entries, reply)).await
+    }
+
+    fn is_ready(&self) -> bool {
+        self.read_pool.check_health().is_ok() && self.write_pool.check_health().is_ok()
+    }
+
+    fn get_metrics(&self) -> StoreMetrics {
+        self.write_pool.metrics.lock().clone()
+    }
+
+    async fn shutdown(&self) {
+        let mut workers = std::mem::take(&mut *self.workers.lock());
+        workers.shutdown().await;
+        self.read_pool.close_queue().await;
+        self.write_pool.close_queue().await;
+    }
+}
+
+impl RequestGroup for ReadGroup {
+    type Request = (Vec<Bytes>, ReplySender<Option<Bytes>>);
+
+    fn merge_requests(requests: impl Iterator<Item = Self::Request>) -> Self {
+        let mut group = Self::new();
+        for (keys, reply) in requests {
+            group.push(keys, reply);
+            if group.inputs.len() >= MAX_MERGED_KEYS {
+                break;
+            }
+        }
+        group
+    }
+
+    async fn execute_requests(
+        self,
+        connection: &Connection,
+        _metrics: &Mutex<StoreMetrics>,
+    ) -> Result<(), ConnectError> {
+        let result = apply_timeout(connection.get_records(&self.inputs)).await;
+        send_result(self, result)
+    }
+
+    fn fail_requests(self, error: StoreError) {
+        self.send_replies(Err(error));
+    }
+}
+
+impl RequestGroup for CommitGroup {
+    type Request = WriteRequest;
+
+    fn merge_requests(requests: impl Iterator<Item = WriteRequest>) -> Self {
+        Self::collect_requests(requests)
+    }
+
+    async fn execute_requests(
+        self,
+        connection: &Connection,
+        metrics: &Mutex<StoreMetrics>,
+    ) -> Result<(), ConnectError> {
+        let Self { inserts, erasures } = self;
+        let result =
+            commit_entries(&inserts.inputs, |entries| connection.insert_records(entries), metrics)
+                .await;
+        if let Err(error) = send_result(inserts, result) {
+            return send_result(erasures, Err(error));
+        }
+        let result =
+            commit_entries(&erasures.inputs, |entries| connection.erase_records(entries), metrics)
+                .await;
+        send_result(erasures, result)
+    }
+
+    fn fail_requests(self, error: StoreError) {
+        self.inserts.send_replies(Err(error.clone()));
+        self.erasures.send_replies(Err(error));
+    }
+}
+
+/// Calls `write_entries` with a timeout unless `entries` is empty, and updates `metrics`.
+async fn commit_entries<'entries, Output, Write>(
+    entries: &'entries [Entry],
+    write_entries: impl FnOnce(&'entries [Entry]) -> Write,
+    metrics: &Mutex<StoreMetrics>,
+) -> Result<Vec<Output>, ConnectError>
+where
+    Write: Future<Output = Result<(Vec<Output>, usize), ConnectError>>,
+{
+    if entries.is_empty() {
+        return Ok(Vec::new());
+    }
+    let start_time = Instant::now();
+    let (values, row_count) = apply_timeout(write_entries(entries))
+        .await
+        .inspect_err(|_| metrics.lock().failed_sync_count += 1)?;
+    if row_count > 0 {
+        metrics.lock().record_sync(start_time.elapsed(), row_count);
+    }
+    Ok(values)
+}
+
+/// Answers `requests` with `result`, and returns its error.
+fn send_result<Input, Output>(
+    requests: MergedRequests<Input, Output>,
+    result: Result<Vec<Output>, ConnectError>,
+) -> Result<(), ConnectError> {
+    let status = result.as_ref().map(|_| ()).map_err(Clone::clone);
+    requests.send_replies(result.map_err(StoreError::from));
+    status
+}

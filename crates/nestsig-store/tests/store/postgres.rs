@@ -1,0 +1,257 @@
+//! The PostgreSQL store against real servers.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nestsig_store::backup::{BackupError, create_backup, import_backup};
+use nestsig_store::testing::{generate_entry, run_conformance_suite};
+use nestsig_store::{Consistency, Entry, PostgresConfig, PostgresStore, RecordStore};
+
+use crate::postgres_server::PostgresServer;
+use crate::support::{
+    assert_records_present, erase_record, insert_records, is_value_on_disk, open_store, wait_until,
+};
+
+async fn connect_store(server: &PostgresServer) -> Arc<PostgresStore> {
+    Arc::new(PostgresStore::connect(server.get_config()).await.unwrap())
+}
+
+async fn assert_connect_fails(config: PostgresConfig, expected_message: &str) {
+    let message = PostgresStore::connect(config).await.err().unwrap().to_string();
+    assert!(message.contains(expected_message), "{message}");
+}
+
+async fn change_setting(server: &PostgresServer, name: &str, value: &str) {
+    server.append_setting(&format!("{name} = '{value}'"));
+    server.execute_sql("SELECT pg_reload_conf()");
+    wait_until("the setting is loaded", || server.execute_sql(&format!("SHOW {name}")) == value)
+        .await;
+}
+
+/// With one connection per pool, `is_ready` after an outage implies that no stale one remains.
+async fn connect_minimal_store(config: PostgresConfig) -> PostgresStore {
+    PostgresStore::connect(PostgresConfig { connection_count: 2, ..config }).await.unwrap()
+}
+
+async fn assert_store_unavailable(store: &PostgresStore) {
+    // The second iteration ends only after each worker has registered the loss of its connection.
+    for _ in 0..2 {
+        assert!(store.insert_if_absent(vec![generate_entry(0)]).await.is_err());
+        assert!(store.get(vec![generate_entry(0).key], Consistency::Local).await.is_err());
+    }
+    assert!(!store.is_ready());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn passes_conformance_suite() {
+    let server = PostgresServer::start_primary().await;
+    run_conformance_suite(connect_store(&server).await).await;
+}
+
+#[tokio::test]
+async fn stores_that_share_a_database_agree() {
+    let server = PostgresServer::start_primary().await;
+    server.execute_sql("ALTER ROLE nestsig SET default_transaction_isolation = serializable");
+    let (first_store, second_store) = tokio::join!(connect_store(&server), connect_store(&server));
+    for round in 0..10 {
+        let keys: Vec<Bytes> = (0..500).map(|index| format!("{round}-{index}").into()).collect();
+        let first_entries: Vec<_> =
+            keys.iter().map(|key| Entry::new(key.clone(), "first")).collect();
+        let second_entries: Vec<_> =
+            keys.iter().rev().map(|key| Entry::new(key.clone(), "second")).collect();
+        let (first_values, second_values) = tokio::try_join!(
+            first_store.insert_if_absent(first_entries.clone()),
+            second_store.insert_if_absent(second_entries.clone()),
+        )
+        .unwrap();
+        assert!(first_values.iter().eq(second_values.iter().rev()));
+        // Opposite key orders must not deadlock.
+        tokio::try_join!(first_store.erase(first_entries), second_store.erase(second_entries))
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+async fn refuses_settings_that_acknowledge_unsynced_commits() {
+    let server = PostgresServer::start_primary().await;
+    connect_store(&server).await.shutdown().await;
+
+    server.execute_sql("ALTER TABLE nestsig_records SET UNLOGGED");
+    assert_connect_fails(server.get_config(), "nestsig_records is UNLOGGED").await;
+    server.execute_sql("ALTER TABLE nestsig_records SET LOGGED");
+
+    server.execute_sql("ALTER ROLE nestsig SET synchronous_commit = off");
+    assert_connect_fails(server.get_config(), "synchronous_commit is off").await;
+    server.execute_sql("ALTER ROLE nestsig RESET synchronous_commit");
+
+    change_setting(&server, "synchronous_standby_names", "*").await;
+    for value in ["local", "remote_write"] {
+        change_setting(&server, "synchronous_commit", value).await;
+        assert_connect_fails(server.get_config(), &format!("synchronous_commit is {value}")).await;
+    }
+}
+
+#[tokio::test]
+async fn fails_while_a_reload_has_disabled_syncs() {
+    let server = PostgresServer::start_primary().await;
+    let store = connect_minimal_store(server.get_config()).await;
+    for (index, name) in [(0, "fsync"), (1, "synchronous_commit")] {
+        change_setting(&server, name, "off").await;
+        let error = store.insert_if_absent(vec![generate_entry(index)]).await.unwrap_err();
+        assert!(error.to_string().contains(&format!("{name} is off")), "{error}");
+        assert_connect_fails(server.get_config(), &format!("{name} is off")).await;
+        let count_query = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'nestsig' \
+                           AND backend_start < pg_conf_load_time()";
+        wait_until("the store has disconnected", || server.execute_sql(count_query) == "0").await;
+        assert_store_unavailable(&store).await;
+
+        change_setting(&server, name, "on").await;
+        wait_until("the store is ready", || store.is_ready()).await;
+        insert_records(&store, index..index + 1).await;
+    }
+}
+
+#[tokio::test]
+async fn refuses_unknown_schema_version() {
+    let server = PostgresServer::start_primary().await;
+    server.execute_sql("CREATE TABLE nestsig_schema AS SELECT 2 AS version");
+    assert_connect_fails(server.get_config(), "version 2, expected 1").await;
+}
+
+#[tokio::test]
+async fn reconnects_after_server_crash() {
+    let mut server = PostgresServer::start_primary().await;
+    let store = connect_minimal_store(server.get_config()).await;
+    insert_records(&store, 0..100).await;
+
+    server.crash_process();
+    assert_store_unavailable(&store).await;
+
+    server.start_process().await;
+    wait_until("the store is ready", || store.is_ready()).await;
+    insert_records(&store, 100..200).await;
+    assert_records_present(&store, 0..200).await;
+}
+
+#[tokio::test]
+async fn fails_over_to_promoted_synchronous_standby() {
+    let mut primary = PostgresServer::start_primary().await;
+    let mut standby = primary.create_standby();
+    standby.start_process().await;
+    change_setting(&primary, "synchronous_standby_names", "*").await;
+    let state_query = "SELECT sync_state FROM pg_stat_replication";
+    wait_until("the standby is synchronous", || primary.execute_sql(state_query) == "sync").await;
+    let mut config = primary.get_config();
+    config.url += &format!(" host={}", standby.get_socket_directory().display());
+    let store = connect_minimal_store(config).await;
+    insert_records(&store, 0..100).await;
+
+    primary.crash_process();
+    assert_store_unavailable(&store).await;
+
+    standby.execute_sql("SELECT pg_promote()");
+    wait_until("the store is ready", || store.is_ready()).await;
+    insert_records(&store, 100..200).await;
+    assert_records_present(&store, 0..200).await;
+}
+
+#[tokio::test]
+async fn record_that_standby_lacks_is_neither_acknowledged_nor_read() {
+    const CANCEL_STANDBY_WAIT: &str =
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    let mut server = PostgresServer::start_primary().await;
+    connect_store(&server).await.shutdown().await;
+    // Unlike a reload, a restart guarantees that the checkpointer has applied the setting.
+    server.append_setting("synchronous_standby_names = 'absent'");
+    server.crash_process();
+    server.start_process().await;
+    let store = connect_store(&server).await;
+    let cancel_wait =
+        || wait_until("a commit waits", || server.execute_sql(CANCEL_STANDBY_WAIT) == "t");
+
+    let (result, ()) = tokio::join!(store.insert_if_absent(vec![generate_entry(0)]), cancel_wait());
+    assert!(result.is_err());
+    let count_query = "SELECT count(*) FROM nestsig_records";
+    wait_until("the row is visible", || server.execute_sql(count_query) == "1").await;
+
+    let keys = vec![generate_entry(0).key];
+    let (result, ()) = tokio::join!(store.get(keys, Consistency::Local), cancel_wait());
+    assert!(result.is_err());
+}
+
+#[tokio::test]
+async fn tls_verifies_issuer_and_host_name() {
+    let generate_identity = || rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let identity = generate_identity();
+    let mut server = PostgresServer::create_primary();
+    let certificate = server.append_to_file("server.crt", &identity.cert.pem());
+    let other_certificate = server.append_to_file("other.crt", &generate_identity().cert.pem());
+    server.append_to_file("server.key", &identity.signing_key.serialize_pem());
+    server.append_setting("ssl = on\nlisten_addresses = '127.0.0.1'");
+    // Another process can bind the free port before the server does.
+    for attempt in 1.. {
+        server.port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        if server.try_start_process().await {
+            break;
+        }
+        assert!(attempt < 10, "postgres exited during start-up");
+    }
+    let create_config = |host: &str, ca_certificate: &std::path::Path| PostgresConfig {
+        ca_certificate: Some(ca_certificate.into()),
+        ..PostgresConfig::new(format!(
+            "postgresql://nestsig@{host}:{}/postgres?hostaddr=127.0.0.1",
+            server.port
+        ))
+    };
+
+    let store = PostgresStore::connect(create_config("localhost", &certificate)).await.unwrap();
+    insert_records(&store, 0..10).await;
+    assert_records_present(&store, 0..10).await;
+    assert_eq!(server.execute_sql("SELECT count(*) FROM pg_stat_ssl WHERE ssl"), "8");
+
+    assert_connect_fails(
+        create_config("localhost", &other_certificate),
+        "invalid peer certificate",
+    )
+    .await;
+    assert_connect_fails(create_config("127.0.0.1", &certificate), "not valid for name").await;
+    change_setting(&server, "ssl", "off").await;
+    assert_connect_fails(create_config("localhost", &certificate), "does not support TLS").await;
+}
+
+#[tokio::test]
+async fn vacuum_full_removes_erased_value_from_table_files() {
+    let server = PostgresServer::start_primary().await;
+    let store = connect_store(&server).await;
+    insert_records(&*store, 0..10).await;
+    server.execute_sql("ANALYZE nestsig_records");
+    erase_record(&*store, 0).await;
+    server.execute_sql("CHECKPOINT");
+    let database_id = server.execute_sql("SELECT oid FROM pg_database WHERE datname = 'postgres'");
+    let directory = server.get_socket_directory().join("data/base").join(database_id);
+    assert!(is_value_on_disk(&directory, 0));
+
+    server.execute_sql("VACUUM FULL nestsig_records");
+    server.execute_sql("CHECKPOINT");
+    assert!(!is_value_on_disk(&directory, 0));
+    assert!(is_value_on_disk(&directory, 1));
+}
+
+#[tokio::test]
+async fn import_is_repeatable_and_never_overwrites() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, backup_file] = ["source", "backup"].map(|name| directory.path().join(name));
+    insert_records(&open_store(&source), 0..3000).await;
+    create_backup(&source, &backup_file).unwrap();
+    let server = PostgresServer::start_primary().await;
+    let store = connect_store(&server).await;
+
+    for _ in 0..2 {
+        assert_eq!(import_backup(&backup_file, &*store).await.unwrap(), 3000);
+        assert_records_present(&*store, 0..3000).await;
+    }
+    erase_record(&*store, 0).await;
+    let result = import_backup(&backup_file, &*store).await;
+    assert!(matches!(result, Err(BackupError::Conflict { key }) if key == generate_entry(0).key));
+}
