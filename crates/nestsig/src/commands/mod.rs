@@ -5,6 +5,7 @@ mod client;
 mod completions;
 mod config;
 mod dev;
+mod store;
 
 /// The top-level commands.
 #[derive(clap::Subcommand)]
@@ -26,6 +27,8 @@ pub(crate) enum Command {
     Dev(dev::Command),
     /// Print a completion script for a shell.
     Completions(completions::Arguments),
+    /// Back up or restore the record store.
+    Store(store::Arguments),
 }
 
 impl Command {
@@ -42,6 +45,7 @@ impl Command {
             Self::Config(command) => config::run(command),
             Self::Dev(command) => dev::run(command),
             Self::Completions(arguments) => completions::run(arguments),
+            Self::Store(arguments) => store::run(arguments),
         }
     }
 }

@@ -1,0 +1,86 @@
+//! `nestsig store`: backup and restore of the record store.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use nestsig_config::files::read_secret_text;
+use nestsig_store::backup::{create_backup, import_backup, restore_backup};
+use nestsig_store::{PostgresConfig, PostgresStore};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: StoreCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum StoreCommand {
+    /// Write the records of a running or stopped coordinator to a new file.
+    Backup(BackupArguments),
+    /// Create a store from a backup. Sessions recorded after the backup are lost.
+    Restore(RestoreArguments),
+}
+
+#[derive(clap::Args)]
+struct BackupArguments {
+    /// The `store.directory` of a coordinator on this machine.
+    #[arg(long)]
+    directory: PathBuf,
+    /// The backup file to create. It must not exist.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("destination").required(true))]
+struct RestoreArguments {
+    /// The backup file.
+    #[arg(long, value_name = "FILE")]
+    input: PathBuf,
+    /// The store directory to create. It must be missing or empty.
+    #[arg(long, group = "destination")]
+    directory: Option<PathBuf>,
+    /// A private file with the connection string of the PostgreSQL database to insert into.
+    #[arg(long, value_name = "FILE", group = "destination")]
+    postgres_url_file: Option<PathBuf>,
+    /// The PEM file of the CA that issued the PostgreSQL server's certificate.
+    #[arg(long, value_name = "FILE", conflicts_with = "directory")]
+    postgres_ca_certificate: Option<PathBuf>,
+}
+
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    match arguments.command {
+        StoreCommand::Backup(arguments) => run_backup(&arguments),
+        StoreCommand::Restore(arguments) => run_restore(arguments),
+    }
+}
+
+fn run_backup(arguments: &BackupArguments) -> Result<()> {
+    let record_count = create_backup(&arguments.directory, &arguments.output)?;
+    println!("Wrote {record_count} records to {}.", arguments.output.display());
+    Ok(())
+}
+
+fn run_restore(arguments: RestoreArguments) -> Result<()> {
+    let record_count = match arguments.directory {
+        Some(directory) => restore_backup(&arguments.input, &directory)?,
+        None => {
+            let url_file = arguments.postgres_url_file.context("--postgres-url-file is missing")?;
+            let mut config = PostgresConfig::new(read_secret_text(&url_file)?.as_str());
+            config.ca_certificate = arguments.postgres_ca_certificate;
+            import_into_postgres(&arguments.input, config)?
+        }
+    };
+    println!("Restored {record_count} records.");
+    eprintln!(
+        "warning: an ID recorded after the backup can be signed again, and a result erased after \
+         the backup is readable again"
+    );
+    Ok(())
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn import_into_postgres(backup_file: &Path, config: PostgresConfig) -> Result<u64> {
+    let store = PostgresStore::connect(config).await?;
+    Ok(import_backup(backup_file, &store).await?)
+}
