@@ -1,0 +1,190 @@
+//! The loop that feeds a machine its inputs and executes its actions.
+
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use nestsig_node::machine::{Action, Metric, StateMachine};
+use nestsig_tls::{Credentials, Listener};
+use tokio::sync::mpsc;
+
+use crate::error::{Result, describe_failure};
+use crate::handle::Command;
+use crate::jobs::JobScheduler;
+use crate::network::Network;
+use crate::timer::Timer;
+use crate::{AccessPolicy, Handle, WorkerPool};
+
+/// A draining node waits at least this long, for requests that were sent before its notice arrived.
+const MIN_DRAIN_DURATION: Duration = Duration::from_millis(200);
+/// A draining node stops after this long even if requests are in progress.
+pub const MAX_DRAIN_DURATION: Duration = Duration::from_secs(3);
+const MAX_COMMANDS_PER_STEP: usize = 4096;
+
+/// What a driver needs besides its machine.
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// The TLS credentials, which also give the node's name.
+    pub credentials: Credentials,
+    /// The address on which to accept links.
+    pub listen: Option<SocketAddr>,
+    /// Who may be at the other end of a link.
+    pub access_policy: AccessPolicy,
+    /// The threads for jobs.
+    pub workers: WorkerPool,
+}
+
+type EffectHandler<M> = Box<dyn FnMut(<M as StateMachine>::Effect, &Handle<M>) + Send>;
+
+pub(crate) struct Driver<M: StateMachine> {
+    pub(crate) machine: M,
+    pub(crate) network: Network,
+    pub(crate) handle: Handle<M>,
+    #[cfg(feature = "fault-injection")]
+    pub(crate) injector: crate::fault::Injector,
+    jobs: JobScheduler<M>,
+    timer: Timer,
+    perform_effect: EffectHandler<M>,
+    drain_start: Option<Instant>,
+    span: tracing::Span,
+    /// Dropped last, so that a machine's secrets are erased before [`Handle::shut_down`] returns.
+    commands: mpsc::UnboundedReceiver<Command<M>>,
+}
+
+impl<M: StateMachine> Driver<M> {
+    pub(crate) fn new(
+        machine: M,
+        options: NodeOptions,
+        perform_effect: EffectHandler<M>,
+    ) -> Result<Self> {
+        let NodeOptions { credentials, listen, access_policy, workers } = options;
+        let name = credentials.get_identity().name;
+        let span = tracing::error_span!("node", name = &*name);
+        let listener = listen.map(|address| Listener::bind(address, &credentials)).transpose()?;
+        let listen_address = listener.as_ref().map(Listener::get_local_address);
+        let (sender, commands) = mpsc::unbounded_channel();
+        let handle = Handle { name, listen_address, commands: sender };
+        Ok(Self {
+            machine,
+            network: span.in_scope(|| Network::new(credentials, listener, access_policy)),
+            #[cfg(feature = "fault-injection")]
+            injector: crate::fault::Injector::new(&handle.name)?,
+            jobs: JobScheduler::new(workers, handle.clone()),
+            handle,
+            timer: Timer::new().map_err(describe_failure("create a timer"))?,
+            perform_effect,
+            drain_start: None,
+            span,
+            commands,
+        })
+    }
+
+    pub(crate) async fn run(mut self) {
+        let span = self.span.clone();
+        tracing::Instrument::instrument(self.run_until_drained(), span).await;
+    }
+
+    async fn run_until_drained(&mut self) {
+        let (mut commands, mut actions) = (Vec::new(), Vec::new());
+        loop {
+            let now = Instant::now();
+            self.deliver_inputs(now, &mut commands);
+            self.machine.advance(now, &mut actions);
+            #[cfg(feature = "fault-injection")]
+            self.injector.intercept_actions(now, &mut actions);
+            actions.drain(..).for_each(|action| self.execute_action(now, action));
+            // Frames reach the sockets before any job runs, so that peers work in parallel with it.
+            self.network.poll_scheduled_links();
+            if self.get_stop_time().is_some_and(|stop_time| stop_time <= now) {
+                break;
+            }
+            if let Some(update) = self.jobs.run_next(now) {
+                commands.push(Command::Update(update));
+                // Lets the runtime poll the sockets, so that what arrived meanwhile joins the batch.
+                tokio::task::yield_now().await;
+            }
+            tokio::task::consume_budget().await;
+            poll_fn(|context| self.poll_inputs(context, &mut commands)).await;
+        }
+        if !self.machine.is_idle() {
+            tracing::warn!("stopping with requests in progress after {MAX_DRAIN_DURATION:?}");
+        }
+        self.network.close_all_links().await;
+    }
+
+    fn poll_inputs(
+        &mut self,
+        context: &mut Context<'_>,
+        commands: &mut Vec<Command<M>>,
+    ) -> Poll<()> {
+        let _ = self.commands.poll_recv_many(context, commands, MAX_COMMANDS_PER_STEP);
+        if self.network.poll_events(context).is_ready() || !commands.is_empty() {
+            return Poll::Ready(());
+        }
+        let deadlines = [
+            self.machine.get_next_timeout(),
+            self.get_stop_time(),
+            #[cfg(feature = "fault-injection")]
+            self.injector.get_next_timeout(),
+        ];
+        let deadline = deadlines.into_iter().flatten().min();
+        deadline.map_or(Poll::Pending, |deadline| self.timer.poll_deadline(context, deadline))
+    }
+
+    fn deliver_inputs(&mut self, now: Instant, commands: &mut Vec<Command<M>>) {
+        for command in commands.drain(..) {
+            match command {
+                Command::Update(update) => update(&mut self.machine, now),
+                Command::Control(control) => control(self, now),
+            }
+        }
+        while let Some(event) = self.network.pop_event() {
+            #[cfg(feature = "fault-injection")]
+            self.injector.observe_event(&event);
+            self.machine.handle_event(now, event);
+        }
+    }
+
+    fn execute_action(&mut self, now: Instant, action: Action<M>) {
+        match action {
+            Action::Connect { peer, name, address } => self.network.add_peer(peer, name, address),
+            Action::Disconnect { peer } => self.network.remove_peer(peer),
+            Action::ResetOutbound { peer, reason } => self.network.reject_link(peer.into(), reason),
+            Action::CloseInbound { link, reason } => self.network.reject_link(link.into(), reason),
+            Action::SendInbound { link, frame } => self.network.send_frame(link.into(), frame),
+            Action::SendOutbound { peer, frame } => self.network.send_frame(peer.into(), frame),
+            Action::RunJob(job) => self.jobs.push(now, job),
+            Action::Effect(effect) => (self.perform_effect)(effect, &self.handle),
+        }
+    }
+
+    pub(crate) fn begin_shutdown(&mut self, now: Instant) {
+        if self.drain_start.is_none() {
+            self.drain_start = Some(now);
+            self.network.stop_accepting();
+            self.machine.begin_shutdown(now);
+        }
+    }
+
+    fn get_stop_time(&self) -> Option<Instant> {
+        let drain_start = self.drain_start?;
+        let is_idle = self.machine.is_idle();
+        #[cfg(feature = "fault-injection")]
+        let is_idle = is_idle && self.injector.get_next_timeout().is_none();
+        Some(drain_start + if is_idle { MIN_DRAIN_DURATION } else { MAX_DRAIN_DURATION })
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.drain_start.is_none() && self.machine.is_ready()
+    }
+
+    pub(crate) fn collect_metrics(&self) -> Vec<Metric> {
+        let help = "1 if the node can serve requests.";
+        let mut metrics = vec![Metric::new("ready", help, self.is_ready().into())];
+        self.machine.collect_metrics(&mut metrics);
+        self.network.collect_metrics(&mut metrics);
+        self.jobs.collect_metrics(&mut metrics);
+        metrics
+    }
+}

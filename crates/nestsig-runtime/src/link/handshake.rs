@@ -1,0 +1,71 @@
+//! Starts the call `nestsig.v1.Link/Open` on a TLS connection.
+
+use h2::{client, server};
+use http::header::{CONTENT_TYPE, TE};
+use http::{Request, Response};
+use nestsig_node::wire::FRAME_SPLIT_BYTES;
+use nestsig_tls::{ClientStream, ServerStream};
+use tonic::Status;
+use tonic::metadata::GRPC_CONTENT_TYPE;
+
+use super::{Connection, Link, LinkError, Receiver};
+
+const METHOD_PATH: &str = "/nestsig.v1.Link/Open";
+/// Carries 50 MB/s over a round trip of 80 ms, since `h2` returns credit at half the window.
+const WINDOW_BYTES: u32 = 8 * 1024 * 1024;
+/// An ordinary frame fits in one HTTP/2 DATA frame, so that it needs no reassembly.
+const MAX_DATA_FRAME_BYTES: u32 = 2 * FRAME_SPLIT_BYTES as u32;
+const MAX_HEADER_LIST_BYTES: u32 = 16 * 1024;
+
+impl Link {
+    /// Starts the call without waiting for the response headers, which some gRPC servers send only
+    /// with their first message.
+    pub(crate) async fn open(stream: ClientStream) -> Result<Self, LinkError> {
+        let (client, mut connection) = client::Builder::new()
+            .initial_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .max_frame_size(MAX_DATA_FRAME_BYTES)
+            .max_header_list_size(MAX_HEADER_LIST_BYTES)
+            .enable_push(false)
+            .handshake(stream)
+            .await?;
+        let request = Request::post(format!("https://nestsig.internal{METHOD_PATH}"))
+            .header(CONTENT_TYPE, GRPC_CONTENT_TYPE)
+            .header(TE, "trailers")
+            .body(())
+            .expect("the request is constant and valid");
+        let (response, sender) = client.ready().await?.send_request(request, false)?;
+        let pings = connection.ping_pong();
+        Ok(Self::new(Connection::Client(connection), pings, sender, Receiver::Headers(response)))
+    }
+
+    /// Waits for the client's call. With a `rejection`, answers with that status and fails.
+    pub(crate) async fn accept(
+        stream: ServerStream,
+        rejection: Option<Status>,
+    ) -> Result<Self, LinkError> {
+        let mut connection = server::Builder::new()
+            .initial_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .max_frame_size(MAX_DATA_FRAME_BYTES)
+            .max_header_list_size(MAX_HEADER_LIST_BYTES)
+            .max_concurrent_streams(1)
+            .handshake(stream)
+            .await?;
+        let (request, mut responder) = connection.accept().await.ok_or(LinkError::Ended)??;
+        let path = request.uri().path();
+        let rejection = rejection.or_else(|| {
+            (path != METHOD_PATH)
+                .then(|| Status::unimplemented(format!("expected {METHOD_PATH}, got {path:.100}")))
+        });
+        let mut response = Response::new(());
+        response.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
+        let sender = responder.send_response(response, false)?;
+        let (pings, receiver) = (connection.ping_pong(), Receiver::Body(request.into_body()));
+        let link = Self::new(Connection::Server(connection), pings, sender, receiver);
+        let Some(status) = rejection else { return Ok(link) };
+        let reason = status.message().to_owned();
+        link.close(status).await;
+        Err(LinkError::Rejected(reason))
+    }
+}

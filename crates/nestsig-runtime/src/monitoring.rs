@@ -1,0 +1,110 @@
+//! The plain HTTP endpoints `/metrics`, `/health` and `/ready` of a process.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use futures::future::try_join_all;
+use http::StatusCode;
+use nestsig_node::machine::{Metric, StateMachine};
+use tokio::net::TcpListener;
+
+use crate::driver::Driver;
+use crate::error::describe_failure;
+use crate::{Handle, metrics, process};
+
+/// A node whose I/O thread does not answer within this time is unhealthy.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A part of a process that is not a state machine, such as a record store.
+pub trait Dependency: Send + Sync + 'static {
+    /// Returns the name under which `/ready` reports it.
+    fn get_name(&self) -> &str;
+
+    /// Returns whether it can serve requests now.
+    fn is_ready(&self) -> bool;
+
+    /// Appends its metrics.
+    fn collect_metrics(&self, metrics: &mut Vec<Metric>);
+}
+
+/// What a process reports on.
+pub struct Monitor<M: StateMachine> {
+    /// The nodes of the process.
+    pub nodes: Vec<Handle<M>>,
+    /// What those nodes depend on.
+    pub dependencies: Vec<Box<dyn Dependency>>,
+}
+
+type Unavailable = (StatusCode, String);
+
+impl<M: StateMachine> Monitor<M> {
+    /// Serves the endpoints in a task of the current runtime, and returns the bound address.
+    pub async fn start_server(self: Arc<Self>, address: SocketAddr) -> crate::Result<SocketAddr> {
+        let describe = || describe_failure(format!("listen on {address}"));
+        let listener = TcpListener::bind(address).await.map_err(describe())?;
+        let local_address = listener.local_addr().map_err(describe())?;
+        let router = Router::new()
+            .route("/metrics", get(Self::get_metrics))
+            .route("/health", get(Self::get_health))
+            .route("/ready", get(Self::get_readiness));
+        #[cfg(feature = "fault-injection")]
+        let router = router.route("/faults/{node}", axum::routing::put(crate::fault::put_fault));
+        tokio::spawn(axum::serve(listener, router.with_state(self)).into_future());
+        Ok(local_address)
+    }
+
+    async fn get_metrics(
+        State(monitor): State<Arc<Self>>,
+    ) -> Result<impl IntoResponse, Unavailable> {
+        let mut samples = process::collect_metrics();
+        for (name, node_samples) in monitor.query_nodes(Driver::collect_metrics).await? {
+            samples.extend(node_samples.into_iter().map(|metric| metric.with_label("node", name)));
+        }
+        monitor.dependencies.iter().for_each(|dependency| dependency.collect_metrics(&mut samples));
+        Ok((
+            [(http::header::CONTENT_TYPE, metrics::CONTENT_TYPE)],
+            metrics::encode_metrics(&samples),
+        ))
+    }
+
+    async fn get_health(State(monitor): State<Arc<Self>>) -> Result<&'static str, Unavailable> {
+        monitor.query_nodes(|_| ()).await.map(|_| "healthy\n")
+    }
+
+    async fn get_readiness(State(monitor): State<Arc<Self>>) -> Result<&'static str, Unavailable> {
+        let mut states = monitor.query_nodes(Driver::is_ready).await?;
+        states.extend(monitor.dependencies.iter().map(|part| (part.get_name(), part.is_ready())));
+        let names: Vec<_> =
+            states.into_iter().filter_map(|(name, is_ready)| (!is_ready).then_some(name)).collect();
+        if names.is_empty() {
+            return Ok("ready\n");
+        }
+        Err((StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {}\n", names.join(", "))))
+    }
+
+    /// Returns each node's name with the result of `query`.
+    async fn query_nodes<T: Send + 'static>(
+        &self,
+        query: fn(&Driver<M>) -> T,
+    ) -> Result<Vec<(&str, T)>, Unavailable> {
+        let mut queries = Vec::new();
+        for node in &self.nodes {
+            queries.push(async move {
+                let (name, call) =
+                    (node.get_name(), node.call_driver(move |driver, _| query(driver)));
+                match tokio::time::timeout(RESPONSE_TIMEOUT, call).await {
+                    Ok(Some(result)) => Ok((name, result)),
+                    _ => {
+                        Err((StatusCode::SERVICE_UNAVAILABLE, format!("not responding: {name}\n")))
+                    }
+                }
+            });
+        }
+        try_join_all(queries).await
+    }
+}

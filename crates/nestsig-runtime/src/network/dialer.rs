@@ -1,0 +1,120 @@
+//! Keeps dialing one peer until a link opens.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nestsig_node::machine::PeerId;
+use nestsig_tls::{Credentials, Target};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use super::NewLink;
+use crate::link::{Link, LinkError};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(5);
+/// A refused connection costs microseconds, and usually means that the peer is restarting.
+const MAX_REFUSED_BACKOFF: Duration = Duration::from_millis(50);
+/// Other failures can cost both ends a handshake.
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// A link that ends sooner than this counts as a failed attempt.
+const STABLE_LINK_DURATION: Duration = Duration::from_secs(1);
+/// Shorter outages, such as a peer that starts slightly later, are not logged.
+const FIRST_WARNING_DELAY: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(super) struct Dialer {
+    peer: PeerId,
+    pub(super) name: Arc<str>,
+    pub(super) address: Arc<str>,
+    /// `None` while the access policy has no pin for the address.
+    pub(super) target: Option<Target>,
+    redial_delay: Duration,
+    opened_at: Option<Instant>,
+    task: Option<AbortOnDropHandle<()>>,
+}
+
+impl Dialer {
+    pub(super) fn new(
+        peer: PeerId,
+        name: Arc<str>,
+        address: Arc<str>,
+        target: Option<Target>,
+    ) -> Self {
+        Self {
+            peer,
+            name,
+            address,
+            target,
+            redial_delay: Duration::ZERO,
+            opened_at: None,
+            task: None,
+        }
+    }
+
+    /// Starts dialing, and cancels any earlier attempt.
+    pub(super) fn start_dialing(
+        &mut self,
+        credentials: &Credentials,
+        new_links: &mpsc::UnboundedSender<NewLink>,
+    ) {
+        self.redial_delay = match self.opened_at.take() {
+            Some(time) if time.elapsed() < STABLE_LINK_DURATION => {
+                double_backoff(self.redial_delay)
+            }
+            _ => Duration::ZERO,
+        };
+        let span = tracing::error_span!("dial", peer = &*self.name, address = &*self.address);
+        let Some(target) = self.target.clone() else {
+            tracing::error!(parent: &span, "not dialing an address that has no public key pin");
+            self.task = None;
+            return;
+        };
+        let (peer, delay) = (self.peer, self.redial_delay);
+        let (credentials, new_links) = (credentials.clone(), new_links.clone());
+        let dial = async move {
+            tokio::time::sleep(delay).await;
+            let link = dial_until_open(&credentials, &target).await;
+            let _ = new_links.send(NewLink::Outbound { peer, task_id: tokio::task::id(), link });
+        };
+        self.task = Some(AbortOnDropHandle::new(tokio::spawn(dial.instrument(span))));
+    }
+
+    /// Records that the task `task_id` opened a link. Returns false if that task was cancelled.
+    pub(super) fn finish_dialing(&mut self, task_id: tokio::task::Id) -> bool {
+        let is_current = self.task.take_if(|task| task.abort_handle().id() == task_id).is_some();
+        if is_current {
+            self.opened_at = Some(Instant::now());
+        }
+        is_current
+    }
+}
+
+async fn dial_until_open(credentials: &Credentials, target: &Target) -> Link {
+    let mut backoff = Duration::ZERO;
+    let mut next_warning_time = Instant::now() + FIRST_WARNING_DELAY;
+    loop {
+        let start = Instant::now();
+        let attempt = async { Link::open(nestsig_tls::connect(credentials, target).await?).await };
+        let error = match attempt.await {
+            Ok(link) => return link,
+            Err(error) => error,
+        };
+        if Instant::now() >= next_warning_time {
+            next_warning_time = Instant::now() + WARNING_INTERVAL;
+            tracing::warn!(%error, "cannot open a link");
+        }
+        backoff = double_backoff(backoff);
+        if let LinkError::Tls(nestsig_tls::Error::Io(error)) = error
+            && error.kind() == ErrorKind::ConnectionRefused
+        {
+            backoff = backoff.min(MAX_REFUSED_BACKOFF);
+        }
+        tokio::time::sleep_until((start + backoff).into()).await;
+    }
+}
+
+fn double_backoff(backoff: Duration) -> Duration {
+    (backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF)
+}

@@ -1,0 +1,342 @@
+//! All links of one node, as a queue of [`Event`]s.
+
+mod acceptor;
+mod access;
+mod dialer;
+mod schedule;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use nestsig_node::machine::{Event, LinkId, Metric, PeerId};
+use nestsig_tls::{Credentials, Listener};
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Interval, MissedTickBehavior};
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use tonic::Status;
+use tracing::Instrument;
+
+use crate::link::{KEEPALIVE_INTERVAL, Link, LinkError};
+pub use access::AccessPolicy;
+use dialer::Dialer;
+use schedule::{LinkWaker, Schedule};
+
+/// Each replica of a peer needs one link, and briefly two after a network failure.
+const MAX_INBOUND_LINKS_PER_NAME: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum LinkKey {
+    Inbound(LinkId),
+    Outbound(PeerId),
+}
+
+impl From<LinkId> for LinkKey {
+    fn from(link: LinkId) -> Self {
+        Self::Inbound(link)
+    }
+}
+
+impl From<PeerId> for LinkKey {
+    fn from(peer: PeerId) -> Self {
+        Self::Outbound(peer)
+    }
+}
+
+/// A link on its way from the task that performed its handshake.
+enum NewLink {
+    Inbound { peer_name: Arc<str>, link: Link },
+    Outbound { peer: PeerId, task_id: tokio::task::Id, link: Link },
+}
+
+struct OpenLink {
+    link: Link,
+    peer_name: Arc<str>,
+    waker: Arc<LinkWaker>,
+}
+
+#[derive(Default)]
+struct Traffic {
+    frame_count: u64,
+    byte_count: u64,
+}
+
+impl Traffic {
+    fn count_frame(&mut self, frame: &Bytes) {
+        self.frame_count += 1;
+        self.byte_count += frame.len() as u64;
+    }
+}
+
+pub(crate) struct Network {
+    credentials: Credentials,
+    policy: watch::Sender<AccessPolicy>,
+    acceptor: Option<AbortOnDropHandle<()>>,
+    dialers: FxHashMap<PeerId, Dialer>,
+    new_link_sender: mpsc::UnboundedSender<NewLink>,
+    new_link_receiver: mpsc::UnboundedReceiver<NewLink>,
+    links: FxHashMap<LinkKey, OpenLink>,
+    closing_links: TaskTracker,
+    last_link_id: LinkId,
+    schedule: Arc<Schedule>,
+    /// Empty between calls, and kept for its capacity.
+    scheduled_keys: Vec<LinkKey>,
+    keepalive: Interval,
+    events: VecDeque<Event>,
+    sent: Traffic,
+    received: Traffic,
+    closed_link_count: u64,
+}
+
+impl Network {
+    pub(crate) fn new(
+        credentials: Credentials,
+        listener: Option<Listener>,
+        policy: AccessPolicy,
+    ) -> Self {
+        let policy = watch::Sender::new(policy);
+        let (new_link_sender, new_link_receiver) = mpsc::unbounded_channel();
+        let acceptor = listener.map(|listener| {
+            let task =
+                acceptor::accept_links(listener, policy.subscribe(), new_link_sender.clone());
+            AbortOnDropHandle::new(tokio::spawn(task.in_current_span()))
+        });
+        let mut keepalive = tokio::time::interval(KEEPALIVE_INTERVAL);
+        keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self {
+            credentials,
+            policy,
+            acceptor,
+            dialers: FxHashMap::default(),
+            new_link_sender,
+            new_link_receiver,
+            links: FxHashMap::default(),
+            closing_links: TaskTracker::new(),
+            last_link_id: LinkId(0),
+            schedule: Arc::default(),
+            scheduled_keys: Vec::new(),
+            keepalive,
+            events: VecDeque::new(),
+            sent: Traffic::default(),
+            received: Traffic::default(),
+            closed_link_count: 0,
+        }
+    }
+
+    /// Performs the I/O that is possible now, and returns `Ready` if an event is queued.
+    pub(crate) fn poll_events(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        while let Poll::Ready(Some(new_link)) = self.new_link_receiver.poll_recv(context) {
+            self.admit_link(new_link);
+        }
+        while self.keepalive.poll_tick(context).is_ready() {
+            self.check_liveness();
+        }
+        self.schedule.register_driver(context.waker());
+        self.poll_scheduled_links();
+        if self.events.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    /// Writes the queued frames to the sockets, and reads from the sockets that have data.
+    pub(crate) fn poll_scheduled_links(&mut self) {
+        let mut keys = std::mem::take(&mut self.scheduled_keys);
+        self.schedule.take_keys(&mut keys);
+        for key in keys.drain(..) {
+            let Some(OpenLink { link, waker, .. }) = self.links.get_mut(&key) else { continue };
+            let result = link.transfer_frames(&waker.begin_poll(), |frame| {
+                self.received.count_frame(&frame);
+                self.events.push_back(match key {
+                    LinkKey::Inbound(link) => Event::InboundFrame { link, frame },
+                    LinkKey::Outbound(peer) => Event::OutboundFrame { peer, frame },
+                });
+            });
+            if let Err(error) = result {
+                self.remove_link(key, &error);
+            }
+        }
+        self.scheduled_keys = keys;
+    }
+
+    pub(crate) fn pop_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Queues `frame` for [`poll_scheduled_links`](Self::poll_scheduled_links), if the link is open.
+    pub(crate) fn send_frame(&mut self, key: LinkKey, frame: Bytes) {
+        let Some(OpenLink { link, waker, .. }) = self.links.get_mut(&key) else { return };
+        // Scheduling first keeps `h2` from waking the driver, which is already running.
+        waker.schedule_link();
+        self.sent.count_frame(&frame);
+        if let Err(error) = link.queue_frame(frame) {
+            self.remove_link(key, &error);
+        }
+    }
+
+    pub(crate) fn add_peer(&mut self, peer: PeerId, name: Arc<str>, address: Arc<str>) {
+        self.reject_link(peer.into(), "the peer was configured again".into());
+        let target = self.policy.borrow().get_target(&name, &address);
+        let mut dialer = Dialer::new(peer, name, address, target);
+        dialer.start_dialing(&self.credentials, &self.new_link_sender);
+        self.dialers.insert(peer, dialer);
+    }
+
+    pub(crate) fn remove_peer(&mut self, removed: PeerId) {
+        self.dialers.remove(&removed);
+        self.links.remove(&removed.into());
+        // Only earlier actions of the same step can have queued an event.
+        self.events
+            .retain(|event| !matches!(event, Event::OutboundClosed { peer } if *peer == removed));
+    }
+
+    /// Closes a link at the machine's request.
+    pub(crate) fn reject_link(&mut self, key: LinkKey, reason: String) {
+        self.close_link(key, Status::failed_precondition(reason));
+    }
+
+    pub(crate) fn set_access_policy(&mut self, policy: AccessPolicy) {
+        let mut rejections: Vec<_> = self
+            .iterate_inbound_links()
+            .filter_map(|(key, name)| Some((key, policy.get_rejection(name)?)))
+            .collect();
+        for (&peer, dialer) in &mut self.dialers {
+            let target = policy.get_target(&dialer.name, &dialer.address);
+            if target != dialer.target {
+                dialer.target = target;
+                dialer.start_dialing(&self.credentials, &self.new_link_sender);
+                rejections.push((peer.into(), Status::permission_denied("the peer's pin changed")));
+            }
+        }
+        rejections.into_iter().for_each(|(key, status)| self.close_link(key, status));
+        self.policy.send_replace(policy);
+    }
+
+    /// Closes the listening socket, so that a replacement process can bind its address.
+    pub(crate) fn stop_accepting(&mut self) {
+        self.acceptor = None;
+    }
+
+    pub(crate) async fn close_all_links(&mut self) {
+        self.dialers.clear();
+        for (key, OpenLink { link, .. }) in self.links.drain() {
+            if let LinkKey::Inbound(_) = key {
+                self.closing_links.spawn(link.close(Status::unavailable("shutting down")));
+            }
+        }
+        self.closing_links.close();
+        self.closing_links.wait().await;
+    }
+
+    pub(crate) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let inbound_count = self.iterate_inbound_links().count();
+        for (direction, count) in
+            [("inbound", inbound_count), ("outbound", self.links.len() - inbound_count)]
+        {
+            let metric = Metric::new("links_open", "Open links.", count as f64);
+            metrics.push(metric.with_label("direction", direction));
+        }
+        let closed_count = self.closed_link_count as f64;
+        metrics.push(Metric::new("links_closed_total", "Links that ended.", closed_count));
+        for (direction, traffic) in [("sent", &self.sent), ("received", &self.received)] {
+            let samples = [
+                Metric::new(
+                    "link_frames_total",
+                    "Frames on all links.",
+                    traffic.frame_count as f64,
+                ),
+                Metric::new(
+                    "link_bytes_total",
+                    "Record bytes on all links.",
+                    traffic.byte_count as f64,
+                ),
+            ];
+            metrics.extend(samples.map(|metric| metric.with_label("direction", direction)));
+        }
+    }
+
+    fn iterate_inbound_links(&self) -> impl Iterator<Item = (LinkKey, &str)> {
+        let links = self.links.iter().map(|(key, link)| (*key, &*link.peer_name));
+        links.filter(|(key, _)| matches!(key, LinkKey::Inbound(_)))
+    }
+
+    fn admit_link(&mut self, new_link: NewLink) {
+        match new_link {
+            NewLink::Inbound { peer_name, link } => {
+                if let Some(status) = self.get_rejection(&peer_name) {
+                    tracing::warn!(error = status.message(), "cannot accept a link");
+                    self.closing_links.spawn(link.close(status));
+                    return;
+                }
+                self.last_link_id.0 += 1;
+                self.insert_link(self.last_link_id.into(), peer_name.clone(), link);
+                self.events.push_back(Event::InboundOpened { link: self.last_link_id, peer_name });
+            }
+            NewLink::Outbound { peer, task_id, link } => {
+                if let Some(dialer) = self.dialers.get_mut(&peer)
+                    && dialer.finish_dialing(task_id)
+                {
+                    let peer_name = dialer.name.clone();
+                    self.insert_link(peer.into(), peer_name, link);
+                    self.events.push_back(Event::OutboundOpened { peer });
+                }
+            }
+        }
+    }
+
+    /// Checks the policy again, since it may have changed during the handshake.
+    fn get_rejection(&self, peer_name: &str) -> Option<Status> {
+        let count = self.iterate_inbound_links().filter(|(_, name)| *name == peer_name).count();
+        if count >= MAX_INBOUND_LINKS_PER_NAME {
+            let reason = format!("`{peer_name}` already has the maximum of {count} links");
+            return Some(Status::resource_exhausted(reason));
+        }
+        self.policy.borrow().get_rejection(peer_name)
+    }
+
+    fn insert_link(&mut self, key: LinkKey, peer_name: Arc<str>, link: Link) {
+        tracing::info!(peer = &*peer_name, address = self.get_dialed_address(key), "link opened");
+        let waker = LinkWaker::new(key, self.schedule.clone());
+        waker.schedule_link();
+        self.links.insert(key, OpenLink { link, peer_name, waker });
+    }
+
+    fn check_liveness(&mut self) {
+        let links = self.links.iter_mut();
+        let failures: Vec<_> = links
+            .filter_map(|(key, open)| Some((*key, open.link.check_liveness().err()?)))
+            .collect();
+        for (key, error) in failures {
+            self.remove_link(key, &error);
+        }
+    }
+
+    fn close_link(&mut self, key: LinkKey, status: Status) {
+        let link = self.remove_link(key, &LinkError::Rejected(status.message().to_owned()));
+        // In gRPC only the server sends a status.
+        if let (Some(link), LinkKey::Inbound(_)) = (link, key) {
+            self.closing_links.spawn(link.close(status));
+        }
+    }
+
+    fn remove_link(&mut self, key: LinkKey, reason: &LinkError) -> Option<Link> {
+        let OpenLink { link, peer_name, .. } = self.links.remove(&key)?;
+        let address = self.get_dialed_address(key);
+        tracing::warn!(peer = &*peer_name, address, %reason, "link closed");
+        self.closed_link_count += 1;
+        match key {
+            LinkKey::Inbound(link) => self.events.push_back(Event::InboundClosed { link }),
+            LinkKey::Outbound(peer) => {
+                self.events.push_back(Event::OutboundClosed { peer });
+                if let Some(dialer) = self.dialers.get_mut(&peer) {
+                    dialer.start_dialing(&self.credentials, &self.new_link_sender);
+                }
+            }
+        }
+        Some(link)
+    }
+
+    fn get_dialed_address(&self, key: LinkKey) -> Option<&str> {
+        let LinkKey::Outbound(peer) = key else { return None };
+        self.dialers.get(&peer).map(|dialer| &*dialer.address)
+    }
+}

@@ -1,0 +1,125 @@
+//! Process-wide settings: logging, resource limits and signals.
+
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use nestsig_node::machine::Metric;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::time::ClockId;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::error::{Error, Result, describe_failure};
+
+const DEFAULT_LOG_FILTER: &str = "warn,nestsig=info";
+
+/// Prepares a long-running process. It logs to standard error as `NESTSIG_LOG` and
+/// `NESTSIG_LOG_FORMAT` select, may open as many files as its hard limit allows, and aborts on a
+/// panic in any thread instead of running on without that thread.
+pub fn initialize_process() -> Result<()> {
+    initialize_logging()?;
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        print_panic(information);
+        std::process::abort();
+    }));
+    getrlimit(Resource::RLIMIT_NOFILE)
+        .and_then(|(_, hard_limit)| setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit))
+        .map_err(describe_failure("raise RLIMIT_NOFILE"))
+}
+
+fn initialize_logging() -> Result<()> {
+    let filter = std::env::var("NESTSIG_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    let filter: Targets = filter.parse().map_err(|_| Error::Environment {
+        variable: "NESTSIG_LOG",
+        expected: "a filter such as `warn,nestsig=debug`",
+        actual: filter,
+    })?;
+    let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+    let layer = match std::env::var("NESTSIG_LOG_FORMAT").as_deref() {
+        Ok("text") | Err(_) => layer.with_ansi(std::io::stderr().is_terminal()).boxed(),
+        Ok("json") => layer.json().flatten_event(true).with_current_span(false).boxed(),
+        Ok(actual) => {
+            let (variable, expected) = ("NESTSIG_LOG_FORMAT", "`text` or `json`");
+            return Err(Error::Environment { variable, expected, actual: actual.into() });
+        }
+    };
+    // A program that embeds a node may already have installed its own subscriber.
+    let _ = tracing_subscriber::registry().with(layer).with(filter).try_init();
+    Ok(())
+}
+
+/// Keeps the process's memory out of core dumps, and from debuggers without `CAP_SYS_PTRACE`.
+pub fn disable_core_dumps() -> Result<()> {
+    // The kernel ignores `RLIMIT_CORE` when it pipes dumps to a program, but not this flag.
+    nix::sys::prctl::set_dumpable(false)
+        .and_then(|()| setrlimit(Resource::RLIMIT_CORE, 0, 0))
+        .map_err(describe_failure("disable core dumps"))
+}
+
+/// What an operator's signal asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SignalRequest {
+    /// SIGHUP.
+    Reload,
+    /// SIGTERM or SIGINT.
+    Shutdown,
+}
+
+/// Handlers for SIGHUP, SIGINT and SIGTERM.
+#[derive(Debug)]
+pub struct Signals {
+    hangup: Signal,
+    interrupt: Signal,
+    terminate: Signal,
+}
+
+impl Signals {
+    /// Installs the handlers. Must be called inside a Tokio runtime.
+    pub fn install() -> Result<Self> {
+        let listen = |kind| signal(kind).map_err(describe_failure("install a signal handler"));
+        Ok(Self {
+            hangup: listen(SignalKind::hangup())?,
+            interrupt: listen(SignalKind::interrupt())?,
+            terminate: listen(SignalKind::terminate())?,
+        })
+    }
+
+    /// Returns the next request, including one that arrived before this call. Cancel safe.
+    pub async fn receive_request(&mut self) -> SignalRequest {
+        tokio::select! {
+            biased;
+            _ = self.terminate.recv() => SignalRequest::Shutdown,
+            _ = self.interrupt.recv() => SignalRequest::Shutdown,
+            _ = self.hangup.recv() => SignalRequest::Reload,
+        }
+    }
+}
+
+pub(crate) fn collect_metrics() -> Vec<Metric> {
+    let cpu_time = ClockId::CLOCK_PROCESS_CPUTIME_ID.now().ok().map(Duration::from);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let read_field = |field: &str, unit: f64| {
+        let text = status.lines().find_map(|line| line.strip_prefix(field))?;
+        Some(text.split_whitespace().next()?.parse::<f64>().ok()? * unit)
+    };
+    let samples = [
+        (
+            "process_cpu_seconds_total",
+            "User and system CPU time.",
+            cpu_time.map(|time| time.as_secs_f64()),
+        ),
+        ("process_resident_memory_bytes", "Resident memory.", read_field("VmRSS:", 1024.0)),
+        (
+            "process_peak_resident_memory_bytes",
+            "Peak resident memory.",
+            read_field("VmHWM:", 1024.0),
+        ),
+        ("process_threads", "Operating system threads.", read_field("Threads:", 1.0)),
+    ];
+    samples
+        .into_iter()
+        .filter_map(|(name, help, value)| Some(Metric::new(name, help, value?)))
+        .collect()
+}

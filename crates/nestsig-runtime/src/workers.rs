@@ -1,0 +1,46 @@
+//! Threads for arithmetic that an I/O thread has no time for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::runtime::{Builder, Runtime};
+
+use crate::error::{Result, describe_failure};
+
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A pool whose threads start on demand and exit when idle. Clones share the threads.
+#[derive(Clone, Debug)]
+pub struct WorkerPool(Arc<BlockingRuntime>);
+
+/// A runtime of which only the blocking pool is used. `None` if the pool has no threads.
+#[derive(Debug)]
+struct BlockingRuntime(Option<Runtime>);
+
+impl WorkerPool {
+    /// Creates a pool of at most `max_thread_count` threads. With 0, every job runs inline.
+    pub fn new(max_thread_count: usize) -> Result<Self> {
+        let runtime = (max_thread_count > 0).then(|| {
+            Builder::new_current_thread()
+                .max_blocking_threads(max_thread_count)
+                .thread_keep_alive(IDLE_THREAD_TIMEOUT)
+                .thread_name("worker")
+                .build()
+        });
+        let runtime = runtime.transpose().map_err(describe_failure("create the worker pool"))?;
+        Ok(Self(Arc::new(BlockingRuntime(runtime))))
+    }
+
+    pub(crate) fn get_runtime(&self) -> Option<&Runtime> {
+        self.0.0.as_ref()
+    }
+}
+
+impl Drop for BlockingRuntime {
+    fn drop(&mut self) {
+        // Dropping a runtime blocks, which panics inside a task.
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Opening, using and losing links.
+
+use bytes::Bytes;
+use nestsig_node::machine::{Action, Event};
+use nestsig_node::wire::MAX_FRAME_BYTES;
+use nestsig_proto::v1::Frame;
+use nestsig_proto::v1::link_client::LinkClient;
+use nestsig_proto::v1::link_server::{Link, LinkServer};
+use nestsig_runtime::{AccessPolicy, MAX_QUEUED_BYTES};
+use nestsig_tls::testing::TestAuthority;
+use nestsig_tls::{Credentials, Listener, Target, create_channel, create_endpoint};
+use tokio::net::TcpSocket;
+use tokio_stream::StreamExt;
+use tonic::{Code, Request, Response, Status, Streaming};
+
+use crate::fixture::{PEER, TestNode, assert_next_event, start_linked_nodes};
+
+#[tokio::test]
+async fn frames_beyond_the_flow_control_window_arrive_in_order() {
+    let (mut parent, mut child, link) = start_linked_nodes(&TestAuthority::generate()).await;
+    let lengths = [1, 300, MAX_FRAME_BYTES, 70_000].repeat(4).into_iter();
+    let frames: Vec<_> =
+        lengths.zip(0..).map(|(length, byte)| Bytes::from(vec![byte; length])).collect();
+    parent.execute_actions(
+        frames.iter().cloned().map(|frame| Action::SendOutbound { peer: PEER, frame }),
+    );
+    child.execute_actions(frames.iter().cloned().map(|frame| Action::SendInbound { link, frame }));
+    for expected in &frames {
+        assert_next_event!(child, Event::InboundFrame { frame, .. } if frame == expected);
+        assert_next_event!(parent, Event::OutboundFrame { frame, .. } if frame == expected);
+    }
+}
+
+/// Opens a link with tonic, sends one frame and keeps the request stream open.
+async fn open_tonic_link(credentials: &Credentials, child: &TestNode) -> Streaming<Frame> {
+    let target = Target::for_node("child", &child.get_address());
+    let mut client = LinkClient::new(create_channel(credentials, target, create_endpoint()));
+    let frames = tokio_stream::once(Frame { records: "request".into() });
+    client.open(frames.chain(tokio_stream::pending())).await.unwrap().into_inner()
+}
+
+#[tokio::test]
+async fn standard_grpc_client_receives_the_last_frame_and_the_close_reason() {
+    let authority = TestAuthority::generate();
+    let mut child = TestNode::start(&authority, "child");
+    let mut replies = open_tonic_link(&authority.issue_credentials("parent"), &child).await;
+    let link = child.accept_link().await;
+    assert_next_event!(child, Event::InboundFrame { frame, .. } if frame == "request");
+    child.execute_actions([
+        Action::SendInbound { link, frame: "reply".into() },
+        Action::CloseInbound { link, reason: "not enrolled".into() },
+    ]);
+    assert_eq!(replies.message().await.unwrap().unwrap().records, "reply");
+    let status = replies.message().await.unwrap_err();
+    assert_eq!((status.code(), status.message()), (Code::FailedPrecondition, "not enrolled"));
+    assert_next_event!(child, Event::InboundClosed { .. });
+}
+
+struct EchoService;
+
+#[tonic::async_trait]
+impl Link for EchoService {
+    type OpenStream = Streaming<Frame>;
+
+    async fn open(
+        &self,
+        request: Request<Streaming<Frame>>,
+    ) -> Result<Response<Streaming<Frame>>, Status> {
+        Ok(Response::new(request.into_inner()))
+    }
+}
+
+#[tokio::test]
+async fn standard_grpc_server_can_be_a_child() {
+    let authority = TestAuthority::generate();
+    let credentials = authority.issue_credentials("child");
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &credentials).unwrap();
+    let mut parent = TestNode::start(&authority, "parent");
+    parent.dial_child(&listener.get_local_address().to_string());
+    let server = tonic::transport::Server::builder();
+    tokio::spawn(server.serve_with_incoming(LinkServer::new(EchoService), listener.into_stream()));
+    assert_next_event!(parent, Event::OutboundOpened { .. });
+    let expected = Bytes::from(vec![5; 100_000]);
+    parent.execute_actions([Action::SendOutbound { peer: PEER, frame: expected.clone() }]);
+    assert_next_event!(parent, Event::OutboundFrame { frame, .. } if *frame == expected);
+}
+
+#[tokio::test]
+async fn unauthorized_name_never_reaches_the_machine() {
+    let authority = TestAuthority::generate();
+    let child = TestNode::start(&authority, "child");
+    let mut replies = open_tonic_link(&authority.issue_credentials("sibling"), &child).await;
+    let status = replies.message().await.unwrap_err();
+    assert_eq!(status.code(), Code::PermissionDenied);
+    assert!(status.message().contains("`sibling`"), "{status}");
+    assert!(child.events.is_empty());
+}
+
+#[tokio::test]
+async fn removing_a_name_closes_its_link() {
+    let (mut parent, mut child, _) = start_linked_nodes(&TestAuthority::generate()).await;
+    child.handle.set_access_policy(AccessPolicy::default()).await;
+    assert_next_event!(child, Event::InboundClosed { .. });
+    assert_next_event!(parent, Event::OutboundClosed { peer: PEER });
+}
+
+#[tokio::test]
+async fn link_opens_only_with_the_pinned_key() {
+    let authority = TestAuthority::generate();
+    let credentials = authority.issue_credentials("child");
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &credentials).unwrap();
+    let address = listener.get_local_address().to_string();
+    let create_policy = |pin| AccessPolicy {
+        outbound_pins: Some([(address.clone(), pin)].into()),
+        ..AccessPolicy::default()
+    };
+    let mut parent = TestNode::start(&authority, "parent");
+    let wrong_pin = parent.credentials.get_identity().pin;
+    parent.handle.set_access_policy(create_policy(wrong_pin)).await;
+    parent.dial_child(&address);
+    // The second connection shows that the parent rejected the first.
+    let mut connections = vec![listener.accept().await, listener.accept().await];
+    assert!(parent.events.is_empty());
+
+    tokio::spawn(async move {
+        loop {
+            connections.push(listener.accept().await);
+        }
+    });
+    parent.handle.set_access_policy(create_policy(credentials.get_identity().pin)).await;
+    assert_next_event!(parent, Event::OutboundOpened { .. });
+    parent.handle.set_access_policy(create_policy(wrong_pin)).await;
+    assert_eq!(parent.count_open_links().await, 0.0);
+}
+
+#[tokio::test]
+async fn parent_reconnects_to_a_restarted_child() {
+    // A bound socket that does not listen keeps other tests from taking the port.
+    let reservation = TcpSocket::new_v4().unwrap();
+    reservation.set_reuseaddr(true).unwrap();
+    reservation.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = reservation.local_addr().unwrap();
+    let authority = TestAuthority::generate();
+    let mut parent = TestNode::start(&authority, "parent");
+    parent.dial_child(&address.to_string());
+    for _ in 0..2 {
+        let mut child = TestNode::start_on_port(&authority, "child", address.port());
+        assert_next_event!(parent, Event::OutboundOpened { peer: PEER });
+        child.accept_link().await;
+        child.handle.shut_down().await;
+        assert_next_event!(parent, Event::OutboundClosed { peer: PEER });
+    }
+}
+
+#[tokio::test]
+async fn reset_dials_again_and_disconnect_is_silent() {
+    let (mut parent, mut child, first_link) = start_linked_nodes(&TestAuthority::generate()).await;
+    let create_reset = || Action::ResetOutbound { peer: PEER, reason: "test".into() };
+    parent.execute_actions([create_reset()]);
+    assert_next_event!(parent, Event::OutboundClosed { .. });
+    assert_next_event!(parent, Event::OutboundOpened { .. });
+    assert_next_event!(child, Event::InboundClosed { .. });
+    assert_ne!(child.accept_link().await, first_link);
+
+    parent.execute_actions([create_reset(), Action::Disconnect { peer: PEER }]);
+    assert_next_event!(child, Event::InboundClosed { .. });
+    parent.handle.shut_down().await;
+    assert!(parent.events.is_empty());
+}
+
+#[tokio::test]
+async fn keepalive_closes_a_silent_link_but_not_an_idle_one() {
+    let authority = TestAuthority::generate();
+    let (idle_parent, _idle_child, _) = start_linked_nodes(&authority).await;
+    let (mut parent, child, _) = start_linked_nodes(&authority).await;
+    let (resume_sender, resume_receiver) = std::sync::mpsc::channel();
+    child.handle.apply_update(Box::new(move |_, _| resume_receiver.recv().unwrap()));
+    assert_next_event!(parent, Event::OutboundClosed { .. });
+    resume_sender.send(()).unwrap();
+    assert_next_event!(parent, Event::OutboundOpened { .. });
+    assert!(idle_parent.events.is_empty());
+}
+
+#[tokio::test]
+async fn full_send_queue_resets_the_link() {
+    let (mut parent, _child, _) = start_linked_nodes(&TestAuthority::generate()).await;
+    let frames =
+        vec![Bytes::from(vec![0; MAX_FRAME_BYTES]); MAX_QUEUED_BYTES / MAX_FRAME_BYTES + 1];
+    parent.execute_actions(
+        frames.into_iter().map(|frame| Action::SendOutbound { peer: PEER, frame }),
+    );
+    assert_next_event!(parent, Event::OutboundClosed { .. });
+    assert_next_event!(parent, Event::OutboundOpened { .. });
+}

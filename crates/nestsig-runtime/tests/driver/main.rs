@@ -1,0 +1,6 @@
+//! The driver over loopback sockets.
+#![cfg(test)]
+
+mod fixture;
+mod lifecycle;
+mod links;
