@@ -44,7 +44,10 @@ pub use nonce_aggregation::{GroupNonce, aggregate_contributions, get_level_size}
 pub use selector::{Counterparty, KeySelector, MAX_CHANNEL, Taproot};
 pub use session::{SessionInput, SessionValues, check_nonce_path, derive_sessions};
 pub use signer::{NonceInput, SecretNonce, generate_nonces, sign};
-pub use top::{TopInput, TopSession, begin_top_sessions, compute_funding_nonces};
+pub use top::{
+    TopInput, TopSession, begin_top_sessions, combine_signatures, complete_partial_signatures,
+    compute_funding_nonces,
+};
 pub use verification::{
     PartialCheck, PartialSignature, verify_partial_signatures, verify_signature,
 };

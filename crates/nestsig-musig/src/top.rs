@@ -17,7 +17,7 @@ use crate::tweak::negate_if;
 use crate::{
     Contribution, Counterparty, Error, GroupKey, InternalNonce, KeySelector, PartialCheck,
     PartialSignature, PublicKey, PublicNonce, Result, SessionKey, SessionValues,
-    verify_partial_signatures,
+    verify_partial_signatures, verify_signature,
 };
 
 /// The inputs of one signing attempt at a top node.
@@ -175,28 +175,16 @@ impl TopSession {
         if self.counterparty.is_some() {
             return Err(Error::UnexpectedCounterparty);
         }
-        self.encode_verified_signature(sum.0 + self.get_commitment_term(), message)
+        let signature =
+            self.root_values.encode_signature(&self.key, sum.0 + self.get_commitment_term());
+        verify_bip340_with_point(&self.key.public_key().point(), message, &signature)
+            .then_some(signature)
+            .ok_or(Error::InvalidSignature)
     }
 
-    /// Converts the sum of the children's partial signatures to the BIP-327 partial signature of
-    /// the funding key, and verifies it. The session must have a counterparty.
+    /// Runs [`complete_partial_signatures`] for this session alone.
     pub fn complete_partial_signature(&self, sum: PartialSignature) -> Result<PartialSignature> {
-        let (outer_level, nonce) = self
-            .key
-            .outer_level
-            .as_ref()
-            .zip(self.public_nonce)
-            .ok_or(Error::MissingCounterparty)?;
-        let values = self.get_outer_values(outer_level.coefficient);
-        let participant_term = values.compute_key_factor() * outer_level.funding.participant_term;
-        let signature = PartialSignature(sum.0 + self.get_commitment_term() + participant_term);
-        let check =
-            PartialCheck { values, key: outer_level.funding.aggregate.key, nonce, signature };
-        if verify_partial_signatures(&[check]) == [true] {
-            Ok(signature)
-        } else {
-            Err(Error::InvalidPartialSignature)
-        }
+        complete_partial_signatures(&[(self, sum)]).remove(0)
     }
 
     /// Whether `signature` is the counterparty's partial signature for this session; false if
@@ -212,18 +200,25 @@ impl TopSession {
         verify_partial_signatures(&[PartialCheck { values, key, nonce, signature }]) == [true]
     }
 
-    /// Combines the result of [`complete_partial_signature`](Self::complete_partial_signature) with
-    /// the counterparty's partial signature, and verifies the BIP-340 signature with libsecp256k1.
-    pub fn combine(
-        &self,
-        ours: PartialSignature,
-        theirs: PartialSignature,
-        message: &[u8],
-    ) -> Result<[u8; 64]> {
-        if self.counterparty.is_none() {
-            return Err(Error::MissingCounterparty);
-        }
-        self.encode_verified_signature(ours.0 + theirs.0, message)
+    /// Returns `x(R) || s`, where `s` lacks only the counterparty's partial signature. `ours` is
+    /// the result of [`complete_partial_signatures`]. The value outlives this session, so
+    /// [`combine_signatures`] can complete it when the counterparty's part arrives.
+    pub fn prepare_combination(&self, ours: PartialSignature) -> [u8; 64] {
+        self.root_values.encode_signature(&self.key, ours.0)
+    }
+
+    /// Adds the top node's own terms to `sum`, and returns the resulting claim of the funding key.
+    fn create_funding_check(&self, sum: PartialSignature) -> Result<PartialCheck> {
+        let (outer_level, nonce) = self
+            .key
+            .outer_level
+            .as_ref()
+            .zip(self.public_nonce)
+            .ok_or(Error::MissingCounterparty)?;
+        let values = self.get_outer_values(outer_level.coefficient);
+        let participant_term = values.compute_key_factor() * outer_level.funding.participant_term;
+        let signature = PartialSignature(sum.0 + self.get_commitment_term() + participant_term);
+        Ok(PartialCheck { values, key: outer_level.funding.aggregate.key, nonce, signature })
     }
 
     /// Returns the values of one signer of the outer 2-of-2.
@@ -235,11 +230,31 @@ impl TopSession {
     fn get_commitment_term(&self) -> Scalar {
         negate_if(!self.root_values.final_nonce.has_even_y(), self.commitment)
     }
+}
 
-    fn encode_verified_signature(&self, sum: Scalar, message: &[u8]) -> Result<[u8; 64]> {
-        let signature = self.root_values.encode_signature(&self.key, sum);
-        verify_bip340_with_point(&self.key.public_key().point(), message, &signature)
-            .then_some(signature)
-            .ok_or(Error::InvalidSignature)
-    }
+/// Converts each sum of the children's partial signatures to the BIP-327 partial signature of the
+/// funding key, and verifies it. Each session must have a counterparty.
+pub fn complete_partial_signatures(
+    items: &[(&TopSession, PartialSignature)],
+) -> Vec<Result<PartialSignature>> {
+    map_batch(
+        items.iter().map(|(session, sum)| session.create_funding_check(*sum)).collect(),
+        |&check| check,
+        verify_partial_signatures,
+        |check, is_valid| is_valid.then_some(check.signature).ok_or(Error::InvalidPartialSignature),
+    )
+}
+
+/// Adds the counterparty's partial signature to the result of [`TopSession::prepare_combination`],
+/// and verifies the BIP-340 signature with libsecp256k1.
+pub fn combine_signatures(
+    prepared: &[u8; 64],
+    theirs: PartialSignature,
+    public_key: &[u8; 32],
+    message: &[u8],
+) -> Result<[u8; 64]> {
+    let mut signature = *prepared;
+    let s = &mut signature.as_chunks_mut().0[1];
+    *s = (PartialSignature::from_bytes(s)? + theirs).to_bytes();
+    verify_signature(public_key, message, &signature).map(|()| signature)
 }

@@ -167,7 +167,9 @@ fn counterparty_signs_in_every_parity_combination() {
         let expected = expected.verify(&cache.agg_pk(), &message).unwrap().to_byte_array();
         let theirs = PartialSignature::from_bytes(&theirs.serialize()).unwrap();
         assert!(transcript.top.verify_counterparty(theirs));
-        assert_eq!(transcript.top.combine(ours, theirs, &message), Ok(expected));
+        let (prepared, output_key) =
+            (transcript.top.prepare_combination(ours), cache.agg_pk().to_byte_array());
+        assert_eq!(combine_signatures(&prepared, theirs, &output_key, &message), Ok(expected));
 
         let internal_key = aggregate_keys(&[funding_key, key]).agg_pk_full();
         let prefixes = [convert_key(funding_key), internal_key, cache.agg_pk_full()]

@@ -191,7 +191,6 @@ fn top_session_rejects_wrong_sums_messages_and_modes() {
     assert_eq!(top.complete_signature(sum + sum, b"message"), Err(Error::InvalidSignature));
     assert_eq!(top.complete_signature(sum, b"other"), Err(Error::InvalidSignature));
     assert_eq!(top.complete_partial_signature(sum), Err(Error::MissingCounterparty));
-    assert_eq!(top.combine(sum, sum, b"message"), Err(Error::MissingCounterparty));
     assert!(!top.verify_counterparty(sum));
 
     let selector = create_counterparty_selector(1, generate_counterparty(rng));
@@ -199,7 +198,9 @@ fn top_session_rejects_wrong_sums_messages_and_modes() {
     let ours = top.complete_partial_signature(sum).unwrap();
     assert_eq!(top.complete_partial_signature(sum + sum), Err(Error::InvalidPartialSignature));
     assert_eq!(top.complete_signature(sum, b"message"), Err(Error::UnexpectedCounterparty));
-    assert_eq!(top.combine(ours, ours, b"message"), Err(Error::InvalidSignature));
+    let key = tree.key.derive_key(&selector).unwrap().to_x_only_bytes();
+    let signature = combine_signatures(&top.prepare_combination(ours), ours, &key, b"message");
+    assert_eq!(signature, Err(Error::InvalidSignature));
     assert!(!top.verify_counterparty(ours));
 }
 
