@@ -69,6 +69,11 @@ impl Enrollments {
         self.0.by_tree_key.get(tree_key)
     }
 
+    /// Returns each enrollment once.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Enrollment>> {
+        self.0.by_tree_key.values()
+    }
+
     /// Returns whether the node is a direct child of `parent_key` in some tree.
     pub fn has_parent(&self, parent_key: &KeyBytes) -> bool {
         self.0.parent_keys.contains(parent_key)

@@ -3,8 +3,12 @@
 //! Nothing here reads a clock, a socket or a disk, so the same code runs under the async driver
 //! and in the seeded simulator. [`machine::StateMachine`] is the interface to both.
 
+mod config_error;
 pub mod coordinator;
 pub mod enrollment;
+mod estimators;
+mod fanout;
+pub mod group;
 mod hash;
 pub mod machine;
 pub mod outbox;
@@ -12,5 +16,9 @@ pub mod parents;
 pub mod report;
 pub mod signer;
 pub mod synthetic_tree;
+mod timers;
 pub mod wire;
 pub mod witness;
+
+pub use config_error::ConfigError;
+pub use fanout::ChildConfig;

@@ -124,3 +124,31 @@ pub trait StateMachine: Sized + Send + 'static {
     /// Appends the node's metrics.
     fn collect_metrics(&self, metrics: &mut Vec<Metric>);
 }
+
+/// The most items in one job. Vector arithmetic gains little beyond it, and smaller jobs spread
+/// over more threads.
+const MAX_JOB_ITEMS: usize = 128;
+
+/// Moves `items` into jobs of bounded size. `compute` returns one result per item, and `apply`
+/// receives each item with its result.
+pub(crate) fn start_batch_jobs<M: StateMachine, I: Send + 'static, R: Send + 'static>(
+    items: &mut Vec<I>,
+    actions: &mut Vec<Action<M>>,
+    compute: impl FnOnce(&[I]) -> Vec<R> + Clone + Send + 'static,
+    apply: fn(&mut M, Instant, I, R),
+) {
+    let mut items = items.drain(..);
+    while items.len() > 0 {
+        let (batch, compute) =
+            (items.by_ref().take(MAX_JOB_ITEMS).collect::<Vec<_>>(), compute.clone());
+        actions.push(Action::RunJob(create_job(
+            move || (compute(&batch), batch),
+            move |machine, now, (results, batch)| {
+                batch
+                    .into_iter()
+                    .zip(results)
+                    .for_each(|(item, result)| apply(machine, now, item, result));
+            },
+        )));
+    }
+}

@@ -20,7 +20,6 @@ pub const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 /// A client's request. Each variant names the [`Answer`] that it gets.
 #[derive(Clone, Debug)]
 #[expect(missing_docs, reason = "the variants document their fields")]
-#[expect(clippy::large_enum_variant, reason = "nearly every call is the large variant")]
 pub enum Call {
     /// [`Answer::Key`]: the key that `selector` selects in `tree`.
     GetKey { tree: String, selector: KeySelector },

@@ -129,7 +129,10 @@ impl Record for ParentRecord {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(match reader.read_u8()? {
             HELLO => Self::Hello { parent_keys: reader.read_list(Reader::read_array)? },
-            REFILL => Self::Refill { count: reader.read_u32()?, is_urgent: reader.read_bool("is_urgent")? },
+            REFILL => Self::Refill {
+                count: reader.read_u32()?,
+                is_urgent: reader.read_bool("is_urgent")?,
+            },
             COMMIT => Self::Commit {
                 header: Record::decode(reader)?,
                 is_reserved: reader.read_bool("is_reserved")?,

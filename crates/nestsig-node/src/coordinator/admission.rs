@@ -1,0 +1,179 @@
+//! Early rejection under overload.
+//!
+//! Work in progress is limited to what the measured completion rate finishes within a target
+//! delay (Little's law). Signing and recording have separate limits, so that a change of the
+//! store's leader is absorbed and not mistaken for overload.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::call::{CallError, ErrorCode};
+use crate::machine::Metric;
+
+const WINDOW: Duration = Duration::from_millis(250);
+const MIN_LIMIT: f64 = 256.0;
+/// Below the number of unanswered requests that a child accepts on one link.
+const MAX_LIMIT: f64 = 24_576.0;
+
+/// One unit of work in progress. Dropping it frees the unit without counting a completion.
+#[derive(Debug)]
+pub(super) struct Permit {
+    _unit: Arc<()>,
+    acquired_at: Instant,
+}
+
+#[derive(Debug)]
+pub(super) struct Limiter {
+    units: Arc<()>,
+    target_delay: Duration,
+    /// The limit while latency is below the target, which admits bursts after idling.
+    burst_limit: f64,
+    limit: f64,
+    window_started_at: Option<Instant>,
+    window_count: u32,
+    window_latency: Duration,
+}
+
+impl Limiter {
+    fn new(target_delay: Duration, burst_limit: f64) -> Self {
+        Self {
+            units: Arc::new(()),
+            target_delay,
+            burst_limit,
+            limit: burst_limit,
+            window_started_at: None,
+            window_count: 0,
+            window_latency: Duration::ZERO,
+        }
+    }
+
+    /// Returns the work in progress as a fraction of the limit.
+    pub(super) fn get_utilization(&self) -> f64 {
+        self.count_permits() as f64 / self.limit
+    }
+
+    pub(super) fn acquire_permit(&self, now: Instant) -> Permit {
+        Permit { _unit: self.units.clone(), acquired_at: now }
+    }
+
+    pub(super) fn record_completion(&mut self, now: Instant, permit: Permit) {
+        self.window_count += 1;
+        self.window_latency += now - permit.acquired_at;
+        let elapsed = now - *self.window_started_at.get_or_insert(permit.acquired_at);
+        let sustainable =
+            f64::from(self.window_count) * self.target_delay.div_duration_f64(elapsed.max(WINDOW));
+        self.limit = self.limit.max(sustainable).min(MAX_LIMIT);
+        if elapsed < WINDOW {
+            return;
+        }
+        // A window much longer than nominal spans a stall or idle time, and says nothing about capacity.
+        if elapsed < 2 * WINDOW {
+            let is_congested = self.window_latency / self.window_count > self.target_delay;
+            let recovered = (self.limit * 1.1).min(self.burst_limit).max(self.limit * 0.98);
+            self.limit = sustainable.max(if is_congested { self.limit / 2.0 } else { recovered });
+            self.limit = self.limit.clamp(MIN_LIMIT, MAX_LIMIT);
+        }
+        (self.window_started_at, self.window_count, self.window_latency) =
+            (Some(now), 0, Duration::ZERO);
+    }
+
+    /// Returns whether the limit is reached. Idleness ends an overload, so it restores the limit.
+    fn is_full(&mut self) -> bool {
+        if self.count_permits() == 0 {
+            self.limit = self.limit.max(self.burst_limit);
+        }
+        self.get_utilization() >= 1.0
+    }
+
+    fn count_permits(&self) -> usize {
+        Arc::strong_count(&self.units) - 1
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Admission {
+    /// Calls from acceptance until the tree has answered. Sessions that wait for an unavailable
+    /// subtree give up their permits, so they do not block other trees.
+    pub(super) signing: Limiter,
+    /// Outcomes on their way to the store.
+    pub(super) recording: Limiter,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        Self {
+            signing: Limiter::new(Duration::from_millis(400), 4096.0),
+            recording: Limiter::new(Duration::from_millis(900), 8192.0),
+        }
+    }
+}
+
+impl Admission {
+    pub(super) fn admit_call(&mut self, now: Instant) -> Result<Permit, CallError> {
+        for (stage, limiter) in
+            [("signers", &mut self.signing), ("record store", &mut self.recording)]
+        {
+            if limiter.is_full() {
+                let message = format!(
+                    "{} calls are waiting for the {stage}, which is the current limit",
+                    limiter.count_permits()
+                );
+                return Err(CallError::new(ErrorCode::Overloaded, message));
+            }
+        }
+        Ok(self.signing.acquire_permit(now))
+    }
+
+    pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        for (stage, limiter) in [("signing", &self.signing), ("recording", &self.recording)] {
+            let samples = [
+                Metric::new(
+                    "admitted_calls",
+                    "Calls in progress in a stage.",
+                    limiter.count_permits() as f64,
+                ),
+                Metric::new(
+                    "admission_limit",
+                    "The most calls admitted to a stage.",
+                    limiter.limit.floor(),
+                ),
+            ];
+            metrics.extend(samples.map(|metric| metric.with_label("stage", stage)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// Feeds a FIFO server for 5 s, and returns its completions and worst latency in the last second.
+    fn run_server(offered_per_ms: usize, capacity_per_ms: usize) -> (usize, Duration) {
+        let (mut admission, mut queue, mut now) =
+            (Admission::default(), VecDeque::new(), Instant::now());
+        let (mut completed_count, mut max_latency) = (0, Duration::ZERO);
+        for elapsed_ms in 0..5000 {
+            now += Duration::from_millis(1);
+            queue.extend((0..offered_per_ms).filter_map(|_| admission.admit_call(now).ok()));
+            for permit in queue.drain(..capacity_per_ms.min(queue.len())) {
+                if elapsed_ms >= 4000 {
+                    completed_count += 1;
+                    max_latency = max_latency.max(now - permit.acquired_at);
+                }
+                admission.signing.record_completion(now, permit);
+            }
+        }
+        (completed_count, max_latency)
+    }
+
+    #[test]
+    fn overload_keeps_throughput_and_bounds_latency() {
+        for capacity_per_ms in [1, 10, 40] {
+            let (completed_count, max_latency) = run_server(3 * capacity_per_ms, capacity_per_ms);
+            assert_eq!(completed_count, 1000 * capacity_per_ms);
+            assert!(max_latency < Duration::from_millis(500), "{capacity_per_ms}: {max_latency:?}");
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Chooses the fault that a failed session records, and opens its sealed report.
+
+use std::time::Instant;
+
+use super::Coordinator;
+use super::call::Culprit;
+use crate::fanout::Fault;
+use crate::machine::{Action, start_batch_jobs};
+use crate::report::{AuditSecretKey, Reason, open_report};
+use crate::wire::AttemptId;
+
+/// The reason given when a group sealed its finding to another auditor, or sent a garbled report.
+const UNDISCLOSED: &str = "undisclosed";
+
+/// How well a fault explains a session's failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Weight {
+    /// The session could have recovered from it, or its attempt started too late to be conclusive.
+    Transient,
+    /// The session spent its time waiting for this subtree's nonces.
+    Starvation,
+    /// An attempt with ample time ended with it.
+    Decisive,
+}
+
+#[derive(Debug)]
+pub(super) enum Evidence {
+    Sealed { attempt_id: AttemptId, fault: Fault },
+    Opened(Vec<Culprit>),
+}
+
+/// The earliest fault of the greatest weight so far.
+#[derive(Debug, Default)]
+pub(super) struct Blame(Option<(Weight, Evidence)>);
+
+impl Blame {
+    pub(super) fn from_fault(attempt_id: AttemptId, fault: Fault) -> Self {
+        Self(Some((Weight::Decisive, Evidence::Sealed { attempt_id, fault })))
+    }
+
+    pub(super) fn add_evidence(&mut self, weight: Weight, evidence: Evidence) {
+        if self.0.as_ref().is_none_or(|(known, _)| *known < weight) {
+            self.0 = Some((weight, evidence));
+        }
+    }
+
+    pub(super) fn is_retryable(&self) -> bool {
+        matches!(&self.0, Some((_, Evidence::Sealed { fault, .. })) if fault.is_retryable)
+    }
+
+    fn open_evidence(&self, audit_key: &AuditSecretKey) -> Vec<Culprit> {
+        match &self.0 {
+            None => Vec::new(),
+            Some((_, Evidence::Opened(culprits))) => culprits.clone(),
+            Some((_, Evidence::Sealed { attempt_id, fault })) => {
+                Vec::from_iter(open_fault(audit_key, attempt_id, fault))
+            }
+        }
+    }
+}
+
+type Resume = Box<dyn FnOnce(&mut Coordinator, Instant, Vec<Culprit>) + Send>;
+
+pub(super) struct BlameRequest {
+    blame: Blame,
+    resume: Resume,
+}
+
+impl Coordinator {
+    /// Continues with the culprits of `blame`. Opening a report takes a key exchange per level.
+    pub(super) fn find_culprits(
+        &mut self,
+        blame: Blame,
+        resume: impl FnOnce(&mut Self, Instant, Vec<Culprit>) + Send + 'static,
+    ) {
+        self.blame_requests.push(BlameRequest { blame, resume: Box::new(resume) });
+    }
+
+    pub(super) fn start_blame_jobs(&mut self, actions: &mut Vec<Action<Self>>) {
+        let audit_key = self.audit_key.clone();
+        start_batch_jobs(
+            &mut self.blame_requests,
+            actions,
+            move |batch| {
+                batch.iter().map(|request| request.blame.open_evidence(&audit_key)).collect()
+            },
+            |coordinator, now, request, culprits| (request.resume)(coordinator, now, culprits),
+        );
+    }
+}
+
+fn open_fault(
+    audit_key: &AuditSecretKey,
+    attempt_id: &AttemptId,
+    fault: &Fault,
+) -> Option<Culprit> {
+    let child = fault.finding.child.as_ref()?;
+    let (lower_path, reason) = match &fault.report {
+        Some(report) => open_report(audit_key, attempt_id, report),
+        None => (Vec::new(), fault.finding.reason),
+    };
+    Some(Culprit {
+        path: std::iter::once(child.to_string()).chain(lower_path).collect(),
+        reason: reason.map_or(UNDISCLOSED, Reason::as_str).into(),
+    })
+}

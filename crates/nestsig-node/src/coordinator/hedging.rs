@@ -1,0 +1,100 @@
+//! Further attempts for sessions whose earlier ones are slow.
+
+use std::time::{Duration, Instant};
+
+use super::Coordinator;
+use super::sessions::{Session, SessionIndex};
+use crate::timers::Timers;
+
+/// With 26% of attempts stalling, eight leave 2 sessions in 100,000 waiting.
+const MAX_ACTIVE_ATTEMPTS: usize = 8;
+/// The hedges that each session adds to the budget.
+const BUDGET_PER_SESSION: f64 = 0.6;
+const MAX_BUDGET: f64 = 1024.0;
+/// Hedges add load, so they stop at this fraction of the admission limit.
+const MAX_UTILIZATION: f64 = 0.25;
+
+/// When a coordinator starts further attempts of a slow session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum HedgingPolicy {
+    /// Never. An attempt that fails is still retried.
+    Off,
+    /// One more attempt each time the threshold passes.
+    #[default]
+    Sequential,
+    /// Two more attempts, then four. It shortens the tail with slow leaves, but needs more attempts
+    /// per session, so turn it on only with spare signer capacity. See `journal/hedging.md`.
+    Doubling,
+}
+
+pub(super) struct Hedging {
+    pub(super) policy: HedgingPolicy,
+    budget: f64,
+    timers: Timers<SessionIndex>,
+    /// Until then, hedges wait to share a batch with new sessions.
+    held_until: Option<Instant>,
+}
+
+impl Hedging {
+    pub(super) fn new(policy: HedgingPolicy) -> Self {
+        Self { policy, budget: MAX_BUDGET / 4.0, timers: Timers::default(), held_until: None }
+    }
+
+    pub(super) fn record_session(&mut self) {
+        self.budget = (self.budget + BUDGET_PER_SESSION).min(MAX_BUDGET);
+    }
+
+    /// Sets the hedge timer for an attempt that usually takes `median_latency`.
+    pub(super) fn schedule_hedge(
+        &mut self,
+        now: Instant,
+        session: &mut Session,
+        median_latency: Duration,
+    ) {
+        let threshold = median_latency * 2 + Duration::from_millis(2);
+        self.set_timer(session, (self.policy != HedgingPolicy::Off).then_some(now + threshold));
+    }
+
+    pub(super) fn set_timer(&mut self, session: &mut Session, hedge_at: Option<Instant>) {
+        if let Some(previous) = std::mem::replace(&mut session.hedge_at, hedge_at) {
+            self.timers.remove(previous, session.request.index);
+        }
+        if let Some(hedge_at) = hedge_at {
+            self.timers.insert(hedge_at, session.request.index);
+        }
+    }
+
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
+        self.timers.get_next_timeout().and_then(|due_at| Some(due_at).max(self.held_until))
+    }
+}
+
+impl Coordinator {
+    pub(super) fn start_hedges(&mut self, now: Instant) {
+        /// The wait before a hedge that was denied is considered again.
+        const DENIAL_DELAY: Duration = Duration::from_millis(25);
+
+        if !self.attempts.is_batch_forming()
+            && self.hedging.get_next_timeout().is_none_or(|due_at| now < due_at)
+        {
+            return;
+        }
+        self.hedging.held_until = Some(now + self.intake.compute_batch_interval(now) * 2);
+        let has_capacity = self.admission.signing.get_utilization() < MAX_UTILIZATION;
+        while let Some(index) = self.hedging.timers.pop_expired(now) {
+            let Some(session) = self.sessions.get_undecided(index) else { continue };
+            let is_allowed = has_capacity && self.hedging.budget >= 1.0;
+            self.hedging.set_timer(session, (!is_allowed).then_some(now + DENIAL_DELAY));
+            let active_count = session.active_attempt_count;
+            let count = match self.hedging.policy {
+                HedgingPolicy::Sequential if is_allowed => 1,
+                HedgingPolicy::Doubling if is_allowed => active_count + 1,
+                _ => 0,
+            };
+            for _ in 0..count.min(MAX_ACTIVE_ATTEMPTS.saturating_sub(active_count)) {
+                self.hedging.budget -= 1.0;
+                self.start_attempt(now, index);
+            }
+        }
+    }
+}

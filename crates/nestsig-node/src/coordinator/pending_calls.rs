@@ -1,0 +1,131 @@
+//! Calls that await their answers. Each is answered exactly once, by its deadline.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+
+use super::call::{Answer, CallError, Caller, Culprit, ErrorCode, Responder};
+use crate::fanout::MIN_BLAME_TIMEOUT;
+use crate::machine::Metric;
+use crate::timers::Timers;
+
+/// The tree gets a call's timeout less a fifth, up to this, which is left for recording.
+const MAX_RECORDING_MARGIN: Duration = Duration::from_millis(150);
+
+/// Identifies a pending call. Answering a call twice has no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct CallId(u64);
+
+/// What a handler knows about the call that it serves.
+#[derive(Clone, Debug)]
+pub(super) struct CallContext {
+    pub(super) id: CallId,
+    pub(super) caller: Arc<Caller>,
+    /// When the tree must have answered.
+    pub(super) round_deadline: Instant,
+}
+
+impl CallContext {
+    /// Fails if the store left too little time to ask the tree. Recording a failure instead would
+    /// burn the ID without a culprit.
+    pub(super) fn check_remaining_time(&self, now: Instant) -> Result<(), CallError> {
+        if now + MIN_BLAME_TIMEOUT <= self.round_deadline {
+            return Ok(());
+        }
+        let message =
+            "the record store answered too late to start signing; repeat the call with the same ID";
+        Err(CallError::new(ErrorCode::OutcomeUnknown, message))
+    }
+}
+
+struct PendingCall {
+    respond: Responder,
+    deadline: Instant,
+    culprits: Vec<Culprit>,
+}
+
+#[derive(Default)]
+pub(super) struct PendingCalls {
+    calls: FxHashMap<CallId, PendingCall>,
+    deadlines: Timers<CallId>,
+    last_id: u64,
+    answer_counts: BTreeMap<&'static str, u64>,
+}
+
+impl PendingCalls {
+    pub(super) fn insert_call(
+        &mut self,
+        now: Instant,
+        caller: Arc<Caller>,
+        timeout: Duration,
+        respond: Responder,
+    ) -> CallContext {
+        self.last_id += 1;
+        let (id, deadline) = (CallId(self.last_id), now + timeout);
+        self.calls.insert(id, PendingCall { respond, deadline, culprits: Vec::new() });
+        self.deadlines.insert(deadline, id);
+        CallContext {
+            id,
+            caller,
+            round_deadline: deadline - (timeout / 5).min(MAX_RECORDING_MARGIN),
+        }
+    }
+
+    pub(super) fn answer_call(&mut self, id: CallId, result: Result<Answer, CallError>) {
+        if let Some(call) = self.calls.remove(&id) {
+            self.deadlines.remove(call.deadline, id);
+            let result = result.map_err(|error| match error.code {
+                ErrorCode::OutcomeUnknown => CallError { culprits: call.culprits, ..error },
+                _ => error,
+            });
+            self.send_answer(call.respond, result);
+        }
+    }
+
+    /// Answers a call that is not in the table.
+    pub(super) fn send_answer(&mut self, respond: Responder, result: Result<Answer, CallError>) {
+        let code = result.as_ref().map_or_else(|error| error.code.as_str(), |_| "ok");
+        *self.answer_counts.entry(code).or_default() += 1;
+        respond(result);
+    }
+
+    /// Sets the culprits to report if the call ends with an unknown outcome.
+    pub(super) fn set_culprits(&mut self, id: CallId, culprits: &[Culprit]) {
+        if let Some(call) = self.calls.get_mut(&id) {
+            call.culprits = culprits.to_vec();
+        }
+    }
+
+    pub(super) fn expire_calls(&mut self, now: Instant) {
+        while let Some(id) = self.deadlines.pop_expired(now) {
+            self.answer_unknown(id);
+        }
+    }
+
+    pub(super) fn answer_unknown(&mut self, id: CallId) {
+        let message = "the record store confirmed no outcome; repeat the call with the same ID";
+        self.answer_call(id, Err(CallError::new(ErrorCode::OutcomeUnknown, message)));
+    }
+
+    pub(super) fn count_calls(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
+        self.deadlines.get_next_timeout()
+    }
+
+    pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        metrics.push(Metric::new(
+            "pending_calls",
+            "Calls that await their answers.",
+            self.calls.len() as f64,
+        ));
+        metrics.extend(self.answer_counts.iter().map(|(code, count)| {
+            Metric::new("answers_total", "Answers to clients.", *count as f64)
+                .with_label("code", code)
+        }));
+    }
+}

@@ -1,0 +1,309 @@
+//! The stored formats. A key is a one-byte prefix and an ID; a value starts with a version byte.
+
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use nestsig_musig::{Contribution, PublicNonce};
+
+use super::call::{Culprit, Reservation};
+use crate::wire::{AttemptId, DecodeError, KeyBytes, NonceId, Reader, Record, put_bytes};
+
+const FORMAT_VERSION: u8 = 1;
+/// Above the longest name, ID and reason.
+const MAX_TEXT_BYTES: usize = 255;
+
+/// A record type with its own key space.
+pub trait StoredRecord: Record + Send + 'static {
+    /// The first byte of its keys.
+    const KEY_PREFIX: u8;
+}
+
+/// Returns the store key of the record of type `R` for `id`.
+pub fn encode_key<R: StoredRecord>(id: &str) -> Bytes {
+    [&[R::KEY_PREFIX], id.as_bytes()].concat().into()
+}
+
+/// Returns the stored value of `record`.
+pub fn encode_record(record: &impl StoredRecord) -> Bytes {
+    let mut buffer = BytesMut::with_capacity(192);
+    buffer.put_u8(FORMAT_VERSION);
+    record.encode(&mut buffer);
+    buffer.freeze()
+}
+
+/// Parses a stored value.
+pub fn decode_record<R: StoredRecord>(value: Bytes) -> Result<R, DecodeError> {
+    let mut reader = Reader::new(value);
+    let record = match reader.read_u8()? {
+        FORMAT_VERSION => R::decode(&mut reader)?,
+        value => return Err(DecodeError::UnknownTag { field: "record format version", value }),
+    };
+    reader.is_empty().then_some(record).ok_or(DecodeError::InvalidValue { field: "record length" })
+}
+
+/// The write-once record of a session ID.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SessionRecord {
+    /// Distinguishes a repeat from another request under the same ID.
+    pub request_digest: [u8; 32],
+    /// The tree's name, which decides who may read the record.
+    pub tree: Arc<str>,
+    /// The client that may erase the record.
+    pub owner: Arc<str>,
+    /// The x-only root key.
+    pub public_key: [u8; 32],
+    /// How the session ended.
+    pub outcome: SessionOutcome,
+}
+
+/// How a session ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SessionOutcome {
+    /// A verified BIP-340 signature.
+    Signed([u8; 64]),
+    /// A verified partial signature for a counterparty.
+    PartiallySigned(PartialOutcome),
+    /// No signature, with the responsible subtrees.
+    Failed(Vec<Culprit>),
+    /// The reserved nonce was gone at these subtrees.
+    NonceLost(Vec<Culprit>),
+    /// The owner erased the result.
+    Erased,
+}
+
+/// The result of a counterparty session.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PartialOutcome {
+    /// The tree's BIP-327 public nonce.
+    pub public_nonce: [u8; 66],
+    /// The tree's partial signature.
+    pub partial_signature: [u8; 32],
+    /// The BIP-340 signature if `is_complete`, and otherwise all of it but the counterparty's term.
+    pub signature: [u8; 64],
+    /// Whether the counterparty's partial signature was given.
+    pub is_complete: bool,
+}
+
+/// The signature of a counterparty session that a repeat completed, or `None` once erased.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CompletionRecord(pub Option<[u8; 64]>);
+
+/// The write-once record of a nonce ID. Any coordinator can sign from it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReservationRecord {
+    /// The tree's name.
+    pub tree: Arc<str>,
+    /// The tree's key when the nonce was reserved.
+    pub tree_key: KeyBytes,
+    /// The client that may consume or release the nonce.
+    pub owner: Arc<str>,
+    /// The channel of the funding key.
+    pub channel: u32,
+    /// Addresses the nonce's parts in a cancellation.
+    pub attempt_id: AttemptId,
+    /// What the client receives.
+    pub reservation: Reservation,
+    /// The nonce of each child of the top node, in key order.
+    pub parts: Vec<ReservedPart>,
+}
+
+/// One child's share of a reservation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReservedPart {
+    /// The index of the issuing replica among the child's addresses.
+    pub replica_index: u32,
+    /// The replica's name for the nonce.
+    pub nonce_id: NonceId,
+    /// The public nonce and digest.
+    pub contribution: Contribution,
+}
+
+/// The write-once record of a reserved nonce's use.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConsumptionRecord {
+    /// The session that consumed the nonce, or `None` if the client released it.
+    pub session_id: Option<Arc<str>>,
+    /// The attempt that wrote the record. It tells two coordinators that run one session apart.
+    pub attempt_id: AttemptId,
+}
+
+impl StoredRecord for SessionRecord {
+    const KEY_PREFIX: u8 = b's';
+}
+
+impl StoredRecord for CompletionRecord {
+    const KEY_PREFIX: u8 = b'f';
+}
+
+impl StoredRecord for ReservationRecord {
+    const KEY_PREFIX: u8 = b'r';
+}
+
+impl StoredRecord for ConsumptionRecord {
+    const KEY_PREFIX: u8 = b'c';
+}
+
+impl Record for SessionRecord {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_slice(&self.request_digest);
+        put_bytes(buffer, self.tree.as_bytes());
+        put_bytes(buffer, self.owner.as_bytes());
+        buffer.put_slice(&self.public_key);
+        self.outcome.encode(buffer);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            request_digest: reader.read_array()?,
+            tree: read_text(reader, "tree")?,
+            owner: read_text(reader, "owner")?,
+            public_key: reader.read_array()?,
+            outcome: Record::decode(reader)?,
+        })
+    }
+}
+
+impl Record for SessionOutcome {
+    fn encode(&self, buffer: &mut BytesMut) {
+        match self {
+            Self::Signed(signature) => {
+                buffer.put_u8(1);
+                buffer.put_slice(signature);
+            }
+            Self::PartiallySigned(partial) => {
+                buffer.put_u8(2);
+                buffer.put_slice(&partial.public_nonce);
+                buffer.put_slice(&partial.partial_signature);
+                buffer.put_slice(&partial.signature);
+                buffer.put_u8(u8::from(partial.is_complete));
+            }
+            Self::Failed(culprits) => {
+                buffer.put_u8(3);
+                put_list(buffer, culprits, Record::encode);
+            }
+            Self::NonceLost(culprits) => {
+                buffer.put_u8(4);
+                put_list(buffer, culprits, Record::encode);
+            }
+            Self::Erased => buffer.put_u8(5),
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match reader.read_u8()? {
+            1 => Self::Signed(reader.read_array()?),
+            2 => Self::PartiallySigned(PartialOutcome {
+                public_nonce: reader.read_array()?,
+                partial_signature: reader.read_array()?,
+                signature: reader.read_array()?,
+                is_complete: reader.read_bool("is_complete")?,
+            }),
+            3 => Self::Failed(reader.read_list(Record::decode)?),
+            4 => Self::NonceLost(reader.read_list(Record::decode)?),
+            5 => Self::Erased,
+            value => return Err(DecodeError::UnknownTag { field: "outcome", value }),
+        })
+    }
+}
+
+impl Record for Culprit {
+    fn encode(&self, buffer: &mut BytesMut) {
+        put_list(buffer, &self.path, |name, buffer| put_bytes(buffer, name.as_bytes()));
+        put_bytes(buffer, self.reason.as_bytes());
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            path: reader.read_list(|reader| read_text(reader, "node name"))?,
+            reason: read_text(reader, "reason")?,
+        })
+    }
+}
+
+impl Record for CompletionRecord {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_u8(u8::from(self.0.is_some()));
+        buffer.put_slice(self.0.as_slice().as_flattened());
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        reader.read_bool("signature flag")?.then(|| reader.read_array()).transpose().map(Self)
+    }
+}
+
+impl Record for ReservationRecord {
+    fn encode(&self, buffer: &mut BytesMut) {
+        put_bytes(buffer, self.tree.as_bytes());
+        buffer.put_slice(&self.tree_key);
+        put_bytes(buffer, self.owner.as_bytes());
+        buffer.put_u32(self.channel);
+        buffer.put_slice(&self.attempt_id);
+        buffer.put_slice(&self.reservation.funding_key);
+        buffer.put_slice(&self.reservation.public_nonce);
+        put_list(buffer, &self.parts, Record::encode);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            tree: read_text(reader, "tree")?,
+            tree_key: reader.read_array()?,
+            owner: read_text(reader, "owner")?,
+            channel: reader.read_u32()?,
+            attempt_id: reader.read_array()?,
+            reservation: Reservation {
+                funding_key: reader.read_array()?,
+                public_nonce: reader.read_array()?,
+            },
+            parts: reader.read_list(Record::decode)?,
+        })
+    }
+}
+
+impl Record for ReservedPart {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_u32(self.replica_index);
+        buffer.put_slice(&self.nonce_id);
+        buffer.put_slice(&self.contribution.nonce.to_uncompressed());
+        buffer.put_slice(&self.contribution.digest);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            replica_index: reader.read_u32()?,
+            nonce_id: reader.read_array()?,
+            contribution: Contribution {
+                nonce: reader.read_parsed("reserved nonce", PublicNonce::from_uncompressed)?,
+                digest: reader.read_array()?,
+            },
+        })
+    }
+}
+
+impl Record for ConsumptionRecord {
+    fn encode(&self, buffer: &mut BytesMut) {
+        // No session has the empty ID.
+        put_bytes(buffer, self.session_id.as_deref().unwrap_or_default().as_bytes());
+        buffer.put_slice(&self.attempt_id);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let session_id: Arc<str> = read_text(reader, "session ID")?;
+        Ok(Self {
+            session_id: Some(session_id).filter(|id| !id.is_empty()),
+            attempt_id: reader.read_array()?,
+        })
+    }
+}
+
+fn put_list<T>(buffer: &mut BytesMut, items: &[T], put_item: impl Fn(&T, &mut BytesMut)) {
+    buffer.put_u32(items.len() as u32);
+    items.iter().for_each(|item| put_item(item, buffer));
+}
+
+fn read_text<T: for<'a> From<&'a str>>(
+    reader: &mut Reader,
+    field: &'static str,
+) -> Result<T, DecodeError> {
+    let bytes = reader.read_bytes(field, MAX_TEXT_BYTES)?;
+    str::from_utf8(&bytes).map(T::from).map_err(|_| DecodeError::InvalidValue { field })
+}

@@ -1,0 +1,456 @@
+//! Nonces reserved for a counterparty: creation, queries, release and consumption.
+//!
+//! A reservation and its use are two write-once records, so any coordinator can continue after a
+//! failover. The signers, not these records, are what prevents a second signature.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nestsig_musig::{PublicKey, PublicNonce, compute_funding_nonces};
+
+use super::admission::Permit;
+use super::attempts::{Attempt, MIN_ATTEMPT_TIMEOUT};
+use super::blame::Blame;
+use super::call::{Answer, CallError, Caller, ErrorCode, Reservation, ReservationState};
+use super::intake::require_valid;
+use super::pending_calls::{CallContext, CallId};
+use super::records::{ConsumptionRecord, ReservationRecord, ReservedPart};
+use super::results::{StepResult, check_owner, create_failure, create_step};
+use super::sessions::SessionRequest;
+use super::trees::Tree;
+use super::{Coordinator, Round};
+use crate::fanout::{ChildNonce, Fault, collect_contributions};
+use crate::machine::{Action, start_batch_jobs};
+use crate::report::Reason;
+use crate::wire::{AttemptId, NonceState};
+
+/// Each retry makes the healthy signers generate a nonce, so retries are sparse.
+const COMMIT_RETRY_DELAY: Duration = Duration::from_millis(300);
+const INSERT_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_INSERT_RETRIES: u32 = 30;
+
+/// A call that reserves a nonce.
+pub(super) struct Reserving {
+    context: CallContext,
+    permit: Option<Permit>,
+    nonce_id: String,
+    tree: Arc<Tree>,
+    channel: u32,
+    attempt_id: AttemptId,
+}
+
+/// A reservation that every child has committed to.
+pub(super) struct Committed {
+    pub(super) reserving: Reserving,
+    pub(super) nonces: Vec<ChildNonce>,
+}
+
+/// A call that asks the signers about a reservation.
+pub(super) struct Querying {
+    call_id: CallId,
+    permit: Permit,
+    nonce_id: String,
+    tree: Arc<Tree>,
+    record: ReservationRecord,
+}
+
+impl Coordinator {
+    pub(super) fn reserve_nonce(
+        &mut self,
+        context: CallContext,
+        permit: Permit,
+        nonce_id: String,
+        tree: Arc<Tree>,
+        channel: u32,
+    ) {
+        let (call_id, key) = (context.id, nonce_id.clone());
+        let reserving = Reserving {
+            context,
+            permit: Some(permit),
+            nonce_id,
+            tree,
+            channel,
+            attempt_id: AttemptId::default(),
+        };
+        let step = create_step(call_id, move |coordinator, now, stored| match stored {
+            Some(record) => match_reservation(&reserving, &record).map(Some),
+            None => {
+                reserving.context.check_remaining_time(now)?;
+                coordinator.start_commit(now, reserving);
+                Ok(None)
+            }
+        });
+        self.store.get_record(&key, false, step);
+    }
+
+    pub(super) fn fail_reservation(
+        &mut self,
+        now: Instant,
+        mut reserving: Reserving,
+        fault: Fault,
+    ) {
+        self.fanout.cancel_reservation(now, &reserving.tree.child_ids, reserving.attempt_id);
+        let retry_at = now + COMMIT_RETRY_DELAY;
+        if fault.is_retryable && retry_at + MIN_ATTEMPT_TIMEOUT < reserving.context.round_deadline {
+            reserving.permit = None;
+            return self.schedule_update(retry_at, |coordinator, now| {
+                coordinator.start_commit(now, reserving)
+            });
+        }
+        self.find_culprits(
+            Blame::from_fault(reserving.attempt_id, fault),
+            move |coordinator, _, culprits| {
+                let error = create_failure(
+                    ErrorCode::Failed,
+                    "no nonce was reserved, and the ID may be repeated",
+                    culprits,
+                );
+                coordinator.calls.answer_call(reserving.context.id, Err(error));
+            },
+        );
+    }
+
+    pub(super) fn start_reservation_jobs(&mut self, actions: &mut Vec<Action<Self>>) {
+        let compute = |batch: &[Committed]| {
+            let lists: Vec<_> =
+                batch.iter().map(|item| collect_contributions(&item.nonces)).collect();
+            let items = batch.iter().zip(&lists).map(|(item, list)| {
+                (&item.reserving.tree.key, item.reserving.channel, list.as_slice())
+            });
+            compute_funding_nonces(&items.collect::<Vec<_>>())
+        };
+        start_batch_jobs(
+            &mut self.committed_reservations,
+            actions,
+            compute,
+            Self::record_reservation,
+        );
+    }
+
+    pub(super) fn get_nonce(&mut self, context: CallContext, permit: Permit, nonce_id: String) {
+        let (call_id, deadline) = (context.id, context.round_deadline);
+        self.load_reservation(
+            context,
+            nonce_id,
+            move |coordinator, now, nonce_id, tree, record| {
+                let nonces = coordinator.restore_nonces(&tree, &record);
+                let querying = Querying { call_id, permit, nonce_id, tree, record };
+                match nonces {
+                    Some(nonces) => coordinator.fanout.start_query(
+                        now,
+                        deadline,
+                        &nonces,
+                        Round::Query(Box::new(querying)),
+                    ),
+                    None => coordinator.finish_query(now, querying, NonceState::Lost),
+                }
+                Ok(None)
+            },
+        );
+    }
+
+    /// Reads the consumption record only after the signers' answer. A session writes it before it
+    /// signs, so a nonce that is being used is never mistaken for a lost one.
+    pub(super) fn finish_query(&mut self, now: Instant, querying: Querying, state: NonceState) {
+        let Querying { call_id, permit, nonce_id, tree, record } = querying;
+        self.admission.signing.record_completion(now, permit);
+        let step = create_step(call_id, move |coordinator, now, consumption| {
+            let state = match (consumption, state) {
+                (Some(consumption), _) => {
+                    return Ok(Some(describe_consumption(&record, consumption)));
+                }
+                (None, NonceState::Live) => ReservationState::Live,
+                (None, NonceState::Unknown) => ReservationState::Unknown,
+                (None, NonceState::Lost) => {
+                    coordinator.fanout.cancel_reservation(now, &tree.child_ids, record.attempt_id);
+                    ReservationState::Lost
+                }
+            };
+            Ok(Some(Answer::ReservationState(record.reservation, state)))
+        });
+        self.store.get_record(&nonce_id, true, step);
+    }
+
+    pub(super) fn release_nonce(&mut self, context: CallContext, nonce_id: String) {
+        let (call_id, caller) = (context.id, context.caller.clone());
+        self.load_reservation(context, nonce_id, move |coordinator, _, nonce_id, tree, record| {
+            check_owner(&caller, &record.owner, &nonce_id)?;
+            let release = ConsumptionRecord { session_id: None, attempt_id: record.attempt_id };
+            let step = create_step(call_id, move |coordinator, now, stored: ConsumptionRecord| {
+                if stored.session_id.is_none() {
+                    coordinator.fanout.cancel_reservation(now, &tree.child_ids, record.attempt_id);
+                }
+                Ok(Some(describe_consumption(&record, stored)))
+            });
+            coordinator.store.insert_record(&nonce_id, &release, step);
+            Ok(None)
+        });
+    }
+
+    /// Starts the only attempt of a session that names the reservation `nonce_id`.
+    pub(super) fn start_reserved_attempt(
+        &mut self,
+        request: Arc<SessionRequest>,
+        nonce_id: String,
+    ) {
+        self.store.get_record(
+            &nonce_id.clone(),
+            true,
+            move |coordinator, now, stored| match stored
+                .and_then(|stored| coordinator.select_reserved_nonces(&request, &nonce_id, stored))
+            {
+                Ok(nonces) => coordinator.queue_attempt(request.index, nonces),
+                Err(error) => coordinator.abandon_session(now, request.index, error),
+            },
+        );
+    }
+
+    /// Sends `attempt` once the store has assigned the reservation to its session.
+    pub(super) fn consume_reservation(
+        &mut self,
+        nonce_id: String,
+        attempt: Box<Attempt>,
+        nonces: Vec<ChildNonce>,
+    ) {
+        let request = attempt.request.clone();
+        let claim = ConsumptionRecord {
+            session_id: Some(request.call.session_id.as_str().into()),
+            attempt_id: attempt.header.attempt_id,
+        };
+        self.store.insert_record(
+            &nonce_id.clone(),
+            &claim.clone(),
+            move |coordinator, now, stored| {
+                let checked = stored.and_then(|stored: ConsumptionRecord| {
+                    if stored.session_id != claim.session_id {
+                        let usage = stored
+                            .session_id
+                            .map_or("released".into(), |id| format!("consumed by session {id:?}"));
+                        return Err(CallError::new(
+                            ErrorCode::Conflict,
+                            format!("nonce {nonce_id:?} was {usage}"),
+                        ));
+                    }
+                    request
+                        .context
+                        .check_remaining_time(now + MIN_ATTEMPT_TIMEOUT)
+                        .map(|()| stored != claim)
+                });
+                match checked {
+                    Ok(has_earlier_run) => {
+                        if has_earlier_run {
+                            coordinator.postpone_failure(&request);
+                        }
+                        coordinator.send_attempt(now, attempt, nonces);
+                    }
+                    Err(error) => coordinator.abandon_session(now, request.index, error),
+                }
+            },
+        );
+    }
+
+    /// Counts another coordinator's run of this session as an attempt until the deadline, so that
+    /// its signature reaches the store before our failure to find the nonce does.
+    fn postpone_failure(&mut self, request: &SessionRequest) {
+        let index = request.index;
+        let Some(session) = self.sessions.get_undecided(index) else { return };
+        session.active_attempt_count += 1;
+        self.schedule_update(request.context.round_deadline, move |coordinator, now| {
+            if let Some(session) = coordinator.sessions.get_undecided(index) {
+                session.active_attempt_count -= 1;
+                coordinator.stop_attempts(now, index);
+            }
+        });
+    }
+
+    fn start_commit(&mut self, now: Instant, mut reserving: Reserving) {
+        let tree = reserving.tree.clone();
+        let header = self.create_round_header(&tree, reserving.context.round_deadline);
+        reserving.attempt_id = header.attempt_id;
+        self.fanout.start_commit(now, header, &tree.child_ids, true, Round::Reserve(reserving));
+    }
+
+    fn record_reservation(
+        &mut self,
+        now: Instant,
+        committed: Committed,
+        funding: nestsig_musig::Result<(PublicKey, PublicNonce)>,
+    ) {
+        let Committed { mut reserving, nonces } = committed;
+        let create_part = |nonce: &ChildNonce| {
+            let replica_index = self.fanout.find_replica_index(nonce)? as u32;
+            Some(ReservedPart {
+                replica_index,
+                nonce_id: nonce.id,
+                contribution: nonce.contribution,
+            })
+        };
+        let (Ok((funding_key, public_nonce)), Some(parts)) =
+            (funding, nonces.iter().map(create_part).collect())
+        else {
+            return self.fail_reservation(
+                now,
+                reserving,
+                Fault::new(None, Reason::InvalidNonce, true),
+            );
+        };
+        if let Some(permit) = reserving.permit.replace(self.admission.recording.acquire_permit(now))
+        {
+            self.admission.signing.record_completion(now, permit);
+        }
+        let record = ReservationRecord {
+            tree: reserving.tree.name.clone(),
+            tree_key: reserving.tree.key_bytes,
+            owner: reserving.context.caller.name.clone(),
+            channel: reserving.channel,
+            attempt_id: reserving.attempt_id,
+            reservation: Reservation {
+                funding_key: funding_key.to_bytes(),
+                public_nonce: public_nonce.to_bytes(),
+            },
+            parts,
+        };
+        self.insert_reservation(reserving, record, MAX_INSERT_RETRIES);
+    }
+
+    /// Retries past the call's deadline, because only the store's answer tells whether the signers
+    /// must keep the nonce or discard it.
+    fn insert_reservation(
+        &mut self,
+        mut reserving: Reserving,
+        record: ReservationRecord,
+        retry_count: u32,
+    ) {
+        self.store.insert_record(
+            &reserving.nonce_id.clone(),
+            &record.clone(),
+            move |coordinator, now, stored| {
+                if let Some(permit) = reserving.permit.take() {
+                    coordinator.admission.recording.record_completion(now, permit);
+                }
+                let answer = stored
+                    .as_ref()
+                    .map_err(CallError::clone)
+                    .and_then(|stored| match_reservation(&reserving, stored));
+                coordinator.calls.answer_call(reserving.context.id, answer);
+                match stored {
+                    Ok(stored) if stored.attempt_id != record.attempt_id => {
+                        coordinator.fanout.cancel_reservation(
+                            now,
+                            &reserving.tree.child_ids,
+                            record.attempt_id,
+                        );
+                    }
+                    Err(_) if retry_count > 0 => coordinator.schedule_update(
+                        now + INSERT_RETRY_DELAY,
+                        move |coordinator, _| {
+                            coordinator.insert_reservation(reserving, record, retry_count - 1);
+                        },
+                    ),
+                    _ => {}
+                }
+            },
+        );
+    }
+
+    /// Continues with the record of `nonce_id` and its tree, if the caller may use that tree.
+    fn load_reservation(
+        &mut self,
+        context: CallContext,
+        nonce_id: String,
+        run_step: impl FnOnce(&mut Self, Instant, String, Arc<Tree>, ReservationRecord) -> StepResult
+        + Send
+        + 'static,
+    ) {
+        let key = nonce_id.clone();
+        let step = create_step(context.id, move |coordinator, now, stored| {
+            let (tree, record) =
+                coordinator.authorize_reservation(&context.caller, &nonce_id, stored)?;
+            run_step(coordinator, now, nonce_id, tree, record)
+        });
+        self.store.get_record(&key, true, step);
+    }
+
+    fn authorize_reservation(
+        &self,
+        caller: &Caller,
+        nonce_id: &str,
+        stored: Option<ReservationRecord>,
+    ) -> Result<(Arc<Tree>, ReservationRecord), CallError> {
+        let record = stored.ok_or_else(|| {
+            CallError::new(ErrorCode::NotFound, format!("nonce {nonce_id:?} has no reservation"))
+        })?;
+        Ok((self.trees.find_tree(caller, &record.tree)?, record))
+    }
+
+    fn select_reserved_nonces(
+        &mut self,
+        request: &SessionRequest,
+        nonce_id: &str,
+        stored: Option<ReservationRecord>,
+    ) -> Result<Vec<ChildNonce>, CallError> {
+        let (tree, record) =
+            self.authorize_reservation(&request.context.caller, nonce_id, stored)?;
+        check_owner(&request.context.caller, &record.owner, nonce_id)?;
+        require_valid(
+            tree.key_bytes == request.tree.key_bytes
+                && request.call.selector.channel == Some(record.channel),
+            || {
+                format!(
+                    "nonce {nonce_id:?} is reserved for channel {} of tree {:?}",
+                    record.channel, record.tree
+                )
+            },
+        )?;
+        if let Some(session) = self.sessions.get_undecided(request.index) {
+            session.reservation_attempt_id = Some(record.attempt_id);
+        }
+        self.restore_nonces(&request.tree, &record).ok_or_else(|| {
+            CallError::new(
+                ErrorCode::NonceLost,
+                format!("nonce {nonce_id:?} is lost: its tree or a replica was reconfigured"),
+            )
+        })
+    }
+
+    fn restore_nonces(&self, tree: &Tree, record: &ReservationRecord) -> Option<Vec<ChildNonce>> {
+        if tree.key_bytes != record.tree_key {
+            return None;
+        }
+        (tree.child_ids.iter().zip(&record.parts))
+            .map(|(child_id, part)| {
+                self.fanout.restore_reserved_nonce(
+                    *child_id,
+                    part.replica_index as usize,
+                    part.nonce_id,
+                    part.contribution,
+                )
+            })
+            .collect()
+    }
+}
+
+fn match_reservation(
+    reserving: &Reserving,
+    record: &ReservationRecord,
+) -> Result<Answer, CallError> {
+    let caller = &reserving.context.caller;
+    if record.tree_key == reserving.tree.key_bytes
+        && record.channel == reserving.channel
+        && record.owner == caller.name
+    {
+        return Ok(Answer::Reservation(record.reservation));
+    }
+    let message = format!(
+        "nonce ID {:?} is recorded for another tree, channel or client",
+        reserving.nonce_id
+    );
+    Err(CallError::new(ErrorCode::Conflict, message))
+}
+
+fn describe_consumption(record: &ReservationRecord, consumption: ConsumptionRecord) -> Answer {
+    let state = consumption
+        .session_id
+        .map_or(ReservationState::Released, |id| ReservationState::Consumed(id.to_string()));
+    Answer::ReservationState(record.reservation, state)
+}

@@ -1,0 +1,143 @@
+//! The coordinator's trees, and callers' access to them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use nestsig_musig::GroupKey;
+
+use super::CoordinatorConfig;
+use super::call::{CallError, Caller, ErrorCode};
+use crate::ConfigError;
+use crate::fanout::{ChildId, Fanout, aggregate_child_keys};
+use crate::wire::KeyBytes;
+
+/// One tree, as its top node sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TreeConfig {
+    /// The name that clients use.
+    pub name: String,
+    /// The names of the top node's children, in any order.
+    pub children: Vec<String>,
+}
+
+#[derive(Debug)]
+pub(super) struct Tree {
+    pub(super) name: Arc<str>,
+    pub(super) key: GroupKey,
+    pub(super) key_bytes: KeyBytes,
+    /// In key order.
+    pub(super) child_ids: Vec<ChildId>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Trees {
+    by_name: BTreeMap<Arc<str>, Arc<Tree>>,
+    /// The children that belong to at least one tree.
+    child_ids: Vec<ChildId>,
+}
+
+impl Trees {
+    /// Builds the trees of `config`, and configures `fanout` only if all are valid.
+    pub(super) fn rebuild<T>(
+        &self,
+        config: &CoordinatorConfig,
+        fanout: &mut Fanout<T>,
+    ) -> Result<Self, ConfigError> {
+        let children =
+            index_by_name(config.children.iter().map(|child| (child.name.as_str(), child)))?;
+        let mut parent_keys: BTreeMap<&str, Vec<KeyBytes>> = BTreeMap::new();
+        let mut top_nodes = Vec::new();
+        for (name, tree) in
+            index_by_name(config.trees.iter().map(|tree| (tree.name.as_str(), tree)))?
+        {
+            let find_child = |child: &String| {
+                let found = children.get(child.as_str()).copied();
+                found.ok_or_else(|| ConfigError::UnknownChild {
+                    tree: name.into(),
+                    child: child.clone(),
+                })
+            };
+            let mut members =
+                tree.children.iter().map(find_child).collect::<Result<Vec<_>, _>>()?;
+            if members.len() < 2 {
+                return Err(ConfigError::TooFewChildren {
+                    tree: name.into(),
+                    actual: members.len(),
+                });
+            }
+            // A reload runs between batches, so it must not aggregate 10,000 unchanged trees again.
+            members.sort_by_key(|child| child.key);
+            let key = match self.by_name.get(name) {
+                Some(known)
+                    if known.key.child_keys().iter().eq(members.iter().map(|child| &child.key)) =>
+                {
+                    known.key.clone()
+                }
+                _ => aggregate_child_keys(name, members.iter().copied())?,
+            };
+            for child in &members {
+                parent_keys.entry(&child.name).or_default().push(key.key().to_bytes());
+            }
+            top_nodes.push((name, key, members));
+        }
+
+        let names: Vec<_> = parent_keys.keys().copied().collect();
+        let child_ids = fanout
+            .configure_children(parent_keys.into_iter().map(|(name, keys)| (children[name], keys)));
+        let ids_by_name: BTreeMap<_, _> =
+            names.into_iter().zip(child_ids.iter().copied()).collect();
+        let trees = top_nodes.into_iter().map(|(name, key, members)| Tree {
+            name: name.into(),
+            key_bytes: key.key().to_bytes(),
+            key,
+            child_ids: members.iter().map(|child| ids_by_name[child.name.as_str()]).collect(),
+        });
+        Ok(Self {
+            by_name: trees.map(|tree| (tree.name.clone(), Arc::new(tree))).collect(),
+            child_ids,
+        })
+    }
+
+    pub(super) fn get_child_ids(&self) -> &[ChildId] {
+        &self.child_ids
+    }
+
+    /// Returns the tree `name` if `caller` may use it.
+    pub(super) fn find_tree(&self, caller: &Caller, name: &str) -> Result<Arc<Tree>, CallError> {
+        check_tree_access(caller, name)?;
+        let tree = self.by_name.get(name).cloned();
+        tree.ok_or_else(|| {
+            CallError::new(ErrorCode::InvalidRequest, format!("unknown tree {}", quote_input(name)))
+        })
+    }
+
+    /// Returns the trees that `caller` may use.
+    pub(super) fn list_trees(&self, caller: &Caller) -> impl Iterator<Item = &Arc<Tree>> {
+        self.by_name.values().filter(|tree| check_tree_access(caller, &tree.name).is_ok())
+    }
+}
+
+pub(super) fn check_tree_access(caller: &Caller, tree_name: &str) -> Result<(), CallError> {
+    if caller.trees.as_ref().is_none_or(|trees| trees.contains(tree_name)) {
+        return Ok(());
+    }
+    let message = format!("client {:?} may not use tree {}", caller.name, quote_input(tree_name));
+    Err(CallError::new(ErrorCode::Unauthorized, message))
+}
+
+/// Quotes a client's text for an error message, shortened to just above the longest valid name.
+fn quote_input(text: &str) -> String {
+    format!("{:?}", &text[..text.floor_char_boundary(80)])
+}
+
+fn index_by_name<'a, V>(
+    items: impl Iterator<Item = (&'a str, V)>,
+) -> Result<BTreeMap<&'a str, V>, ConfigError> {
+    let mut index = BTreeMap::new();
+    for (name, value) in items {
+        if index.insert(name, value).is_some() {
+            return Err(ConfigError::DuplicateName { node: name.into() });
+        }
+    }
+    Ok(index)
+}

@@ -1,0 +1,222 @@
+//! The pool of each child's nonces, sized by recent demand and spread over its replicas.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use nestsig_musig::Contribution;
+
+use super::replica::Health;
+use super::{ChildId, ChildNonce, Fanout};
+use crate::machine::PeerId;
+use crate::wire::{AttemptId, NonceId, NoticeKind, ParentRecord};
+
+/// The size of an idle pool.
+const MIN_POOL_SIZE: usize = 16;
+const MAX_POOL_SIZE: usize = 8192;
+/// The most nonces requested beyond the pool's size for work that is waiting. The limit keeps a
+/// child's return after an outage from starting a refill storm.
+const MAX_BACKLOG: usize = 1024;
+/// A pool covers demand for this long, plus two round trips to the child.
+const POOL_HORIZON: Duration = Duration::from_millis(50);
+/// Unused nonces count against quotas that other parents share, so idle pools shrink.
+const TRIM_INTERVAL: Duration = Duration::from_secs(1);
+
+impl<T> Fanout<T> {
+    /// Returns the number of nonces that [`Self::take_nonces`] could take from `child_id`.
+    pub(crate) fn count_nonces(&self, child_id: ChildId, accepts_stale: bool) -> usize {
+        let child = &self.children[child_id.0];
+        child.pool.len() + if accepts_stale { child.stale_pool.len() } else { 0 }
+    }
+
+    /// Takes one nonce of every child, or returns the first child that has none.
+    pub(crate) fn take_nonces(
+        &mut self,
+        now: Instant,
+        child_ids: &[ChildId],
+        accepts_stale: bool,
+    ) -> Result<Vec<ChildNonce>, ChildId> {
+        if let Some(empty) = child_ids.iter().find(|id| self.count_nonces(**id, accepts_stale) == 0)
+        {
+            return Err(*empty);
+        }
+        let mut nonces = Vec::with_capacity(child_ids.len());
+        for child_id in child_ids {
+            let child = &mut self.children[child_id.0];
+            child.demand.record_events(now, 1);
+            nonces.extend(child.pool.pop_front().or_else(|| child.stale_pool.pop_front()));
+        }
+        Ok(nonces)
+    }
+
+    /// Returns the number of nonces of `child_id` that the owner is waiting for.
+    pub(crate) fn get_backlog_mut(&mut self, child_id: ChildId) -> &mut usize {
+        &mut self.children[child_id.0].backlog
+    }
+
+    /// Takes back nonces that were never sent to round 2. Reusing them in another aggregate is safe,
+    /// since any parent could, and it confines the cost of a restart to the restarted node's path.
+    pub(crate) fn return_nonces(
+        &mut self,
+        now: Instant,
+        nonces: impl IntoIterator<Item = ChildNonce>,
+    ) {
+        for nonce in nonces {
+            let replica = self.get_replica(nonce.peer);
+            let child_id = replica.child;
+            if nonce.generation == Some(replica.generation)
+                && replica.get_health(now) <= Health::Slow
+                && !replica.is_withdrawn
+            {
+                self.children[child_id.0].pool.push_back(nonce);
+                self.trim_at.get_or_insert_with(|| now + TRIM_INTERVAL);
+            } else {
+                self.release_nonce(now, nonce);
+            }
+        }
+    }
+
+    /// Returns whether any of the pooled `nonces` was withdrawn since it was received.
+    pub(crate) fn is_any_withdrawn(&self, nonces: &[ChildNonce]) -> bool {
+        nonces.iter().any(|nonce| nonce.generation != Some(self.get_replica(nonce.peer).generation))
+    }
+
+    /// Tells every replica of `child_ids` to discard the nonce reserved under `attempt_id`.
+    pub(crate) fn cancel_reservation(
+        &mut self,
+        now: Instant,
+        child_ids: &[ChildId],
+        attempt_id: AttemptId,
+    ) {
+        for peer in child_ids.iter().flat_map(|child_id| &self.children[child_id.0].peers) {
+            self.replicas[peer.0 as usize].send_deferred(now, &ParentRecord::Cancel { attempt_id });
+        }
+    }
+
+    /// Returns the index, among its child's replicas, of the replica that issued `nonce`.
+    pub(crate) fn find_replica_index(&self, nonce: &ChildNonce) -> Option<usize> {
+        let child = &self.children[self.get_replica(nonce.peer).child.0];
+        child.peers.iter().position(|peer| *peer == nonce.peer)
+    }
+
+    /// Rebuilds a reserved nonce from its stored form, unless its replica was removed.
+    pub(crate) fn restore_reserved_nonce(
+        &self,
+        child_id: ChildId,
+        replica_index: usize,
+        id: NonceId,
+        contribution: Contribution,
+    ) -> Option<ChildNonce> {
+        let peer = *self.children[child_id.0].peers.get(replica_index)?;
+        Some(ChildNonce { peer, generation: None, id, contribution })
+    }
+
+    pub(super) fn receive_pooled_nonce(&mut self, now: Instant, nonce: ChildNonce) {
+        let child_id = self.get_replica(nonce.peer).child;
+        if let Some(replaced) = self.children[child_id.0].stale_pool.pop_front() {
+            self.release_nonce(now, replaced);
+        }
+        self.return_nonces(now, [nonce]);
+    }
+
+    pub(crate) fn release_nonce(&mut self, now: Instant, nonce: ChildNonce) {
+        self.get_replica_mut(nonce.peer)
+            .send_deferred(now, &ParentRecord::Release { nonce_id: nonce.id });
+    }
+
+    /// Removes the nonces of `peer` from the pool, and records that the owner's are affected too.
+    pub(super) fn withdraw_nonces(&mut self, now: Instant, peer: PeerId, kind: NoticeKind) {
+        self.record_withdrawal(kind);
+        let replica = &mut self.replicas[peer.0 as usize];
+        replica.generation += 1;
+        let child = &mut self.children[replica.child.0];
+        child.stale_pool.extend(extract_nonces(&mut child.pool, peer));
+        if kind != NoticeKind::Stale {
+            for nonce in extract_nonces(&mut child.stale_pool, peer) {
+                self.release_nonce(now, nonce);
+            }
+        }
+    }
+
+    pub(super) fn refill_pool(&mut self, now: Instant, child_id: ChildId) {
+        let child = &self.children[child_id.0];
+        let target_size = self.compute_pool_size(now, child_id);
+        if child.pool.len() >= target_size {
+            return;
+        }
+        // Credits at an overdue replica are not counted on while another replica is healthy.
+        let best_health = self.get_child_health(now, child_id);
+        let replicas = child.peers.iter().map(|peer| self.get_replica(*peer));
+        let credit_count: usize = replicas
+            .filter(|replica| replica.get_health(now) == best_health)
+            .map(|replica| replica.credit_count)
+            .sum();
+        let count = target_size.saturating_sub(child.pool.len() + credit_count);
+        let is_urgent = child.pool.len() <= target_size / 4;
+        if count > 0
+            && let Some(peer) = self.select_replica(now, child_id, count)
+        {
+            let replica = self.get_replica_mut(peer);
+            replica.is_withdrawn = false;
+            replica.request_nonces(now, count, is_urgent);
+        }
+    }
+
+    /// Chooses the replica to ask for `count` nonces, by stride scheduling with shares inversely
+    /// proportional to latency. A whole refill goes to one replica, which keeps batches large.
+    pub(super) fn select_replica(
+        &mut self,
+        now: Instant,
+        child_id: ChildId,
+        count: usize,
+    ) -> Option<PeerId> {
+        /// A slow replica keeps a small share, so that its recovery is observed.
+        const MAX_LATENCY_RATIO: f64 = 32.0;
+
+        let health =
+            Some(self.get_child_health(now, child_id)).filter(|health| *health <= Health::Slow)?;
+        let child = &mut self.children[child_id.0];
+        let candidates = (child.peers.iter().map(|peer| (*peer, &self.replicas[peer.0 as usize])))
+            .filter(|(_, replica)| replica.get_health(now) == health);
+        let min_latency = candidates.clone().map(|(_, replica)| replica.latency.get()).min()?;
+        let (peer, _) =
+            candidates.min_by(|(_, a), (_, b)| a.virtual_time.total_cmp(&b.virtual_time))?;
+        let replica = &mut self.replicas[peer.0 as usize];
+        let stride = replica.latency.get().div_duration_f64(min_latency).min(MAX_LATENCY_RATIO);
+        child.virtual_time = child.virtual_time.max(replica.virtual_time);
+        replica.virtual_time = child.virtual_time + stride * count as f64;
+        Some(peer)
+    }
+
+    pub(super) fn trim_pools(&mut self, now: Instant) {
+        if self.trim_at.take_if(|trim_at| *trim_at <= now).is_none() {
+            return;
+        }
+        for index in 0..self.children.len() {
+            let max_size = 2 * self.compute_pool_size(now, ChildId(index));
+            let child = &mut self.children[index];
+            let mut excess = Vec::new();
+            for pool in [&mut child.pool, &mut child.stale_pool] {
+                excess.extend(pool.drain(..pool.len().saturating_sub(max_size)));
+                pool.shrink_to(2 * max_size);
+                if pool.len() > 2 * MIN_POOL_SIZE {
+                    self.trim_at = Some(now + TRIM_INTERVAL);
+                }
+            }
+            excess.into_iter().for_each(|nonce| self.release_nonce(now, nonce));
+        }
+    }
+
+    fn compute_pool_size(&self, now: Instant, child_id: ChildId) -> usize {
+        let child = &self.children[child_id.0];
+        let latency = child.peers.iter().map(|peer| self.get_replica(*peer).latency.get()).min();
+        let horizon = POOL_HORIZON + 2 * latency.unwrap_or_default();
+        let demand = child.demand.get_rate(now) * horizon.as_secs_f64();
+        (MIN_POOL_SIZE + demand as usize).min(MAX_POOL_SIZE) + child.backlog.min(MAX_BACKLOG)
+    }
+}
+
+fn extract_nonces(pool: &mut VecDeque<ChildNonce>, peer: PeerId) -> VecDeque<ChildNonce> {
+    let (extracted, retained) = pool.drain(..).partition(|nonce| nonce.peer == peer);
+    *pool = retained;
+    extracted
+}

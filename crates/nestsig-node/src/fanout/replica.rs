@@ -1,0 +1,192 @@
+//! The link to one replica of a child, and what the parent knows about its health.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::ChildId;
+use crate::estimators::MedianLatency;
+use crate::outbox::{MAX_DEFERRAL, Outbox};
+use crate::report::Reason;
+use crate::wire::{Epoch, ParentRecord};
+
+const MIN_QUARANTINE: Duration = Duration::from_millis(250);
+const MAX_QUARANTINE: Duration = Duration::from_secs(2);
+/// A replica that behaves for this long after a quarantine starts again at [`MIN_QUARANTINE`].
+const QUARANTINE_RESET_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LinkState {
+    Closed,
+    AwaitingHello,
+    Open,
+    Draining,
+}
+
+/// How a parent treats a replica, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Health {
+    Healthy,
+    /// Overdue. It is asked for nonces only if no replica is healthy.
+    Slow,
+    /// It signs with the nonces that it issued, and issues no more.
+    Draining,
+    Quarantined,
+    Disconnected,
+}
+
+impl Health {
+    pub(crate) fn as_str(self) -> &'static str {
+        match self {
+            Self::Healthy => "healthy",
+            Self::Slow => "slow",
+            Self::Draining => "draining",
+            Self::Quarantined => "quarantined",
+            Self::Disconnected => "disconnected",
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Quarantine {
+    pub(super) ends_at: Instant,
+    pub(super) reason: Reason,
+    duration: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct Replica {
+    pub(super) child: ChildId,
+    pub(super) address: Arc<str>,
+    pub(super) link_state: LinkState,
+    pub(super) outbox: Outbox,
+    pub(super) epoch: Option<Epoch>,
+    /// Nonces received under an earlier value must not return to the pool.
+    pub(super) generation: u64,
+    /// Pooled nonces requested and not yet received.
+    pub(super) credit_count: usize,
+    pub(super) latency: MedianLatency,
+    /// The stride scheduler's position: requested nonces, weighted by latency.
+    pub(super) virtual_time: f64,
+    /// When the replica counts as slow unless it replies to some request.
+    pub(super) reply_due_at: Option<Instant>,
+    /// When the replica counts as slow unless it sends a pooled nonce.
+    pub(super) nonce_due_at: Option<Instant>,
+    /// Whether its nonces were withdrawn because `reply_due_at` passed.
+    pub(super) is_withdrawn: bool,
+    pub(super) quarantine: Option<Quarantine>,
+    pub(super) quarantine_count: u64,
+}
+
+impl Replica {
+    pub(super) fn new(child: ChildId, address: Arc<str>) -> Self {
+        Self {
+            child,
+            address,
+            link_state: LinkState::Closed,
+            outbox: Outbox::default(),
+            epoch: None,
+            generation: 0,
+            credit_count: 0,
+            latency: MedianLatency::default(),
+            virtual_time: 0.0,
+            reply_due_at: None,
+            nonce_due_at: None,
+            is_withdrawn: false,
+            quarantine: None,
+            quarantine_count: 0,
+        }
+    }
+
+    pub(super) fn get_health(&self, now: Instant) -> Health {
+        let is_overdue = |due_at: Option<Instant>| due_at.is_some_and(|due_at| due_at <= now);
+        match self.link_state {
+            LinkState::Closed | LinkState::AwaitingHello => Health::Disconnected,
+            _ if self.is_quarantined(now) => Health::Quarantined,
+            LinkState::Draining => Health::Draining,
+            _ if is_overdue(self.reply_due_at) || is_overdue(self.nonce_due_at) => Health::Slow,
+            LinkState::Open => Health::Healthy,
+        }
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        matches!(self.link_state, LinkState::Open | LinkState::Draining)
+    }
+
+    pub(super) fn reset_link(&mut self, link_state: LinkState) {
+        self.link_state = link_state;
+        self.outbox = Outbox::default();
+        self.credit_count = 0;
+        self.nonce_due_at = None;
+        self.record_reply();
+    }
+
+    /// Sends a record that has a reply.
+    pub(super) fn send_request(&mut self, now: Instant, request: &ParentRecord) {
+        self.outbox.push(now, request);
+        if self.reply_due_at.is_none() {
+            self.reply_due_at = Some(now + self.get_stall_threshold());
+        }
+    }
+
+    /// Sends a record that has no reply, unless the link is closed.
+    pub(super) fn send_deferred(&mut self, now: Instant, record: &ParentRecord) {
+        if self.is_connected() {
+            self.outbox.push_deferred(now, record);
+        }
+    }
+
+    pub(super) fn request_nonces(&mut self, now: Instant, count: usize, is_urgent: bool) {
+        let refill = ParentRecord::Refill { count: count as u32, is_urgent };
+        if is_urgent {
+            self.outbox.push(now, &refill);
+        } else {
+            self.outbox.push_deferred(now, &refill);
+        }
+        self.credit_count += count;
+        let due_at = self.get_nonce_deadline(now, is_urgent);
+        self.nonce_due_at = Some(self.nonce_due_at.map_or(due_at, |earlier| earlier.min(due_at)));
+    }
+
+    pub(super) fn record_reply(&mut self) {
+        self.reply_due_at = None;
+        self.is_withdrawn = false;
+    }
+
+    /// Accounts for one pooled nonce. Returns false if none was requested.
+    pub(super) fn consume_credit(&mut self, now: Instant) -> bool {
+        let Some(credit_count) = self.credit_count.checked_sub(1) else { return false };
+        self.credit_count = credit_count;
+        self.nonce_due_at = (credit_count > 0).then(|| self.get_nonce_deadline(now, false));
+        true
+    }
+
+    /// Starts a quarantine, and returns false if one is in force. The requests that follow its end
+    /// are the probe: a parent cannot ask for a signature that no client requested.
+    pub(super) fn begin_quarantine(&mut self, now: Instant, reason: Reason) -> bool {
+        if self.is_quarantined(now) {
+            return false;
+        }
+        let duration = match &self.quarantine {
+            Some(previous) if now < previous.ends_at + QUARANTINE_RESET_INTERVAL => {
+                (previous.duration * 2).min(MAX_QUARANTINE)
+            }
+            _ => MIN_QUARANTINE,
+        };
+        self.quarantine = Some(Quarantine { ends_at: now + duration, reason, duration });
+        self.quarantine_count += 1;
+        true
+    }
+
+    fn is_quarantined(&self, now: Instant) -> bool {
+        self.quarantine.as_ref().is_some_and(|quarantine| now < quarantine.ends_at)
+    }
+
+    fn get_stall_threshold(&self) -> Duration {
+        self.latency.get() * 3 + Duration::from_millis(4)
+    }
+
+    /// A refill that is not urgent may be deferred once in each direction.
+    fn get_nonce_deadline(&self, now: Instant, is_urgent: bool) -> Instant {
+        now + self.get_stall_threshold() + MAX_DEFERRAL * if is_urgent { 0 } else { 3 }
+    }
+}

@@ -1,0 +1,413 @@
+//! A round: one request to every child of a node, ending with all replies or the first fault.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nestsig_musig::{
+    PartialCheck, PartialSignature, PublicKey, SessionValues, verify_partial_signatures,
+};
+
+use super::replica::Health;
+use super::{ChildId, ChildNonce, Fanout};
+use crate::machine::PeerId;
+use crate::report::{Finding, Reason};
+use crate::wire::{
+    AttemptId, Failure, KeyBytes, NonceState, ParentRecord, Report, RequestHeader, SignRequest,
+    SigningContext,
+};
+
+/// A child that had less time than this is not blamed for missing the deadline.
+pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
+/// A child's deadline is earlier than its parent's by a tenth of the remaining time, up to this.
+const MAX_LEVEL_MARGIN: Duration = Duration::from_millis(40);
+
+/// A child that serves no refill for this long is blamed even if it answers probes.
+const MAX_REFILL_DELAY: Duration = Duration::from_millis(500);
+
+/// What every request of a round shares.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RoundHeader {
+    pub(crate) attempt_id: AttemptId,
+    pub(crate) tree_key: KeyBytes,
+    pub(crate) deadline: Instant,
+}
+
+/// Why a round failed.
+#[derive(Clone, Debug)]
+pub(crate) struct Fault {
+    pub(crate) finding: Finding,
+    /// The blamed child's own report, if it sent one.
+    pub(crate) report: Option<Report>,
+    pub(crate) is_retryable: bool,
+}
+
+impl Fault {
+    /// Creates a fault that this node observed. Without `child` it names no child.
+    pub(crate) fn new(child: Option<&Arc<str>>, reason: Reason, is_retryable: bool) -> Self {
+        Self {
+            finding: Finding { child: child.cloned(), reason: Some(reason) },
+            report: None,
+            is_retryable,
+        }
+    }
+}
+
+/// The unverified replies of a signing round, in the order of the children.
+#[derive(Debug)]
+pub(crate) struct Signed {
+    nonces: Vec<ChildNonce>,
+    signatures: Vec<PartialSignature>,
+}
+
+impl Signed {
+    pub(crate) fn sum_signatures(&self) -> PartialSignature {
+        self.signatures.iter().copied().sum()
+    }
+
+    /// Returns the replicas whose partial signatures are wrong.
+    pub(crate) fn find_invalid_peers(
+        &self,
+        child_keys: &[PublicKey],
+        get_child_values: impl Fn(usize) -> SessionValues,
+    ) -> Vec<PeerId> {
+        let checks: Vec<_> = (self.nonces.iter().zip(&self.signatures).zip(child_keys).enumerate())
+            .map(|(index, ((nonce, signature), key))| PartialCheck {
+                values: get_child_values(index),
+                key: *key,
+                nonce: nonce.contribution.nonce,
+                signature: *signature,
+            })
+            .collect();
+        let results = self.nonces.iter().zip(verify_partial_signatures(&checks));
+        results.filter(|(_, is_valid)| !is_valid).map(|(nonce, _)| nonce.peer).collect()
+    }
+}
+
+/// How a round ended.
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    Committed(Vec<ChildNonce>),
+    Signed(Signed),
+    Queried(NonceState),
+    Failed(Fault),
+}
+
+pub(super) enum Reply {
+    Nonce(Box<ChildNonce>),
+    Signature(PartialSignature),
+    State(NonceState),
+    Failure(Failure),
+    /// The reply's value did not parse.
+    Invalid(Reason),
+}
+
+enum RoundKind {
+    Commit { is_reserved: bool },
+    Sign { nonces: Vec<ChildNonce> },
+    Query,
+}
+
+pub(super) struct Round<T> {
+    state: T,
+    kind: RoundKind,
+    started_at: Instant,
+    deadline: Instant,
+    replies: Vec<(PeerId, Option<Reply>)>,
+}
+
+impl<T> Round<T> {
+    fn list_pending_peers(&self) -> impl Iterator<Item = PeerId> {
+        self.replies.iter().filter(|(_, reply)| reply.is_none()).map(|(peer, _)| *peer)
+    }
+}
+
+impl<T> Fanout<T> {
+    /// Asks one replica of each of `child_ids` for a nonce, bypassing the pools.
+    pub(crate) fn start_commit(
+        &mut self,
+        now: Instant,
+        header: RoundHeader,
+        child_ids: &[ChildId],
+        is_reserved: bool,
+        state: T,
+    ) {
+        let mut peers = Vec::with_capacity(child_ids.len());
+        for child_id in child_ids {
+            let Some(peer) = self.select_replica(now, *child_id, 1) else {
+                let fault = self.explain_missing_child(now, *child_id);
+                return self.finished_rounds.push_back((state, Outcome::Failed(fault)));
+            };
+            peers.push(peer);
+        }
+        let request =
+            ParentRecord::Commit { header: self.allocate_header(now, header), is_reserved };
+        peers.iter().for_each(|peer| self.get_replica_mut(*peer).send_request(now, &request));
+        self.insert_round(now, header.deadline, peers, RoundKind::Commit { is_reserved }, state);
+    }
+
+    /// Asks the replica behind each of `nonces` for a partial signature.
+    pub(crate) fn start_signing(
+        &mut self,
+        now: Instant,
+        header: RoundHeader,
+        nonces: Vec<ChildNonce>,
+        context: SigningContext,
+        state: T,
+    ) {
+        let peers: Vec<_> = nonces.iter().map(|nonce| nonce.peer).collect();
+        if let Some(fault) = peers.iter().find_map(|peer| self.check_replica(now, *peer)) {
+            self.return_nonces(now, nonces);
+            return self.finished_rounds.push_back((state, Outcome::Failed(fault)));
+        }
+        let request =
+            SignRequest { header: self.allocate_header(now, header), nonce_id: [0; 16], context };
+        let mut record = ParentRecord::Sign(request);
+        for nonce in &nonces {
+            if let ParentRecord::Sign(request) = &mut record {
+                request.nonce_id = nonce.id;
+            }
+            self.get_replica_mut(nonce.peer).send_request(now, &record);
+        }
+        self.insert_round(now, header.deadline, peers, RoundKind::Sign { nonces }, state);
+    }
+
+    /// Asks the replica behind each of the reserved `nonces` whether it still holds it.
+    pub(crate) fn start_query(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        nonces: &[ChildNonce],
+        state: T,
+    ) {
+        self.last_request_id += 1;
+        let (request_id, timeout) = (self.last_request_id, compute_child_timeout(now, deadline));
+        self.insert_round(
+            now,
+            deadline,
+            nonces.iter().map(|nonce| nonce.peer).collect(),
+            RoundKind::Query,
+            state,
+        );
+        for nonce in nonces {
+            let replica = self.get_replica_mut(nonce.peer);
+            if replica.is_connected() {
+                replica.send_request(
+                    now,
+                    &ParentRecord::Query { request_id, timeout, nonce_id: nonce.id },
+                );
+            } else {
+                self.handle_reply(now, nonce.peer, request_id, Reply::State(NonceState::Unknown));
+            }
+        }
+    }
+
+    pub(crate) fn pop_finished_round(&mut self) -> Option<(T, Outcome)> {
+        self.finished_rounds.pop_front()
+    }
+
+    /// Quarantines the senders of wrong partial signatures, and returns the fault of the first.
+    pub(crate) fn blame_invalid_peers(&mut self, now: Instant, peers: &[PeerId]) -> Fault {
+        let reason = Reason::InvalidPartialSignature;
+        peers.iter().for_each(|peer| self.quarantine_replica(now, *peer, reason));
+        match peers.first() {
+            Some(peer) => self.create_quarantine_fault(now, *peer, reason),
+            None => Fault::new(None, Reason::InvalidContext, false),
+        }
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        request_id: u64,
+        mut reply: Reply,
+    ) {
+        if let Reply::Invalid(reason) = reply {
+            self.quarantine_replica(now, peer, reason);
+        }
+        let replica = &mut self.replicas[peer.0 as usize];
+        replica.record_reply();
+        let pending = self.rounds.get_mut(&request_id).and_then(|round| {
+            let index = round
+                .replies
+                .iter()
+                .position(|(other, reply)| *other == peer && reply.is_none())?;
+            Some((round, index))
+        });
+        let Some((round, index)) = pending else {
+            if let Reply::Nonce(nonce) = reply {
+                self.release_nonce(now, *nonce);
+            }
+            return;
+        };
+        match (&mut reply, &round.kind) {
+            (Reply::Signature(_), RoundKind::Sign { .. }) => {
+                replica.latency.record_sample(now - round.started_at)
+            }
+            (Reply::Nonce(nonce), RoundKind::Commit { is_reserved: true }) => {
+                nonce.generation = None
+            }
+            (Reply::Nonce(_), RoundKind::Commit { .. }) | (Reply::State(_), RoundKind::Query) => {}
+            _ => {
+                let fault = self.explain_reply(now, peer, reply);
+                return self.finish_round(now, request_id, Some(fault));
+            }
+        }
+        let is_decisive = matches!(reply, Reply::State(NonceState::Lost));
+        round.replies[index].1 = Some(reply);
+        if is_decisive || round.list_pending_peers().next().is_none() {
+            self.finish_round(now, request_id, None);
+        }
+    }
+
+    /// Fails the rounds that wait for `peer`, whose link closed.
+    pub(super) fn abort_rounds(&mut self, now: Instant, peer: PeerId) {
+        let waiting = self
+            .rounds
+            .iter()
+            .filter(|(_, round)| round.list_pending_peers().any(|other| other == peer));
+        let mut request_ids: Vec<_> = waiting.map(|(request_id, _)| *request_id).collect();
+        request_ids.sort_unstable();
+        for request_id in request_ids {
+            self.finish_round(now, request_id, self.check_replica(now, peer));
+        }
+    }
+
+    pub(super) fn expire_rounds(&mut self, now: Instant) {
+        while let Some(request_id) = self.round_deadlines.pop_expired(now) {
+            let Some(round) = self.rounds.get(&request_id) else { continue };
+            // Of several missing replicas, the one that has been silent longest is responsible.
+            let culprit = round.list_pending_peers().min_by_key(|peer| {
+                let due_at = self.get_replica(*peer).reply_due_at;
+                (due_at.is_none(), due_at)
+            });
+            // A signing round has the session's deadline, so no time is left for another attempt.
+            let is_retryable = !matches!(round.kind, RoundKind::Sign { .. });
+            let fault =
+                match culprit.filter(|_| round.deadline >= round.started_at + MIN_BLAME_TIMEOUT) {
+                    Some(peer) => {
+                        Fault::new(Some(self.get_peer_name(peer)), Reason::Timeout, is_retryable)
+                    }
+                    None => Fault::new(None, Reason::DeadlineTooShort, is_retryable),
+                };
+            self.finish_round(now, request_id, Some(fault));
+        }
+    }
+
+    fn allocate_header(&mut self, now: Instant, header: RoundHeader) -> RequestHeader {
+        self.last_request_id += 1;
+        RequestHeader {
+            request_id: self.last_request_id,
+            timeout: compute_child_timeout(now, header.deadline),
+            attempt_id: header.attempt_id,
+            tree_key: header.tree_key,
+        }
+    }
+
+    /// Registers the round of the most recently allocated request ID.
+    fn insert_round(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        peers: Vec<PeerId>,
+        kind: RoundKind,
+        state: T,
+    ) {
+        let replies = peers.into_iter().map(|peer| (peer, None)).collect();
+        let round = Round { state, kind, started_at: now, deadline, replies };
+        self.rounds.insert(self.last_request_id, Box::new(round));
+        self.round_deadlines.insert(deadline, self.last_request_id);
+    }
+
+    fn finish_round(&mut self, now: Instant, request_id: u64, fault: Option<Fault>) {
+        let Some(round) = self.rounds.remove(&request_id) else { return };
+        self.round_deadlines.remove(round.deadline, request_id);
+        let (mut committed, mut signatures, mut nonce_state) =
+            (Vec::new(), Vec::new(), NonceState::Live);
+        for (_, reply) in round.replies {
+            match reply {
+                Some(Reply::Nonce(nonce)) => committed.push(*nonce),
+                Some(Reply::Signature(signature)) => signatures.push(signature),
+                Some(Reply::State(state)) => nonce_state = nonce_state.max(state),
+                _ => nonce_state = nonce_state.max(NonceState::Unknown),
+            }
+        }
+        let fault = match round.kind {
+            RoundKind::Commit { is_reserved: false } => {
+                fault.or_else(|| self.find_ignored_refills(now, &committed))
+            }
+            _ => fault,
+        };
+        let outcome = match (round.kind, fault) {
+            (RoundKind::Query, _) => Outcome::Queried(nonce_state),
+            (_, Some(fault)) => {
+                self.return_nonces(now, committed);
+                Outcome::Failed(fault)
+            }
+            (RoundKind::Commit { .. }, None) => Outcome::Committed(committed),
+            (RoundKind::Sign { nonces }, None) => Outcome::Signed(Signed { nonces, signatures }),
+        };
+        self.finished_rounds.push_back((round.state, outcome));
+    }
+
+    /// Blames a child that answered a probe although it leaves its pool empty.
+    fn find_ignored_refills(&self, now: Instant, committed: &[ChildNonce]) -> Option<Fault> {
+        let culprit =
+            committed.iter().map(|nonce| self.get_replica(nonce.peer)).find(|replica| {
+                replica.nonce_due_at.is_some_and(|due_at| due_at + MAX_REFILL_DELAY < now)
+                    && self.count_nonces(replica.child, false) == 0
+            })?;
+        Some(Fault::new(Some(self.get_child_name(culprit.child)), Reason::Timeout, true))
+    }
+
+    /// Returns the fault for a reply that does not complete its request.
+    fn explain_reply(&mut self, now: Instant, peer: PeerId, reply: Reply) -> Fault {
+        let reason = match reply {
+            Reply::Failure(Failure { is_retryable, report }) => {
+                let finding =
+                    Finding { child: Some(self.get_peer_name(peer).clone()), reason: None };
+                return Fault { finding, report: Some(report), is_retryable };
+            }
+            Reply::Invalid(reason) => reason,
+            Reply::Nonce(_) | Reply::State(_) => Reason::InvalidNonce,
+            Reply::Signature(_) => Reason::InvalidPartialSignature,
+        };
+        self.quarantine_replica(now, peer, reason);
+        self.create_quarantine_fault(now, peer, reason)
+    }
+
+    /// Returns the fault that keeps `peer` from being asked to sign, if any.
+    fn check_replica(&self, now: Instant, peer: PeerId) -> Option<Fault> {
+        let replica = self.get_replica(peer);
+        match replica.get_health(now) {
+            Health::Healthy | Health::Slow | Health::Draining => None,
+            Health::Quarantined => {
+                Some(self.create_quarantine_fault(now, peer, replica.quarantine.as_ref()?.reason))
+            }
+            Health::Disconnected => {
+                Some(Fault::new(Some(self.get_peer_name(peer)), Reason::Timeout, true))
+            }
+        }
+    }
+
+    fn explain_missing_child(&self, now: Instant, child_id: ChildId) -> Fault {
+        let child = &self.children[child_id.0];
+        let best_peer =
+            child.peers.iter().min_by_key(|peer| self.get_replica(**peer).get_health(now));
+        let fault = best_peer.and_then(|peer| self.check_replica(now, *peer));
+        fault.unwrap_or_else(|| Fault::new(Some(&child.name), Reason::Timeout, true))
+    }
+
+    /// A session fails at once only if every replica of the child is quarantined.
+    fn create_quarantine_fault(&self, now: Instant, peer: PeerId, reason: Reason) -> Fault {
+        let mut replicas = self.list_replicas(now, self.get_replica(peer).child);
+        let is_retryable = replicas.any(|(health, _)| health != Health::Quarantined);
+        Fault::new(Some(self.get_peer_name(peer)), reason, is_retryable)
+    }
+}
+
+/// Keeps a margin, so that the node nearest to a silent child times out first.
+fn compute_child_timeout(now: Instant, deadline: Instant) -> Duration {
+    let remaining = deadline.saturating_duration_since(now);
+    remaining - (remaining / 10).min(MAX_LEVEL_MARGIN)
+}

@@ -1,0 +1,245 @@
+//! A group: one signer to its parents, and a parent to its children.
+
+mod aggregation;
+mod signing;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use nestsig_musig::{GroupKey, PublicKey};
+
+use self::aggregation::{Aggregate, PendingAggregate};
+use self::signing::{PendingSignature, SigningRound};
+use crate::ConfigError;
+use crate::enrollment::Enrollments;
+use crate::fanout::{
+    ChildConfig, ChildId, Fanout, Fault, Outcome, RoundHeader, aggregate_child_keys,
+};
+use crate::machine::{Action, Event, Metric, StateMachine};
+use crate::parents::{NonceTicket, ParentItem, ParentLimits, Parents, Query, Request};
+use crate::wire::NonceState;
+
+/// The configuration of one group.
+#[derive(Clone, Debug)]
+pub struct GroupConfig {
+    /// The group's name.
+    pub name: Arc<str>,
+    /// Its children, in any order.
+    pub children: Vec<ChildConfig>,
+    /// Its path in each tree.
+    pub enrollments: Enrollments,
+    /// Bounds on what its parents can make it hold.
+    pub limits: ParentLimits,
+}
+
+/// The request that a round answers.
+enum Round {
+    Commit(Request),
+    Sign(Box<SigningRound>),
+    Query(Query),
+}
+
+/// The state machine of one replica of a group.
+pub struct Group {
+    key: GroupKey,
+    /// In key order.
+    child_ids: Vec<ChildId>,
+    parents: Parents<Box<Aggregate>>,
+    fanout: Fanout<Round>,
+    pending_aggregates: Vec<PendingAggregate>,
+    pending_signatures: Vec<PendingSignature>,
+    advanced_at: Option<Instant>,
+}
+
+impl Group {
+    /// Creates a group. `seed` must be secret and fresh.
+    pub fn new(mut config: GroupConfig, seed: [u8; 32]) -> Result<Self, ConfigError> {
+        let key = validate_config(&mut config)?;
+        let mut fanout = Fanout::new();
+        Ok(Self {
+            child_ids: configure_fanout(&mut fanout, &key, &config.children),
+            parents: Parents::new(
+                config.name,
+                key.key().to_bytes(),
+                config.enrollments,
+                config.limits,
+                seed,
+            ),
+            key,
+            fanout,
+            pending_aggregates: Vec::new(),
+            pending_signatures: Vec::new(),
+            advanced_at: None,
+        })
+    }
+
+    /// Applies new enrollments and replica addresses. Other children would make another group.
+    pub fn reconfigure(&mut self, mut config: GroupConfig) -> Result<(), ConfigError> {
+        let key = validate_config(&mut config)?;
+        check_key(&config, "the running group", self.key.key(), key.key())?;
+        self.child_ids = configure_fanout(&mut self.fanout, &key, &config.children);
+        self.parents.reload(config.enrollments, config.limits.parent_count);
+        Ok(())
+    }
+
+    fn handle_parent_item(&mut self, now: Instant, item: ParentItem<Box<Aggregate>>) {
+        match item {
+            ParentItem::Commit(request) => {
+                let (header, is_reserved) = (create_round_header(&request), request.is_reserved());
+                self.fanout.start_commit(
+                    now,
+                    header,
+                    &self.child_ids,
+                    is_reserved,
+                    Round::Commit(request),
+                );
+            }
+            ParentItem::Sign { request, context, nonce } => {
+                self.start_signing(now, request, context, *nonce)
+            }
+            ParentItem::Query(query) => match self.parents.get_queried_nonce(&query) {
+                Some(aggregate) => self.fanout.start_query(
+                    now,
+                    query.deadline,
+                    &aggregate.children,
+                    Round::Query(query),
+                ),
+                None => self.parents.send_nonce_state(now, query, NonceState::Lost),
+            },
+            ParentItem::Released(aggregate) => self.fanout.return_nonces(now, aggregate.children),
+            ParentItem::Cancel(attempt_id) => {
+                self.fanout.cancel_reservation(now, &self.child_ids, attempt_id)
+            }
+        }
+    }
+
+    fn handle_finished_round(&mut self, now: Instant, round: Round, outcome: Outcome) {
+        match (round, outcome) {
+            (Round::Commit(request), Outcome::Committed(children)) => {
+                self.pending_aggregates
+                    .push(PendingAggregate { ticket: NonceTicket::Commit(request), children });
+            }
+            (Round::Sign(round), Outcome::Signed(signed)) => {
+                self.pending_signatures.push(PendingSignature { round, signed });
+            }
+            (Round::Query(query), Outcome::Queried(state)) => {
+                self.parents.send_nonce_state(now, query, state)
+            }
+            (Round::Commit(request), Outcome::Failed(fault)) => self.send_fault(request, fault),
+            (Round::Sign(round), Outcome::Failed(fault)) => self.send_fault(round.request, fault),
+            (_, outcome) => {
+                unreachable!("a round cannot end with the outcome of another kind: {outcome:?}")
+            }
+        }
+    }
+
+    fn send_fault(&mut self, request: Request, fault: Fault) {
+        self.parents.send_failure(request, fault.is_retryable, fault.finding, fault.report);
+    }
+}
+
+impl StateMachine for Group {
+    type Effect = std::convert::Infallible;
+
+    fn handle_event(&mut self, now: Instant, event: Event) {
+        match event {
+            Event::InboundOpened { .. }
+            | Event::InboundFrame { .. }
+            | Event::InboundClosed { .. } => {
+                self.parents.handle_event(now, event);
+            }
+            _ => self.fanout.handle_event(now, event),
+        }
+    }
+
+    fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
+        self.advanced_at = Some(now);
+        self.fanout.update_state(now, actions);
+        // The notice precedes the failures, so that a retry does not draw another affected nonce.
+        if let Some(withdrawal) = self.fanout.take_withdrawal() {
+            self.parents.send_notice(now, withdrawal.kind, withdrawal.has_new_epoch);
+        }
+        while let Some(item) = self.parents.pop_item() {
+            self.handle_parent_item(now, item);
+        }
+        while let Some((round, outcome)) = self.fanout.pop_finished_round() {
+            self.handle_finished_round(now, round, outcome);
+        }
+        self.serve_refills(now);
+        self.fanout.flush_links(now, actions);
+        self.parents.advance(now, actions, |group| &mut group.parents);
+        self.start_verification_jobs(actions);
+        self.start_aggregation_jobs(actions);
+    }
+
+    fn get_next_timeout(&self) -> Option<Instant> {
+        [self.fanout.get_next_timeout(), self.parents.get_next_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.advanced_at.is_some_and(|now| self.fanout.is_supplied(now, &self.child_ids))
+    }
+
+    fn begin_shutdown(&mut self, now: Instant) {
+        self.parents.begin_draining(now);
+    }
+
+    fn is_idle(&self) -> bool {
+        self.parents.is_idle()
+    }
+
+    fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        self.parents.collect_metrics(metrics);
+        if let Some(now) = self.advanced_at {
+            self.fanout.collect_metrics(now, metrics);
+        }
+    }
+}
+
+fn create_round_header(request: &Request) -> RoundHeader {
+    let header = &request.header;
+    RoundHeader {
+        attempt_id: header.attempt_id,
+        tree_key: header.tree_key,
+        deadline: request.deadline,
+    }
+}
+
+fn configure_fanout(
+    fanout: &mut Fanout<Round>,
+    key: &GroupKey,
+    children: &[ChildConfig],
+) -> Vec<ChildId> {
+    fanout.configure_children(children.iter().map(|child| (child, vec![key.key().to_bytes()])))
+}
+
+/// Sorts the children, and returns their aggregate if every enrollment is for it.
+fn validate_config(config: &mut GroupConfig) -> Result<GroupKey, ConfigError> {
+    config.children.sort_by_key(|child| child.key);
+    let key = aggregate_child_keys(&config.name, &config.children)?;
+    for enrollment in config.enrollments.iter() {
+        let origin = format!("its enrollment in tree `{}`", enrollment.tree_name);
+        check_key(config, &origin, enrollment.key_path.own_key(), key.key())?;
+    }
+    Ok(key)
+}
+
+fn check_key(
+    config: &GroupConfig,
+    origin: &str,
+    expected: PublicKey,
+    actual: PublicKey,
+) -> Result<(), ConfigError> {
+    if expected == actual {
+        return Ok(());
+    }
+    Err(ConfigError::KeyMismatch {
+        group: config.name.to_string(),
+        origin: origin.into(),
+        expected: Box::new(expected),
+        actual: Box::new(actual),
+    })
+}
