@@ -78,6 +78,7 @@ pub(crate) fn build_router(api: Api) -> Router {
         .route("/v1/nonce-batches/reserve", reserve_nonces)
         .route("/v1/nonce-batches/query", get_nonces)
         .route("/v1/nonce-batches/release", release_nonces)
+        .route("/v1/ping", get(Json(serde_json::Map::new())))
         .route("/v1/status", route_call(M::GET, |_, input| Request::GetStatus(input)))
         .route(
             "/v1/openapi.json",

@@ -1,0 +1,93 @@
+"""One exception per error code of the API."""
+
+from typing import ClassVar
+
+from ._models import Culprit, JsonObject, parse_culprit
+
+
+class NestsigError(Exception):
+    """An error of the API. `culprits` lists the responsible subtrees, where known."""
+
+    code: ClassVar[str]
+
+    def __init__(self, message: str, culprits: tuple[Culprit, ...] = ()) -> None:
+        super().__init__(message)
+        self.culprits = culprits
+
+
+class FailedError(NestsigError):
+    """This session ID will never have a signature. Retry under a new ID."""
+
+    code = "failed"
+
+
+class NonceLostError(FailedError):
+    """A restart erased the session's reserved nonce."""
+
+    code = "nonce_lost"
+
+
+class ErasedError(NestsigError):
+    """The session's result was erased."""
+
+    code = "erased"
+
+
+class ConflictError(NestsigError):
+    """The ID is recorded for another request."""
+
+    code = "conflict"
+
+
+class OutcomeUnknownError(NestsigError):
+    """The call may have taken effect. Repeat it under the same ID."""
+
+    code = "outcome_unknown"
+
+
+class NotFoundError(NestsigError):
+    """No record has this ID."""
+
+    code = "not_found"
+
+
+class RejectedError(NestsigError):
+    """The call started nothing and recorded nothing."""
+
+
+class InvalidRequestError(RejectedError):
+    """A parameter is invalid."""
+
+    code = "invalid_request"
+
+
+class UnauthorizedError(RejectedError):
+    """The client may not make this call."""
+
+    code = "unauthorized"
+
+
+class OverloadedError(RejectedError):
+    """No coordinator was reachable and had capacity."""
+
+    code = "overloaded"
+
+
+ERROR_TYPES = {
+    error_type.code: error_type
+    for error_type in (
+        FailedError,
+        NonceLostError,
+        ErasedError,
+        ConflictError,
+        NotFoundError,
+        InvalidRequestError,
+        UnauthorizedError,
+        OverloadedError,
+    )
+}
+
+
+def parse_error(body: JsonObject) -> NestsigError:
+    culprits = tuple(map(parse_culprit, body.get("culprits", ())))
+    return ERROR_TYPES.get(body["code"], OutcomeUnknownError)(body["message"], culprits)

@@ -1,0 +1,100 @@
+"""Each call against a running cluster."""
+
+import asyncio
+import functools
+
+import pytest
+from coincurve import PublicKeyXOnly
+from conftest import GENERATOR, TIMEOUT_MS, DevCluster
+
+import nestsig
+
+
+@pytest.mark.parametrize(
+    ("session_id", "taproot"), [("a:1", None), ("..", "bip86"), ("b", bytes(32))]
+)
+def test_session_is_signed_repeated_and_erased(
+    client: nestsig.Client, session_id: str, taproot: nestsig.Taproot | None
+) -> None:
+    sign = functools.partial(
+        client.sign, session_id, tree="main", channel=0, taproot=taproot, timeout_ms=TIMEOUT_MS
+    )
+    key = client.get_key("main", channel=0, taproot=taproot)
+    with pytest.raises(nestsig.NotFoundError):
+        client.get_session(session_id, timeout_ms=TIMEOUT_MS)
+    session = sign(message=b"pay", expected_public_key=key.public_key)
+    assert PublicKeyXOnly(key.public_key).verify(session.signature, b"pay")
+    assert sign(message=b"pay") == client.get_session(session_id, timeout_ms=TIMEOUT_MS) == session
+    with pytest.raises(nestsig.ConflictError):
+        sign(message=b"other")
+    client.erase_session(session_id, timeout_ms=TIMEOUT_MS)
+    with pytest.raises(nestsig.ErasedError):
+        sign(message=b"pay")
+
+
+def test_concurrent_sessions_get_their_own_signatures(cluster: DevCluster) -> None:
+    async def sign_messages(messages: list[bytes]) -> list[nestsig.Session]:
+        async with nestsig.AsyncClient(cluster.config) as client:
+            sign = functools.partial(client.sign, tree="main", timeout_ms=TIMEOUT_MS)
+            return await asyncio.gather(*(sign(item.hex(), message=item) for item in messages))
+
+    messages = [bytes([index]) for index in range(50)]
+    for message, session in zip(messages, asyncio.run(sign_messages(messages)), strict=True):
+        assert PublicKeyXOnly(session.public_key).verify(session.signature, message)
+
+
+def test_reservations_are_consumed_and_released(client: nestsig.Client) -> None:
+    channels = {f"nonce-{channel}": channel for channel in range(501)}
+    reservations = client.reserve_nonces({**channels, "?": 0}, tree="main", timeout_ms=TIMEOUT_MS)
+    assert isinstance(reservations.pop("?"), nestsig.InvalidRequestError)
+    assert {type(result) for result in reservations.values()} == {nestsig.Reservation}
+    reservation = client.reserve_nonce("nonce-7", tree="main", channel=7, timeout_ms=TIMEOUT_MS)
+    assert reservation == reservations["nonce-7"]
+    assert reservation.funding_key == client.get_funding_key("main", channel=7)
+    assert client.get_nonce("nonce-7", timeout_ms=TIMEOUT_MS).state == "live"
+
+    session = client.sign_with_counterparty(
+        "commitment",
+        tree="main",
+        channel=7,
+        message=bytes(32),
+        taproot="bip86",
+        counterparty_key=GENERATOR,
+        counterparty_nonce=GENERATOR * 2,
+        nonce_id="nonce-7",
+        timeout_ms=TIMEOUT_MS,
+    )
+    assert (session.public_nonce, session.signature) == (reservation.public_nonce, None)
+    assert client.get_session("commitment", timeout_ms=TIMEOUT_MS) == session
+
+    assert client.release_nonce("nonce-7", timeout_ms=TIMEOUT_MS).session_id == "commitment"
+    released = client.release_nonces(["nonce-500"], timeout_ms=TIMEOUT_MS)
+    assert released == client.get_nonces(["nonce-500"], timeout_ms=TIMEOUT_MS)
+    assert client.get_nonce("nonce-500", timeout_ms=TIMEOUT_MS).state == "released"
+    assert client.get_nonce_epoch("main", known_epoch=bytes(16)) != bytes(16)
+
+
+def test_status_lists_the_top_level(client: nestsig.Client) -> None:
+    [tree] = client.get_status()
+    assert tree.plain_public_key == client.get_key("main").plain_public_key
+    assert {child.name for child in tree.children} == {"alice", "pair"}
+
+
+def test_misuse_raises_an_error_that_names_the_cause(client: nestsig.Client) -> None:
+    with pytest.raises(nestsig.InvalidRequestError, match="channel"):
+        client.get_key("main", channel=-1)
+    with pytest.raises(nestsig.InvalidRequestError, match="timeout_ms"):
+        client.sign("short", tree="main", message=b"", timeout_ms=60_001)
+    with pytest.raises(TypeError, match="bytes"):
+        client.sign("text", tree="main", message="abcd")  # type: ignore[arg-type]
+    client.close()
+    with pytest.raises(RuntimeError, match="closed"):
+        client.get_status()
+
+
+def test_failure_names_the_paused_signer(cluster: DevCluster, client: nestsig.Client) -> None:
+    # A slow disk can turn the failure into an unknown outcome, which has the same culprits.
+    expected_errors = (nestsig.FailedError, nestsig.OutcomeUnknownError)
+    with cluster.pause_process("alice"), pytest.raises(expected_errors) as failure:
+        client.sign("paused", tree="main", message=b"")
+    assert failure.value.culprits == (nestsig.Culprit(("alice",), "timeout"),)
