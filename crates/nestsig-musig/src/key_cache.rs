@@ -2,15 +2,31 @@
 
 use std::sync::LazyLock;
 
-use quick_cache::sync::Cache;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{DefaultHashBuilder, OptionsBuilder, UnitWeighter};
 
 use crate::{GroupKey, KeySelector, SessionKey, Taproot, hash};
 
 /// The most derived keys that a process caches. An evicted key is derived again on its next use.
 pub const KEY_CACHE_CAPACITY: usize = 131_072;
 
-static CACHE: LazyLock<Cache<CacheKey, SessionKey>> =
-    LazyLock::new(|| Cache::new(KEY_CACHE_CAPACITY));
+/// The default grows with the core count. Few shards use less memory; see
+/// `journal/protocol-arithmetic.md`.
+const SHARD_COUNT: usize = 4;
+
+static CACHE: LazyLock<Cache<CacheKey, SessionKey>> = LazyLock::new(|| {
+    let options = OptionsBuilder::new()
+        .shards(SHARD_COUNT)
+        .weight_capacity(KEY_CACHE_CAPACITY as u64)
+        .build()
+        .expect("weight_capacity is set");
+    Cache::with_options(
+        options,
+        UnitWeighter,
+        DefaultHashBuilder::default(),
+        DefaultLifecycle::default(),
+    )
+});
 
 /// Identifies a derivation. It is collision resistant because a parent chooses the selector.
 #[derive(Clone, Copy, Eq, Hash, PartialEq)]

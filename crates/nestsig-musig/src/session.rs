@@ -24,7 +24,8 @@ pub struct SessionInput<'a> {
     pub nonce_path: &'a [u8],
     /// The digest of the participant's round 1 contribution.
     pub digest: &'a [u8; 32],
-    /// The parent's claim of the final nonce `R` as `x || y`. It never affects the result.
+    /// The parent's claim of the final nonce `R` as `x || y`. It is ignored: at usual batch sizes,
+    /// computing `R` is faster than verifying it (`journal/protocol-arithmetic.md`).
     pub final_nonce_hint: &'a [u8; 64],
 }
 
