@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Buf;
 use clap::{Parser, Subcommand, value_parser};
 use futures::{StreamExt, TryStreamExt};
 use nestsig_store::testing::{BenchmarkOptions, generate_entry, run_benchmark};
@@ -37,7 +38,12 @@ enum Command {
         duration_s: u64,
     },
     /// Insert the first RECORD_COUNT records of a fixed sequence at the highest rate.
-    Fill { record_count: u64 },
+    Fill {
+        record_count: u64,
+        /// Insert in key order, to prepare a large store quickly. Needs 40 bytes of memory per record.
+        #[arg(long)]
+        sorted: bool,
+    },
     /// Time single lookups of present and absent keys after `fill RECORD_COUNT`.
     Lookup { record_count: u64 },
 }
@@ -61,31 +67,32 @@ async fn main() -> Result<()> {
             let options = BenchmarkOptions { records_per_second: rate, batch_size, duration };
             println!("{}", run_benchmark(Arc::clone(&store), options).await);
         }
-        Command::Fill { record_count } => fill_store(&*store, record_count).await?,
+        Command::Fill { record_count, sorted } => fill_store(&*store, record_count, sorted).await?,
         Command::Lookup { record_count } => measure_lookups(&*store, record_count).await?,
     }
     store.shutdown().await;
     Ok(())
 }
 
-async fn fill_store(store: &dyn RecordStore, record_count: u64) -> Result<()> {
-    const BATCH_SIZE: u64 = 256;
+async fn fill_store(store: &dyn RecordStore, record_count: u64, is_sorted: bool) -> Result<()> {
+    const BATCH_SIZE: usize = 256;
     const CONCURRENT_BATCHES: usize = 32;
-    const REPORT_INTERVAL_RECORDS: u64 = 10_000_000;
+    const REPORT_INTERVAL_RECORDS: usize = 10_000_000;
 
-    for first_index in (0..record_count).step_by(REPORT_INTERVAL_RECORDS as usize) {
-        let end_index = record_count.min(first_index + REPORT_INTERVAL_RECORDS);
+    let mut indexes: Vec<u64> = (0..record_count).collect();
+    if is_sorted {
+        indexes.sort_by_cached_key(|&index| generate_entry(index).key.get_u128());
+    }
+    for interval in indexes.chunks(REPORT_INTERVAL_RECORDS) {
         let start_time = Instant::now();
-        futures::stream::iter((first_index..end_index).step_by(BATCH_SIZE as usize))
-            .map(|index| {
-                Ok((index..end_index.min(index + BATCH_SIZE)).map(generate_entry).collect())
-            })
+        futures::stream::iter(interval.chunks(BATCH_SIZE))
+            .map(|batch| Ok(batch.iter().copied().map(generate_entry).collect()))
             .try_for_each_concurrent(CONCURRENT_BATCHES, async |entries| {
                 store.insert_if_absent(entries).await.map(drop)
             })
             .await?;
-        let rate = (end_index - first_index) as f64 / start_time.elapsed().as_secs_f64();
-        println!("records {first_index}..{end_index}: {rate:.0} records/s");
+        let rate = interval.len() as f64 / start_time.elapsed().as_secs_f64();
+        println!("inserted {} records at {rate:.0} records/s", interval.len());
     }
     Ok(())
 }
