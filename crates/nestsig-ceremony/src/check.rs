@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use nestsig_config::{
     CoordinatorConfig, GroupConfig, HexBytes, NodeConfig, SignerConfig, StoreConfig, TlsFiles,
     Topology, WitnessConfig, files, read_enrollments,
@@ -51,14 +51,14 @@ pub fn check_file(path: &Path) -> Result<String> {
     match FileKind::detect(path)? {
         FileKind::Signer => {
             let config = SignerConfig::load(path)?;
-            check_credentials(&config.node, &config.tls)?;
+            load_credentials(&config.node, &config.tls)?;
             let enrollments =
                 check_enrollments(&config.enrollments, read_public_key(&config.key)?)?;
             Ok(format!("signer `{}`, {enrollments}", config.node.name))
         }
         FileKind::Group => {
             let config = GroupConfig::load(path)?;
-            check_credentials(&config.node, &config.tls)?;
+            load_credentials(&config.node, &config.tls)?;
             let key = compute_group_key(&config)
                 .with_context(|| format!("{}: children", path.display()))?;
             Ok(format!(
@@ -69,7 +69,7 @@ pub fn check_file(path: &Path) -> Result<String> {
         }
         FileKind::Witness => {
             let config = WitnessConfig::load(path)?;
-            let pin = check_credentials(&config.node, &config.tls)?;
+            let pin = HexBytes(load_credentials(&config.node, &config.tls)?.get_identity().pin);
             Ok(format!(
                 "witness `{}`, pin {pin}, signers: {}",
                 config.node.name,
@@ -78,7 +78,7 @@ pub fn check_file(path: &Path) -> Result<String> {
         }
         FileKind::Coordinator => {
             let config = CoordinatorConfig::load(path)?;
-            check_credentials(&config.node, &config.tls)?;
+            load_credentials(&config.node, &config.tls)?;
             for child in &config.children {
                 parse_key(&child.key)
                     .with_context(|| format!("{}: child `{}`", path.display(), child.name))?;
@@ -105,19 +105,14 @@ pub fn check_file(path: &Path) -> Result<String> {
     }
 }
 
-/// Returns the pin of the node's TLS key.
-fn check_credentials(node: &NodeConfig, tls: &TlsFiles) -> Result<HexBytes<32>> {
+/// Loads a node's TLS files. The key file must be private, and the certificate must name the node.
+pub fn load_credentials(node: &NodeConfig, tls: &TlsFiles) -> Result<Credentials> {
     files::read_secret_text(&tls.key)?;
     let TlsFiles { ca, certificate, key } = tls.clone();
-    let identity = Credentials::load(&CredentialFiles { ca, certificate, key })?.get_identity();
-    ensure!(
-        *identity.name == *node.name,
-        "{}: expected a certificate for `{}`, got one for `{}`",
-        tls.certificate.display(),
-        node.name,
-        identity.name
-    );
-    Ok(HexBytes(identity.pin))
+    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
+    let identity = credentials.get_identity();
+    identity.check_name(&node.name).with_context(|| tls.certificate.display().to_string())?;
+    Ok(credentials)
 }
 
 fn check_enrollments(path: &Path, own_key: HexBytes<33>) -> Result<String> {

@@ -22,7 +22,7 @@ mod tree;
 pub use authority::CertificateAuthority;
 pub use backup::RestoreOptions;
 use check::FileKind;
-pub use check::check_file;
+pub use check::{check_file, load_credentials};
 pub use descriptor::{Descriptor, WitnessDescriptor};
 pub use directory::{NodeDirectory, file_names};
 pub use enroll::Review;

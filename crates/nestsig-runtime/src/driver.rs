@@ -64,7 +64,8 @@ impl<M: StateMachine> Driver<M> {
         let listener = listen.map(|address| Listener::bind(address, &credentials)).transpose()?;
         let listen_address = listener.as_ref().map(Listener::get_local_address);
         let (sender, commands) = mpsc::unbounded_channel();
-        let handle = Handle { name, listen_address, commands: sender };
+        let handle =
+            Handle { name, credentials: credentials.clone(), listen_address, commands: sender };
         Ok(Self {
             machine,
             network: span.in_scope(|| Network::new(credentials, listener, access_policy)),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use nestsig_node::machine::{Metric, StateMachine, Update};
+use nestsig_tls::Credentials;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::AccessPolicy;
@@ -20,13 +21,19 @@ pub(crate) enum Command<M: StateMachine> {
 /// Its queue is unbounded, so each caller limits its own outstanding updates.
 pub struct Handle<M: StateMachine> {
     pub(crate) name: Arc<str>,
+    pub(crate) credentials: Credentials,
     pub(crate) listen_address: Option<SocketAddr>,
     pub(crate) commands: mpsc::UnboundedSender<Command<M>>,
 }
 
 impl<M: StateMachine> Clone for Handle<M> {
     fn clone(&self) -> Self {
-        Self { name: self.name.clone(), commands: self.commands.clone(), ..*self }
+        Self {
+            name: self.name.clone(),
+            credentials: self.credentials.clone(),
+            commands: self.commands.clone(),
+            ..*self
+        }
     }
 }
 
@@ -34,6 +41,11 @@ impl<M: StateMachine> Handle<M> {
     /// Returns the node's name.
     pub fn get_name(&self) -> &str {
         &self.name
+    }
+
+    /// Returns the credentials of the node's links.
+    pub fn get_credentials(&self) -> &Credentials {
+        &self.credentials
     }
 
     /// Returns the address on which the node accepts links.

@@ -37,7 +37,7 @@ pub struct Monitor<M: StateMachine> {
     /// The nodes of the process.
     pub nodes: Vec<Handle<M>>,
     /// What those nodes depend on.
-    pub dependencies: Vec<Box<dyn Dependency>>,
+    pub dependencies: Vec<Arc<dyn Dependency>>,
 }
 
 type Unavailable = (StatusCode, String);

@@ -1,6 +1,7 @@
 //! The `nestsig` binary: the four roles of a cluster and the tools that set up, use and test one.
 
 mod commands;
+mod roles;
 
 use std::process::ExitCode;
 

@@ -11,6 +11,8 @@ mod store;
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     // Roles.
+    #[command(flatten)]
+    Role(crate::roles::Command),
 
     // Client calls.
     #[command(flatten)]
@@ -36,6 +38,7 @@ impl Command {
         dev::bind_lifetime_to_supervisor()?;
         match self {
             // Roles.
+            Self::Role(command) => crate::roles::run(command),
 
             // Client calls.
             Self::Client(command) => client::run(command),

@@ -1,6 +1,8 @@
 //! `nestsig dev`: test clusters whose keys are all created by one user.
 
 mod cluster;
+#[cfg(feature = "fault-injection")]
+mod fault;
 mod layout;
 mod ports;
 mod supervisor;
@@ -17,11 +19,16 @@ pub(crate) enum Command {
     Up(up::Arguments),
     /// Write one relocatable directory per host for a cluster on several machines.
     Layout(layout::Arguments),
+    /// Make a signer or group slow or faulty, until `clear` or a restart.
+    #[cfg(feature = "fault-injection")]
+    Fault(fault::Arguments),
 }
 
 pub(crate) fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Up(arguments) => up::run(arguments),
         Command::Layout(arguments) => layout::run(arguments),
+        #[cfg(feature = "fault-injection")]
+        Command::Fault(arguments) => fault::run(arguments),
     }
 }

@@ -1,0 +1,139 @@
+//! `nestsig coordinator`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use nestsig_api::Api;
+use nestsig_ceremony::load_credentials;
+use nestsig_config::{CoordinatorConfig, HedgingPolicy};
+use nestsig_node::coordinator::{self, Coordinator, DEFAULT_MAX_BATCH_DELAY, TreeConfig};
+use nestsig_node::report::AuditSecretKey;
+use nestsig_runtime::process::Signals;
+use nestsig_runtime::{AccessPolicy, Handle, IoThread, MAX_DRAIN_DURATION, NodeOptions};
+use nestsig_tls::Listener;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+use tonic::service::Routes;
+
+use super::host::{configure_arithmetic, count_cores, run_process, serve_nodes};
+use super::record_store::StoreAdapter;
+use super::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
+use super::settings::{convert_children, generate_seed};
+
+/// Threads for the API servers and the store's network traffic.
+const MAX_SERVER_THREADS: usize = 4;
+
+pub(super) fn run(config_path: PathBuf) -> Result<()> {
+    let thread_count = count_cores().min(MAX_SERVER_THREADS);
+    run_process(thread_count, |signals| serve_coordinator(signals, config_path))
+}
+
+async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()> {
+    let initial = CoordinatorConfig::load(&config_path)?;
+    let credentials = load_credentials(&initial.node, &initial.tls)?;
+    let options = NodeOptions {
+        credentials: credentials.clone(),
+        listen: None,
+        access_policy: AccessPolicy::default(),
+        workers: configure_arithmetic(&initial.node)?,
+    };
+    let coordinator = build_machine_config(&initial)
+        .and_then(|machine_config| Ok(Coordinator::new(machine_config, *generate_seed()?)?))
+        .with_context(|| config_path.display().to_string())?;
+    let store = StoreAdapter::open(&initial.store, &credentials).await?;
+
+    let (thread, effect_store) = (IoThread::start()?, store.clone());
+    let handle = thread.spawn_node(coordinator, options, move |effect, handle| {
+        effect_store.start_operation(effect, handle);
+    })?;
+    store.forward_readiness(handle.clone());
+
+    let api = create_api(&initial, handle.clone());
+    let stop_servers = start_servers(
+        &api,
+        Listener::bind(initial.grpc_listen, &credentials)?,
+        Listener::bind(initial.http_listen, &credentials)?,
+    );
+    let node = RunningNode {
+        handle,
+        config: initial.node.clone(),
+        read_reconfiguration: Arc::new(move || {
+            read_reconfiguration(&config_path, &initial, api.clone())
+        }),
+    };
+    let result = serve_nodes(signals, &[node], vec![Arc::new(store.clone())], stop_servers).await;
+    store.shut_down().await;
+    result
+}
+
+fn create_api(config: &CoordinatorConfig, handle: Handle<Coordinator>) -> Api {
+    let submit_requests = move |requests: Vec<_>| {
+        handle.apply_update(Box::new(|coordinator, now| {
+            requests.into_iter().for_each(|request| coordinator.submit(now, request));
+        }));
+    };
+    Api::new(submit_requests, &config.clients)
+}
+
+/// Returns a future that stops both servers and waits for the calls in progress.
+fn start_servers(
+    api: &Api,
+    grpc_listener: Listener,
+    http_listener: Listener,
+) -> impl Future<Output = ()> + use<> {
+    let (mut servers, shutdown) = (JoinSet::new(), CancellationToken::new());
+    let (grpc_api, token) = (api.clone(), shutdown.clone());
+    servers
+        .spawn(async move { grpc_api.serve_grpc(grpc_listener, Routes::default(), token).await });
+    let (http_api, token) = (api.clone(), shutdown.clone());
+    servers.spawn(async move { http_api.serve_http(http_listener, token).await });
+    async move {
+        shutdown.cancel();
+        if tokio::time::timeout(MAX_DRAIN_DURATION, servers.join_all()).await.is_err() {
+            tracing::warn!("client connections are still open after {MAX_DRAIN_DURATION:?}");
+        }
+    }
+}
+
+fn read_reconfiguration(
+    config_path: &Path,
+    initial: &CoordinatorConfig,
+    api: Api,
+) -> Result<Reconfiguration<Coordinator>> {
+    let config = CoordinatorConfig::load(config_path)?;
+    warn_about_fixed_fields!(initial, config, [grpc_listen, http_listen, store]);
+    let machine_config = build_machine_config(&config)?;
+    Ok(Reconfiguration {
+        access_policy: AccessPolicy::default(),
+        node: config.node,
+        tls: config.tls,
+        change_machine: Box::new(move |coordinator| {
+            coordinator.reconfigure(machine_config)?;
+            api.set_clients(&config.clients);
+            Ok(())
+        }),
+    })
+}
+
+fn build_machine_config(config: &CoordinatorConfig) -> Result<coordinator::CoordinatorConfig> {
+    let trees = config.trees.iter().map(|(name, children)| TreeConfig {
+        name: name.to_string(),
+        children: children.iter().map(ToString::to_string).collect(),
+    });
+    Ok(coordinator::CoordinatorConfig {
+        children: convert_children(&config.children)?,
+        trees: trees.collect(),
+        audit_key: AuditSecretKey::from_bytes(&*config.read_audit_secret_key()?),
+        hedging: match config.hedging {
+            HedgingPolicy::Off => coordinator::HedgingPolicy::Off,
+            HedgingPolicy::Sequential => coordinator::HedgingPolicy::Sequential,
+            HedgingPolicy::Doubling => coordinator::HedgingPolicy::Doubling,
+        },
+        max_batch_delay: config
+            .node
+            .max_batch_delay_us
+            .map_or(DEFAULT_MAX_BATCH_DELAY, Duration::from_micros),
+    })
+}

@@ -1,0 +1,102 @@
+//! `nestsig group`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use nestsig_ceremony::{load_credentials, verify_enrollments};
+use nestsig_config::{GroupConfig, read_enrollments};
+use nestsig_musig::GroupKey;
+use nestsig_node::group::{self, Group};
+use nestsig_node::parents::ParentLimits;
+use nestsig_runtime::{IoThread, NodeOptions, WorkerPool};
+
+use super::host::{configure_arithmetic, count_cores, run_process, serve_nodes};
+use super::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
+use super::settings::{build_access_policy, convert_children, generate_seed};
+
+/// A group locks no memory, and each of its reservations needs one from every signer below it, so
+/// the signers' quotas are the effective limit.
+const MAX_RESERVED_NONCES: usize = 1 << 23;
+
+pub(super) fn run(config_paths: Vec<PathBuf>) -> Result<()> {
+    run_process(0, async |signals| {
+        let configs = config_paths.iter().map(|path| GroupConfig::load(path));
+        let configs = configs.collect::<Result<Vec<_>, _>>()?;
+        let workers = configure_shared_arithmetic(&configs)?;
+        let threads = (0..configs.len().min(count_cores())).map(|_| IoThread::start());
+        let threads = threads.collect::<Result<Vec<_>, _>>()?;
+        let nodes = std::iter::zip(config_paths, configs)
+            .zip(threads.iter().cycle())
+            .map(|((path, config), thread)| start_group(thread, &workers, path, config))
+            .collect::<Result<Vec<_>>>()?;
+        serve_nodes(signals, &nodes, Vec::new(), async {}).await
+    })
+}
+
+fn configure_shared_arithmetic(configs: &[GroupConfig]) -> Result<WorkerPool> {
+    let first = &configs.first().context("--config: expected at least 1 file, got 0")?.node;
+    for GroupConfig { node, .. } in configs {
+        ensure!(
+            (node.arithmetic, node.worker_threads) == (first.arithmetic, first.worker_threads),
+            "groups `{}` and `{}` share a process, so expected equal node.arithmetic and \
+             node.worker_threads",
+            first.name,
+            node.name
+        );
+    }
+    configure_arithmetic(first)
+}
+
+fn start_group(
+    thread: &IoThread,
+    workers: &WorkerPool,
+    config_path: PathBuf,
+    initial: GroupConfig,
+) -> Result<RunningNode<Group>> {
+    let options = NodeOptions {
+        credentials: load_credentials(&initial.node, &initial.tls)?,
+        listen: Some(initial.listen),
+        access_policy: build_access_policy(&initial.parents),
+        workers: workers.clone(),
+    };
+    let group = build_machine_config(&initial)
+        .and_then(|machine_config| Ok(Group::new(machine_config, *generate_seed()?)?))
+        .with_context(|| config_path.display().to_string())?;
+    Ok(RunningNode {
+        handle: thread.spawn_node(group, options, |effect, _| match effect {})?,
+        config: initial.node.clone(),
+        read_reconfiguration: Arc::new(move || read_reconfiguration(&config_path, &initial)),
+    })
+}
+
+fn read_reconfiguration(
+    config_path: &Path,
+    initial: &GroupConfig,
+) -> Result<Reconfiguration<Group>> {
+    let config = GroupConfig::load(config_path)?;
+    warn_about_fixed_fields!(initial, config, [listen]);
+    let machine_config = build_machine_config(&config)?;
+    Ok(Reconfiguration {
+        access_policy: build_access_policy(&config.parents),
+        node: config.node,
+        tls: config.tls,
+        change_machine: Box::new(|group| Ok(group.reconfigure(machine_config)?)),
+    })
+}
+
+fn build_machine_config(config: &GroupConfig) -> Result<group::GroupConfig> {
+    let children = convert_children(&config.children)?;
+    let key = GroupKey::new(children.iter().map(|child| child.key))?.key();
+    Ok(group::GroupConfig {
+        name: config.node.name.as_str().into(),
+        children,
+        enrollments: verify_enrollments(&read_enrollments(&config.enrollments)?, key)
+            .with_context(|| config.enrollments.display().to_string())?,
+        limits: ParentLimits {
+            parent_count: config.parents.len(),
+            max_reserved_nonces: MAX_RESERVED_NONCES,
+            ..ParentLimits::default()
+        },
+    })
+}

@@ -1,0 +1,76 @@
+//! The process around a role's nodes: threads, monitoring and signals.
+
+use std::collections::BTreeSet;
+use std::num::NonZero;
+use std::sync::Arc;
+
+use anyhow::Result;
+use nestsig_config::{Arithmetic, NodeConfig};
+use nestsig_node::machine::StateMachine;
+use nestsig_runtime::process::{SignalRequest, Signals, initialize_process};
+use nestsig_runtime::{Dependency, Handle, Monitor, WorkerPool};
+use tokio::runtime::Builder;
+
+use super::reload::{ReloadStatus, RunningNode};
+
+/// Runs `role` on a runtime for everything except the state machines, which have I/O threads.
+/// With a `thread_count` of 0, that runtime uses only the main thread.
+pub(super) fn run_process(
+    thread_count: usize,
+    role: impl AsyncFnOnce(Signals) -> Result<()>,
+) -> Result<()> {
+    initialize_process()?;
+    let runtime = match thread_count {
+        0 => Builder::new_current_thread().enable_all().build()?,
+        _ => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,
+    };
+    // The handlers come first, so that a SIGHUP during a slow start does not end the process.
+    runtime.block_on(async { role(Signals::install()?).await })?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+pub(super) fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// Selects the process's curve back end and returns its worker pool.
+pub(super) fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
+    nestsig_curve::set_backend(match config.arithmetic {
+        Arithmetic::Auto => nestsig_curve::Backend::Auto,
+        Arithmetic::Library => nestsig_curve::Backend::Library,
+    });
+    Ok(WorkerPool::new(config.worker_threads.unwrap_or_else(count_cores))?)
+}
+
+/// Serves the monitoring endpoints and reloads on SIGHUP. On SIGTERM or SIGINT, awaits
+/// `stop_intake` and then drains the nodes.
+pub(super) async fn serve_nodes<M: StateMachine>(
+    mut signals: Signals,
+    nodes: &[RunningNode<M>],
+    mut dependencies: Vec<Arc<dyn Dependency>>,
+    stop_intake: impl Future<Output = ()>,
+) -> Result<()> {
+    let reload_status = Arc::new(ReloadStatus::default());
+    dependencies.push(reload_status.clone());
+    let handles = nodes.iter().map(|node| node.handle.clone()).collect();
+    let monitor = Arc::new(Monitor { nodes: handles, dependencies });
+    for address in BTreeSet::from_iter(nodes.iter().filter_map(|node| node.config.metrics_listen)) {
+        monitor.clone().start_server(address).await?;
+    }
+    for handle in &monitor.nodes {
+        let listen = handle.get_listen_address().map(tracing::field::display);
+        let version = env!("CARGO_PKG_VERSION");
+        tracing::info!(node = handle.get_name(), listen, version, "started");
+    }
+    #[cfg(feature = "fault-injection")]
+    tracing::warn!("this build accepts fault injection on its metrics port: use it only for tests");
+
+    while signals.receive_request().await == SignalRequest::Reload {
+        reload_status.reload_nodes(nodes).await;
+    }
+    tracing::info!("shutting down");
+    stop_intake.await;
+    futures::future::join_all(monitor.nodes.iter().map(Handle::shut_down)).await;
+    Ok(())
+}

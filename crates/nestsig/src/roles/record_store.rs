@@ -1,0 +1,131 @@
+//! Connects the coordinator's state machine to the configured record store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use nestsig_config::{StoreConfig, files};
+use nestsig_node::coordinator::{Coordinator, StoreEffect, StoreOperation};
+use nestsig_node::machine::Metric;
+use nestsig_raft::ReplicatedStore;
+use nestsig_runtime::{Dependency, Handle};
+use nestsig_store::{
+    Consistency, Entry, PostgresConfig, PostgresStore, RecordStore, RocksConfig, RocksStore,
+    SYNC_DURATION_BOUNDS_SECONDS, StoreError,
+};
+use nestsig_tls::Credentials;
+
+use crate::replication::build_replication_config;
+
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone)]
+pub(super) struct StoreAdapter(Arc<dyn RecordStore>);
+
+impl StoreAdapter {
+    pub async fn open(config: &StoreConfig, credentials: &Credentials) -> Result<Self> {
+        Ok(Self(match config {
+            StoreConfig::Embedded { directory } => {
+                Arc::new(RocksStore::open(RocksConfig::new(directory))?)
+            }
+            StoreConfig::Replicated { listen, .. } => {
+                let replication_config = build_replication_config(config)?;
+                Arc::new(ReplicatedStore::start(replication_config, *listen, credentials).await?)
+            }
+            StoreConfig::Postgres { url_file, ca_certificate, connection_count } => {
+                let postgres_config = PostgresConfig {
+                    url: files::read_secret_text(url_file)?.trim().to_owned(),
+                    ca_certificate: ca_certificate.clone(),
+                    connection_count: connection_count
+                        .unwrap_or(PostgresConfig::DEFAULT_CONNECTION_COUNT),
+                };
+                Arc::new(PostgresStore::connect(postgres_config).await?)
+            }
+        }))
+    }
+
+    /// Performs `effect` in a task of the current runtime, and passes the result to the machine.
+    pub fn start_operation(&self, effect: StoreEffect, handle: &Handle<Coordinator>) {
+        let (store, handle) = (self.clone(), handle.clone());
+        tokio::spawn(async move {
+            let result = store.perform_operation(effect.operation).await;
+            handle.apply_update((effect.complete)(result.map_err(|error| error.to_string())));
+        });
+    }
+
+    /// Tells the machine whether the store is ready, now and after every change.
+    pub fn forward_readiness(&self, handle: Handle<Coordinator>) {
+        let (store, mut last_state) = (self.0.clone(), None);
+        let mut forward_change = move || {
+            let is_ready = store.is_ready();
+            if last_state.replace(is_ready) != Some(is_ready) {
+                handle.apply_update(Box::new(move |machine, _| machine.set_store_ready(is_ready)));
+            }
+        };
+        forward_change();
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+                forward_change();
+            }
+        });
+    }
+
+    pub async fn shut_down(&self) {
+        self.0.shutdown().await;
+    }
+
+    async fn perform_operation(
+        &self,
+        operation: StoreOperation,
+    ) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let convert_entries = |entries: Vec<_>| {
+            entries.into_iter().map(|(key, value)| Entry { key, value }).collect()
+        };
+        match operation {
+            StoreOperation::Get { keys, is_linearizable: true } => {
+                self.0.get(keys, Consistency::Linearizable).await
+            }
+            StoreOperation::Get { keys, .. } => self.0.get(keys, Consistency::Local).await,
+            StoreOperation::InsertIfAbsent { entries } => {
+                let values = self.0.insert_if_absent(convert_entries(entries)).await?;
+                Ok(values.into_iter().map(Some).collect())
+            }
+            StoreOperation::Erase { entries } => self.0.erase(convert_entries(entries)).await,
+        }
+    }
+}
+
+impl Dependency for StoreAdapter {
+    fn get_name(&self) -> &str {
+        "record store"
+    }
+
+    fn is_ready(&self) -> bool {
+        self.0.is_ready()
+    }
+
+    fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let counters = self.0.get_metrics();
+        let help = "Duration of a durable commit.";
+        let bounds = SYNC_DURATION_BOUNDS_SECONDS.map(|bound| bound.to_string());
+        let buckets = bounds.into_iter().zip(counters.sync_duration_buckets);
+        for (bound, count) in buckets.chain([("+Inf".into(), counters.sync_count)]) {
+            let metric = Metric::new("store_sync_duration_seconds_bucket", help, count as f64);
+            metrics.push(metric.with_label("le", bound));
+        }
+        let samples = [
+            ("store_sync_duration_seconds_sum", help, counters.sync_duration_sum.as_secs_f64()),
+            ("store_sync_duration_seconds_count", help, counters.sync_count as f64),
+            (
+                "store_written_records_total",
+                "Records written.",
+                counters.written_record_count as f64,
+            ),
+            ("store_failed_syncs_total", "Commits that failed.", counters.failed_sync_count as f64),
+            ("store_ready", "1 if the record store accepts operations.", self.0.is_ready().into()),
+        ];
+        metrics.extend(samples.map(|(name, help, value)| Metric::new(name, help, value)));
+    }
+}

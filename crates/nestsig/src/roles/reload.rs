@@ -1,0 +1,105 @@
+//! Applies changed files to running nodes. A node with any invalid file keeps all of its old state.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use nestsig_ceremony::load_credentials;
+use nestsig_config::{NodeConfig, TlsFiles};
+use nestsig_node::machine::{Metric, StateMachine};
+use nestsig_runtime::{AccessPolicy, Dependency, Handle};
+
+type MachineChange<M> = Box<dyn FnOnce(&mut M) -> Result<()> + Send>;
+
+/// A node's new settings.
+pub(super) struct Reconfiguration<M> {
+    pub node: NodeConfig,
+    pub tls: TlsFiles,
+    pub access_policy: AccessPolicy,
+    /// Must leave the machine unchanged if it fails.
+    pub change_machine: MachineChange<M>,
+}
+
+pub(super) struct RunningNode<M: StateMachine> {
+    pub handle: Handle<M>,
+    /// The settings with which the node started.
+    pub config: NodeConfig,
+    /// Reads the node's files again. It may block.
+    pub read_reconfiguration: Arc<dyn Fn() -> Result<Reconfiguration<M>> + Send + Sync>,
+}
+
+impl<M: StateMachine> RunningNode<M> {
+    async fn reload_files(&self) -> Result<()> {
+        let read_reconfiguration = self.read_reconfiguration.clone();
+        let Reconfiguration { node, tls, access_policy, change_machine } =
+            tokio::task::spawn_blocking(move || read_reconfiguration()).await??;
+        let (expected, actual) = (&self.config.name, &node.name);
+        ensure!(actual == expected, "node.name: expected `{expected}`, got `{actual}`");
+        warn_about_fixed_fields!(self.config, node, [metrics_listen, worker_threads, arithmetic]);
+        let credentials = load_credentials(&node, &tls)?;
+        let result = self.handle.call_machine(|machine, _| change_machine(machine)).await;
+        result.context("the node has stopped")??;
+        self.handle.get_credentials().replace(&credentials);
+        self.handle.set_access_policy(access_policy).await;
+        Ok(())
+    }
+}
+
+/// Warns about each listed field that differs from its value at start-up. It is not an error, so
+/// that a change waiting for a restart cannot block an urgent one, such as freezing a signer.
+macro_rules! warn_about_fixed_fields {
+    ($initial:expr, $current:expr, [$($field:ident),+]) => {
+        $(if $initial.$field != $current.$field {
+            tracing::warn!(field = stringify!($field), "this change takes effect only on a restart");
+        })+
+    };
+}
+pub(super) use warn_about_fixed_fields;
+
+#[derive(Default)]
+pub(super) struct ReloadStatus {
+    finished_count: AtomicU64,
+    has_last_failed: AtomicBool,
+}
+
+impl ReloadStatus {
+    pub async fn reload_nodes<M: StateMachine>(&self, nodes: &[RunningNode<M>]) {
+        let mut has_failed = false;
+        for running_node in nodes {
+            let node = running_node.handle.get_name();
+            match running_node.reload_files().await {
+                Ok(()) => tracing::info!(node, "configuration reloaded"),
+                Err(error) => {
+                    has_failed = true;
+                    let error = format!("{error:#}");
+                    tracing::error!(
+                        node,
+                        error,
+                        "reload failed; keeping the previous configuration"
+                    );
+                }
+            }
+        }
+        self.has_last_failed.store(has_failed, Ordering::SeqCst);
+        self.finished_count.fetch_add(1, Ordering::SeqCst);
+    }
+}
+
+impl Dependency for ReloadStatus {
+    fn get_name(&self) -> &str {
+        "configuration"
+    }
+
+    fn is_ready(&self) -> bool {
+        true
+    }
+
+    fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let count = self.finished_count.load(Ordering::SeqCst) as f64;
+        let has_failed = self.has_last_failed.load(Ordering::SeqCst).into();
+        metrics.extend([
+            Metric::new("config_reloads_total", "Finished reloads, including failed ones.", count),
+            Metric::new("config_reload_failed", "1 if the last reload failed.", has_failed),
+        ]);
+    }
+}

@@ -1,0 +1,46 @@
+//! `nestsig witness`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use nestsig_ceremony::load_credentials;
+use nestsig_config::WitnessConfig;
+use nestsig_node::witness::Witness;
+use nestsig_runtime::{IoThread, NodeOptions, WorkerPool};
+
+use super::host::{run_process, serve_nodes};
+use super::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
+use super::settings::{build_access_policy, generate_seed};
+
+pub(super) fn run(config_path: PathBuf) -> Result<()> {
+    run_process(0, async |signals| {
+        let thread = IoThread::start()?;
+        serve_nodes(signals, &[start_witness(&thread, config_path)?], Vec::new(), async {}).await
+    })
+}
+
+fn start_witness(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<Witness>> {
+    let initial = WitnessConfig::load(&config_path)?;
+    let options = NodeOptions {
+        credentials: load_credentials(&initial.node, &initial.tls)?,
+        listen: Some(initial.listen),
+        access_policy: build_access_policy(&initial.signers),
+        workers: WorkerPool::new(0)?,
+    };
+    let witness = Witness::new(*generate_seed()?);
+    Ok(RunningNode {
+        handle: thread.spawn_node(witness, options, |effect, _| match effect {})?,
+        config: initial.node.clone(),
+        read_reconfiguration: Arc::new(move || {
+            let config = WitnessConfig::load(&config_path)?;
+            warn_about_fixed_fields!(initial, config, [listen]);
+            Ok(Reconfiguration {
+                access_policy: build_access_policy(&config.signers),
+                node: config.node,
+                tls: config.tls,
+                change_machine: Box::new(|_| Ok(())),
+            })
+        }),
+    })
+}
