@@ -13,29 +13,43 @@ use rand_chacha::ChaCha8Rng;
 const BATCH_SIZES: [usize; 8] = [1, 4, 8, 16, 32, 64, 128, 256];
 /// Enough distinct inputs that neither the branch predictor nor the L2 cache can retain them.
 const INPUT_COUNT: usize = 1 << 14;
-const CELL_DURATION: Duration = Duration::from_millis(60);
+const ROUND_COUNT: usize = 31;
 
-/// Prints, for each batch size, the median microseconds per item of `operation`.
-fn print_row<Output>(name: &str, operation: impl Fn(Range<usize>) -> Output) {
-    let backend_name = if is_vector_backend_active() { "vector" } else { "library" };
-    let label = format!("{backend_name}: {name}");
-    if std::env::args().nth(1).is_some_and(|filter| !label.contains(&filter)) {
-        return;
+type Operation<'a> = &'a dyn Fn(Range<usize>) -> Vec<Point>;
+
+/// Returns the microseconds per item for the inputs of one round.
+fn measure_cell(operation: Operation, batch_size: usize, cell_index: usize) -> f64 {
+    let item_count = (16 * batch_size).min(256);
+    let first_index = cell_index * 256 % INPUT_COUNT;
+    let start_time = Instant::now();
+    for index in (first_index..first_index + item_count).step_by(batch_size) {
+        black_box(operation(index..index + batch_size));
     }
-    print!("{label:32}");
-    for batch_size in BATCH_SIZES {
-        let deadline = Instant::now() + CELL_DURATION;
-        let mut samples = Vec::new();
-        while samples.len() < 5 || Instant::now() < deadline {
-            let start_index = samples.len() * batch_size % INPUT_COUNT;
-            let start_time = Instant::now();
-            black_box(operation(start_index..start_index + batch_size));
-            samples.push(start_time.elapsed());
+    start_time.elapsed().as_secs_f64() * 1e6 / item_count as f64
+}
+
+/// Prints medians. Every round measures every cell, so that noise affects all of them alike.
+fn print_table(rows: &[(String, Backend, Operation)]) {
+    let mut samples = vec![[[0.0; ROUND_COUNT]; BATCH_SIZES.len()]; rows.len()];
+    let mut cell_index = 0;
+    for round in 0..ROUND_COUNT {
+        for ((_, backend, operation), row) in rows.iter().zip(&mut samples) {
+            set_backend(*backend);
+            for (batch_size, cell) in BATCH_SIZES.into_iter().zip(row) {
+                cell[round] = measure_cell(operation, batch_size, cell_index);
+                cell_index += 1;
+            }
         }
-        samples.sort();
-        print!("{:8.3}", samples[samples.len() / 2].as_secs_f64() * 1e6 / batch_size as f64);
     }
-    println!();
+    let header = BATCH_SIZES.map(|size| format!("{size:8}")).concat();
+    println!("{:36}{header}", "µs per item at batch size");
+    for ((label, ..), row) in rows.iter().zip(samples) {
+        let medians = row.map(|mut cell| {
+            cell.sort_by(f64::total_cmp);
+            format!("{:8.2}", cell[ROUND_COUNT / 2])
+        });
+        println!("{label:36}{}", medians.concat());
+    }
 }
 
 fn main() {
@@ -59,29 +73,40 @@ fn main() {
             terms.extend([(weights[index], difference), (weights[index] * scalar, base)]);
         }
         assert!(is_linear_combination_infinity(&terms));
+        Vec::new()
     };
 
-    println!(
-        "{:32}{}",
-        "µs per item at batch size",
-        BATCH_SIZES.map(|size| format!("{size:8}")).concat()
-    );
-    set_vector_nonce_generation(true);
-    for backend in [Backend::Library, Backend::Auto] {
-        set_backend(backend);
-        print_row("parse x || y", |range| {
-            encodings[range].iter().all(|bytes| Point::from_raw(bytes).is_ok())
-        });
-        print_row("sum of 3 points", |range| sum_point_lists(&lists[range]));
-        print_row("P + k*G", |range| add_generator_multiples(&pairs[range]));
-        print_row("P + k*Q", |range| add_point_multiples(&triples[range]));
-        print_row("verify hinted P + k*Q", verify_hints);
-        print_row("secret k*G", |range| multiply_generator_secret(&scalars[range]));
+    let multiply_secrets = |range: Range<usize>, vector_nonce_generation| {
+        set_vector_nonce_generation(vector_nonce_generation);
+        multiply_generator_secret(&scalars[range])
+    };
+
+    let public_operations: [(&str, Operation); 4] = [
+        ("sum of 3 points", &|range| sum_point_lists(&lists[range])),
+        ("P + k*G", &|range| add_generator_multiples(&pairs[range])),
+        ("P + k*Q", &|range| add_point_multiples(&triples[range])),
+        ("verify hinted P + k*Q", &verify_hints),
+    ];
+    let other_operations: [(&str, Operation); 4] = [
+        ("parse x || y", &|range| encodings[range].iter().flat_map(Point::from_raw).collect()),
+        ("secret k*G, libsecp256k1", &|range| {
+            scalars[range].iter().map(derive_public_key).collect()
+        }),
+        ("secret k*G, default", &|range| multiply_secrets(range, false)),
+        ("secret k*G, vector nonce generation", &|range| multiply_secrets(range, true)),
+    ];
+    let mut rows = Vec::new();
+    for (name, operation) in public_operations {
+        rows.push((format!("{name}, library"), Backend::Library, operation));
+        rows.push((format!("{name}, auto"), Backend::Auto, operation));
     }
-    set_backend(Backend::Library);
-    print_row("secret k*G, one by one", |range| {
-        scalars[range].iter().map(derive_public_key).collect::<Vec<_>>()
-    });
+    rows.extend(other_operations.map(|(name, operation)| (name.into(), Backend::Auto, operation)));
+    rows.push(("secret k*G, library".into(), Backend::Library, other_operations[2].1));
+    let filter = std::env::args().nth(1).unwrap_or_default();
+    rows.retain(|(label, ..)| label.contains(&filter));
+
+    println!("AVX-512 IFMA available: {}", is_vector_backend_active());
+    print_table(&rows);
     let peer_time = measure_peer(30, Duration::from_millis(500));
     println!("libsecp256k1 flat MuSig2, 30 signers: {peer_time:.2?} of CPU per session");
 }

@@ -52,10 +52,12 @@ pub fn is_linear_combination_infinity(terms: &[(Scalar, Point)]) -> bool {
 }
 
 /// Returns `k*G` for each secret nonce `k`, in constant time. Zero gives infinity.
+///
+/// The cost per scalar falls with the batch size up to about 64.
 pub fn multiply_generator_secret(scalars: &[Scalar]) -> Vec<Point> {
     #[cfg(target_arch = "x86_64")]
     if let Some(vector) = crate::backend::get_vector_backend_for_secrets() {
         return vector.multiply_generator_secret(scalars);
     }
-    scalars.iter().map(library::ffi::derive_public_key).collect()
+    library::comb::multiply_generator(scalars)
 }

@@ -9,7 +9,9 @@ mod layout;
 
 pub(crate) use layout::*;
 
-use crate::Point;
+use k256::elliptic_curve::{Field, PrimeField};
+
+use crate::{Point, Scalar};
 
 #[repr(C, align(64))]
 struct CacheAligned<T>(T);
@@ -35,3 +37,12 @@ type SecretTable = [SecretWindow; SECRET_WINDOW_COUNT];
 
 /// Entry `j` of window `i` is `(2j + 1) * 2^(i * SECRET_WINDOW_BITS) * G/2`.
 pub(crate) static SECRET_TABLE: &SecretTable = include_table!(SecretTable, "secret_table.bin");
+
+/// Returns `offset = (2^(wm) - 1) / 2` for the `m` windows of `w` bits of [`SECRET_TABLE`].
+///
+/// The window values `u_i` of a scalar `u` select the multiples `(2u_i - (2^w - 1)) * 2^(wi) * G/2`,
+/// whose sum is `(u - offset) * G`. These digits are odd, so no window is a special case.
+pub(crate) fn compute_secret_offset() -> Scalar {
+    let bit_count = (SECRET_WINDOW_BITS * SECRET_WINDOW_COUNT) as u64;
+    (Scalar::from(2_u64).pow_vartime([bit_count]) - Scalar::ONE) * Scalar::TWO_INV
+}

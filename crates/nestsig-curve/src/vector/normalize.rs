@@ -1,5 +1,7 @@
 //! Conversion of a batch to affine coordinates with one field inversion (Montgomery's trick).
 
+use zeroize::Zeroizing;
+
 use super::field::Field;
 use super::group::{Jacobian, scale_coordinates, store_points};
 use super::lanes::{LANE_COUNT, Mask};
@@ -17,14 +19,11 @@ pub(super) fn normalize_points(
     if vectors.iter().all(|vector| vector.infinity == Mask::MAX) {
         return vec![Point::INFINITY; point_count];
     }
-    let mut products = zeroize::Zeroizing::new(Vec::<Field>::with_capacity(vectors.len()));
-    for vector in vectors.iter_mut() {
+    let mut products = Zeroizing::new(vec![Field::ZERO; vectors.len()].into_boxed_slice());
+    for (index, vector) in vectors.iter_mut().enumerate() {
         vector.z = vector.z.blend(vector.infinity, Field::ONE);
-        let product = match products.last() {
-            Some(&previous) => (previous * vector.z).carry(),
-            None => vector.z,
-        };
-        products.push(product);
+        products[index] =
+            if index == 0 { vector.z } else { (products[index - 1] * vector.z).carry() };
     }
     let mut inverse = invert_lanes(products[vectors.len() - 1], invert_element);
     let mut points = vec![[Point::INFINITY; LANE_COUNT]; vectors.len()];

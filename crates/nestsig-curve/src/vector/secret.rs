@@ -1,18 +1,14 @@
 //! `k*G` for secret `k`, with no branch or address that depends on `k`.
 //!
-//! With `w` bits per window and `m` windows, the window values `u_i` of a scalar `u` select the odd
-//! multiples `(2u_i - (2^w - 1)) * 2^(wi) * G/2`, whose sum is `(u - offset) * G` for
-//! `offset = (2^(wm) - 1) / 2`. No digit is zero, so every window costs the same addition.
-//!
-//! The sum starts at `r*G` for a secret random `r`, and `u = k - r + offset`. That blinds the
-//! digits and the coordinates. It also makes the incomplete addition sufficient: for any `k`, two
-//! operands are equal or opposite with probability below 2^-240, except in the last addition for
-//! `k = 0`, where the resulting `z = 0` correctly means infinity.
+//! The sum starts at `r*G` for a secret random `r`, and the table entries are selected by
+//! `k - r + offset`. That blinds the digits and the coordinates. It also makes the incomplete
+//! addition sufficient: for a random `k`, two operands are equal or opposite with probability below
+//! 2^-240. Such a lane ends with `z = 0`, and is computed again by libsecp256k1.
 
 use std::cell::RefCell;
 
 use k256::U256;
-use k256::elliptic_curve::{Field as _, PrimeField};
+use k256::elliptic_curve::Field as _;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use super::group::{Affine, Jacobian, Selection};
@@ -21,7 +17,7 @@ use super::lanes::{LANE_COUNT, Lanes};
 use super::normalize::normalize_points;
 use crate::scalar::generate_secret_scalar;
 use crate::tables::{
-    SECRET_ENTRY_COUNT, SECRET_TABLE, SECRET_WINDOW_BITS, SECRET_WINDOW_COUNT, SecretWindow,
+    SECRET_ENTRY_COUNT, SECRET_TABLE, SECRET_WINDOW_BITS, SecretWindow, compute_secret_offset,
 };
 use crate::{Point, Scalar, derive_public_key};
 
@@ -59,9 +55,7 @@ impl Blinding {
             self.scalars.fill_with(generate_secret_scalar);
             let points = self.scalars.each_ref().map(derive_public_key);
             self.points = Selection::from_points(points.iter()).load_points().to_jacobian();
-            let bit_count = (SECRET_WINDOW_BITS * SECRET_WINDOW_COUNT) as u64;
-            let power = Scalar::from(2_u64).pow_vartime([bit_count]);
-            self.offset = (power - Scalar::ONE) * Scalar::TWO_INV;
+            self.offset = compute_secret_offset();
             self.remaining_uses = BLINDING_RESEED_INTERVAL;
         }
         self.remaining_uses -= 1;
@@ -74,7 +68,10 @@ impl Blinding {
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub(super) fn multiply_generator(scalars: &[Scalar]) -> Vec<Point> {
-    let points = BLINDING.with_borrow_mut(|blinding| multiply_batch(scalars, blinding));
+    let mut points = BLINDING.with_borrow_mut(|blinding| multiply_batch(scalars, blinding));
+    for (point, scalar) in points.iter_mut().zip(scalars).filter(|(point, _)| point.is_infinity()) {
+        *point = derive_public_key(scalar);
+    }
     zeroize::zeroize_stack::<ERASED_STACK_BYTES>();
     points
 }
@@ -83,8 +80,9 @@ pub(super) fn multiply_generator(scalars: &[Scalar]) -> Vec<Point> {
 #[inline(never)]
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn multiply_batch(scalars: &[Scalar], blinding: &mut Blinding) -> Vec<Point> {
-    let mut sums = Zeroizing::new(Vec::with_capacity(scalars.len().div_ceil(LANE_COUNT)));
-    for chunk in scalars.chunks(LANE_COUNT) {
+    let sums = vec![Jacobian::INFINITY; scalars.len().div_ceil(LANE_COUNT)];
+    let mut sums = Zeroizing::new(sums.into_boxed_slice());
+    for (sum, chunk) in sums.iter_mut().zip(scalars.chunks(LANE_COUNT)) {
         blinding.advance_state();
         let mut words = [[0; LANE_COUNT]; 4];
         for (lane, scalar) in chunk.iter().enumerate() {
@@ -94,12 +92,11 @@ fn multiply_batch(scalars: &[Scalar], blinding: &mut Blinding) -> Vec<Point> {
             }
         }
         let mut words = words.map(Lanes::from_array);
-        let mut sum = blinding.points;
+        *sum = blinding.points;
         for window in SECRET_TABLE {
-            add_secret_window(&mut sum, &mut words, window);
+            add_secret_window(sum, &mut words, window);
         }
         sum.infinity = sum.z.find_zeros();
-        sums.push(sum);
     }
     normalize_points(&mut sums, scalars.len(), invert_secret)
 }

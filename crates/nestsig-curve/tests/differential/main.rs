@@ -119,6 +119,16 @@ fn equal_and_opposite_operands_match() {
     }
 }
 
+/// Blinding does not protect the last addition: its operands are `k*G - T` and `T` for one of the
+/// few entries `T` of the top window.
+#[test]
+fn twice_a_top_window_entry_matches() {
+    let top_weight = Scalar::from(1_u128 << 126).square();
+    let scalars = (0..128_u64).map(|digit| -(top_weight * Scalar::from(digit)));
+    let items: Vec<_> = scalars.cycle().take(1024).map(|k| (G, k, G)).collect();
+    check_all_backends(&items, &[32]);
+}
+
 #[test]
 fn encodings_round_trip_and_reject_altered_bytes() {
     for point in generate_edge_points().into_iter().chain([G, Point::INFINITY]) {
