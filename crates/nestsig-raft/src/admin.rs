@@ -9,9 +9,10 @@ use serde::Serialize;
 
 use crate::config::{MAX_MEMBERS, MemberAddresses, MemberId};
 use crate::error::{ReplicationError, Result};
+use crate::guard::check_store_id;
 use crate::network::Transport;
 use crate::network::grpc::GrpcTransport;
-use crate::network::message::{Operation, Outcome, Phase};
+use crate::network::message::{Operation, Outcome, Phase, Status};
 use crate::network::peers::Peers;
 use crate::router::Router;
 
@@ -99,27 +100,16 @@ impl AdminClient {
         }
         // An unreachable learner would block the rejoin guard after a restart of all members.
         let new_peer = Peers::new(self.transport.clone(), [(member_id, address.to_owned())].into());
-        let describe_error = |error| {
-            ReplicationError::Unavailable(format!("new member {member_id} at {address}: {error}"))
-        };
-        let status = new_peer.get_status(member_id).await.map_err(describe_error)?;
-        crate::guard::check_store_id(status.store_id, self.peers.store_id.get().copied())?;
+        let status = wait_for_status(&new_peer, member_id, address).await?;
+        check_store_id(status.store_id, self.peers.store_id.get().copied())?;
 
         let operation = Operation::AddLearner { member_id, address: address.to_owned() };
         let learner_log_id = self.execute_step(operation).await?.log_id;
-        let mut last_contact_time = Instant::now();
+        // This has no timeout, because the duration of a snapshot grows with the store.
         loop {
-            match new_peer.get_status(member_id).await {
-                Ok(status)
-                    if status.phase.is_ready() && status.state.last_log_id >= learner_log_id =>
-                {
-                    break;
-                }
-                Ok(_) => last_contact_time = Instant::now(),
-                Err(error) if last_contact_time.elapsed() > STEP_TIMEOUT => {
-                    return Err(describe_error(error));
-                }
-                Err(_) => {}
+            let status = wait_for_status(&new_peer, member_id, address).await?;
+            if status.phase.is_ready() && status.state.last_log_id >= learner_log_id {
+                break;
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -166,6 +156,21 @@ impl AdminClient {
 
     async fn execute_step(&self, operation: Operation) -> Result<Outcome> {
         self.router.execute_operation(operation, STEP_TIMEOUT).await
+    }
+}
+
+async fn wait_for_status(peers: &Peers, member_id: MemberId, address: &str) -> Result<Status> {
+    let start_time = Instant::now();
+    loop {
+        match peers.get_status(member_id).await {
+            Ok(status) => return Ok(status),
+            Err(ReplicationError::Unavailable(_)) if start_time.elapsed() < STEP_TIMEOUT => {}
+            Err(error) => {
+                let message = format!("new member {member_id} at {address}: {error}");
+                return Err(ReplicationError::Unavailable(message));
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

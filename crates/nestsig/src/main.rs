@@ -2,6 +2,7 @@
 
 mod commands;
 mod roles;
+mod replication;
 
 use std::process::ExitCode;
 

@@ -114,8 +114,8 @@ async fn leader_and_dead_member_are_replaced() {
     let cluster = Cluster::create_running(3).await;
     cluster.insert_records(0, 0..100).await;
     let admin = cluster.create_admin_client();
-    let error = admin.add_member(3, "3").await.unwrap_err();
-    assert_eq!(error.to_string(), "new member 3 at 3: connection refused");
+    let error = admin.add_member(3, "2").await.unwrap_err();
+    assert_eq!(error.to_string(), "new member 3 at 2: member_id at this address is 2, expected 3");
     let error = admin.remove_member(7).await.unwrap_err();
     assert_eq!(error.to_string(), "member ID is 7, expected one of {0, 1, 2}");
 

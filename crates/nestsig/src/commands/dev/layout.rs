@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nestsig_ceremony::file_names;
+use nestsig_client::Role;
 use nestsig_config::{Address, Topology, files};
 
 use super::LOG_FILE;
@@ -79,6 +80,17 @@ pub(crate) fn run(Arguments { output_dir, hosts, base_port, options }: Arguments
         // These paths consist of roles and names, which need no quoting.
         let script =
             scripts.entry(host_directory).or_insert_with(|| START_SCRIPT_HEADER.to_owned());
+        if entries[0].role == Role::Coordinator
+            && entries[0].replica == 0
+            && options.coordinators > 1
+        {
+            let config_arguments = command[2..].join(" ");
+            writeln!(
+                script,
+                r#"[ "${{1-}}" != --init-store ] || "$binary" store init {config_arguments}"#
+            )?;
+            eprintln!("On {}, run `start.sh --init-store` the first time.", process.host);
+        }
         let log_path = entries[0].data_dir.join(LOG_FILE);
         writeln!(script, "start_process {} {}", log_path.display(), command[1..].join(" "))?;
     }

@@ -5,6 +5,7 @@ mod cluster;
 mod fault;
 mod layout;
 mod ports;
+mod store;
 mod supervisor;
 mod up;
 

@@ -15,10 +15,10 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
-use super::LOG_FILE;
 use super::cluster::{ClusterOptions, Placement, Plan, write_cluster};
 use super::ports::PortAllocator;
 use super::supervisor::{Exit, Supervisor, read_log_tail};
+use super::{LOG_FILE, store};
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -42,6 +42,7 @@ pub(crate) fn run(Arguments { data_dir, options }: Arguments) -> Result<()> {
     // Scripts wait for this file, so one left by a killed `dev up` must not be visible.
     let cluster_path = directory.join(file_names::CLUSTER);
     remove_cluster_file(&cluster_path)?;
+    store::check_coordinator_count(&directory, options.coordinators)?;
 
     // A parent has a socket per child replica, which can exceed the usual soft limit of 1,024.
     let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
@@ -55,6 +56,7 @@ pub(crate) fn run(Arguments { data_dir, options }: Arguments) -> Result<()> {
         let (plan, _ports) = plan_cluster(&topology, &options, &directory)?;
         let cluster =
             write_cluster(&topology, &options, &plan, &directory, &std::env::current_exe()?)?;
+        store::initialize_replicated_store(&plan)?;
 
         let mut supervisor = Supervisor::default();
         let result = tokio::select! {
@@ -151,6 +153,11 @@ async fn wait_until_ready(plan: &Plan) -> Result<()> {
             let log_tail = read_log_tail(&node.directory.join(LOG_FILE));
             format!("{node} is not ready after {READINESS_TIMEOUT:?}; {log_tail}")
         })??;
+        // A new coordinator becomes ready only as a member, and adding it needs a running store.
+        let node = plan.get_first_node(process);
+        if node.role == Role::Coordinator && node.replica == 0 {
+            store::add_new_members(plan).await?;
+        }
     }
     Ok(())
 }

@@ -1,4 +1,6 @@
-//! `nestsig store`: backup and restore of the record store.
+//! `nestsig store`: backup, restore and replication of the record store.
+
+mod replication;
 
 use std::path::{Path, PathBuf};
 
@@ -19,6 +21,8 @@ enum StoreCommand {
     Backup(BackupArguments),
     /// Create a store from a backup. Sessions recorded after the backup are lost.
     Restore(RestoreArguments),
+    #[command(flatten)]
+    Replication(replication::Command),
 }
 
 #[derive(clap::Args)]
@@ -52,6 +56,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
         StoreCommand::Backup(arguments) => run_backup(&arguments),
         StoreCommand::Restore(arguments) => run_restore(arguments),
+        StoreCommand::Replication(command) => replication::run(command),
     }
 }
 

@@ -1,0 +1,194 @@
+//! Measures a replicated store of real processes on loopback, with TLS and synced logs.
+//!
+//! This process is one member and generates the load. It starts the others as copies of itself.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, ValueEnum, value_parser};
+use nestsig_raft::{
+    AdminClient, MemberId, MemberReport, Phase, ReplicatedStore, ReplicationConfig,
+    initialize_store,
+};
+use nestsig_store::testing::{BenchmarkOptions, run_benchmark};
+use nestsig_store::{RecordStore, RocksConfig};
+use nestsig_tls::testing::TestAuthority;
+use nestsig_tls::{CredentialFiles, Credentials};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::signal::{Signal, kill};
+use nix::sys::time::TimeValLike;
+use nix::unistd::Pid;
+use tokio::process::{Child, Command};
+
+#[derive(Parser)]
+struct Arguments {
+    /// A directory to create for the members. It is deleted after a successful run.
+    #[arg(long)]
+    directory: PathBuf,
+    /// Records per second.
+    #[arg(long, value_parser = value_parser!(u64).range(1..))]
+    rate: u64,
+    #[arg(long, default_value_t = 16, value_parser = value_parser!(u64).range(1..))]
+    batch_size: u64,
+    #[arg(long, default_value_t = 20)]
+    duration_s: u64,
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u64).range(3..=9))]
+    member_count: u64,
+    /// The member that this process runs. Member 0 is the first leader.
+    #[arg(long, default_value_t = 1)]
+    member_id: MemberId,
+    /// What happens to member 0 after half of the duration.
+    #[arg(long)]
+    fault: Option<Fault>,
+    /// Set in the other members' processes.
+    #[arg(long, hide = true)]
+    addresses: Vec<SocketAddr>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Fault {
+    Kill,
+    Pause,
+    /// A graceful shutdown.
+    Stop,
+    /// SIGKILL, and a restart after 2 s.
+    Restart,
+    /// The same with an empty disk.
+    Wipe,
+}
+
+impl Arguments {
+    fn build_config(&self, member_id: MemberId) -> ReplicationConfig {
+        let members = (0..).zip(self.addresses.iter().map(ToString::to_string)).collect();
+        let database = RocksConfig::new(self.directory.join(member_id.to_string()));
+        ReplicationConfig::new(database, member_id, members)
+    }
+
+    fn get_credential_files(&self) -> CredentialFiles {
+        let [ca, certificate, key] =
+            ["ca", "certificate", "key"].map(|name| self.directory.join(name));
+        CredentialFiles { ca, certificate, key }
+    }
+
+    async fn start_store(&self) -> Result<Arc<ReplicatedStore>> {
+        let credentials = Credentials::load(&self.get_credential_files())?;
+        let address = self.addresses.get(self.member_id as usize).context("unknown --member-id")?;
+        let config = self.build_config(self.member_id);
+        Ok(Arc::new(ReplicatedStore::start(config, *address, &credentials).await?))
+    }
+
+    /// The process runs until its standard input closes.
+    fn spawn_member(&self, member_id: MemberId) -> Result<Child> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("--directory").arg(&self.directory);
+        command.args(["--rate=1".to_owned(), format!("--member-id={member_id}")]);
+        command.args(self.addresses.iter().map(|address| format!("--addresses={address}")));
+        Ok(command.stdin(Stdio::piped()).kill_on_drop(true).spawn()?)
+    }
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() -> Result<()> {
+    let mut arguments = Arguments::parse();
+    if !arguments.addresses.is_empty() {
+        let store = arguments.start_store().await?;
+        tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await?;
+        store.shutdown().await;
+        return Ok(());
+    }
+    ensure!(arguments.fault.is_none() || arguments.member_id != 0, "--fault needs --member-id > 0");
+    std::fs::create_dir(&arguments.directory).context("cannot create --directory")?;
+    let listeners = (0..arguments.member_count).map(|_| TcpListener::bind("127.0.0.1:0"));
+    for listener in listeners.collect::<Vec<_>>() {
+        arguments.addresses.push(listener?.local_addr()?);
+    }
+    let authority = TestAuthority::generate();
+    let (issued, files) = (authority.issue_files("coordinator"), arguments.get_credential_files());
+    std::fs::copy(issued.ca, files.ca)?;
+    std::fs::copy(issued.certificate, files.certificate)?;
+    std::fs::copy(issued.key, files.key)?;
+    initialize_store(&arguments.build_config(0))?;
+    measure_store(&arguments).await?;
+    Ok(std::fs::remove_dir_all(&arguments.directory)?)
+}
+
+async fn measure_store(arguments: &Arguments) -> Result<()> {
+    let other_ids = (0..arguments.member_count).filter(|id| *id != arguments.member_id);
+    let mut children =
+        other_ids.map(|id| arguments.spawn_member(id)).collect::<Result<Vec<_>>>()?;
+    let store = arguments.start_store().await?;
+    let credentials = Credentials::load(&arguments.get_credential_files())?;
+    let admin = AdminClient::new(arguments.build_config(0).members, &credentials);
+    let initial_term = get_term(&wait_until_ready(&admin).await);
+
+    let duration = Duration::from_secs(arguments.duration_s);
+    let Arguments { rate: records_per_second, batch_size, .. } = *arguments;
+    let options = BenchmarkOptions { records_per_second, batch_size, duration };
+    let benchmark = tokio::spawn(run_benchmark(store.clone(), options));
+    if let Some(fault) = arguments.fault {
+        tokio::time::sleep(duration / 2).await;
+        inject_fault(fault, &mut children[0], arguments, &admin).await?;
+    }
+    let report = benchmark.await?;
+    let term_count = get_term(&admin.list_members().await?) - initial_term;
+    for mut child in children {
+        child.kill().await?;
+    }
+    store.shutdown().await;
+    let usage = getrusage(UsageWho::RUSAGE_CHILDREN)?;
+    let cpu_us = (usage.user_time() + usage.system_time()).num_microseconds();
+    println!(
+        "{report} (others: {:.1} us, at most {} MiB), {term_count} new terms",
+        cpu_us as f64 / report.latencies_us.len() as f64,
+        usage.max_rss() / 1024
+    );
+    Ok(())
+}
+
+async fn inject_fault(
+    fault: Fault,
+    leader: &mut Child,
+    arguments: &Arguments,
+    admin: &AdminClient,
+) -> Result<()> {
+    ensure!(admin.list_members().await?[0].phase == Some(Phase::Leader), "member 0 does not lead");
+    match fault {
+        Fault::Kill => leader.kill().await?,
+        Fault::Pause => {
+            let pid = leader.id().context("member 0 has ended")?;
+            kill(Pid::from_raw(pid.try_into()?), Signal::SIGSTOP)?;
+        }
+        Fault::Stop => drop(leader.stdin.take()),
+        Fault::Restart | Fault::Wipe => {
+            leader.kill().await?;
+            if fault == Fault::Wipe {
+                std::fs::remove_dir_all(arguments.build_config(0).database.directory)?;
+            }
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            let start_time = Instant::now();
+            *leader = arguments.spawn_member(0)?;
+            wait_until_ready(admin).await;
+            println!("member 0 is ready {} ms after its restart", start_time.elapsed().as_millis());
+        }
+    }
+    Ok(())
+}
+
+async fn wait_until_ready(admin: &AdminClient) -> Vec<MemberReport> {
+    loop {
+        if let Ok(members) = admin.list_members().await
+            && members.iter().all(|member| member.phase.is_some_and(Phase::is_ready))
+        {
+            return members;
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+fn get_term(members: &[MemberReport]) -> u64 {
+    members.iter().filter_map(|member| member.last_log_term).max().unwrap_or(0)
+}
