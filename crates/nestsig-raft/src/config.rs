@@ -1,6 +1,7 @@
 //! Settings of one member.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use nestsig_store::RocksConfig;
@@ -10,6 +11,9 @@ use crate::error::{ReplicationError, Result};
 
 /// Maximum number of members, learners included.
 pub const MAX_MEMBERS: usize = 9;
+
+const ELECTION_TIMEOUT_RANGE: RangeInclusive<Duration> =
+    Duration::from_millis(100)..=Duration::from_secs(3600);
 
 /// Identifies a member within its store.
 pub type MemberId = u64;
@@ -56,9 +60,18 @@ impl ReplicationConfig {
     }
 
     pub(crate) fn build_raft_config(&self, may_campaign: bool) -> Result<openraft::Config> {
+        if !ELECTION_TIMEOUT_RANGE.contains(&self.election_timeout) {
+            return Err(ReplicationError::Invalid(format!(
+                "election_timeout is {:?}, expected {ELECTION_TIMEOUT_RANGE:?}",
+                self.election_timeout
+            )));
+        }
+        if self.log_retention.is_zero() {
+            return Err(ReplicationError::Invalid("log_retention is 0, expected more".to_owned()));
+        }
         // An openraft follower waits for the lease, which equals `election_timeout_max`, and then
         // for a random timeout: in total, 75% to 100% of `election_timeout`.
-        let lease_ms = u64::try_from(self.get_leader_lease().as_millis()).unwrap_or(u64::MAX);
+        let lease_ms = self.get_leader_lease().as_millis() as u64;
         let config = openraft::Config {
             cluster_name: "nestsig".to_owned(),
             election_timeout_min: lease_ms / 2,
@@ -70,7 +83,7 @@ impl ReplicationConfig {
             // A restored leader campaigns at start-up regardless of `enable_elect`.
             enable_leader_restore: Some(may_campaign),
             // A leader that can send but not receive must stop renewing its followers' leases.
-            quorum_loss_probe_interval: Some(lease_ms.saturating_mul(3)),
+            quorum_loss_probe_interval: Some(3 * lease_ms),
             // Safe only because of the rejoin guard.
             allow_log_reversion: Some(true),
             backoff: Some("10ms ...100ms".to_owned()),
@@ -79,9 +92,6 @@ impl ReplicationConfig {
             max_in_snapshot_log_to_keep: u64::MAX,
             ..Default::default()
         };
-        config.validate().map_err(|error| {
-            let timeout = self.election_timeout;
-            ReplicationError::Invalid(format!("election_timeout {timeout:?} is invalid: {error}"))
-        })
+        config.validate().map_err(|error| ReplicationError::Invalid(error.to_string()))
     }
 }

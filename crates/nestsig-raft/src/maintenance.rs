@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::{Instant as _, RaftMetrics};
 
@@ -21,6 +21,7 @@ const COMPACTIONS_PER_RETENTION: u32 = 10;
 pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> ReplicationError {
     let config = &member.config;
     let mut published_leader = None;
+    let mut last_ready_time = None;
     let mut apply_lag = ApplyLag { target: None, tick_count: 0 };
     loop {
         let metrics = replica.get_metrics();
@@ -53,6 +54,11 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
             Some(_) => Phase::Follower,
         };
         let previous_phase = std::mem::replace(&mut *replica.phase.lock(), phase);
+        // The member stays ready during a normal election, so that its callers wait for it.
+        last_ready_time = phase.is_ready().then(Instant::now).or(last_ready_time);
+        member.set_ready(
+            last_ready_time.is_some_and(|time| time.elapsed() < config.election_timeout),
+        );
         // Heartbeats continue while the record database stalls, so no follower would campaign.
         if is_lagging && leader_id == Some(config.member_id) {
             let successor_id = replica.transfer_leadership().await;

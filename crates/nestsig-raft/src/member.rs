@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use nestsig_store::StoreMetrics;
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
 
 use crate::config::ReplicationConfig;
 use crate::error::{ReplicationError, Result};
@@ -33,6 +34,8 @@ pub(crate) struct Member {
     pub(crate) peers: Arc<Peers>,
     pub(crate) router: Arc<Router>,
     pub(crate) metrics: Arc<Mutex<StoreMetrics>>,
+    /// Whether the replica is current and in a working quorum, or was within an election timeout.
+    pub(crate) is_ready: watch::Sender<bool>,
     state: RwLock<State>,
 }
 
@@ -40,7 +43,14 @@ impl Member {
     pub(crate) fn new(config: ReplicationConfig, transport: Arc<dyn Transport>) -> Self {
         let peers = Arc::new(Peers::new(transport, config.members.clone()));
         let router = Arc::new(Router::new(peers.clone()));
-        Self { config, peers, router, metrics: Arc::default(), state: RwLock::new(State::Closed) }
+        Self {
+            config,
+            peers,
+            router,
+            metrics: Arc::default(),
+            is_ready: watch::Sender::new(false),
+            state: RwLock::new(State::Closed),
+        }
     }
 
     /// Fails until the rejoin guard has produced a floor.
@@ -54,7 +64,11 @@ impl Member {
 
     /// Returns the replica if its records are current enough for local reads.
     pub(crate) fn get_ready_replica(&self) -> Option<Arc<Replica>> {
-        self.get_replica().ok().filter(|replica| replica.phase.lock().is_ready())
+        self.get_replica().ok().filter(|_| *self.is_ready.borrow())
+    }
+
+    pub(crate) fn set_ready(&self, is_ready: bool) {
+        self.is_ready.send_if_modified(|value| std::mem::replace(value, is_ready) != is_ready);
     }
 
     pub(crate) async fn get_status(&self) -> Result<Status> {
@@ -148,6 +162,7 @@ impl Member {
     }
 
     async fn close_replica(&self) {
+        self.set_ready(false);
         self.router.set_leader(None);
         let state = std::mem::replace(&mut *self.state.write(), State::Closed);
         if let State::Running(replica) = state {

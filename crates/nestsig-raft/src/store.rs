@@ -105,6 +105,25 @@ impl ReplicatedStore {
         thread.map_err(ReplicationError::from_unavailable)?;
         Ok(store)
     }
+
+    /// Fails as soon as the member stops being ready, which leaves the client time to repeat its
+    /// request on another coordinator.
+    async fn submit_entries(
+        &self,
+        batcher: &Batcher,
+        entries: Vec<Entry>,
+    ) -> Result<Values, StoreError> {
+        let mut is_ready = self.member.is_ready.subscribe();
+        let was_ready = *is_ready.borrow();
+        tokio::select! {
+            biased;
+            result = batcher.submit_entries(entries) => result,
+            _ = is_ready.wait_for(|is_ready| !is_ready), if was_ready => {
+                let member_id = self.member.config.member_id;
+                Err(StoreError::Unavailable(format!("member {member_id} is no longer in a quorum")))
+            }
+        }
+    }
 }
 
 #[async_trait]
@@ -117,12 +136,12 @@ impl RecordStore for ReplicatedStore {
             return replica.read_local(keys).await;
         }
         let entries = keys.into_iter().map(|key| Entry::new(key, Bytes::new()));
-        self.reads.submit_entries(entries.collect()).await
+        self.submit_entries(&self.reads, entries.collect()).await
     }
 
     async fn insert_if_absent(&self, entries: Vec<Entry>) -> Result<Vec<Bytes>, StoreError> {
         validate_entries(&entries)?;
-        let values = self.inserts.submit_entries(entries).await?;
+        let values = self.submit_entries(&self.inserts, entries).await?;
         values.into_iter().collect::<Option<_>>().ok_or_else(|| {
             StoreError::Unavailable("the leader returned no value for an inserted key".to_owned())
         })
@@ -131,10 +150,10 @@ impl RecordStore for ReplicatedStore {
     async fn erase(&self, entries: Vec<Entry>) -> Result<Values, StoreError> {
         validate_entries(&entries)?;
         // `Command::Erase` may name only keys that exist.
-        let mut values = self.reads.submit_entries(entries.clone()).await?;
+        let mut values = self.submit_entries(&self.reads, entries.clone()).await?;
         let existing = entries.into_iter().zip(&values).filter(|(_, value)| value.is_some());
         let existing = existing.map(|(entry, _)| entry).collect();
-        let tombstones = self.erasures.submit_entries(existing).await?;
+        let tombstones = self.submit_entries(&self.erasures, existing).await?;
         for (value, tombstone) in values.iter_mut().filter(|value| value.is_some()).zip(tombstones)
         {
             *value = tombstone;

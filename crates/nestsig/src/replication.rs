@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use nestsig_config::{CoordinatorConfig, StoreConfig, TlsFiles};
+use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_raft::{AdminClient, ReplicationConfig};
 use nestsig_store::RocksConfig;
-use nestsig_tls::{CredentialFiles, Credentials};
 
 pub(crate) fn build_replication_config(store: &StoreConfig) -> Result<ReplicationConfig> {
     let StoreConfig::Replicated {
@@ -29,7 +28,6 @@ pub(crate) fn build_replication_config(store: &StoreConfig) -> Result<Replicatio
 }
 
 pub(crate) fn create_admin_client(config: &CoordinatorConfig) -> Result<AdminClient> {
-    let TlsFiles { ca, certificate, key } = config.tls.clone();
-    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
+    let credentials = nestsig_ceremony::load_credentials(&config.node, &config.tls)?;
     Ok(AdminClient::new(build_replication_config(&config.store)?.members, &credentials))
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use nestsig_config::{StoreConfig, files};
 use nestsig_node::coordinator::{Coordinator, StoreEffect, StoreOperation};
 use nestsig_node::machine::Metric;
+use nestsig_raft::ReplicatedStore;
 use nestsig_runtime::{Dependency, Handle};
 use nestsig_store::{
     Consistency, Entry, PostgresConfig, PostgresStore, RecordStore, RocksConfig, RocksStore,
@@ -15,18 +16,23 @@ use nestsig_store::{
 };
 use nestsig_tls::Credentials;
 
+use crate::replication::build_replication_config;
+
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub(super) struct StoreAdapter(Arc<dyn RecordStore>);
 
 impl StoreAdapter {
-    pub async fn open(config: &StoreConfig, _credentials: &Credentials) -> Result<Self> {
+    pub async fn open(config: &StoreConfig, credentials: &Credentials) -> Result<Self> {
         Ok(Self(match config {
             StoreConfig::Embedded { directory } => {
                 Arc::new(RocksStore::open(RocksConfig::new(directory))?)
             }
-            StoreConfig::Replicated { .. } => anyhow::bail!("the replicated store is not built"),
+            StoreConfig::Replicated { listen, .. } => {
+                let replication_config = build_replication_config(config)?;
+                Arc::new(ReplicatedStore::start(replication_config, *listen, credentials).await?)
+            }
             StoreConfig::Postgres { url_file, ca_certificate, connection_count } => {
                 let postgres_config = PostgresConfig {
                     url: files::read_secret_text(url_file)?.trim().to_owned(),

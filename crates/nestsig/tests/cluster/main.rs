@@ -5,5 +5,6 @@ mod ceremony;
 mod deployment_guide;
 mod dev_up;
 
+mod replication;
 mod support;
 mod workspace;
