@@ -27,19 +27,13 @@ impl Signer {
         (self.secret_key.public_key(), self.contribution)
     }
 
-    fn sign_message(
-        self,
-        ancestors: &[&GroupKey],
-        nonce_path: &[u8],
-        hint: &[u8; 64],
-    ) -> Result<PartialSignature> {
+    fn sign_message(self, ancestors: &[&GroupKey], nonce_path: &[u8]) -> Result<PartialSignature> {
         let input = SessionInput {
             key_path: &KeyPath::from_groups(ancestors, self.secret_key.public_key())?,
             selector: &SELECTOR,
             message: MESSAGE,
             nonce_path,
             digest: &self.contribution.digest,
-            final_nonce_hint: hint,
         };
         sign(&self.secret_key, self.secret_nonce, b"", &derive_sessions(&[input]).remove(0)?)
     }
@@ -76,12 +70,11 @@ fn main() -> Result<()> {
         contributions: &top_children,
     };
     let session = begin_top_sessions(&[input]).remove(0)?;
-    let hint = session.final_nonce_hint();
     let mut group_path = session.nonce_path().to_vec();
     group_nonce.encode_level(&group_children, &mut group_path);
-    let sum = first.sign_message(&[&top, &group], &group_path, &hint)?
-        + second.sign_message(&[&top, &group], &group_path, &hint)?
-        + third.sign_message(&[&top], session.nonce_path(), &hint)?;
+    let sum = first.sign_message(&[&top, &group], &group_path)?
+        + second.sign_message(&[&top, &group], &group_path)?
+        + third.sign_message(&[&top], session.nonce_path())?;
 
     println!("public key: {}", hex::encode(key.public_key().to_x_only_bytes()));
     println!("verified signature: {}", hex::encode(session.complete_signature(sum, MESSAGE)?));

@@ -160,20 +160,15 @@ fn measure_round_two(sessions: &Sessions, template: KeySelector) -> Result<()> {
         begin_top_sessions(&top_inputs).into_iter().collect::<Result<_>>()?;
 
     let requests: Vec<_> = zip(&top_sessions, lower_paths)
-        .map(|(session, lower_path)| {
-            ([session.nonce_path(), lower_path].concat(), session.final_nonce_hint())
-        })
+        .map(|(session, lower_path)| [session.nonce_path(), lower_path].concat())
         .collect();
     let inputs: Vec<_> = zip(zip(&requests, &selectors), contributions)
-        .map(|(((nonce_path, final_nonce_hint), selector), Contribution { digest, .. })| {
-            SessionInput {
-                key_path,
-                selector,
-                message: MESSAGE,
-                nonce_path,
-                digest,
-                final_nonce_hint,
-            }
+        .map(|((nonce_path, selector), Contribution { digest, .. })| SessionInput {
+            key_path,
+            selector,
+            message: MESSAGE,
+            nonce_path,
+            digest,
         })
         .collect();
     print_costs("  group: check_nonce_path", &inputs, |batch| {

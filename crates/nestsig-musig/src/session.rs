@@ -24,9 +24,6 @@ pub struct SessionInput<'a> {
     pub nonce_path: &'a [u8],
     /// The digest of the participant's round 1 contribution.
     pub digest: &'a [u8; 32],
-    /// The parent's claim of the final nonce `R` as `x || y`. It is ignored: at usual batch sizes,
-    /// computing `R` is faster than verifying it (`journal/protocol-arithmetic.md`).
-    pub final_nonce_hint: &'a [u8; 64],
 }
 
 /// The public factors of one participant's `s = e*(k1 + B*k2) + c*A*g*gacc*d`.

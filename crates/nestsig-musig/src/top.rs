@@ -150,7 +150,7 @@ impl TopSession {
     }
 
     /// The final nonce `R` as `x || y`.
-    pub fn final_nonce_hint(&self) -> [u8; 64] {
+    pub fn final_nonce(&self) -> [u8; 64] {
         self.root_values.final_nonce.to_raw()
     }
 

@@ -181,7 +181,6 @@ impl SyntheticTree {
                     selector: entry.selector,
                     message: entry.message.clone(),
                     policy_data: Bytes::new(),
-                    final_nonce_hint: top_session.final_nonce_hint(),
                     nonce_path: nonce_path.into(),
                 };
                 let (key, nonce) = (self.key_path.own_key(), entry.contribution.nonce);

@@ -1,7 +1,6 @@
 //! The path commitment check.
 
 use nestsig_musig::*;
-use rand::RngExt;
 
 use crate::tree::*;
 
@@ -138,20 +137,4 @@ fn invalid_selector_is_rejected() {
         derive_values(SessionInput { selector, ..input }),
         Err(Error::CounterpartyWithoutChannel)
     );
-}
-
-#[test]
-fn wrong_hint_does_not_change_the_values() {
-    let rng = &mut create_rng(18);
-    let transcript = run_depth_four_session(19);
-    let exchange = transcript.get_deepest_exchange();
-    let mut negated =
-        PublicKey::from_uncompressed(&transcript.final_nonce_hint).unwrap().to_bytes();
-    negated[0] ^= 1;
-    let negated = PublicKey::from_bytes(&negated).unwrap().to_uncompressed();
-    for hint in [[0; 64], [0xFF; 64], generate_key(rng).to_uncompressed(), negated] {
-        let mut inputs = vec![transcript.get_input(exchange); 64];
-        inputs[rng.random_range(0..64)].final_nonce_hint = &hint;
-        assert_eq!(derive_sessions(&inputs), vec![Ok(exchange.check.values); 64]);
-    }
 }

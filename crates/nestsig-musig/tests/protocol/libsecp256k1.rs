@@ -197,7 +197,7 @@ fn counterparty_may_cancel_the_nonce_and_repeat_the_key() {
             );
             verify_as_counterparty(&transcript, funding_key, public_nonce);
             assert_eq!(
-                transcript.final_nonce_hint == generator.as_flattened(),
+                transcript.top.final_nonce() == generator.as_flattened(),
                 flags == [true, true]
             );
         }

@@ -102,7 +102,6 @@ pub struct Transcript {
     pub selector: KeySelector,
     pub message: Vec<u8>,
     pub top: TopSession,
-    pub final_nonce_hint: [u8; 64],
     pub exchanges: Vec<Exchange>,
     /// The sum of the partial signatures of the top node's children.
     pub sum: PartialSignature,
@@ -116,7 +115,6 @@ impl Transcript {
             message: &self.message,
             nonce_path: &exchange.nonce_path,
             digest: &exchange.digest,
-            final_nonce_hint: &self.final_nonce_hint,
         }
     }
 
@@ -125,7 +123,7 @@ impl Transcript {
     }
 
     pub fn has_odd_final_nonce(&self) -> bool {
-        self.final_nonce_hint[63] & 1 == 1
+        self.top.final_nonce()[63] & 1 == 1
     }
 }
 
@@ -207,7 +205,6 @@ impl Group {
             selector,
             message: message.to_vec(),
             top: top.clone(),
-            final_nonce_hint: top.final_nonce_hint(),
             exchanges: Vec::new(),
             sum: PartialSignature::default(),
         };

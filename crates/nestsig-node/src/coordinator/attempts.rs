@@ -122,7 +122,6 @@ impl Coordinator {
             selector: call.selector,
             message: call.message.clone(),
             policy_data: call.policy_data.clone(),
-            final_nonce_hint: attempt.top.final_nonce_hint(),
             nonce_path: Bytes::copy_from_slice(attempt.top.nonce_path()),
         };
         self.fanout.start_signing(now, attempt.header, nonces, context, Round::Attempt(attempt));

@@ -31,7 +31,6 @@ impl SigningRound {
             message: &self.context.message,
             nonce_path: &self.context.nonce_path,
             digest: &self.contribution.digest,
-            final_nonce_hint: &self.context.final_nonce_hint,
         }
     }
 }

@@ -49,7 +49,6 @@ fn sign_batch(
             message: &context.message,
             nonce_path: &context.nonce_path,
             digest: &nonce.digest,
-            final_nonce_hint: &context.final_nonce_hint,
         })
         .collect();
     let sessions = derive_sessions(&inputs);

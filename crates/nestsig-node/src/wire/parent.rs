@@ -71,8 +71,6 @@ pub struct SigningContext {
     pub message: Bytes,
     /// Client-supplied input for the signers' policies.
     pub policy_data: Bytes,
-    /// The parent's claim of `R`. It is never trusted.
-    pub final_nonce_hint: [u8; 64],
     /// The summed nonce and child digests of each ancestor, top first.
     pub nonce_path: Bytes,
 }
@@ -187,7 +185,6 @@ impl Record for SigningContext {
         self.selector.encode(buffer);
         put_bytes(buffer, &self.message);
         put_bytes(buffer, &self.policy_data);
-        buffer.put_slice(&self.final_nonce_hint);
         put_bytes(buffer, &self.nonce_path);
     }
 
@@ -196,7 +193,6 @@ impl Record for SigningContext {
             selector: Record::decode(reader)?,
             message: reader.read_bytes("message", MAX_MESSAGE_BYTES)?,
             policy_data: reader.read_bytes("policy_data", MAX_POLICY_DATA_BYTES)?,
-            final_nonce_hint: reader.read_array()?,
             nonce_path: reader.read_bytes("nonce_path", MAX_NONCE_PATH_BYTES)?,
         })
     }

@@ -19,14 +19,13 @@ fn signs_for_every_kind_of_key() {
 
 #[test]
 fn nonce_signs_once_whichever_field_changes() {
-    let changes: [fn(&mut SignRequest); 7] = [
+    let changes: [fn(&mut SignRequest); 6] = [
         |_| {},
         |request| request.context.message = "another message".into(),
         |request| request.context.selector.channel = Some(1),
         |request| request.context.selector.taproot = Some(Taproot::Bip86),
         |request| request.context.selector = create_counterparty_selector(),
         |request| request.context.policy_data = "other data".into(),
-        |request| request.context.final_nonce_hint = [0; 64],
     ];
     let mut network = Network::start();
     for change_request in changes {
