@@ -27,24 +27,35 @@ impl RateEstimate {
     }
 }
 
-/// A running median. Each sample moves it by a fixed ratio, so the stalls that hedging is meant to
-/// cover do not inflate it as they would a mean.
+/// The running median and minimum of a latency. Each sample moves them by a bounded ratio, so the
+/// stalls that hedging is meant to cover do not inflate them as they would a mean.
 #[derive(Debug, Default)]
-pub(crate) struct MedianLatency(Option<Duration>);
+pub(crate) struct LatencyEstimate {
+    median: Option<Duration>,
+    minimum: Option<Duration>,
+}
 
-impl MedianLatency {
+impl LatencyEstimate {
     const INITIAL: Duration = Duration::from_millis(10);
-    const MINIMUM: Duration = Duration::from_micros(50);
+    const FLOOR: Duration = Duration::from_micros(50);
     const STEP_DIVISOR: u32 = 64;
+    const DRIFT_DIVISOR: u32 = 8192;
 
     pub(crate) fn record_sample(&mut self, sample: Duration) {
-        let median = self.0.unwrap_or(sample);
+        let median = self.median.unwrap_or(sample);
         let step = median / Self::STEP_DIVISOR;
-        self.0 = Some(sample.clamp(median - step, median + step).max(Self::MINIMUM));
+        self.median = Some(sample.clamp(median - step, median + step).max(Self::FLOOR));
+        let drifted = self.minimum.map(|minimum| minimum + minimum / Self::DRIFT_DIVISOR);
+        self.minimum = Some(sample.min(drifted.unwrap_or(sample)).max(Self::FLOOR));
     }
 
-    pub(crate) fn get(&self) -> Duration {
-        self.0.unwrap_or(Self::INITIAL)
+    pub(crate) fn get_median(&self) -> Duration {
+        self.median.unwrap_or(Self::INITIAL)
+    }
+
+    /// Returns the latency without queuing.
+    pub(crate) fn get_minimum(&self) -> Duration {
+        self.minimum.unwrap_or_default()
     }
 }
 
@@ -66,10 +77,10 @@ mod tests {
 
     #[test]
     fn median_ignores_a_quarter_of_stalled_samples() {
-        let mut median = MedianLatency::default();
+        let mut latency = LatencyEstimate::default();
         for index in 0..2000 {
-            median.record_sample(Duration::from_millis(if index % 4 == 0 { 250 } else { 3 }));
+            latency.record_sample(Duration::from_millis(if index % 4 == 0 { 250 } else { 3 }));
         }
-        assert!((2900..3200).contains(&median.get().as_micros()), "{median:?}");
+        assert!((2900..3200).contains(&latency.get_median().as_micros()), "{latency:?}");
     }
 }

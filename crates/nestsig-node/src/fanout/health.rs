@@ -18,7 +18,7 @@ impl<T> Fanout<T> {
         child_id: ChildId,
     ) -> impl Iterator<Item = (Health, Duration)> {
         let replicas = self.children[child_id.0].peers.iter().map(|peer| self.get_replica(*peer));
-        replicas.map(move |replica| (replica.get_health(now), replica.latency.get()))
+        replicas.map(move |replica| (replica.get_health(now), replica.latency.get_median()))
     }
 
     /// Returns whether each of `child_ids` has a pooled nonce or is supplying them on time.
@@ -34,7 +34,7 @@ impl<T> Fanout<T> {
     pub(crate) fn estimate_round_latency(&self, nonces: &[ChildNonce]) -> Duration {
         nonces
             .iter()
-            .map(|nonce| self.get_replica(nonce.peer).latency.get())
+            .map(|nonce| self.get_replica(nonce.peer).latency.get_median())
             .max()
             .unwrap_or_default()
     }
@@ -61,7 +61,7 @@ impl<T> Fanout<T> {
                     (
                         "child_latency_seconds",
                         "Median latency of a replica's partial signatures.",
-                        replica.latency.get().as_secs_f64(),
+                        replica.latency.get_median().as_secs_f64(),
                     ),
                     (
                         "child_connected",

@@ -16,8 +16,11 @@ const MAX_POOL_SIZE: usize = 8192;
 /// The most nonces requested beyond the pool's size for work that is waiting. The limit keeps a
 /// child's return after an outage from starting a refill storm.
 const MAX_BACKLOG: usize = 1024;
-/// A pool covers demand for this long, plus two round trips to the child.
+/// A pool covers demand for this long, plus two round trips to the child. Queuing is left out of
+/// them: it would enlarge the pools exactly when the signers have no time to fill them.
 const POOL_HORIZON: Duration = Duration::from_millis(50);
+/// A parent's refill is demand at the next level, so a long horizon multiplies from level to level.
+const MAX_POOL_HORIZON: Duration = Duration::from_millis(400);
 /// Unused nonces count against quotas that other parents share, so idle pools shrink.
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -177,11 +180,13 @@ impl<T> Fanout<T> {
         let child = &mut self.children[child_id.0];
         let candidates = (child.peers.iter().map(|peer| (*peer, &self.replicas[peer.0 as usize])))
             .filter(|(_, replica)| replica.get_health(now) == health);
-        let min_latency = candidates.clone().map(|(_, replica)| replica.latency.get()).min()?;
+        let min_latency =
+            candidates.clone().map(|(_, replica)| replica.latency.get_median()).min()?;
         let (peer, _) =
             candidates.min_by(|(_, a), (_, b)| a.virtual_time.total_cmp(&b.virtual_time))?;
         let replica = &mut self.replicas[peer.0 as usize];
-        let stride = replica.latency.get().div_duration_f64(min_latency).min(MAX_LATENCY_RATIO);
+        let stride =
+            replica.latency.get_median().div_duration_f64(min_latency).min(MAX_LATENCY_RATIO);
         child.virtual_time = child.virtual_time.max(replica.virtual_time);
         replica.virtual_time = child.virtual_time + stride * count as f64;
         Some(peer)
@@ -208,8 +213,9 @@ impl<T> Fanout<T> {
 
     fn compute_pool_size(&self, now: Instant, child_id: ChildId) -> usize {
         let child = &self.children[child_id.0];
-        let latency = child.peers.iter().map(|peer| self.get_replica(*peer).latency.get()).min();
-        let horizon = POOL_HORIZON + 2 * latency.unwrap_or_default();
+        let latency =
+            child.peers.iter().map(|peer| self.get_replica(*peer).latency.get_minimum()).min();
+        let horizon = (POOL_HORIZON + 2 * latency.unwrap_or_default()).min(MAX_POOL_HORIZON);
         let demand = child.demand.get_rate(now) * horizon.as_secs_f64();
         (MIN_POOL_SIZE + demand as usize).min(MAX_POOL_SIZE) + child.backlog.min(MAX_BACKLOG)
     }

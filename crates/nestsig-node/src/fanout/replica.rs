@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::ChildId;
-use crate::estimators::MedianLatency;
+use crate::estimators::LatencyEstimate;
 use crate::outbox::{MAX_DEFERRAL, Outbox};
 use crate::report::Reason;
 use crate::wire::{Epoch, ParentRecord};
@@ -64,7 +64,7 @@ pub(super) struct Replica {
     pub(super) generation: u64,
     /// Pooled nonces requested and not yet received.
     pub(super) credit_count: usize,
-    pub(super) latency: MedianLatency,
+    pub(super) latency: LatencyEstimate,
     /// The stride scheduler's position: requested nonces, weighted by latency.
     pub(super) virtual_time: f64,
     /// When the replica counts as slow unless it replies to some request.
@@ -87,7 +87,7 @@ impl Replica {
             epoch: None,
             generation: 0,
             credit_count: 0,
-            latency: MedianLatency::default(),
+            latency: LatencyEstimate::default(),
             virtual_time: 0.0,
             reply_due_at: None,
             nonce_due_at: None,
@@ -182,7 +182,7 @@ impl Replica {
     }
 
     fn get_stall_threshold(&self) -> Duration {
-        self.latency.get() * 3 + Duration::from_millis(4)
+        self.latency.get_median() * 3 + Duration::from_millis(4)
     }
 
     /// A refill that is not urgent may be deferred once in each direction.
