@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rocksdb::ReadTier;
+use tokio::sync::Semaphore;
 
 use super::checkpoint::{create_checkpoint_directory, serve_checkpoint_requests};
 use super::maintenance::PeriodicTask;
@@ -19,6 +20,8 @@ const WATERMARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Larger reads would occupy an async worker thread for more than about a millisecond.
 const MAX_INLINE_READ_KEYS: usize = 256;
+/// Further reads wait. Tokio's own limit of 512 threads would starve the writer of CPU time.
+const MAX_CONCURRENT_DISK_READS: usize = 16;
 
 /// A store directory that is open for reading and writing. It dereferences to its [`Engine`].
 ///
@@ -27,6 +30,7 @@ const MAX_INLINE_READ_KEYS: usize = 256;
 pub struct Database {
     engine: Arc<Engine>,
     tasks: Vec<PeriodicTask>,
+    disk_read_permits: Arc<Semaphore>,
 }
 
 impl Database {
@@ -37,7 +41,8 @@ impl Database {
         let engine = Arc::new(Engine::open(config, extra_column_families)?);
         let tasks = spawn_tasks(&engine, config)
             .map_err(|error| OpenError::from_io(&config.directory, error))?;
-        Ok(Self { engine, tasks })
+        let disk_read_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_DISK_READS));
+        Ok(Self { engine, tasks, disk_read_permits })
     }
 }
 
@@ -112,7 +117,11 @@ async fn read_on_blocking_pool(
     database: Arc<Database>,
     keys: Vec<Bytes>,
 ) -> Result<Vec<Option<Bytes>>, StoreError> {
-    tokio::task::spawn_blocking(move || database.get_records(&keys))
-        .await
-        .map_err(|error| StoreError::Unavailable(format!("read task failed: {error}")))?
+    let permit = Arc::clone(&database.disk_read_permits).acquire_owned().await;
+    tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        database.get_records(&keys)
+    })
+    .await
+    .map_err(|error| StoreError::Unavailable(format!("read task failed: {error}")))?
 }
