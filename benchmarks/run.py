@@ -1,0 +1,265 @@
+"""Runs the scenarios of docs/performance.md and prints one line per measurement.
+
+Build first: cargo build --release --features fault-injection
+"""
+
+from __future__ import annotations
+
+import argparse
+import itertools
+import json
+import os
+import random
+import signal
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from cluster import ROOT, Cluster, Json, start_cluster
+
+CUSTODY = (ROOT / "topologies/custody.toml").read_text()
+LARGE = (ROOT / "topologies/large.toml").read_text()
+VECTOR = "--vector-nonce-generation"
+REPLICATED = "--signer-replicas 2 --group-replicas 2 --coordinators 3"
+PEAK_RATE = 4000
+DURATION_S = 10
+
+
+def format_latency(latency_ms: float) -> str:
+    """Formats a percentile, which is the largest float if it falls on an unsigned session."""
+    return "inf" if latency_ms > 1e300 else f"{latency_ms:.1f}"
+
+
+def measure_load(
+    label: str,
+    cluster: Cluster,
+    rate: int = PEAK_RATE,
+    options: str = "",
+    duration_s: int = DURATION_S,
+    disturb: Callable[[], None] | None = None,
+) -> Json:
+    """Warms `cluster` up for 2 s, then prints and returns one run during which `disturb` runs."""
+    cluster.run_bench(rate, 2, f"{options} --peer-signers 0")
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(cluster.run_bench, rate, duration_s, options)
+        if disturb:
+            disturb()
+        report = future.result()
+    on_time = report["signed"] - report["late"]
+    latencies = "/".join(format_latency(report[f"{name}_ms"]) for name in ("p50", "p99", "p999"))
+    print(
+        f"{label} @{rate}: {on_time / duration_s:.0f}/s missed={report['sent'] - on_time}",
+        f"ms={latencies}/{format_latency(report['signed_latency']['max_ms'])}",
+        f"cpu={report['cpu_ms_per_session']:.3f} peer={report['peer_cpu_ms_per_session']:.2f}",
+        f"attempts={report['attempts_per_session'] or 0:.2f}",
+        flush=True,
+    )
+    return report
+
+
+def print_roles(report: Json) -> None:
+    """Prints each role's CPU per session and largest resident memory."""
+    costs = (
+        f"{name}={role['cpu_ms_per_session']:.3f}ms,{role['peak_resident_mb']:.0f}MB"
+        for name, role in report["roles"].items()
+    )
+    print(" ", *costs, flush=True)
+
+
+def print_seconds(report: Json) -> None:
+    """Prints the p99 of each second."""
+    print("  p99 by second:", *(format_latency(second["p99_ms"]) for second in report["seconds"]))
+
+
+def format_topology(
+    signers: list[str], groups: dict[str, list[str]], trees: dict[str, list[str]]
+) -> str:
+    """Returns the text of a topology file."""
+    lines = [f"signers = {json.dumps(signers)}"]
+    for section, nodes in (("groups", groups), ("trees", trees)):
+        lines += [f"[{section}]", *(f"{name} = {json.dumps(nodes[name])}" for name in nodes)]
+    return "\n".join(lines)
+
+
+def run_custody() -> None:
+    """The peak load on the custody tree, for one minute."""
+    with start_cluster(CUSTODY) as cluster:
+        print_roles(measure_load("custody", cluster, options="--tree custody", duration_s=60))
+
+
+def run_cost() -> None:
+    """CPU per session and role on the large tree."""
+    for label, options, rates in (("default", "", (4000, 10000)), ("vector", VECTOR, (30000,))):
+        with start_cluster(LARGE, options) as cluster:
+            for rate in rates:
+                print_roles(measure_load(label, cluster, rate))
+
+
+def run_load() -> None:
+    """Latency against load, up to the first rate that is not held."""
+    for label, options, step in (("default", "", 2000), ("vector", VECTOR, 5000)):
+        with start_cluster(LARGE, options) as cluster:
+            for rate in range(step, 20 * step, step):
+                if measure_load(label, cluster, rate)["p99_ms"] > 100:
+                    break
+
+
+def run_slow() -> None:
+    """Every leaf delays 1% of its replies by 250 ms."""
+    for policy in ("off", "sequential", "doubling"):
+        with start_cluster(LARGE, f"--hedging {policy}") as cluster:
+            for signer in cluster.list_processes("signer"):
+                cluster.inject_fault(signer["name"], "slow --probability 0.01 --delay-ms 250")
+            measure_load(f"slow {policy}", cluster, duration_s=20)
+
+
+def pause_signers(cluster: Cluster, duration_s: int) -> None:
+    """Pauses each signer process for 200 ms at random times, 1% of the time on average."""
+    events = []
+    for signer in cluster.list_processes("signer"):
+        at_s = 0.0
+        while (at_s := at_s + random.expovariate(1 / 19.8) + 0.2) < duration_s:
+            events += [(at_s - 0.2, signer["pid"], signal.SIGSTOP)]
+            events += [(at_s, signer["pid"], signal.SIGCONT)]
+    started_at = time.monotonic()
+    for at_s, pid, signal_number in sorted(events):
+        time.sleep(max(0, started_at + at_s - time.monotonic()))
+        os.kill(pid, signal_number)
+
+
+def run_paused() -> None:
+    """Every leaf process is paused 1% of the time."""
+    for replicas, policy in ((1, "sequential"), (2, "off"), (2, "sequential"), (2, "doubling")):
+        with start_cluster(LARGE, f"--hedging {policy} --signer-replicas {replicas}") as cluster:
+            disturb = partial(pause_signers, cluster, 23)
+            measure_load(f"paused x{replicas} {policy}", cluster, duration_s=20, disturb=disturb)
+
+
+def interrupt_process(cluster: Cluster, process: Json, action: str) -> None:
+    """Kills or pauses `process` from the second to the fifth second."""
+    time.sleep(2)
+    if action == "kill":
+        cluster.stop_process(process, signal.SIGKILL)
+        time.sleep(3)
+        cluster.start_process(process)
+    else:
+        os.kill(process["pid"], signal.SIGSTOP)
+        time.sleep(3)
+        os.kill(process["pid"], signal.SIGCONT)
+
+
+def find_process(cluster: Cluster, target: str) -> Json:
+    """Returns a process of the role `target`, or the store's `leader` or a `follower`."""
+    if target not in ("leader", "follower"):
+        return cluster.list_processes(target)[-1]
+    coordinators = cluster.list_processes("coordinator")
+    config = f"{coordinators[0]['data_dir']}/config.toml"
+    members = json.loads(cluster.run_command(f"store members --json --config {config}"))
+    return coordinators[[member["phase"] for member in members].index(target)]
+
+
+def run_failover() -> None:
+    """One process of each role is killed or paused."""
+    with start_cluster(LARGE, REPLICATED) as cluster:
+        targets = ("signer", "group", "witness", "follower", "leader")
+        for target, action in itertools.product(targets, ("kill", "pause")):
+            disturb = partial(interrupt_process, cluster, find_process(cluster, target), action)
+            print_seconds(measure_load(f"{action} {target}", cluster, duration_s=8, disturb=disturb))
+
+
+def restart_processes(cluster: Cluster) -> None:
+    """Restarts every process in turn."""
+    time.sleep(2)
+    started_at = time.monotonic()
+    for process in sorted(cluster.processes, key=lambda process: process["replica"]):
+        cluster.stop_process(process, signal.SIGTERM)
+        cluster.start_process(process)
+        time.sleep(0.2)
+    print(f"{len(cluster.processes)} restarts in {time.monotonic() - started_at:.0f} s")
+
+
+def run_rolling() -> None:
+    """A rolling restart of every process."""
+    with start_cluster(LARGE, REPLICATED) as cluster:
+        measure_load("rolling", cluster, duration_s=50, disturb=partial(restart_processes, cluster))
+
+
+def run_outage() -> None:
+    """A leaf without a replica is down, beside a tree that does not contain it."""
+    with start_cluster(f'{LARGE}\nsmall = ["ops", "compliance"]\n') as cluster:
+        cluster.stop_process(cluster.list_processes("signer")[-1], signal.SIGKILL)
+        with ThreadPoolExecutor() as executor:
+            blocked = executor.submit(cluster.run_bench, PEAK_RATE, DURATION_S + 4, "--tree large")
+            measure_load("unaffected tree", cluster, options="--tree small")
+        print("blocked tree:", *(f"{e['count']} {e['first']['message']}" for e in blocked.result()["errors"]))
+        attempts = cluster.run_bench(PEAK_RATE, 3, "--tree large")["attempts_per_session"]
+        print(f"blocked tree alone: attempts={attempts}")
+
+
+def run_overload() -> None:
+    """About three times the capacity, then the peak load."""
+    with start_cluster(LARGE) as cluster, ThreadPoolExecutor() as executor:
+        steady = executor.submit(cluster.run_bench, PEAK_RATE, DURATION_S + 5)
+        flood = cluster.run_bench(50000, DURATION_S)
+        pairs = zip(flood["seconds"], steady.result()["seconds"], strict=False)
+        print("signed on time by second:", *(sum(s["signed"] - s["late"] for s in pair) for pair in pairs))
+        print_roles(flood)
+        print_seconds(steady.result())
+
+
+def run_shapes() -> None:
+    """Other trees, channel distributions, interfaces and the library back end."""
+    signers = [f"s{index}" for index in range(30)]
+    chain = {f"g{level}": [*signers[4 * level : 4 * level + 4], f"g{level + 1}"] for level in range(7)}
+    top = chain.pop("g0")
+    fleet = [f"s{index}" for index in range(50)]
+    pairs = {f"g{index}": fleet[2 * index : 2 * index + 2] for index in range(25)}
+    subsets = random.sample(list(itertools.combinations(pairs, 5)), 10000)
+    topologies = {
+        "flat": format_topology(signers, {}, {"flat": signers}),
+        "depth 8": format_topology(signers, {**chain, "g7": signers[28:]}, {"deep": top}),
+        "10000 trees": format_topology(fleet, pairs, {f"t{i}": list(s) for i, s in enumerate(subsets)}),
+    }
+    with start_cluster(CUSTODY) as cluster:
+        measure_load("5 leaves", cluster, options="--tree small")
+        measure_load("10 leaves", cluster, options="--tree custody")
+    for label, topology in topologies.items():
+        with start_cluster(topology) as cluster:
+            measure_load(label, cluster)
+    with start_cluster(LARGE) as cluster:
+        measure_load("30 leaves", cluster)
+        measure_load("idle", cluster, 20)
+        measure_load("hot channel", cluster, options="--channels 1")
+        measure_load("cold channels", cluster, options="--channels 1200000 --zipf-exponent 0")
+        measure_load("bursts", cluster, 250, "--burst-size 500", duration_s=20)
+        measure_load("unary gRPC", cluster, options="--transport grpc-unary")
+        measure_load("HTTP", cluster, options="--transport http")
+    with start_cluster(LARGE, "--arithmetic library") as cluster:
+        measure_load("library", cluster)
+
+
+def run_counterparty() -> None:
+    """Counterparty sessions beside the main job."""
+    with start_cluster(LARGE, "--allow-counterparty --reserved-nonces 500000") as cluster:
+        modes = {"main": "", "fresh": "--counterparty", "reserved": "--counterparty --reservations 120000"}
+        for label, options in modes.items():
+            print_roles(measure_load(label, cluster, options=options, duration_s=20))
+        for signer in cluster.list_processes("signer"):
+            cluster.inject_fault(signer["name"], "slow --probability 0.01 --delay-ms 250")
+        for label in ("fresh", "reserved"):
+            measure_load(f"slow {label}", cluster, options=modes[label])
+
+
+SCENARIOS = {
+    run.__name__.removeprefix("run_"): run
+    for run in (run_custody, run_cost, run_load, run_slow, run_paused, run_failover, run_rolling, run_outage, run_overload, run_shapes, run_counterparty)
+}
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="`ms` is p50/p99/p99.9/slowest signed; `cpu` and `peer` are ms per session."
+    )
+    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
+    for scenario in parser.parse_args().scenarios:
+        SCENARIOS[scenario]()
