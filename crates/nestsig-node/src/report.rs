@@ -3,6 +3,7 @@
 //! A report is [`MAX_DEPTH`](nestsig_musig::MAX_DEPTH) slots, the sender's first. Each slot is one
 //! HPKE message (base mode, X25519, HKDF-SHA256, ChaCha20-Poly1305) or a dummy.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -205,6 +206,16 @@ pub fn open_report(
             finding.reason
         });
     (path, reason)
+}
+
+/// Returns whether the slots start with distinct X25519 public keys, as sealed slots do. Otherwise a
+/// parent could count the dummies and learn the depth of the failure.
+pub fn has_indistinguishable_slots(report: &Report) -> bool {
+    let mut keys = BTreeSet::new();
+    report.chunks_exact(REPORT_SLOT_BYTES).filter_map(<[u8]>::first_chunk).all(|key| {
+        let point = MontgomeryPoint(*key).to_edwards(0).filter(EdwardsPoint::is_torsion_free);
+        point.is_some_and(|point| point.to_montgomery().as_bytes() == key) && keys.insert(key)
+    })
 }
 
 fn seal_slot(

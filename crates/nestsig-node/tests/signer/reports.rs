@@ -1,8 +1,8 @@
-use curve25519_dalek::MontgomeryPoint;
 use nestsig_node::report::{
-    AuditPublicKey, AuditSecretKey, Finding, Reason, open_report, seal_report,
+    AuditPublicKey, AuditSecretKey, Finding, Reason, has_indistinguishable_slots, open_report,
+    seal_report,
 };
-use nestsig_node::wire::{AttemptId, REPORT_SLOT_BYTES, Report};
+use nestsig_node::wire::{AttemptId, Report};
 
 const ATTEMPT_ID: AttemptId = [3; 16];
 
@@ -49,16 +49,18 @@ fn path_ends_at_a_slot_for_another_auditor_or_attempt_or_with_an_invalid_name() 
 }
 
 #[test]
-fn real_and_dummy_slots_start_with_distinct_points_of_prime_order() {
-    // Both reports have one seed, as after a rollback.
-    let reports = ["first", "second"]
+fn dummy_slots_look_sealed_and_random_bytes_do_not() {
+    let mut report = blame_child(&create_key(1), "leaf", Some(Reason::Timeout), None);
+    assert!(has_indistinguishable_slots(&report));
+    report.rotate_left(32);
+    assert!(!has_indistinguishable_slots(&report));
+}
+
+#[test]
+fn repeated_seed_does_not_repeat_an_ephemeral_key() {
+    let [first, second] = ["first", "second"]
         .map(|child| blame_child(&create_key(1), child, Some(Reason::Timeout), None));
-    let mut points = std::collections::HashSet::new();
-    for slot in reports.iter().flat_map(|report| report.chunks(REPORT_SLOT_BYTES)) {
-        let point = MontgomeryPoint(*slot.first_chunk().unwrap());
-        assert!(point.to_edwards(0).unwrap().is_torsion_free() && slot[31] < 0x80);
-        assert!(points.insert(point));
-    }
+    assert_ne!(first[..32], second[..32]);
 }
 
 #[test]

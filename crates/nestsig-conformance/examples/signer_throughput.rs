@@ -1,0 +1,126 @@
+//! Measures the capacity of one signer, with its production driver, TLS and a witness.
+//!
+//! Parent threads keep the signer saturated and verify every partial signature. Each one uses a new
+//! nonce and message, at depth 4. The key cache is shared in this process, so it is always warm.
+//!
+//! ```sh
+//! cargo run --release -p nestsig-conformance --example signer_throughput
+//! ```
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use clap::Parser;
+use nestsig_conformance::{ChildLink, Device, TestTrees};
+use nestsig_musig::{KeySelector, SecretKey};
+use nestsig_node::enrollment::Enrollments;
+use nestsig_node::parents::ParentLimits;
+use nestsig_node::signer::{Policy, Signer, SignerSettings, WitnessAddress};
+use nestsig_node::wire::ParentRecord;
+use nestsig_node::witness::Witness;
+use nestsig_runtime::{AccessPolicy, IoThread, NodeOptions, WorkerPool};
+use nestsig_tls::Target;
+use nestsig_tls::testing::TestAuthority;
+use nix::time::ClockId;
+
+#[derive(Parser)]
+struct Arguments {
+    /// The signer's worker threads. With 0 it uses only its I/O thread.
+    #[arg(long, default_value_t = 4)]
+    workers: usize,
+    /// Parent threads, each with one link.
+    #[arg(long, default_value_t = 12)]
+    links: usize,
+    /// Signing requests per frame.
+    #[arg(long, default_value_t = 32)]
+    batch_size: u32,
+    #[arg(long, default_value_t = 5)]
+    duration_s: u64,
+    #[arg(long)]
+    vector_nonce_generation: bool,
+}
+
+/// Returns the number of verified partial signatures and the CPU time of this thread.
+#[tokio::main(flavor = "current_thread")]
+async fn run_parent(device: &Device, count: u32, end: Instant) -> Result<(u32, Duration)> {
+    let mut link = ChildLink::open(device).await?;
+    link.send_records([ParentRecord::Refill { count: 8 * count, is_urgent: true }]);
+    let mut signature_count = 0;
+    while Instant::now() < end {
+        let items = link.receive_pooled_nonces(count).await?.into_iter().map(|nonce| {
+            let channel = Some(rand::random_range(0..1_000));
+            let message = Bytes::from_owner(rand::random::<[u8; 32]>());
+            (nonce, KeySelector { channel, ..KeySelector::default() }, message)
+        });
+        let requests = link.prepare_requests(&device.trees.nested, items)?;
+        let records = requests.iter().map(|prepared| ParentRecord::Sign(prepared.request.clone()));
+        link.send_records(records.chain([ParentRecord::Refill { count, is_urgent: false }]));
+        link.expect_signatures(&requests).await?;
+        signature_count += count;
+    }
+    Ok((signature_count, ClockId::CLOCK_THREAD_CPUTIME_ID.now()?.into()))
+}
+
+fn start_signer(worker_count: usize, threads: &[IoThread; 2]) -> Result<Device> {
+    let authority = TestAuthority::generate();
+    let create_options = |name, peer_name: &str| -> Result<NodeOptions> {
+        Ok(NodeOptions {
+            credentials: authority.issue_credentials(name),
+            listen: Some("127.0.0.1:0".parse()?),
+            access_policy: AccessPolicy {
+                inbound_names: [peer_name.to_owned()].into(),
+                outbound_pins: None,
+            },
+            workers: WorkerPool::new(worker_count)?,
+        })
+    };
+    let options = create_options("witness", "signer")?;
+    let witness = threads[0].spawn_node(Witness::new(rand::random()), options, |_, _| {})?;
+    let address = witness.get_listen_address().context("no witness address")?.to_string().into();
+
+    let secret_key = SecretKey::generate()?;
+    let key = secret_key.public_key();
+    let settings = SignerSettings {
+        name: "signer".into(),
+        secret_key,
+        enrollments: Enrollments::new(vec![TestTrees::new(key)?.nested.create_enrollment(false)])?,
+        policy: Policy::AllowAll,
+        limits: ParentLimits::default(),
+        witnesses: vec![WitnessAddress { name: "witness".into(), address }],
+    };
+    let options = create_options("signer", "parent")?;
+    let signer =
+        threads[1].spawn_node(Signer::new(settings, &rand::random())?, options, |_, _| {})?;
+    let address = signer.get_listen_address().context("no signer address")?.to_string();
+    Device::new(key, Target::for_node("signer", &address), authority.issue_credentials("parent"))
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    nestsig_curve::set_vector_nonce_generation(arguments.vector_nonce_generation);
+    let threads = [IoThread::start()?, IoThread::start()?];
+    let device = start_signer(arguments.workers, &threads)?;
+
+    let start = Instant::now();
+    let end = start + Duration::from_secs(arguments.duration_s);
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let parents: Vec<_> = (0..arguments.links)
+            .map(|_| scope.spawn(|| run_parent(&device, arguments.batch_size, end)))
+            .collect();
+        parents
+            .into_iter()
+            .map(|parent| parent.join().expect("a parent panicked"))
+            .collect::<Result<_>>()
+    })?;
+    let signature_count: u32 = results.iter().map(|(count, _)| count).sum();
+    let parent_cpu_time: Duration = results.iter().map(|(_, cpu_time)| cpu_time).sum();
+    let cpu_time = Duration::from(ClockId::CLOCK_PROCESS_CPUTIME_ID.now()?) - parent_cpu_time;
+    println!(
+        "{:.0} partial signatures/s, {:.1?} of CPU each, {:.2} cores (signer and witness)",
+        f64::from(signature_count) / start.elapsed().as_secs_f64(),
+        cpu_time / signature_count.max(1),
+        cpu_time.div_duration_f64(start.elapsed()),
+    );
+    Ok(())
+}
