@@ -4,6 +4,7 @@ mod ceremony;
 mod client;
 mod completions;
 mod config;
+mod conformance;
 mod dev;
 mod store;
 
@@ -24,6 +25,9 @@ pub(crate) enum Command {
     /// Check configuration files.
     #[command(subcommand)]
     Config(config::Command),
+    /// Check a signer implementation against the signer interface.
+    #[command(subcommand)]
+    Conformance(conformance::Command),
     /// Run test clusters.
     #[command(subcommand)]
     Dev(dev::Command),
@@ -46,6 +50,7 @@ impl Command {
             // Setup and operation.
             Self::Ceremony(command) => ceremony::run(command),
             Self::Config(command) => config::run(command),
+            Self::Conformance(command) => conformance::run(command),
             Self::Dev(command) => dev::run(command),
             Self::Completions(arguments) => completions::run(arguments),
             Self::Store(arguments) => store::run(arguments),

@@ -1,5 +1,6 @@
 //! The long-running commands. Each builds a state machine from its configuration and runs it.
 
+mod approver;
 mod coordinator;
 mod group;
 mod host;

@@ -14,6 +14,7 @@ use nestsig_node::signer::{Policy, Rules, Signer, SignerSettings, WitnessAddress
 use nestsig_runtime::process::disable_core_dumps;
 use nestsig_runtime::{AccessPolicy, IoThread, NodeOptions};
 
+use super::approver::Approver;
 use super::host::{configure_arithmetic, run_process, serve_nodes};
 use super::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
 use super::settings::{build_access_policy, generate_seed};
@@ -31,6 +32,7 @@ struct InitialState {
     config: SignerConfig,
     public_key: PublicKey,
     reserved_quota: usize,
+    approver: Approver,
 }
 
 fn start_signer(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<Signer>> {
@@ -64,9 +66,12 @@ fn start_signer(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<S
         witnesses: config.witnesses.iter().map(convert_witness).collect(),
     };
     let signer = Signer::new(settings, &*generate_seed()?)?;
-    let initial = InitialState { config, public_key, reserved_quota };
+    let approver = Approver::new(options.credentials.clone(), &config.policy);
+    let initial = InitialState { config, public_key, reserved_quota, approver: approver.clone() };
     Ok(RunningNode {
-        handle: thread.spawn_node(signer, options, |_, _| {})?,
+        handle: thread.spawn_node(signer, options, move |request, signer| {
+            approver.request_approval(request, signer)
+        })?,
         config: initial.config.node.clone(),
         read_reconfiguration: Arc::new(move || read_reconfiguration(&config_path, &initial)),
     })
@@ -98,11 +103,13 @@ fn read_reconfiguration(
         tracing::warn!("a new witness is used only after a restart");
     }
     let (policy, parent_count) = (convert_policy(&config.policy), config.parents.len());
+    let approver = initial.approver.clone();
     Ok(Reconfiguration {
         access_policy: build_signer_access_policy(&config),
         node: config.node,
         tls: config.tls,
         change_machine: Box::new(move |signer| {
+            approver.set_policy(&config.policy);
             signer.reload(enrollments, policy, parent_count);
             Ok(())
         }),

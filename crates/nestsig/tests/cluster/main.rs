@@ -1,7 +1,9 @@
 //! Tests on real processes, one module per topic.
 #![allow(clippy::unwrap_used, reason = "helpers of tests panic like the tests themselves")]
 
+mod approver;
 mod ceremony;
+mod conformance;
 mod deployment_guide;
 mod dev_up;
 

@@ -1,0 +1,85 @@
+//! An example approver. It reads `policy_data` as a PSBT, checks that the message is a Taproot
+//! sighash of that transaction, and enforces a spending limit. See `docs/policy.md`.
+
+mod limit;
+mod spend;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Mutex, PoisonError};
+use std::time::Instant;
+
+use bitcoin::Amount;
+use nestsig_proto::v1::approver_server::{Approver, ApproverServer};
+use nestsig_proto::v1::{ApproveRequest, ApproveResponse};
+use nestsig_tls::{CredentialFiles, Credentials, Identity, Listener};
+use tonic::transport::{Error, Server};
+use tonic::{Request, Response, Status};
+
+use crate::limit::DailyLimit;
+use crate::spend::verify_spend;
+
+/// Approves Taproot key path spends up to a daily limit.
+#[derive(Debug, clap::Parser)]
+pub struct Arguments {
+    /// The address on which signers connect.
+    #[arg(long)]
+    listen: SocketAddr,
+    /// The directory with this approver's ca.crt, tls.crt and tls.key.
+    #[arg(long)]
+    tls_dir: PathBuf,
+    /// The identity of the only signer that may call.
+    #[arg(long)]
+    signer: String,
+    /// The most satoshis, fees included, to approve in any 24 hours.
+    #[arg(long)]
+    daily_limit_sat: u64,
+}
+
+struct SpendingApprover {
+    signer_name: String,
+    limit: Mutex<DailyLimit>,
+}
+
+#[tonic::async_trait]
+impl Approver for SpendingApprover {
+    async fn approve(
+        &self,
+        request: Request<ApproveRequest>,
+    ) -> Result<Response<ApproveResponse>, Status> {
+        // Any other holder of a certificate from the CA could use up the limit.
+        let identity = request.extensions().get::<Identity>();
+        if identity.is_none_or(|identity| *identity.name != self.signer_name) {
+            return Err(Status::permission_denied(format!(
+                "expected signer `{}`",
+                self.signer_name
+            )));
+        }
+        let ApproveRequest { message, policy_data, .. } = request.get_ref();
+        let decision = verify_spend(message, policy_data).and_then(|spend| {
+            self.limit
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner)
+                .record_spend(Instant::now(), spend)
+        });
+        let reason = decision.err().map(|error| format!("{error:#}"));
+        Ok(Response::new(ApproveResponse {
+            is_approved: reason.is_none(),
+            reason: reason.unwrap_or_default(),
+        }))
+    }
+}
+
+/// Returns the bound address and the future that serves on it.
+pub fn bind_server(
+    arguments: Arguments,
+) -> anyhow::Result<(SocketAddr, impl Future<Output = Result<(), Error>>)> {
+    let [ca, certificate, key] =
+        ["ca.crt", "tls.crt", "tls.key"].map(|name| arguments.tls_dir.join(name));
+    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
+    let listener = Listener::bind(arguments.listen, &credentials)?;
+    let limit = Mutex::new(DailyLimit::new(Amount::from_sat(arguments.daily_limit_sat)));
+    let service = ApproverServer::new(SpendingApprover { signer_name: arguments.signer, limit });
+    let router = Server::builder().add_service(service);
+    Ok((listener.get_local_address(), router.serve_with_incoming(listener.into_stream())))
+}

@@ -1,0 +1,71 @@
+//! A limit on the amount approved in any 24 hours.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use bitcoin::Amount;
+
+use crate::spend::Spend;
+
+const WINDOW: Duration = Duration::from_hours(24);
+const MAX_SPENDS_PER_WINDOW: usize = 10_000;
+
+/// Its state is in memory, so a restart resets the limit.
+pub(crate) struct DailyLimit {
+    limit: Amount,
+    spends: Vec<(Instant, Spend)>,
+}
+
+impl DailyLimit {
+    pub fn new(limit: Amount) -> Self {
+        Self { limit, spends: Vec::new() }
+    }
+
+    /// Counts a transaction once, however many inputs and attempts ask for it.
+    pub fn record_spend(&mut self, now: Instant, spend: Spend) -> Result<()> {
+        self.spends.retain(|(approved_at, _)| now - *approved_at < WINDOW);
+        if self.spends.iter().any(|(_, recorded)| *recorded == spend) {
+            return Ok(());
+        }
+        let spent: Amount = self.spends.iter().map(|(_, recorded)| recorded.amount).sum();
+        let (actual, remaining) = (spend.amount.to_sat(), (self.limit - spent).to_sat());
+        ensure!(
+            actual <= remaining,
+            "the transaction spends {actual} sat, expected at most {remaining}"
+        );
+        ensure!(
+            self.spends.len() < MAX_SPENDS_PER_WINDOW,
+            "expected at most {MAX_SPENDS_PER_WINDOW} transactions in 24 hours"
+        );
+        self.spends.push((now, spend));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::Txid;
+    use bitcoin::hashes::Hash;
+
+    use super::*;
+
+    fn create_spend(txid_byte: u8, amount_sat: u64) -> Spend {
+        Spend { txid: Txid::from_byte_array([txid_byte; 32]), amount: Amount::from_sat(amount_sat) }
+    }
+
+    #[test]
+    fn limit_recovers_after_the_window() {
+        let (mut limit, now) = (DailyLimit::new(Amount::from_sat(100)), Instant::now());
+        limit.record_spend(now, create_spend(1, 60)).unwrap();
+        assert!(limit.record_spend(now + WINDOW / 2, create_spend(2, 41)).is_err());
+        limit.record_spend(now + WINDOW, create_spend(2, 100)).unwrap();
+    }
+
+    /// A txid does not cover the amounts of the inputs.
+    #[test]
+    fn understated_inputs_do_not_approve_the_real_transaction() {
+        let (mut limit, now) = (DailyLimit::new(Amount::from_sat(100)), Instant::now());
+        limit.record_spend(now, create_spend(1, 1)).unwrap();
+        assert!(limit.record_spend(now, create_spend(1, 1_000)).is_err());
+    }
+}

@@ -1,0 +1,164 @@
+"""Answers the records on one link from a parent."""
+
+import secrets
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from coincurve import PrivateKey
+
+from protocol import SecretNonce, aggregate_path, sign_message
+from report import Reason, seal_report
+from wire import ChildRecord, Header, ParentRecord, Reader
+
+# Applies to the pooled nonces of each link and to the reserved nonces of each parent.
+MAX_NONCES = 4096
+REFILL_REQUEST_ID = bytes(8)
+NONCE_LIVE, NONCE_LOST = b"\x00", b"\x02"
+
+
+@dataclass(frozen=True)
+class Enrollment:
+    """One line of the enrollment file."""
+
+    levels: list[list[bytes]]
+    audit_key: bytes
+    allow_counterparty: bool
+
+
+@dataclass(frozen=True)
+class IssuedNonce:
+    """A secret nonce, and the attempt that asked for it unless it answered a refill."""
+
+    secret: SecretNonce
+    attempt_id: bytes | None
+
+
+class Signer:
+    """The state that all links share."""
+
+    def __init__(self, secret_key: PrivateKey, enrollments: list[Enrollment]) -> None:
+        self.secret_key = secret_key
+        self.epoch = secrets.token_bytes(16)
+        self.reserved_by_parent: dict[str, dict[bytes, IssuedNonce]] = defaultdict(dict)
+        self.enrollments: dict[bytes, Enrollment] = {}
+        self.parent_keys: set[bytes] = set()
+        for enrollment in enrollments:
+            keys, _ = aggregate_path(enrollment.levels, secret_key.public_key)
+            tree_key = keys[0].format()
+            if self.enrollments.setdefault(tree_key, enrollment) != enrollment:
+                raise ValueError(f"two different enrollments have the tree key {tree_key.hex()}")
+            self.parent_keys.add(keys[-2].format())
+
+
+class Link:
+    """One link from an authorized parent. A protocol violation raises ValueError."""
+
+    def __init__(self, signer: Signer, parent_name: str) -> None:
+        self.signer = signer
+        self.reserved = signer.reserved_by_parent[parent_name]
+        self.pooled: dict[bytes, IssuedNonce] = {}
+        self.due_count = 0
+        self.has_hello = False
+
+    def handle_frame(self, frame: bytes) -> Iterator[bytes]:
+        """Yields the records that answer `frame`."""
+        reader = Reader(frame)
+        while reader.remaining:
+            yield from self.handle_record(reader)
+        while self.due_count > 0 and len(self.pooled) < MAX_NONCES:
+            self.due_count -= 1
+            yield issue_nonce(self.pooled, REFILL_REQUEST_ID, None)
+
+    def handle_record(self, reader: Reader) -> Iterator[bytes]:
+        match ParentRecord(reader.read_integer(1)):
+            case ParentRecord.HELLO:
+                parent_keys = {reader.read_bytes(33) for _ in range(reader.read_integer(4))}
+                if parent_keys.isdisjoint(self.signer.parent_keys):
+                    raise ValueError("no enrollment is directly under a key in the hello")
+                self.has_hello = True
+                key = self.signer.secret_key.public_key.format()
+                yield ChildRecord.HELLO.encode_fields(key, self.signer.epoch)
+            case _ if not self.has_hello:
+                raise ValueError("expected a hello as the first record")
+            case ParentRecord.REFILL:
+                self.due_count += reader.read_integer(4)
+                _is_urgent = reader.read_flag()
+            case ParentRecord.COMMIT:
+                yield self.handle_commit(reader.read_header(), is_reserved=reader.read_flag())
+            case ParentRecord.SIGN:
+                yield self.handle_sign(reader)
+            case ParentRecord.QUERY:
+                request_id, _timeout_us = reader.read_bytes(8), reader.read_integer(4)
+                state = NONCE_LIVE if reader.read_bytes(16) in self.reserved else NONCE_LOST
+                yield ChildRecord.NONCE_STATE.encode_fields(request_id, state)
+            case ParentRecord.RELEASE:
+                self.remove_nonce(reader.read_bytes(16))
+            case ParentRecord.CANCEL:
+                attempt_id = reader.read_bytes(16)
+                for nonce_id, nonce in list(self.reserved.items()):
+                    if nonce.attempt_id == attempt_id:
+                        del self.reserved[nonce_id]
+
+    def handle_commit(self, header: Header, *, is_reserved: bool) -> bytes:
+        enrollment = self.signer.enrollments.get(header.tree_key)
+        if enrollment is None or (is_reserved and not enrollment.allow_counterparty):
+            return self.encode_failure(header, Reason.REFUSED)
+        table = self.reserved if is_reserved else self.pooled
+        if len(table) >= MAX_NONCES:
+            return self.encode_failure(header, Reason.QUOTA_EXCEEDED)
+        return issue_nonce(table, header.request_id, header.attempt_id)
+
+    def handle_sign(self, reader: Reader) -> bytes:
+        header, nonce_id, selector = (
+            reader.read_header(),
+            reader.read_bytes(16),
+            reader.read_selector(),
+        )
+        message, _policy_data = reader.read_prefixed_bytes(), reader.read_prefixed_bytes()
+        nonce_path = reader.read_prefixed_bytes()
+
+        is_reserved = nonce_id in self.reserved
+        # The nonce leaves the table before any check, so no outcome lets it be used again.
+        nonce = self.remove_nonce(nonce_id)
+        if nonce is None:
+            return self.encode_failure(header, Reason.NONCE_LOST)
+        enrollment = self.signer.enrollments.get(header.tree_key)
+        if (
+            enrollment is None
+            or (selector.counterparty and not enrollment.allow_counterparty)
+            or (is_reserved and not selector.counterparty)
+        ):
+            return self.encode_failure(header, Reason.REFUSED)
+        try:
+            signature = sign_message(
+                self.signer.secret_key,
+                nonce.secret,
+                enrollment.levels,
+                selector,
+                message,
+                nonce_path,
+            )
+        except ValueError:
+            return self.encode_failure(header, Reason.INVALID_CONTEXT)
+        return ChildRecord.PARTIAL_SIGNATURE.encode_fields(header.request_id, signature)
+
+    def remove_nonce(self, nonce_id: bytes) -> IssuedNonce | None:
+        return self.pooled.pop(nonce_id, None) or self.reserved.pop(nonce_id, None)
+
+    def encode_failure(self, header: Header, reason: Reason) -> bytes:
+        enrollment = self.signer.enrollments.get(header.tree_key)
+        report = seal_report(
+            enrollment.audit_key if enrollment else None, header.attempt_id, reason
+        )
+        is_retryable = enrollment is not None and reason == Reason.NONCE_LOST
+        return ChildRecord.FAILURE.encode_fields(header.request_id, bytes([is_retryable]), report)
+
+
+def issue_nonce(
+    table: dict[bytes, IssuedNonce], request_id: bytes, attempt_id: bytes | None
+) -> bytes:
+    """Adds a new nonce to `table` and returns its record."""
+    nonce_id, secret = secrets.token_bytes(16), SecretNonce()
+    table[nonce_id] = IssuedNonce(secret, attempt_id)
+    return ChildRecord.NONCE.encode_fields(request_id, nonce_id, secret.encode_contribution())

@@ -1,0 +1,87 @@
+"""A signer that demonstrates docs/signer-interface.md. Do not give it a key that holds funds.
+
+Its arithmetic is not constant time, its secrets are in ordinary memory, it signs any message, and
+it has no witness against memory rollback.
+"""
+
+import argparse
+import asyncio
+import functools
+import json
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import grpc
+from coincurve import PrivateKey
+
+# nestsig.v1.Frame has the same encoding, so no generated code is needed.
+from google.protobuf.wrappers_pb2 import BytesValue as Frame
+
+from link import Enrollment, Link, Signer
+
+
+def read_enrollments(path: Path) -> list[Enrollment]:
+    entries = (json.loads(line) for line in path.read_text().splitlines() if line.strip())
+    return [
+        Enrollment(
+            [sorted(map(bytes.fromhex, level)) for level in entry["key_path"]],
+            bytes.fromhex(entry["audit_public_key"]),
+            entry.get("allow_counterparty", False),
+        )
+        for entry in entries
+    ]
+
+
+async def serve_link(
+    signer: Signer,
+    parent_names: set[str],
+    frames: AsyncIterator[Frame],
+    context: "grpc.aio.ServicerContext[Frame, Frame]",
+) -> AsyncIterator[Frame]:
+    names = parent_names & {name.decode() for name in context.peer_identities() or []}
+    if not names:
+        await context.abort(grpc.StatusCode.PERMISSION_DENIED, "the client is not a parent")
+    link = Link(signer, min(names))
+    try:
+        async for frame in frames:
+            for record in link.handle_frame(frame.value):
+                yield Frame(value=record)
+    except ValueError as error:
+        await context.abort(grpc.StatusCode.FAILED_PRECONDITION, str(error))
+
+
+async def run_server(arguments: argparse.Namespace) -> None:
+    secret_key = PrivateKey.from_hex(arguments.key_file.read_text().strip())
+    signer = Signer(secret_key, read_enrollments(arguments.enrollments))
+    handler = grpc.stream_stream_rpc_method_handler(
+        functools.partial(serve_link, signer, set(arguments.parent)),
+        Frame.FromString,
+        Frame.SerializeToString,
+    )
+    server = grpc.aio.server(
+        handlers=[grpc.method_handlers_generic_handler("nestsig.v1.Link", {"Open": handler})],
+        # A parent pings an idle link every second, which gRPC's default limit does not allow.
+        options=[("grpc.http2.max_ping_strikes", 0)],
+    )
+    ca, certificate, key = (
+        (arguments.tls_dir / name).read_bytes() for name in ["ca.crt", "tls.crt", "tls.key"]
+    )
+    credentials = grpc.ssl_server_credentials([(key, certificate)], ca, require_client_auth=True)
+    port = server.add_secure_port(arguments.listen, credentials)
+    await server.start()
+    print(f"listening on port {port}", flush=True)
+    await server.wait_for_termination()
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--listen", required=True, help="HOST:PORT on which parents connect")
+    parser.add_argument("--key-file", required=True, type=Path, help="the secret key in hex")
+    parser.add_argument("--enrollments", required=True, type=Path, help="an enrollment file")
+    parser.add_argument("--tls-dir", required=True, type=Path, help="has ca.crt, tls.crt, tls.key")
+    parser.add_argument("--parent", required=True, action="append", help="a parent's DNS name")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    asyncio.run(run_server(parse_arguments()))
