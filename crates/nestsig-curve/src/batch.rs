@@ -53,11 +53,11 @@ pub fn is_linear_combination_infinity(terms: &[(Scalar, Point)]) -> bool {
 
 /// Returns `k*G` for each secret nonce `k`, in constant time. Zero gives infinity.
 ///
-/// The cost per scalar falls with the batch size up to about 64.
+/// Uses libsecp256k1 unless [vector nonce generation](crate::set_vector_nonce_generation) is on.
 pub fn multiply_generator_secret(scalars: &[Scalar]) -> Vec<Point> {
     #[cfg(target_arch = "x86_64")]
     if let Some(vector) = crate::backend::get_vector_backend_for_secrets() {
         return vector.multiply_generator_secret(scalars);
     }
-    library::comb::multiply_generator(scalars)
+    scalars.iter().map(library::ffi::derive_public_key).collect()
 }

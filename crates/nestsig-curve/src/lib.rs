@@ -10,7 +10,6 @@ mod library;
 mod peer;
 mod point;
 mod scalar;
-mod tables;
 #[cfg(target_arch = "x86_64")]
 mod vector;
 mod words;

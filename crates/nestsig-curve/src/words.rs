@@ -1,5 +1,7 @@
 //! Field elements as four 64-bit words, the form in which points store their coordinates.
 
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no vector back end"))]
+
 use k256::Secp256k1;
 use k256::elliptic_curve::hazmat::FieldArithmetic;
 

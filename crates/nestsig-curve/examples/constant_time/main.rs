@@ -34,14 +34,12 @@ fn main() -> anyhow::Result<()> {
     ensure!(sample_count >= 1000, "SAMPLE_COUNT is {sample_count}, expected at least 1000");
     println!("AVX-512 IFMA available: {}", is_vector_backend_active());
 
-    let subjects: [(_, _, _, Operation, _); _] = [
-        ("k256 comb, portable", Backend::Library, false, multiply_secrets, false),
-        ("k256 comb, auto", Backend::Auto, false, multiply_secrets, false),
-        ("vector nonce generation", Backend::Auto, true, multiply_secrets, false),
-        ("planted branch", Backend::Auto, true, multiply_with_branch_leak, true),
+    let subjects: [(_, _, Operation, _); _] = [
+        ("libsecp256k1", false, multiply_secrets, false),
+        ("vector nonce generation", true, multiply_secrets, false),
+        ("planted branch", true, multiply_with_branch_leak, true),
     ];
-    for (name, backend, vector_nonce_generation, operation, expects_leak) in subjects {
-        set_backend(backend);
+    for (name, vector_nonce_generation, operation, expects_leak) in subjects {
         set_vector_nonce_generation(vector_nonce_generation);
         let statistic = timing::measure_leak(operation, sample_count);
         println!("{name}: max |t| = {statistic:.1} over {sample_count} samples");

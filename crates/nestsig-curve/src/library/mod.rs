@@ -1,6 +1,5 @@
 //! The portable back end, built on libsecp256k1 and k256.
 
-pub(crate) mod comb;
 pub(crate) mod ffi;
 
 use crate::{Point, Scalar};

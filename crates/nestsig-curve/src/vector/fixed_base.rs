@@ -5,7 +5,7 @@ use super::group::{Jacobian, Selection};
 use super::inverse::invert_public;
 use super::lanes::{LANE_COUNT, prefetch_point};
 use super::normalize::normalize_points;
-use crate::tables::{PUBLIC_TABLE, PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_COUNT};
+use super::tables::{PUBLIC_TABLE, PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_COUNT};
 use crate::{Point, Scalar};
 
 /// The table entries and `P`.

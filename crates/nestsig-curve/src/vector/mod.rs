@@ -15,6 +15,7 @@ mod linear_combination;
 mod normalize;
 mod secret;
 mod sum;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod variable_base;

@@ -15,10 +15,10 @@ use super::group::{Affine, Jacobian, Selection};
 use super::inverse::invert_secret;
 use super::lanes::{LANE_COUNT, Lanes};
 use super::normalize::normalize_points;
-use crate::scalar::generate_secret_scalar;
-use crate::tables::{
+use super::tables::{
     SECRET_ENTRY_COUNT, SECRET_TABLE, SECRET_WINDOW_BITS, SecretWindow, compute_secret_offset,
 };
+use crate::scalar::generate_secret_scalar;
 use crate::{Point, Scalar, derive_public_key};
 
 /// Exceeds the stack that `multiply_batch` and its callees use in an optimized build.

@@ -3,8 +3,6 @@
 //! As read-only data of the executable, the tables cost no start-up time, and all processes on a
 //! machine share one copy in memory and in the caches.
 
-#![allow(unsafe_code)]
-
 mod layout;
 
 pub(crate) use layout::*;
