@@ -12,7 +12,8 @@ use tracing_subscriber::prelude::*;
 
 use crate::error::{Error, Result, describe_failure};
 
-const DEFAULT_LOG_FILTER: &str = "warn,nestsig=info";
+/// openraft logs every failed RPC, so the replicated store reports its own state instead.
+const DEFAULT_LOG_FILTER: &str = "warn,nestsig=info,openraft=off";
 
 /// Prepares a long-running process. It logs to standard error as `NESTSIG_LOG` and
 /// `NESTSIG_LOG_FORMAT` select, may open as many files as its hard limit allows, and aborts on a

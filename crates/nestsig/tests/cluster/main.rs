@@ -7,6 +7,7 @@ mod conformance;
 mod deployment_guide;
 mod dev_up;
 
+mod operations;
 mod replication;
 mod support;
 mod workspace;

@@ -1,0 +1,137 @@
+//! Reloads, rolling restarts, monitoring and fault injection.
+
+use std::cell::Cell;
+
+use nestsig_harness::{Cluster, fetch_text, wait_until};
+use nix::sys::signal::Signal;
+
+use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster};
+
+/// Replaces alice's configuration, sends SIGHUP and returns whether the reload succeeded.
+async fn reload_alice(cluster: &Cluster, config: &str) -> bool {
+    let read_metric = async |name| cluster.read_metric("alice", 0, name, &[]).await.unwrap();
+    let reload_count = read_metric("nestsig_config_reloads_total").await;
+    std::fs::write(get_config_path(cluster), config).unwrap();
+    cluster.send_signal("alice", 0, Signal::SIGHUP).unwrap();
+    let has_reloaded =
+        || async { read_metric("nestsig_config_reloads_total").await > reload_count };
+    wait_until("the reload finishes", has_reloaded).await.unwrap();
+    read_metric("nestsig_config_reload_failed").await == 0.0
+}
+
+fn get_config_path(cluster: &Cluster) -> std::path::PathBuf {
+    cluster.get_process("alice", 0).unwrap().data_dir.join("config.toml")
+}
+
+#[tokio::test]
+async fn reload_applies_all_changes_or_none() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let client = cluster.connect_client().await.unwrap();
+    let original = std::fs::read_to_string(get_config_path(&cluster)).unwrap();
+    let frozen = original.replace("kind = \"allow-all\"", "kind = \"rules\"\nfrozen = true");
+
+    let without_certificate = frozen.replace("certificate = \"", "certificate = \"absent/");
+    assert!(!reload_alice(&cluster, &without_certificate).await);
+    assert!(cluster.read_log("alice", 0).unwrap().contains("absent/"));
+    sign_and_verify(&client, &build_request("main")).await;
+
+    assert!(reload_alice(&cluster, &frozen).await);
+    let error = client.sign(build_request("main")).await.unwrap_err().to_string();
+    assert!(error.contains("alice") && error.contains("refused"), "{error}");
+
+    assert!(reload_alice(&cluster, &original).await);
+    sign_and_verify(&client, &build_request("main")).await;
+}
+
+#[tokio::test]
+async fn rolling_restart_fails_no_session() {
+    let arguments = ["--signer-replicas", "2", "--group-replicas", "2"];
+    let cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
+    let client = cluster.connect_client().await.unwrap();
+    let (is_finished, signed_count) = (Cell::new(false), Cell::new(0));
+    let sign_continuously = async || {
+        while !is_finished.get() {
+            sign_and_verify(&client, &build_request("main")).await;
+            signed_count.update(|count| count + 1);
+        }
+    };
+    let restart_processes = async {
+        for process in &cluster.file().processes {
+            let (name, replica) = (process.name.as_str(), process.replica);
+            cluster.stop_process(name, replica, Signal::SIGTERM).await.unwrap();
+            assert!(cluster.read_log(name, replica).unwrap().contains(": stopped\n"));
+            cluster.restart_process(name, replica).await.unwrap();
+            let previous_count = signed_count.get();
+            let has_signed = || async { signed_count.get() > previous_count };
+            wait_until("another session is signed", has_signed).await.unwrap();
+        }
+        is_finished.set(true);
+    };
+    tokio::join!(restart_processes, sign_continuously(), sign_continuously());
+}
+
+#[tokio::test]
+async fn dashboard_alerts_and_manual_name_only_exported_metrics() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
+    let mut exposition = String::new();
+    for process in &cluster.file().processes {
+        exposition += &fetch_text(&process.metrics_url).await.unwrap();
+    }
+    let exported_names = find_metric_names(&exposition);
+    for path in
+        ["deploy/monitoring/alerts.yml", "deploy/monitoring/dashboard.json", "docs/operations.md"]
+    {
+        let text = std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR")))
+            .unwrap();
+        let names = find_metric_names(&text);
+        assert!(names.len() >= 10, "{path} names only {names:?}");
+        assert_eq!(Vec::from_iter(&names - &exported_names), [""; 0], "unknown metrics in {path}");
+    }
+}
+
+fn find_metric_names(text: &str) -> std::collections::BTreeSet<&str> {
+    let words =
+        text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    words
+        .filter(|word| word.strip_prefix("nestsig_").is_some_and(|rest| !rest.is_empty()))
+        .collect()
+}
+
+#[tokio::test]
+async fn signer_cannot_dump_core() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let path = format!("/proc/{}/limits", cluster.get_pid("alice", 0).unwrap());
+    let limits = std::fs::read_to_string(path).unwrap();
+    let limit = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+    assert_eq!(Vec::from_iter(limit.split_whitespace()), ["0", "0", "bytes"]);
+}
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn dev_fault_slows_and_corrupts_a_group_until_cleared() {
+    use std::time::{Duration, Instant};
+
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let client = cluster.connect_client().await.unwrap();
+    for (name, replica, fault, expected) in [
+        ("coordinator", 0, "clear", "no signer or group `coordinator`"),
+        ("pair", 1, "clear", "--replica: expected less than 1, got 1"),
+        ("pair", 0, "corrupt --probability 2", "probability: expected 0 to 1, got 2"),
+    ] {
+        let error = cluster.inject_fault(name, replica, fault).await.unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+
+    cluster.inject_fault("pair", 0, "slow --probability 1 --delay-ms 200").await.unwrap();
+    let start = Instant::now();
+    sign_and_verify(&client, &build_request("main")).await;
+    assert!(start.elapsed() >= Duration::from_millis(200));
+
+    cluster.inject_fault("pair", 0, "corrupt --probability 1").await.unwrap();
+    let error = client.sign(build_request("main")).await.unwrap_err().to_string();
+    assert!(error.contains("pair") && error.contains("invalid_partial_signature"), "{error}");
+
+    cluster.inject_fault("pair", 0, "clear").await.unwrap();
+    crate::support::wait_until_signing(&client, "main").await;
+}
