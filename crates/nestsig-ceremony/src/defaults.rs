@@ -86,7 +86,7 @@ pub fn build_coordinator_config(
         hedging: Default::default(),
         node,
         tls: build_tls_files(),
-        store: StoreConfig::Embedded { directory: STORE_DIRECTORY.into() },
+        store: StoreConfig::new_embedded(STORE_DIRECTORY.into()),
         clients: Vec::new(),
         children: Vec::new(),
         trees: Default::default(),

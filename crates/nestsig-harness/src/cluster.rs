@@ -43,9 +43,9 @@ impl Cluster {
         Ok(Self { dev_up, binary, file, replacements: Mutex::default(), directory })
     }
 
-    /// Stops every process and runs `dev up` again on the same data directory.
+    /// Kills every process and runs `dev up` again on the same data directory.
     pub async fn restart_cluster(&mut self, topology: &str, arguments: &[&str]) -> Result<()> {
-        self.stop_cluster(Signal::SIGTERM);
+        self.kill_cluster();
         (self.dev_up, self.file) =
             DevUp::start(&self.binary, self.directory.path(), topology, arguments).await?;
         Ok(())
@@ -195,6 +195,15 @@ impl Cluster {
         Ok(fs::read_to_string(get_log_path(self.get_process(name, replica)?))?)
     }
 
+    /// A second signal makes `dev up` skip the graceful shutdown, which would wait for the clients
+    /// on the runtime that this call blocks.
+    fn kill_cluster(&mut self) {
+        if self.dev_up.is_running() {
+            let _ = send_signal(self.dev_up.0.id(), Signal::SIGINT);
+        }
+        self.stop_cluster(Signal::SIGTERM);
+    }
+
     fn has_ended(&self, original_pid: u32) -> bool {
         match self.lock_replacements().get_mut(&original_pid) {
             None => !Path::new(&format!("/proc/{original_pid}")).exists(),
@@ -220,7 +229,7 @@ impl Drop for Cluster {
                 }
             }
         }
-        self.stop_cluster(Signal::SIGTERM);
+        self.kill_cluster();
     }
 }
 

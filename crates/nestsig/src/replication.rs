@@ -1,5 +1,7 @@
-//! Translates a coordinator's configuration for the replicated store.
+//! Translates a coordinator's configuration for the replicated store and its database.
 
+use std::num::NonZeroU32;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -7,9 +9,26 @@ use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_raft::{AdminClient, ReplicationConfig};
 use nestsig_store::RocksConfig;
 
+pub(crate) fn build_rocks_config(
+    directory: &Path,
+    cache_mib: Option<NonZeroU32>,
+    erasure_purge_delay_s: Option<u32>,
+) -> RocksConfig {
+    let mut config = RocksConfig::new(directory);
+    if let Some(cache_mib) = cache_mib {
+        config.cache_bytes = (cache_mib.get() as usize).saturating_mul(1 << 20);
+    }
+    if let Some(delay_s) = erasure_purge_delay_s {
+        config.erasure_purge_delay = Duration::from_secs(delay_s.into());
+    }
+    config
+}
+
 pub(crate) fn build_replication_config(store: &StoreConfig) -> Result<ReplicationConfig> {
     let StoreConfig::Replicated {
         directory,
+        cache_mib,
+        erasure_purge_delay_s,
         member_id,
         members,
         election_timeout_ms,
@@ -20,7 +39,8 @@ pub(crate) fn build_replication_config(store: &StoreConfig) -> Result<Replicatio
         bail!("store.kind: expected \"replicated\"");
     };
     let members = members.iter().map(|member| (member.id, member.address.to_string())).collect();
-    let mut config = ReplicationConfig::new(RocksConfig::new(directory), *member_id, members);
+    let rocks_config = build_rocks_config(directory, *cache_mib, *erasure_purge_delay_s);
+    let mut config = ReplicationConfig::new(rocks_config, *member_id, members);
     config.election_timeout =
         election_timeout_ms.map_or(config.election_timeout, Duration::from_millis);
     config.log_retention = log_retention_s.map_or(config.log_retention, Duration::from_secs);

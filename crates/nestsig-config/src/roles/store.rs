@@ -1,6 +1,7 @@
 //! The coordinator's `[store]` table.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -17,11 +18,19 @@ pub enum StoreConfig {
     Embedded {
         /// The database directory.
         directory: PathBuf,
+        /// The size of the block cache. 256 if absent.
+        cache_mib: Option<NonZeroU32>,
+        /// The time from an erasure to the purge of its bytes from disk. 3,600 if absent.
+        erasure_purge_delay_s: Option<u32>,
     },
     /// Raft over RocksDB. Peers must have the coordinator's own identity.
     Replicated {
         /// The database directory.
         directory: PathBuf,
+        /// The size of the block cache. 256 if absent.
+        cache_mib: Option<NonZeroU32>,
+        /// The time from an erasure to the purge of its bytes from disk. 3,600 if absent.
+        erasure_purge_delay_s: Option<u32>,
         /// This member's ID.
         member_id: u64,
         /// The address on which the other members connect.
@@ -55,9 +64,16 @@ pub struct StoreMember {
 }
 
 impl StoreConfig {
+    /// Returns an embedded store with default settings.
+    pub fn new_embedded(directory: PathBuf) -> Self {
+        Self::Embedded { directory, cache_mib: None, erasure_purge_delay_s: None }
+    }
+
     pub(super) fn paths_mut(&mut self) -> Vec<&mut PathBuf> {
         match self {
-            Self::Embedded { directory } | Self::Replicated { directory, .. } => vec![directory],
+            Self::Embedded { directory, .. } | Self::Replicated { directory, .. } => {
+                vec![directory]
+            }
             Self::Postgres { url_file, ca_certificate, .. } => {
                 ca_certificate.iter_mut().chain([url_file]).collect()
             }

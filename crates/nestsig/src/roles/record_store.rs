@@ -11,12 +11,12 @@ use nestsig_node::machine::Metric;
 use nestsig_raft::ReplicatedStore;
 use nestsig_runtime::{Dependency, Handle};
 use nestsig_store::{
-    Consistency, Entry, PostgresConfig, PostgresStore, RecordStore, RocksConfig, RocksStore,
+    Consistency, Entry, PostgresConfig, PostgresStore, RecordStore, RocksStore,
     SYNC_DURATION_BOUNDS_SECONDS, StoreError,
 };
 use nestsig_tls::Credentials;
 
-use crate::replication::build_replication_config;
+use crate::replication::{build_replication_config, build_rocks_config};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -26,8 +26,10 @@ pub(super) struct StoreAdapter(Arc<dyn RecordStore>);
 impl StoreAdapter {
     pub async fn open(config: &StoreConfig, credentials: &Credentials) -> Result<Self> {
         Ok(Self(match config {
-            StoreConfig::Embedded { directory } => {
-                Arc::new(RocksStore::open(RocksConfig::new(directory))?)
+            StoreConfig::Embedded { directory, cache_mib, erasure_purge_delay_s } => {
+                let rocks_config =
+                    build_rocks_config(directory, *cache_mib, *erasure_purge_delay_s);
+                Arc::new(RocksStore::open(rocks_config)?)
             }
             StoreConfig::Replicated { listen, .. } => {
                 let replication_config = build_replication_config(config)?;

@@ -4,11 +4,11 @@ use std::collections::HashMap;
 use std::fs;
 
 use nestsig_client::{Client, ClusterFile, ErrorCode};
-use nestsig_harness::wait_until;
+use nestsig_harness::{fetch_text, wait_until};
 use nestsig_tls::{CredentialFiles, Credentials, Target};
 use tokio::sync::oneshot;
 
-use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify};
+use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify, wait_until_signing};
 use crate::workspace::{Workspace, allocate_host};
 
 const GUIDE: &str = include_str!("../../../../docs/deployment.md");
@@ -63,12 +63,20 @@ impl Deployment {
 }
 
 async fn connect_client(workspace: &Workspace, cluster_path: &str) -> Client {
-    Client::connect(&ClusterFile::load(workspace.join(cluster_path)).unwrap()).await.unwrap()
+    let cluster = ClusterFile::load(workspace.join(cluster_path)).unwrap();
+    for process in &cluster.processes {
+        let url = process.metrics_url.replace("/metrics", "/ready");
+        wait_until("the process is ready", || async { fetch_text(&url).await.is_ok() })
+            .await
+            .unwrap();
+    }
+    Client::connect(&cluster).await.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn owners_sign_restore_rotate_and_refuse() {
     let mut deployment = Deployment { workspace: Workspace::new(), hosts: HashMap::new() };
+    fs::create_dir(deployment.workspace.join("public")).unwrap();
     assert!(deployment.run_section("The ceremony").contains("\ntr(xpub"));
     let client = connect_client(&deployment.workspace, "operator/client/cluster.json").await;
     let session = sign_and_verify(&client, &build_request("custody")).await;
@@ -88,6 +96,10 @@ async fn owners_sign_restore_rotate_and_refuse() {
     let [culprit] = &error.culprits[..] else { panic!("expected one culprit: {error:?}") };
     assert_eq!(culprit.path, ["compliance", "carol"]);
     assert_eq!(culprit.reason, "refused");
+
+    deployment.run_section("Add a tree");
+    wait_until_signing(&client, "treasury").await;
+    sign_and_verify(&client, &build_request("treasury")).await;
 
     for entry in fs::read_dir(deployment.workspace.join("public")).unwrap() {
         let text = fs::read_to_string(entry.unwrap().path()).unwrap();

@@ -112,3 +112,20 @@ async fn start_up_failure_reports_the_log_of_the_process() {
     let error = result.err().unwrap().to_string();
     assert!(error.contains("node.worker_threads: expected at most 1024, got 5000"), "{error}");
 }
+
+#[tokio::test]
+async fn membership_mismatch_is_refused_by_name_at_connection_time() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let keys = &cluster.file().signer_keys;
+    let path = cluster.get_process("coordinator", 0).unwrap().data_dir.join("config.toml");
+    let config = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, config.replace(&keys["alice"], &keys["bob"])).unwrap();
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    cluster.start_process("coordinator", 0).unwrap();
+
+    let is_reported = || async {
+        let log = cluster.read_log("coordinator", 0).unwrap();
+        log.contains("`alice` refuses parent `coordinator`: membership mismatch")
+    };
+    wait_until("the mismatch is logged", is_reported).await.unwrap();
+}

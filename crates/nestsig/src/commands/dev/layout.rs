@@ -59,9 +59,10 @@ pub(crate) fn run(Arguments { output_dir, hosts, base_port, options }: Arguments
             ports.len() == port_count,
             "--base-port {base_port} leaves too few ports on {host}"
         );
+        let loopback_ip = host.parse().ok().filter(Ipv4Addr::is_loopback);
         Ok(Placement {
             host: host.clone(),
-            listen_ip: Ipv4Addr::UNSPECIFIED.into(),
+            listen_ip: loopback_ip.unwrap_or(Ipv4Addr::UNSPECIFIED).into(),
             host_directory: get_host_directory(host),
             ports,
         })

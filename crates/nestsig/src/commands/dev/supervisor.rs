@@ -77,19 +77,26 @@ impl Supervisor {
         Ok(Exit { description, status: status?, log_path })
     }
 
-    /// Terminates all processes, paused ones too, and kills those that exceed the timeout.
-    pub(super) async fn stop_processes(mut self) {
-        for signals in [&[Signal::SIGTERM, Signal::SIGCONT][..], &[Signal::SIGKILL]] {
-            for &pid in self.running.keys() {
-                for &signal in signals {
-                    // The only possible error is that the process has just ended.
-                    let _ = kill(pid, signal);
-                }
-            }
-            let wait_for_all =
-                async { while !self.running.is_empty() && self.wait_for_exit().await.is_ok() {} };
-            let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, wait_for_all).await;
+    /// Terminates all processes, paused ones too. Kills those that remain after the timeout or
+    /// when `force` completes.
+    pub(super) async fn stop_processes(mut self, force: impl Future) {
+        tokio::select! {
+            () = self.signal_and_wait(&[Signal::SIGTERM, Signal::SIGCONT]) => {}
+            _ = force => {}
         }
+        self.signal_and_wait(&[Signal::SIGKILL]).await;
+    }
+
+    async fn signal_and_wait(&mut self, signals: &[Signal]) {
+        for &pid in self.running.keys() {
+            for &signal in signals {
+                // The only possible error is that the process has just ended.
+                let _ = kill(pid, signal);
+            }
+        }
+        let wait_for_all =
+            async { while !self.running.is_empty() && self.wait_for_exit().await.is_ok() {} };
+        let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, wait_for_all).await;
     }
 }
 

@@ -53,6 +53,12 @@ pub(crate) fn run(Arguments { data_dir, options }: Arguments) -> Result<()> {
         // With these handlers installed first, a signal cannot interrupt key generation.
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
+        let mut wait_for_signal = async || {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+        };
         let (plan, _ports) = plan_cluster(&topology, &options, &directory)?;
         let cluster =
             write_cluster(&topology, &options, &plan, &directory, &std::env::current_exe()?)?;
@@ -61,12 +67,11 @@ pub(crate) fn run(Arguments { data_dir, options }: Arguments) -> Result<()> {
         let mut supervisor = Supervisor::default();
         let result = tokio::select! {
             biased;
-            _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+            () = wait_for_signal() => Ok(()),
             result = run_cluster(&mut supervisor, &plan, cluster, &cluster_path) => result,
         };
         let removal = remove_cluster_file(&cluster_path);
-        supervisor.stop_processes().await;
+        supervisor.stop_processes(wait_for_signal()).await;
         result.and(removal)
     })
 }

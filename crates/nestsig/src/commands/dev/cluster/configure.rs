@@ -130,7 +130,7 @@ impl ConfigBuilder<'_> {
             None => defaults::STORE_DIRECTORY.into(),
         };
         if self.options.coordinators == 1 {
-            return Ok(StoreConfig::Embedded { directory });
+            return Ok(StoreConfig::new_embedded(directory));
         }
         let members = self.plan.get_replicas(&self.node.name).map(|member| StoreMember {
             id: member.replica as u64,
@@ -143,6 +143,8 @@ impl ConfigBuilder<'_> {
             members: members.collect(),
             election_timeout_ms: None,
             log_retention_s: None,
+            cache_mib: None,
+            erasure_purge_delay_s: None,
         })
     }
 }
