@@ -22,7 +22,10 @@ use nestsig_node::witness::Witness;
 use nestsig_runtime::{AccessPolicy, IoThread, NodeOptions, WorkerPool};
 use nestsig_tls::Target;
 use nestsig_tls::testing::TestAuthority;
+use nix::sys::resource::{UsageWho, getrusage};
 use nix::time::ClockId;
+
+const POOL_SIZE: u32 = 512;
 
 #[derive(Parser)]
 struct Arguments {
@@ -37,6 +40,9 @@ struct Arguments {
     batch_size: u32,
     #[arg(long, default_value_t = 5)]
     duration_s: u64,
+    /// Reserved nonces that the signer holds during the run. Each locks 32 bytes.
+    #[arg(long, default_value_t = 0)]
+    reservations: usize,
     #[arg(long)]
     vector_nonce_generation: bool,
 }
@@ -45,7 +51,7 @@ struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 async fn run_parent(device: &Device, count: u32, end: Instant) -> Result<(u32, Duration)> {
     let mut link = ChildLink::open(device).await?;
-    link.send_records([ParentRecord::Refill { count: 8 * count, is_urgent: true }]);
+    link.send_records([ParentRecord::Refill { count: POOL_SIZE + count, is_urgent: true }]);
     let mut signature_count = 0;
     while Instant::now() < end {
         let items = link.receive_pooled_nonces(count).await?.into_iter().map(|nonce| {
@@ -62,7 +68,26 @@ async fn run_parent(device: &Device, count: u32, end: Instant) -> Result<(u32, D
     Ok((signature_count, ClockId::CLOCK_THREAD_CPUTIME_ID.now()?.into()))
 }
 
-fn start_signer(worker_count: usize, threads: &[IoThread; 2]) -> Result<Device> {
+#[tokio::main(flavor = "current_thread")]
+async fn reserve_nonces(device: &Device, count: usize) -> Result<()> {
+    const BATCH_SIZE: usize = 256;
+    let mut link = ChildLink::open(device).await?;
+    for start in (0..count).step_by(BATCH_SIZE) {
+        let headers: Vec<_> = (start..count)
+            .take(BATCH_SIZE)
+            .map(|_| link.create_header(&device.trees.nested))
+            .collect();
+        link.send_records(
+            headers.iter().map(|&header| ParentRecord::Commit { header, is_reserved: true }),
+        );
+        for header in headers {
+            link.receive_nonce(header.request_id).await?;
+        }
+    }
+    Ok(())
+}
+
+fn start_signer(arguments: &Arguments, threads: &[IoThread; 2]) -> Result<Device> {
     let authority = TestAuthority::generate();
     let create_options = |name, peer_name: &str| -> Result<NodeOptions> {
         Ok(NodeOptions {
@@ -72,7 +97,7 @@ fn start_signer(worker_count: usize, threads: &[IoThread; 2]) -> Result<Device> 
                 inbound_names: [peer_name.to_owned()].into(),
                 outbound_pins: None,
             },
-            workers: WorkerPool::new(worker_count)?,
+            workers: WorkerPool::new(arguments.workers)?,
         })
     };
     let options = create_options("witness", "signer")?;
@@ -84,9 +109,12 @@ fn start_signer(worker_count: usize, threads: &[IoThread; 2]) -> Result<Device> 
     let settings = SignerSettings {
         name: "signer".into(),
         secret_key,
-        enrollments: Enrollments::new(vec![TestTrees::new(key)?.nested.create_enrollment(false)])?,
+        enrollments: Enrollments::new(vec![TestTrees::new(key)?.nested.create_enrollment(true)])?,
         policy: Policy::AllowAll,
-        limits: ParentLimits::default(),
+        limits: ParentLimits {
+            max_reserved_nonces: arguments.reservations,
+            ..ParentLimits::default()
+        },
         witnesses: vec![WitnessAddress { name: "witness".into(), address }],
     };
     let options = create_options("signer", "parent")?;
@@ -100,9 +128,11 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     nestsig_curve::set_vector_nonce_generation(arguments.vector_nonce_generation);
     let threads = [IoThread::start()?, IoThread::start()?];
-    let device = start_signer(arguments.workers, &threads)?;
+    let device = start_signer(&arguments, &threads)?;
+    reserve_nonces(&device, arguments.reservations)?;
 
     let start = Instant::now();
+    let start_cpu_time = ClockId::CLOCK_PROCESS_CPUTIME_ID.now()?;
     let end = start + Duration::from_secs(arguments.duration_s);
     let results: Vec<_> = std::thread::scope(|scope| {
         let parents: Vec<_> = (0..arguments.links)
@@ -115,12 +145,15 @@ fn main() -> Result<()> {
     })?;
     let signature_count: u32 = results.iter().map(|(count, _)| count).sum();
     let parent_cpu_time: Duration = results.iter().map(|(_, cpu_time)| cpu_time).sum();
-    let cpu_time = Duration::from(ClockId::CLOCK_PROCESS_CPUTIME_ID.now()?) - parent_cpu_time;
+    let cpu_time =
+        Duration::from(ClockId::CLOCK_PROCESS_CPUTIME_ID.now()? - start_cpu_time) - parent_cpu_time;
     println!(
         "{:.0} partial signatures/s, {:.1?} of CPU each, {:.2} cores (signer and witness)",
         f64::from(signature_count) / start.elapsed().as_secs_f64(),
         cpu_time / signature_count.max(1),
         cpu_time.div_duration_f64(start.elapsed()),
     );
+    let peak_memory_kib = getrusage(UsageWho::RUSAGE_SELF)?.max_rss();
+    println!("{} MiB peak memory (including the parents)", peak_memory_kib / 1024);
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Schedules nonce generation around signing.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::Signer;
 use super::locked_memory::run_and_zeroize_stack;
@@ -11,8 +11,11 @@ use crate::machine::{Action, create_job};
 use crate::parents::{NonceTicket, Request};
 use crate::report::Reason;
 
-/// About 0.6 ms on libsecp256k1, which is how long a job can delay a signing request.
-const MAX_NONCES_PER_JOB: usize = 16;
+/// Fills one batch of the curve back end, and delays a signing request by less than a millisecond.
+const MAX_NONCES_PER_JOB: usize = 32;
+/// Non-urgent refills that do not fill a job are served at most this often, because a nonce costs
+/// twice as much in a small batch.
+const PARTIAL_JOB_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_GENERATION_JOBS: usize = 8;
 /// Refills that nobody waits for get one job at a time, and one more per this many due nonces.
 const DUE_NONCES_PER_EXTRA_JOB: usize = 64;
@@ -23,13 +26,24 @@ pub(super) struct Generation {
     commits: VecDeque<Request>,
     /// How many non-urgent nonces may be generated before the next partial signatures are sent.
     refill_budget: usize,
+    /// From when the budget may be renewed for less than a full job.
+    partial_job_allowed_at: Option<Instant>,
+    is_refill_postponed: bool,
     job_count: usize,
     pub nonce_count: u64,
 }
 
 impl Generation {
     pub fn new(source: NonceSource) -> Self {
-        Self { source, commits: VecDeque::new(), refill_budget: 0, job_count: 0, nonce_count: 0 }
+        Self {
+            source,
+            commits: VecDeque::new(),
+            refill_budget: 0,
+            partial_job_allowed_at: None,
+            is_refill_postponed: false,
+            job_count: 0,
+            nonce_count: 0,
+        }
     }
 
     pub fn queue_commit(&mut self, request: Request) {
@@ -38,7 +52,20 @@ impl Generation {
     }
 
     pub fn get_next_timeout(&self) -> Option<Instant> {
-        self.commits.front().map(|request| request.deadline)
+        let refill_time = self.partial_job_allowed_at.filter(|_| self.is_refill_postponed);
+        self.commits.front().map(|request| request.deadline).into_iter().chain(refill_time).min()
+    }
+
+    fn renew_refill_budget(&mut self, now: Instant, due_count: usize) {
+        let is_allowed = due_count >= MAX_NONCES_PER_JOB
+            || self.partial_job_allowed_at.is_none_or(|time| time <= now);
+        self.is_refill_postponed = due_count > 0 && !is_allowed;
+        if due_count > 0 && is_allowed {
+            let remainder =
+                if due_count > MAX_NONCES_PER_JOB { due_count % MAX_NONCES_PER_JOB } else { 0 };
+            self.refill_budget = due_count - remainder;
+            self.partial_job_allowed_at = Some(now + PARTIAL_JOB_INTERVAL);
+        }
     }
 }
 
@@ -52,10 +79,16 @@ impl Signer {
 
     /// Starts generation jobs. Non-urgent refills are served only if they were due at a call with
     /// `may_refill`.
-    pub(super) fn start_generation(&mut self, may_refill: bool, actions: &mut Vec<Action<Self>>) {
+    pub(super) fn start_generation(
+        &mut self,
+        now: Instant,
+        may_refill: bool,
+        actions: &mut Vec<Action<Self>>,
+    ) {
+        self.generation.is_refill_postponed = false;
         let Some(incarnation) = self.witnesses.get_incarnation() else { return };
         if may_refill {
-            self.generation.refill_budget = self.parents.get_refill_demand().count;
+            self.generation.renew_refill_budget(now, self.parents.get_refill_demand().count);
         }
         loop {
             let tickets = self.take_job_tickets();

@@ -245,7 +245,7 @@ impl StateMachine for Signer {
         self.start_signing(actions);
         let is_signing = self.signing_job_count > 0 || self.witnesses.has_pending_batches();
         let may_refill = std::mem::take(&mut self.has_unsent_signatures) || !is_signing;
-        self.start_generation(may_refill, actions);
+        self.start_generation(now, may_refill, actions);
     }
 
     fn get_next_timeout(&self) -> Option<Instant> {

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use nestsig_node::machine::{Event, LinkId, StateMachine};
+use nestsig_node::outbox::MAX_DEFERRAL;
 use nestsig_node::parents::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
 use nestsig_node::report::Reason;
 use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, ParentRecord};
@@ -117,6 +118,22 @@ fn urgent_refill_flushes_deferred_nonces() {
     assert_eq!(network.count_pooled_nonces(), 0);
     network.send_records(&[ParentRecord::Refill { count: 0, is_urgent: true }]);
     assert_eq!(network.count_pooled_nonces(), 5);
+}
+
+#[test]
+fn small_refills_in_quick_succession_share_one_job() {
+    let mut network = Network::start();
+    network.holds_jobs = true;
+    for _ in 0..5 {
+        network.send_records(&[ParentRecord::Refill { count: 2, is_urgent: false }]);
+    }
+    network.run_held_jobs();
+    assert!(network.held_jobs.is_empty());
+    network.advance_clock(MAX_DEFERRAL);
+    assert_eq!(network.held_jobs.len(), 1);
+    network.run_held_jobs();
+    network.advance_clock(MAX_DEFERRAL);
+    assert_eq!(network.count_pooled_nonces(), 10);
 }
 
 #[test]
