@@ -5,16 +5,19 @@
 //! others a [`Floor`]: an upper bound on everything that it promised before and that still matters.
 //! journal/rejoin-guard.md has the safety argument.
 
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use crate::error::{ReplicationError, Result};
 use crate::network::message::Operation;
 use crate::network::peers::{Peers, Poll};
+use crate::replica::Replica;
 use crate::router::Router;
 use crate::storage::StoreId;
 use crate::types::{LogId, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -34,6 +37,19 @@ pub(crate) async fn obtain_floor(peers: &Peers, router: &Router) -> Floor {
     tokio::select! {
         floor = commit_barrier(router) => floor,
         floor = poll_until_complete(peers) => floor,
+    }
+}
+
+/// Polls again while the replica is below its floor. The floor may be an uncommitted entry whose
+/// only holder has since lost it, and then no candidate would ever qualify.
+pub(crate) async fn refresh_floor(peers: &Peers, replica: &Replica) -> Infallible {
+    loop {
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+        if !replica.update_guard()
+            && let Ok(floor) = poll_twice(peers).await
+        {
+            replica.lower_floor(floor);
+        }
     }
 }
 
@@ -86,6 +102,7 @@ fn compute_floor(Poll { latest, statuses }: Poll) -> Result<Floor> {
         .ok_or_else(|| ReplicationError::from_storage("the latest log has no store ID"))?;
     let mut vote = latest.state.vote;
     let mut empty_ids = Vec::new();
+    let mut is_new_store = true;
     for (member_id, status) in statuses {
         let status = status
             .and_then(|status| check_store_id(status.store_id, Some(store_id)).map(|()| status))
@@ -93,11 +110,11 @@ fn compute_floor(Poll { latest, statuses }: Poll) -> Result<Floor> {
                 ReplicationError::Unavailable(format!("member {member_id}: {error}"))
             })?;
         vote = select_greater_vote(vote, status.state.vote);
-        if status.store_id.is_none() {
+        is_new_store &= status.applied_log_id.is_none_or(|log_id| log_id.index == 0);
+        if status.state.last_log_id.is_none() {
             empty_ids.push(member_id);
         }
     }
-    let is_new_store = latest.state.last_log_id.is_some_and(|log_id| log_id.index == 0);
     let is_majority_empty = latest.state.membership.get_joint_config().iter().any(|voter_ids| {
         empty_ids.iter().filter(|id| voter_ids.contains(id)).count() > voter_ids.len() / 2
     });

@@ -15,13 +15,19 @@ use crate::router::Leader;
 use crate::types::{LogId, Types};
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(20);
-const COMPACTIONS_PER_RETENTION: u32 = 10;
+/// A leader that is behind by more than this for most of the time transfers its leadership.
+const SLOW_APPLY_LAG: Duration = Duration::from_millis(40);
+/// Keeps leadership from circulating when every member is slow.
+const MIN_TRANSFER_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const COMPACTIONS_PER_RETENTION: u32 = 10;
 
 /// Publishes the replica's leader, membership and phase until Raft stops, and returns the cause.
 pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> ReplicationError {
     let config = &member.config;
     let mut published_leader = None;
     let mut last_ready_time = None;
+    let mut last_transfer_time: Option<Instant> = None;
+    let mut slow_duration = Duration::ZERO;
     let mut apply_lag = ApplyLag { target: None, tick_count: 0 };
     loop {
         let metrics = replica.get_metrics();
@@ -45,7 +51,8 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
             }));
         }
 
-        let is_lagging = apply_lag.measure_lag(&metrics) > config.election_timeout;
+        let lag = apply_lag.measure_lag(&metrics);
+        let is_lagging = lag > config.election_timeout;
         let phase = match leader_id {
             _ if !is_current => Phase::CatchingUp,
             None => Phase::NoLeader,
@@ -53,18 +60,23 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
             Some(id) if id == config.member_id => Phase::Leader,
             Some(_) => Phase::Follower,
         };
-        let previous_phase = std::mem::replace(&mut *replica.phase.lock(), phase);
+        *replica.phase.lock() = phase;
         // The member stays ready during a normal election, so that its callers wait for it.
         last_ready_time = phase.is_ready().then(Instant::now).or(last_ready_time);
         member.set_ready(
             last_ready_time.is_some_and(|time| time.elapsed() < config.election_timeout),
         );
-        // Heartbeats continue while the record database stalls, so no follower would campaign.
-        if is_lagging && leader_id == Some(config.member_id) {
-            let successor_id = replica.transfer_leadership().await;
-            if previous_phase != phase {
-                tracing::warn!(successor_id, "record database is slow; transferring leadership");
-            }
+        // Heartbeats continue while the record database is slow, so no follower would campaign.
+        slow_duration = match lag > SLOW_APPLY_LAG && leader_id == Some(config.member_id) {
+            true => slow_duration + MONITOR_INTERVAL,
+            false => slow_duration.saturating_sub(MONITOR_INTERVAL),
+        };
+        if slow_duration > config.election_timeout
+            && last_transfer_time.is_none_or(|time| time.elapsed() > MIN_TRANSFER_INTERVAL)
+            && let Some(successor_id) = replica.transfer_leadership().await
+        {
+            (slow_duration, last_transfer_time) = (Duration::ZERO, Some(Instant::now()));
+            tracing::warn!(successor_id, "record database is slow; transferring leadership");
         }
         tokio::time::sleep(MONITOR_INTERVAL).await;
     }

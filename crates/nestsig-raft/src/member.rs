@@ -77,7 +77,13 @@ impl Member {
         }
         let replica = self.get_replica()?;
         let state = replica.get_consensus_state().await?;
-        Ok(Status { store_id: Some(replica.floor.store_id), phase: *replica.phase.lock(), state })
+        let applied_log_id = replica.state_machine.get_applied().log_id;
+        Ok(Status {
+            store_id: Some(replica.floor.store_id),
+            applied_log_id,
+            phase: *replica.phase.lock(),
+            state,
+        })
     }
 
     fn build_state_error(&self, description: &str) -> ReplicationError {
@@ -115,6 +121,7 @@ impl Member {
         replica.raft.run();
         Err(tokio::select! {
             error = monitor_replica(self, &replica) => error,
+            never = Box::pin(guard::refresh_floor(&self.peers, &replica)) => match never {},
             error = compact_log(&replica, self.config.log_retention) => error,
         })
     }
@@ -125,7 +132,9 @@ impl Member {
             self.peers.store_id.get_or_init(|| store_id);
         }
         self.peers.set_membership(&disk_state.membership);
-        let status = Status { store_id, phase: Phase::Rejoining, state: disk_state.clone() };
+        let applied_log_id = storage.state_machine.get_applied().log_id;
+        let status =
+            Status { store_id, applied_log_id, phase: Phase::Rejoining, state: disk_state.clone() };
         *self.state.write() = State::Rejoining(Arc::new(status));
 
         #[cfg(test)]

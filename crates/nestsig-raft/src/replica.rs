@@ -1,7 +1,6 @@
 //! A running Raft node, under the floor that the rejoin guard gave it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -16,12 +15,13 @@ use parking_lot::Mutex;
 use crate::config::{MemberId, ReplicationConfig};
 use crate::error::{ReplicationError, Result};
 use crate::guard::{Floor, select_greater_vote};
+use crate::maintenance::COMPACTIONS_PER_RETENTION;
 use crate::network::message::{ConsensusState, Operation, Outcome, Phase};
 use crate::network::peers::Peers;
 use crate::network::raft_client::RaftClientFactory;
 use crate::storage::Storage;
 use crate::storage::state_machine::StateMachine;
-use crate::types::{Types, Values, Vote};
+use crate::types::{LogId, Types, Values, Vote};
 
 pub(crate) struct Replica {
     pub(crate) raft: Raft<Types, StateMachine>,
@@ -30,7 +30,8 @@ pub(crate) struct Replica {
     /// Updated by `maintenance`.
     pub(crate) phase: Mutex<Phase>,
     pub(crate) last_snapshot_activity: Arc<Mutex<Option<Instant>>>,
-    has_reached_floor: AtomicBool,
+    /// The floor's log ID, until the log has reached it.
+    missing_log_id: Mutex<Option<LogId>>,
 }
 
 impl Replica {
@@ -57,6 +58,7 @@ impl Replica {
         let last_snapshot_activity = Arc::new(Mutex::new(None));
         let network = RaftClientFactory {
             peers,
+            compaction_interval: config.log_retention / COMPACTIONS_PER_RETENTION,
             state_machine: state_machine.clone(),
             last_snapshot_activity: last_snapshot_activity.clone(),
         };
@@ -67,7 +69,7 @@ impl Replica {
             floor,
             phase: Mutex::new(Phase::CatchingUp),
             last_snapshot_activity,
-            has_reached_floor: AtomicBool::new(has_reached_floor),
+            missing_log_id: Mutex::new(floor.log_id.filter(|_| !has_reached_floor)),
         })
     }
 
@@ -77,16 +79,18 @@ impl Replica {
 
     /// Returns whether the log has reached the floor, and enables elections when it first has.
     pub(crate) fn update_guard(&self) -> bool {
-        if self.has_reached_floor.load(Ordering::Acquire) {
-            return true;
-        }
-        let has_reached_floor =
-            self.raft.data_metrics().borrow_watched().last_log >= self.floor.log_id;
-        if has_reached_floor {
-            self.has_reached_floor.store(true, Ordering::Release);
+        let last_log_id = self.raft.data_metrics().borrow_watched().last_log;
+        let mut missing_log_id = self.missing_log_id.lock();
+        if missing_log_id.take_if(|log_id| last_log_id >= Some(*log_id)).is_some() {
             self.raft.runtime_config().elect(true);
         }
-        has_reached_floor
+        missing_log_id.is_none()
+    }
+
+    /// Every floor obtained since the member's start is sufficient, so the lowest one applies.
+    pub(crate) fn lower_floor(&self, floor: Floor) {
+        let mut missing_log_id = self.missing_log_id.lock();
+        *missing_log_id = missing_log_id.map(|log_id| floor.log_id.unwrap_or(log_id).min(log_id));
     }
 
     /// Reads from the Raft core, because metrics may lag behind messages that it has sent.
@@ -104,7 +108,7 @@ impl Replica {
         request: VoteRequest<Types>,
         is_pre_vote: bool,
     ) -> Result<VoteResponse<Types>> {
-        if request.last_log_id < self.floor.log_id {
+        if request.last_log_id < *self.missing_log_id.lock() {
             self.check_floor_reached()?;
         }
         let result = match is_pre_vote {
@@ -127,7 +131,7 @@ impl Replica {
         if self.update_guard() {
             return Ok(());
         }
-        let (member_id, log_id) = (self.raft.node_id(), self.floor.log_id);
+        let (member_id, log_id) = (self.raft.node_id(), *self.missing_log_id.lock());
         Err(ReplicationError::Unavailable(format!("member {member_id} lacks log entry {log_id:?}")))
     }
 

@@ -138,7 +138,13 @@ async fn receive_snapshot(
         };
         record_count += records.0.len();
         let state_machine = replica.state_machine.clone();
-        run_blocking(move || state_machine.merge_page(merge, &records.0)).await?;
+        let result = run_blocking(move || state_machine.merge_page(merge, &records.0)).await;
+        if let Err(ReplicationError::Storage(error)) = &result {
+            // RocksDB refuses further writes until the member reopens it.
+            tracing::error!(error, "cannot write a snapshot page");
+            let _ = replica.raft.shutdown().await;
+        }
+        result?;
     }
     tracing::info!(record_count, "received a snapshot of the store");
     let response = replica.raft.install_full_snapshot(vote, applied.into()).await;

@@ -105,6 +105,7 @@ pub(crate) struct Status {
     /// `None` for an empty disk.
     pub(crate) store_id: Option<StoreId>,
     pub(crate) phase: Phase,
+    pub(crate) applied_log_id: Option<LogId>,
     pub(crate) state: ConsensusState,
 }
 

@@ -1,7 +1,7 @@
 //! The sending side of openraft's RPCs.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -37,7 +37,8 @@ impl From<ReplicationError> for RPCError<Types> {
 pub(crate) struct RaftClientFactory {
     pub(crate) peers: Arc<Peers>,
     pub(crate) state_machine: StateMachine,
-    /// When a snapshot page was last sent. Log compaction pauses during a transfer.
+    pub(crate) compaction_interval: Duration,
+    /// When a transfer longer than `compaction_interval` last sent a page. It pauses compaction.
     pub(crate) last_snapshot_activity: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -74,7 +75,7 @@ impl RaftClient {
         let (sender, receiver) = mpsc::channel(1);
         let requests = futures::stream::iter([Request::BeginSnapshot { vote, applied }])
             .chain(ReceiverStream::new(receiver));
-        // Reading pages for a member that is down would pause log compaction indefinitely.
+        // openraft retries every 100 ms, so no page is read for a member that is down.
         if self.shared.peers.get_status(self.target_id).await?.phase == Phase::Rejoining {
             return Err(ReplicationError::from_unavailable("the snapshot's receiver is rejoining"));
         }
@@ -89,10 +90,13 @@ impl RaftClient {
     }
 
     async fn produce_pages(&self, sender: mpsc::Sender<Request>) -> Result<()> {
-        let mut previous_key = None;
+        let (start_time, mut previous_key) = (Instant::now(), None);
         // If the call has ended, its response gives the reason.
         while let Ok(permit) = sender.reserve().await {
-            *self.shared.last_snapshot_activity.lock() = Some(Instant::now());
+            // Short attempts do not count: a receiver with a full disk causes them indefinitely.
+            if start_time.elapsed() > self.shared.compaction_interval {
+                *self.shared.last_snapshot_activity.lock() = Some(Instant::now());
+            }
             let state_machine = self.shared.state_machine.clone();
             let page = run_blocking(move || state_machine.read_page(previous_key)).await?;
             let Some(last_entry) = page.last() else {

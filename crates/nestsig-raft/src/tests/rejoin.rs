@@ -1,14 +1,15 @@
 //! Restarts with current, old and empty disks.
 
-use std::time::Duration;
-
 use nestsig_store::testing::generate_entry;
 use nestsig_store::{Consistency, Entry, RecordStore, RocksStore};
 use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteRequest};
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::cluster::{Cluster, DiskImage, ELECTION_TIMEOUT, wait_for_value, wait_until};
 use crate::network::message::{Request, Response};
-use crate::types::Vote;
+use crate::storage::Storage;
+use crate::types::{LogEntry, LogId, Vote};
 use crate::{Phase, initialize_store, recover_store};
 
 /// Commits records 10 to 19 on members 0 and 1 only, stops both, gives member 1 an old or empty
@@ -77,23 +78,47 @@ async fn old_disk_loses_records_without_the_guard() {
     cluster.crash_all().await;
 }
 
+/// Starts member 0, and waits until members 1 and 2 have a floor. Member 0 answers their polls, but
+/// never leaves its own guard because it has a wrong address for member 2.
+async fn provide_floor_only(cluster: &mut Cluster) {
+    cluster.config.members.insert(2, "99".to_owned());
+    cluster.start_member(0).await;
+    cluster.config.members.insert(2, "2".to_owned());
+    let have_floors = async || (1..3).all(|member_id| cluster.get_replica(member_id).is_some());
+    wait_until("both members have a floor", have_floors).await;
+}
+
+#[tokio::test]
+async fn floor_is_lowered_when_an_uncommitted_entry_is_lost() {
+    let mut cluster = Cluster::create_running(3).await;
+    cluster.insert_records(0, 0..10).await;
+    cluster.check_records(0..10).await;
+    cluster.crash_all().await;
+    let mut storage = Storage::open(&cluster.get_config(0).database, Default::default()).unwrap();
+    let index = storage.read_consensus_state().await.unwrap().last_log_id.next_index();
+    let vote = Vote::new_committed(1000, 0);
+    let entry =
+        LogEntry { log_id: LogId::new(vote.leader_id, index), payload: EntryPayload::Blank };
+    storage.log.save_vote(&vote).await.unwrap();
+    storage.log.blocking_append([entry]).await.unwrap();
+    drop(storage);
+
+    cluster.start_member(1).await;
+    cluster.start_member(2).await;
+    provide_floor_only(&mut cluster).await;
+    cluster.crash_members(&[0]).await;
+    cluster.write_disk(0, &DiskImage::new());
+    cluster.start_member(0).await;
+    cluster.check_records(0..10).await;
+    cluster.crash_all().await;
+}
+
 #[tokio::test]
 async fn member_below_its_floor_refuses_stale_candidates_and_leaders() {
     let mut cluster = Cluster::create_running(3).await;
     start_stale_majority(&cluster, true).await;
-    cluster.crash_all().await;
-    // Without an election, member 1 obtains its floor but cannot catch up.
-    cluster.config.election_timeout = Duration::from_secs(3600);
-    cluster.start_member(1).await;
-    cluster.start_member(2).await;
-    let addresses = cluster.config.members.clone();
-    // Member 0 answers polls, but its own polls fail.
-    cluster.config.members.insert(2, "99".to_owned());
-    cluster.start_member(0).await;
-    cluster.config.members = addresses;
-    let replica = wait_for_value("the floor", async || cluster.get_replica(1)).await;
-    assert!(!replica.raft.runtime_config().is_elect_enabled());
-    drop(replica);
+    provide_floor_only(&mut cluster).await;
+    assert!(!cluster.get_replica(1).unwrap().raft.runtime_config().is_elect_enabled());
 
     let peers = cluster.create_peers();
     assert_eq!(peers.get_status(1).await.unwrap().phase, Phase::CatchingUp);
