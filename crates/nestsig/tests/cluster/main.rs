@@ -3,10 +3,12 @@
 
 mod approver;
 mod ceremony;
+mod client_commands;
 mod conformance;
 mod deployment_guide;
 mod dev_up;
 
+mod http_api;
 mod operations;
 mod replication;
 mod support;

@@ -1,6 +1,6 @@
 //! `nestsig nonce`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use nestsig_client::NonceWatcher;
 use serde_json::json;
 
@@ -80,8 +80,10 @@ impl Arguments {
             fields["nonce_id"] = json!(nonce_id);
             self.common.print_fields(fields)?;
         }
-        let error_count = results.iter().filter(|result| result.is_err()).count();
-        ensure!(error_count == 0, "{error_count} of {} calls failed", results.len());
+        let errors: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
+        if let Some(first) = errors.first() {
+            bail!("{} of {} calls failed, the first with {first}", errors.len(), results.len());
+        }
         Ok(())
     }
 }

@@ -1,0 +1,235 @@
+//! The gRPC server and the Rust client over real TLS, with the test acting as the coordinator.
+#![allow(clippy::unwrap_used, reason = "helpers of tests panic like the tests themselves")]
+
+use futures::future::join_all;
+use nestsig_api::{Api, MAX_PENDING_CALL_COUNT};
+use nestsig_client::{
+    Client, ClientTls, ClusterFile, CoordinatorUrls, Error, ErrorCode, GetNonceEpochRequest,
+    NonceWatcher, Session, SignRequest, parse_target,
+};
+use nestsig_config::{CallKind, ClientConfig};
+use nestsig_node::coordinator::call::{self, Answer, Call, CallError, Request, ReservationState};
+use nestsig_proto::v1::coordinator_client::CoordinatorClient;
+use nestsig_tls::testing::TestAuthority;
+use nestsig_tls::{CredentialFiles, Listener};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+use tonic::transport::Channel;
+use tonic_reflection::pb::v1::ServerReflectionRequest;
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
+
+struct Server {
+    api: Api,
+    cluster: ClusterFile,
+    client: Client,
+    requests: mpsc::UnboundedReceiver<Request>,
+    shutdown: CancellationToken,
+    task: JoinHandle<()>,
+    _authority: TestAuthority,
+}
+
+impl Server {
+    async fn start() -> Self {
+        let authority = TestAuthority::generate();
+        let credentials = authority.issue_credentials("coordinator");
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &credentials).unwrap();
+        let grpc_url = format!("https://{}", listener.get_local_address());
+        let (sender, requests) = mpsc::unbounded_channel();
+        let sink = move |batch: Vec<_>| batch.into_iter().for_each(|item| drop(sender.send(item)));
+        let api = Api::new(sink, &[configure_client(CallKind::ALL)]);
+        let shutdown = CancellationToken::new();
+        let (server, token) = (api.clone(), shutdown.clone());
+        let task =
+            tokio::spawn(
+                async move { server.serve_grpc(listener, Default::default(), token).await },
+            );
+
+        let CredentialFiles { ca, certificate, key } = authority.issue_files("wallet");
+        let cluster = ClusterFile {
+            coordinators: vec![CoordinatorUrls { http_url: String::new(), grpc_url }],
+            client_tls: ClientTls { ca, certificate, key },
+            signer_keys: Default::default(),
+            processes: Vec::new(),
+        };
+        let client = Client::connect(&cluster).await.unwrap();
+        Self { api, cluster, client, requests, shutdown, task, _authority: authority }
+    }
+
+    fn create_channel(&self) -> Channel {
+        let credentials = self.cluster.client_tls.load_credentials().unwrap();
+        let target = parse_target(&self.cluster.coordinators[0].grpc_url).unwrap();
+        nestsig_tls::create_channel(&credentials, target, nestsig_tls::create_endpoint())
+    }
+
+    fn start_session(&self, message: Vec<u8>) -> JoinHandle<Result<Session, Error>> {
+        let client = self.client.clone();
+        tokio::spawn(async move { client.sign(build_request(message)).await })
+    }
+
+    async fn receive_request(&mut self) -> Request {
+        self.requests.recv().await.unwrap()
+    }
+}
+
+fn configure_client(calls: &[CallKind]) -> ClientConfig {
+    serde_json::from_value(serde_json::json!({"name": "wallet", "trees": ["main"], "calls": calls}))
+        .unwrap()
+}
+
+fn build_request(message: Vec<u8>) -> SignRequest {
+    SignRequest { message: message.into(), timeout_ms: Some(60_000), ..Default::default() }
+}
+
+/// Answers with a signature that repeats the first byte of the message.
+fn answer_session(request: Request) {
+    let Call::Sign(call) = request.call else { panic!("expected a signing call") };
+    let signature = Some([call.message[0]; 64]);
+    let session = call::SessionResult { public_key: [0; 32], signature, partial: None };
+    (request.respond)(Ok(Answer::Session(session)));
+}
+
+#[tokio::test]
+async fn large_batches_are_split_and_answered_in_any_order() {
+    let mut server = Server::start().await;
+    let oversized = server.start_session(vec![0; 300_000]);
+    let sessions: Vec<_> = (0..=255).map(|byte| server.start_session(vec![byte; 4096])).collect();
+    let mut requests = Vec::new();
+    while requests.len() < sessions.len() {
+        requests.push(server.receive_request().await);
+    }
+    requests.into_iter().rev().for_each(answer_session);
+    for (byte, session) in (0..=255).zip(join_all(sessions).await) {
+        assert_eq!(session.unwrap().unwrap().signature(), [byte; 64]);
+    }
+    assert_eq!(oversized.await.unwrap().unwrap_err().code(), ErrorCode::InvalidRequest);
+}
+
+#[tokio::test]
+async fn reloaded_authorization_applies_to_an_open_stream() {
+    let mut server = Server::start().await;
+    for (clients, expected_text) in
+        [(vec![], "`wallet`"), (vec![configure_client(&[CallKind::GetKey])], "\"sign\"")]
+    {
+        server.api.set_clients(&clients);
+        let error = server.client.sign(build_request(vec![1])).await.unwrap_err();
+        assert_eq!(error.code(), ErrorCode::Unauthorized);
+        assert!(error.message.contains(expected_text), "{error}");
+    }
+    assert!(server.requests.is_empty());
+
+    server.api.set_clients(&[configure_client(&[CallKind::Sign])]);
+    server.start_session(vec![1]);
+    let caller = server.receive_request().await.caller;
+    assert_eq!((&*caller.name, &caller.trees), ("wallet", &Some(["main".into()].into())));
+}
+
+#[tokio::test]
+async fn calls_beyond_the_limit_are_rejected_until_one_is_answered() {
+    let mut server = Server::start().await;
+    for _ in 0..MAX_PENDING_CALL_COUNT {
+        server.client.submit_call(nestsig_client::Request::Sign(build_request(vec![1])), drop);
+    }
+    let error = server.client.sign(build_request(vec![2])).await.unwrap_err();
+    assert_eq!(
+        (error.code(), server.requests.len()),
+        (ErrorCode::Overloaded, MAX_PENDING_CALL_COUNT)
+    );
+
+    let mut pending = Vec::new();
+    server.requests.recv_many(&mut pending, usize::MAX).await;
+    answer_session(pending.pop().unwrap());
+    let session = server.start_session(vec![3]);
+    answer_session(server.receive_request().await);
+    assert_eq!(session.await.unwrap().unwrap().signature(), [3; 64]);
+}
+
+#[tokio::test]
+async fn shutdown_answers_calls_in_progress_and_starts_no_others() {
+    let mut server = Server::start().await;
+    let session = server.start_session(vec![1]);
+    let request = server.receive_request().await;
+    server.shutdown.cancel();
+    while Client::connect(&server.cluster).await.is_ok() {}
+    let late_request = SignRequest { timeout_ms: Some(100), ..Default::default() };
+    server.client.sign(late_request).await.unwrap_err();
+    assert!(server.requests.is_empty());
+
+    answer_session(request);
+    assert_eq!(session.await.unwrap().unwrap().signature(), [1; 64]);
+    server.task.await.unwrap();
+}
+
+#[tokio::test]
+async fn unary_failure_is_aborted_and_carries_its_culprits() {
+    let mut server = Server::start().await;
+    let mut client = CoordinatorClient::new(server.create_channel());
+    let session = tokio::spawn(async move { client.sign(build_request(vec![1])).await });
+    let culprit =
+        call::Culprit { path: vec!["pair".into(), "bob".into()], reason: "timeout".into() };
+    let error =
+        CallError { culprits: vec![culprit], ..CallError::new(call::ErrorCode::Failed, "late") };
+    (server.receive_request().await.respond)(Err(error));
+    let status = session.await.unwrap().unwrap_err();
+    assert_eq!(status.code(), tonic::Code::Aborted);
+    assert_eq!(
+        Error::from_status(&status).unwrap().to_string(),
+        "failed: late [pair/bob: timeout]"
+    );
+}
+
+#[tokio::test]
+async fn reflection_lists_the_coordinator_service() {
+    let server = Server::start().await;
+    let message_request = Some(MessageRequest::ListServices(String::new()));
+    let requests =
+        futures::stream::iter([ServerReflectionRequest { message_request, host: String::new() }]);
+    let mut client = ServerReflectionClient::new(server.create_channel());
+    let mut responses = client.server_reflection_info(requests).await.unwrap().into_inner();
+    assert!(format!("{:?}", responses.message().await.unwrap()).contains("nestsig.v1.Coordinator"));
+}
+
+#[tokio::test]
+async fn long_poll_returns_on_a_change_or_after_its_wait() {
+    let mut server = Server::start().await;
+    for (wait_ms, epochs) in [(60_000, &[1, 1, 2][..]), (0, &[1])] {
+        let (known_epoch, wait_ms) = (Some(vec![1; 16].into()), Some(wait_ms));
+        let request = GetNonceEpochRequest { tree: "main".into(), known_epoch, wait_ms };
+        let client = server.client.clone();
+        let poll = tokio::spawn(async move { client.get_nonce_epoch(request).await });
+        for epoch in epochs {
+            (server.receive_request().await.respond)(Ok(Answer::NonceEpoch([*epoch; 16])));
+        }
+        assert_eq!(poll.await.unwrap().unwrap().epoch.first(), epochs.last());
+    }
+}
+
+#[tokio::test]
+async fn watcher_reports_a_loss_that_raced_with_the_reservation() {
+    let mut server = Server::start().await;
+    let watcher = NonceWatcher::new(server.client.clone(), "main");
+    let reservation = call::Reservation { funding_key: [2; 33], public_nonce: [2; 66] };
+    tokio::spawn(async move {
+        let (mut held_responder, mut poll_count) = (None, 0);
+        let mut states = [ReservationState::Unknown, ReservationState::Lost].into_iter();
+        while let Some(Request { call, respond, .. }) = server.requests.recv().await {
+            match call {
+                Call::ReserveNonce { .. } => held_responder = Some(respond),
+                Call::GetNonce { .. } => {
+                    respond(Ok(Answer::ReservationState(reservation, states.next().unwrap())))
+                }
+                _ => {
+                    poll_count += 1;
+                    respond(Ok(Answer::NonceEpoch([1; 16])));
+                }
+            }
+            // The watcher has handled the only epoch change once it polls again.
+            if let Some(respond) = held_responder.take_if(|_| poll_count > 1) {
+                respond(Ok(Answer::Reservation(reservation)));
+            }
+        }
+    });
+    let results = tokio::try_join!(watcher.reserve_nonce("nonce-1", 7), watcher.wait_for_losses());
+    assert_eq!(results.unwrap().1, ["nonce-1"]);
+}
