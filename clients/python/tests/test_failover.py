@@ -26,6 +26,10 @@ class MockCoordinator:
                 await asyncio.Event().wait()
             case "killed" if request.transport:
                 request.transport.abort()
+            case "unavailable" if request.method == "PUT":
+                await asyncio.Event().wait()
+            case "unavailable":
+                return web.json_response({}, headers={"nestsig-unavailable": "true"})
             case "slow" if request.method == "PUT":
                 await asyncio.sleep(2.5)
             case "overloaded" | "outcome_unknown" | "failed" | "unauthorized":
@@ -56,6 +60,7 @@ async def execute_calls(coordinators: list[MockCoordinator], call_count: int) ->
     [
         ("killed", "healthy", "signed", 1),
         ("paused", "healthy", "signed", 1),
+        ("unavailable", "healthy", "signed", 1),
         ("overloaded", "healthy", "signed", 1),
         ("outcome_unknown", "healthy", "signed", 1),
         ("killed", "overloaded", "outcome_unknown", 1),

@@ -2,10 +2,10 @@
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Path, Query, State};
-use axum::http::{Method, StatusCode, Uri, header};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response as HttpResponse};
 use axum::routing::{MethodFilter, MethodRouter, get, on, post};
-use axum::{Json, Router};
+use axum::{Json, Router, middleware};
 use futures::future::join_all;
 use nestsig_proto::limits::MAX_REQUEST_BYTES;
 use nestsig_proto::v1::call::Request;
@@ -87,7 +87,16 @@ pub(crate) fn build_router(api: Api) -> Router {
         .fallback(reject_route)
         .method_not_allowed_fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .layer(middleware::map_response_with_state(api.clone(), report_unavailability))
         .with_state(api)
+}
+
+/// Lets clients tell an unavailable coordinator, which they should wait out, from an overload.
+async fn report_unavailability(State(api): State<Api>, mut response: HttpResponse) -> HttpResponse {
+    if !api.is_store_ready() || api.get_shutdown_token().is_cancelled() {
+        response.headers_mut().insert("nestsig-unavailable", HeaderValue::from_static("true"));
+    }
+    response
 }
 
 /// Treats everything after `prefix` as the ID, so that an empty ID or one with a slash is

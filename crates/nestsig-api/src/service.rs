@@ -1,6 +1,6 @@
 //! The path that every call takes from either transport to the coordinator.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
@@ -38,6 +38,7 @@ struct Shared {
     pending_call_count: Arc<AtomicUsize>,
     pending_poll_count: Arc<AtomicUsize>,
     shutdown: CancellationToken,
+    is_store_ready: AtomicBool,
 }
 
 /// One unit of a limited counter, returned on drop.
@@ -73,12 +74,23 @@ impl Api {
             pending_call_count: Arc::default(),
             pending_poll_count: Arc::default(),
             shutdown: CancellationToken::new(),
+            is_store_ready: AtomicBool::new(true),
         }))
     }
 
     /// Replaces the authorized clients. This applies to the next call on open connections too.
     pub fn set_clients(&self, clients: &[ClientConfig]) {
         *self.0.clients.write().unwrap_or_else(PoisonError::into_inner) = ClientTable::new(clients);
+    }
+
+    /// Tells clients whether the record store is reachable. While it is not, they move their
+    /// calls to other coordinators, or hold them until one is ready.
+    pub fn set_store_ready(&self, is_ready: bool) {
+        self.0.is_store_ready.store(is_ready, Ordering::Release);
+    }
+
+    pub(crate) fn is_store_ready(&self) -> bool {
+        self.0.is_store_ready.load(Ordering::Acquire)
     }
 
     /// Checks that the client behind a request with `extensions` may make calls of `kind`.

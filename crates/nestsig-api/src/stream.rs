@@ -99,7 +99,8 @@ impl Stream for ReplyStream {
         }
         if must_send {
             self.outstanding_count -= replies.len();
-            Poll::Ready(Some(Ok(ReplyBatch { replies, draining: self.is_draining })))
+            let (draining, store_unavailable) = (self.is_draining, !self.api.is_store_ready());
+            Poll::Ready(Some(Ok(ReplyBatch { replies, draining, store_unavailable })))
         } else if self.outstanding_count == 0 && (self.is_draining || self.calls.is_none()) {
             Poll::Ready(None)
         } else {

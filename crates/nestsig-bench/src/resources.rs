@@ -9,6 +9,8 @@ use nestsig_client::{ClusterFile, Process, Role};
 use nix::time::ClockId;
 use nix::unistd::Pid;
 
+const METRICS_TIMEOUT: Duration = Duration::from_secs(2);
+
 struct ProcessSample {
     role: Role,
     cpu_time: Duration,
@@ -60,7 +62,8 @@ impl Snapshot {
         let coordinators =
             cluster.processes.iter().filter(|process| process.role == Role::Coordinator);
         let attempt_counts = join_all(coordinators.map(async |process| {
-            sum_metric(&fetch_text(&process.metrics_url).await.ok()?, "nestsig_attempts_total", &[])
+            let text = fetch_text(&process.metrics_url, METRICS_TIMEOUT).await.ok()?;
+            sum_metric(&text, "nestsig_attempts_total", &[])
         }));
         let own_cpu_time = read_cpu_time(std::process::id()).unwrap_or_default();
         Self { processes, own_cpu_time, attempt_counts: attempt_counts.await }

@@ -1,9 +1,9 @@
 //! Routes calls to coordinators and fails over, without I/O or a clock.
 //!
 //! A call is repeated only on evidence against a *coordinator*: its connection closed, it stopped
-//! answering heartbeats, or it answered `overloaded` or `outcome_unknown`. A call that is merely
-//! slow, for example because a leaf is down, is never repeated, since that would multiply the
-//! load on every signer.
+//! answering heartbeats, it lost its store, or it answered `overloaded` or `outcome_unknown`. A
+//! call that is merely slow, for example because a leaf is down, is never repeated, since that
+//! would multiply the load on every signer.
 
 use std::time::{Duration, Instant};
 
@@ -42,6 +42,7 @@ struct PendingCall {
 struct Coordinator {
     is_connected: bool,
     is_draining: bool,
+    is_store_unavailable: bool,
     is_silent: bool,
     /// Whether a batch arrived since the last tick.
     has_replied: bool,
@@ -62,8 +63,17 @@ enum Health {
 }
 
 impl Coordinator {
+    fn is_available(&self) -> bool {
+        self.is_connected && !self.is_draining && !self.is_store_unavailable
+    }
+
+    /// Returns whether the calls that it has accepted can be expected to finish.
+    fn can_make_progress(&self) -> bool {
+        !self.is_silent && !self.is_store_unavailable
+    }
+
     fn get_health(&self, now: Instant) -> Health {
-        if !self.is_connected || self.is_draining {
+        if !self.is_available() {
             Health::Unavailable
         } else if self.is_silent {
             Health::Silent
@@ -83,7 +93,7 @@ pub(crate) struct Dispatcher {
     /// Advances with each flush, so that whole batches are spread over the coordinators.
     rotation: usize,
     next_expiry_scan: Instant,
-    last_connection_error: String,
+    last_unavailability: String,
 }
 
 impl Dispatcher {
@@ -95,7 +105,7 @@ impl Dispatcher {
             next_tag: 0,
             rotation: 0,
             next_expiry_scan: now,
-            last_connection_error: String::new(),
+            last_unavailability: String::new(),
         }
     }
 
@@ -125,14 +135,18 @@ impl Dispatcher {
     /// Handles a batch from the coordinator at `index`. The first one marks it as connected.
     pub(crate) fn handle_replies(&mut self, index: usize, batch: ReplyBatch, now: Instant) {
         let coordinator = &mut self.coordinators[index];
-        let was_unresponsive = coordinator.get_health(now) >= Health::Silent;
+        let previous_state = (coordinator.is_available(), coordinator.can_make_progress());
         coordinator.is_connected = true;
         coordinator.is_draining = batch.draining;
+        coordinator.is_store_unavailable = batch.store_unavailable;
         coordinator.is_silent = false;
         coordinator.has_replied = true;
         coordinator.silent_tick_count = 0;
+        let state = (coordinator.is_available(), coordinator.can_make_progress());
         if batch.draining {
-            self.last_connection_error = "the coordinator is shutting down".into();
+            self.last_unavailability = "the coordinator is shutting down".into();
+        } else if batch.store_unavailable {
+            self.last_unavailability = "the coordinator cannot reach the record store".into();
         }
         for reply in batch.replies {
             match reply.response {
@@ -141,7 +155,7 @@ impl Dispatcher {
                 None => self.finish_call(reply.tag, Err(crate::client::create_reply_type_error())),
             }
         }
-        if was_unresponsive && !batch.draining {
+        if state != previous_state {
             self.resend_unassigned_calls(now);
         }
     }
@@ -155,7 +169,7 @@ impl Dispatcher {
             }
             self.resend_unassigned_calls(now);
         }
-        self.last_connection_error = reason;
+        self.last_unavailability = reason;
     }
 
     pub(crate) fn handle_tick(&mut self, now: Instant) {
@@ -207,8 +221,8 @@ impl Dispatcher {
             call.unknown_outcome = Some(error.clone());
         }
         let final_error = call.unknown_outcome.clone().unwrap_or(error);
-        if code == ErrorCode::Overloaded && self.coordinators[index].is_draining {
-            // Without another coordinator, the call waits for this one to restart.
+        if code == ErrorCode::Overloaded && !self.coordinators[index].is_available() {
+            // Without another coordinator, the call waits for this one to recover.
             self.resend_call(tag, Health::Silent, now);
             return;
         }
@@ -234,7 +248,7 @@ impl Dispatcher {
     /// Repeats, oldest first, every call that no responsive coordinator is working on.
     fn resend_unassigned_calls(&mut self, now: Instant) {
         let responsive_mask = (self.coordinators.iter().enumerate())
-            .filter(|(_, coordinator)| !coordinator.is_silent)
+            .filter(|(_, coordinator)| coordinator.can_make_progress())
             .fold(0, |mask, (index, _)| mask | (1 << index));
         let mut unassigned: Vec<_> = (self.calls.iter())
             .filter(|(_, call)| call.sent_to & responsive_mask == 0)
@@ -289,7 +303,7 @@ impl Dispatcher {
             let error = call.unknown_outcome.unwrap_or_else(|| match call.sent_to {
                 0 => Error::new(
                     ErrorCode::Overloaded,
-                    format!("no coordinator is available: {}", self.last_connection_error),
+                    format!("no coordinator is available: {}", self.last_unavailability),
                 ),
                 _ => {
                     Error::new(ErrorCode::OutcomeUnknown, "no coordinator answered by the deadline")

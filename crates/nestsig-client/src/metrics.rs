@@ -7,7 +7,6 @@ use http_body_util::{BodyExt, Empty, Limited};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_BODY_BYTES: usize = 64 * 1024 * 1024;
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
@@ -20,8 +19,8 @@ pub struct FetchError {
     source: BoxError,
 }
 
-/// Returns the body at an `http://` URL, within 2 s.
-pub async fn fetch_text(url: &str) -> Result<String, FetchError> {
+/// Returns the body at an `http://` URL.
+pub async fn fetch_text(url: &str, timeout: Duration) -> Result<String, FetchError> {
     let fetch = async {
         let client = Client::builder(TokioExecutor::new()).build_http::<Empty<Bytes>>();
         let response = client.get(url.parse()?).await?;
@@ -31,7 +30,7 @@ pub async fn fetch_text(url: &str) -> Result<String, FetchError> {
         let body = Limited::new(response.into_body(), MAX_BODY_BYTES).collect().await?;
         Ok::<_, BoxError>(String::from_utf8(body.to_bytes().into())?)
     };
-    let result = tokio::time::timeout(FETCH_TIMEOUT, fetch).await;
+    let result = tokio::time::timeout(timeout, fetch).await;
     result
         .unwrap_or_else(|elapsed| Err(elapsed.into()))
         .map_err(|source| FetchError { url: url.into(), source })

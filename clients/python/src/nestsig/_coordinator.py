@@ -14,8 +14,8 @@ PROBE_TIMEOUT_S = 5.0
 BACKOFF_S = 0.1
 
 
-class UnreachableError(OverloadedError):
-    """No connection could be opened, so the request was not sent."""
+class UnavailableError(OverloadedError):
+    """The coordinator did not start the call, and may be asked again once it is responsive."""
 
 
 class DisconnectedError(OutcomeUnknownError):
@@ -61,9 +61,13 @@ class Coordinator:
             self.is_responsive = False
             self.last_failure = f"{self._url}: {error}"
             was_sent = not isinstance(error, aiohttp.ClientConnectorError)
-            return (DisconnectedError if was_sent else UnreachableError)(self.last_failure)
-        self.is_responsive = True
+            return (DisconnectedError if was_sent else UnavailableError)(self.last_failure)
+        self.is_responsive = "nestsig-unavailable" not in response.headers
         self._next_probe_time = time.monotonic() + PROBE_INTERVAL_S
+        if not self.is_responsive:
+            self.last_failure = f"{self._url}: shutting down, or cannot reach the record store"
+            if isinstance(result, OverloadedError):
+                return UnavailableError(self.last_failure)
         if isinstance(result, OverloadedError | OutcomeUnknownError):
             self.backoff_until = time.monotonic() + BACKOFF_S
         return result

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 
 import aiohttp
 
-from ._coordinator import PROBE_INTERVAL_S, Coordinator, DisconnectedError, UnreachableError
+from ._coordinator import PROBE_INTERVAL_S, Coordinator, DisconnectedError, UnavailableError
 from ._errors import NestsigError, OutcomeUnknownError, OverloadedError, RejectedError
 from ._models import JsonObject
 
@@ -118,7 +118,7 @@ class Call:
                 return result
             if not isinstance(result, RejectedError | OutcomeUnknownError):
                 raise result
-            if not isinstance(result, UnreachableError | DisconnectedError):
+            if not isinstance(result, UnavailableError | DisconnectedError):
                 self._candidates.remove(coordinator)
                 self._was_declined = True
             if not isinstance(result, OverloadedError | OutcomeUnknownError):

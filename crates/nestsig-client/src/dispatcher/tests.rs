@@ -81,7 +81,7 @@ fn build_batch(tag: u64, result: Result<(), ErrorCode>) -> ReplyBatch {
         Ok(()) => Response::Session(Session::default()),
         Err(code) => Response::Error(Error::new(code, "")),
     };
-    ReplyBatch { replies: vec![Reply { tag, response: Some(response) }], draining: false }
+    ReplyBatch { replies: vec![Reply { tag, response: Some(response) }], ..Default::default() }
 }
 
 #[test]
@@ -173,6 +173,20 @@ fn calls_wait_for_the_only_coordinator_to_restart() {
     scenario.advance_time(400);
     scenario.deliver_batch(0, ReplyBatch::default());
     assert_eq!(scenario.sent, [(0, 0, None), (0, 0, Some(1600)), (0, 1, Some(1600))]);
+}
+
+#[test]
+fn calls_wait_for_any_coordinator_to_reach_the_store() {
+    let mut scenario = Scenario::new(2);
+    scenario.submit_call();
+    scenario.submit_call();
+    let rejection = build_batch(1, Err(ErrorCode::Overloaded));
+    scenario.deliver_batch(1, ReplyBatch { store_unavailable: true, ..rejection });
+    scenario.deliver_batch(0, ReplyBatch { store_unavailable: true, ..Default::default() });
+    scenario.submit_call();
+    assert_eq!(scenario.sent, [(0, 0, None), (1, 1, None), (0, 1, Some(2000))]);
+    scenario.deliver_batch(1, ReplyBatch::default());
+    assert_eq!(scenario.sent[3..], [0, 1, 2].map(|tag| (1, tag, Some(2000))));
 }
 
 #[test]

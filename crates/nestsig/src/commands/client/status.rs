@@ -17,6 +17,7 @@ use serde::Serialize;
 use super::{CommonArguments, print_line};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const METRICS_TIMEOUT: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
@@ -76,8 +77,8 @@ async fn fetch_trees(
 ) -> Result<Vec<Tree>> {
     let group_processes = cluster.processes.iter().filter(|process| process.role == Role::Group);
     let urls: BTreeSet<_> = group_processes.map(|process| process.metrics_url.as_str()).collect();
-    let (status, pages) =
-        tokio::join!(client.get_status(), join_all(urls.into_iter().map(fetch_text)));
+    let pages = join_all(urls.into_iter().map(|url| fetch_text(url, METRICS_TIMEOUT)));
+    let (status, pages) = tokio::join!(client.get_status(), pages);
     // An unreachable group is shown without children. Its parent reports its state.
     let groups: Groups = pages.iter().flatten().flat_map(|text| parse_groups(text)).collect();
 
