@@ -48,9 +48,9 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
     let handle = thread.spawn_node(coordinator, options, move |effect, handle| {
         effect_store.start_operation(effect, handle);
     })?;
-    store.forward_readiness(handle.clone());
 
     let api = create_api(&initial, handle.clone());
+    store.forward_readiness(handle.clone(), api.clone());
     let stop_servers = start_servers(
         &api,
         Listener::bind(initial.grpc_listen, &credentials)?,

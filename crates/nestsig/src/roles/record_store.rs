@@ -56,13 +56,14 @@ impl StoreAdapter {
         });
     }
 
-    /// Tells the machine whether the store is ready, now and after every change.
-    pub fn forward_readiness(&self, handle: Handle<Coordinator>) {
+    /// Tells the machine and the API whether the store is ready, now and after every change.
+    pub fn forward_readiness(&self, handle: Handle<Coordinator>, api: nestsig_api::Api) {
         let (store, mut last_state) = (self.0.clone(), None);
         let mut forward_change = move || {
             let is_ready = store.is_ready();
             if last_state.replace(is_ready) != Some(is_ready) {
                 handle.apply_update(Box::new(move |machine, _| machine.set_store_ready(is_ready)));
+                api.set_store_ready(is_ready);
             }
         };
         forward_change();

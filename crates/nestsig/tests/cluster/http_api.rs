@@ -150,7 +150,7 @@ async fn bad_input_is_rejected_by_name_and_records_nothing() {
         ("PUT /v1/sessions/a", &" ".repeat(262_145), (413, "invalid_request"), "262144"),
         ("PUT /v1/sessions/a?channel=1", request, invalid, "channel"),
         ("PUT /v1/sessions/", request, invalid, "128"),
-        ("PUT /v1/sessions/a/b", request, invalid, "a/b"),
+        ("PUT /v1/sessions/a/b", request, invalid, "'/'"),
         ("PUT /v1/sessions/%ff", request, invalid, "UTF-8"),
         (&format!("PUT /v1/sessions/{}", "a".repeat(129)), request, invalid, "128"),
         ("POST /v1/sessions/a", request, (405, "invalid_request"), "POST"),
