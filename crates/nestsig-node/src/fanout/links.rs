@@ -58,7 +58,7 @@ impl<T> Fanout<T> {
             return Err("expected a hello as the first record, and only there".into());
         }
         match record {
-            ChildRecord::Hello { key, epoch } => self.handle_hello(peer, &key, epoch)?,
+            ChildRecord::Hello { key, epoch } => self.handle_hello(now, peer, &key, epoch)?,
             ChildRecord::Notice { epoch, kind } => {
                 if kind == NoticeKind::Draining {
                     self.get_replica_mut(peer).link_state = LinkState::Draining;
@@ -106,7 +106,13 @@ impl<T> Fanout<T> {
         Ok(())
     }
 
-    fn handle_hello(&mut self, peer: PeerId, key: &KeyBytes, epoch: Epoch) -> Result<(), String> {
+    fn handle_hello(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        key: &KeyBytes,
+        epoch: Epoch,
+    ) -> Result<(), String> {
         let expected_key = self.children[self.get_replica(peer).child.0].key;
         if *key != expected_key.to_bytes() {
             let key = hex::encode(key);
@@ -114,6 +120,8 @@ impl<T> Fanout<T> {
         }
         self.get_replica_mut(peer).link_state = LinkState::Open;
         self.record_epoch(peer, epoch);
+        self.repeat_cancellations(now, peer);
+        self.resume_postponed_signings(now);
         Ok(())
     }
 

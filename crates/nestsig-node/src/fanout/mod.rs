@@ -5,6 +5,7 @@ mod health;
 mod links;
 mod pools;
 mod replica;
+mod reserved;
 mod rounds;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -89,6 +90,8 @@ pub(crate) struct Fanout<T> {
     rounds: FxHashMap<u64, Box<rounds::Round<T>>>,
     round_deadlines: Timers<u64>,
     last_request_id: u64,
+    /// Each with the time at which it stops waiting, earliest first.
+    postponed_signings: VecDeque<(Instant, reserved::UnsentSigning<T>)>,
     finished_rounds: VecDeque<(T, Outcome)>,
     link_commands: Vec<(PeerId, LinkCommand)>,
     withdrawal: Option<Withdrawal>,
@@ -104,6 +107,7 @@ impl<T> Fanout<T> {
             rounds: FxHashMap::default(),
             round_deadlines: Timers::default(),
             last_request_id: 0,
+            postponed_signings: VecDeque::new(),
             finished_rounds: VecDeque::new(),
             link_commands: Vec::new(),
             withdrawal: None,
@@ -156,6 +160,7 @@ impl<T> Fanout<T> {
                 LinkCommand::Reset(reason) => Action::ResetOutbound { peer, reason },
             });
         }
+        self.expire_postponed_signings(now);
         self.expire_rounds(now);
         self.withdraw_stalled_replicas(now);
         self.trim_pools(now);
@@ -188,8 +193,12 @@ impl<T> Fanout<T> {
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
-        let timeouts =
-            [self.next_link_timeout, self.round_deadlines.get_next_timeout(), self.trim_at];
+        let timeouts = [
+            self.next_link_timeout,
+            self.round_deadlines.get_next_timeout(),
+            self.postponed_signings.front().map(|(expires_at, _)| *expires_at),
+            self.trim_at,
+        ];
         timeouts.into_iter().flatten().min()
     }
 

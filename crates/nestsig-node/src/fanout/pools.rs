@@ -8,7 +8,7 @@ use nestsig_musig::Contribution;
 use super::replica::Health;
 use super::{ChildId, ChildNonce, Fanout};
 use crate::machine::PeerId;
-use crate::wire::{AttemptId, NonceId, NoticeKind, ParentRecord};
+use crate::wire::{NonceId, NoticeKind, ParentRecord};
 
 /// The size of an idle pool.
 const MIN_POOL_SIZE: usize = 16;
@@ -83,18 +83,6 @@ impl<T> Fanout<T> {
         nonces.iter().any(|nonce| nonce.generation != Some(self.get_replica(nonce.peer).generation))
     }
 
-    /// Tells every replica of `child_ids` to discard the nonce reserved under `attempt_id`.
-    pub(crate) fn cancel_reservation(
-        &mut self,
-        now: Instant,
-        child_ids: &[ChildId],
-        attempt_id: AttemptId,
-    ) {
-        for peer in child_ids.iter().flat_map(|child_id| &self.children[child_id.0].peers) {
-            self.replicas[peer.0 as usize].send_deferred(now, &ParentRecord::Cancel { attempt_id });
-        }
-    }
-
     /// Returns the index, among its child's replicas, of the replica that issued `nonce`.
     pub(crate) fn find_replica_index(&self, nonce: &ChildNonce) -> Option<usize> {
         let child = &self.children[self.get_replica(nonce.peer).child.0];
@@ -129,6 +117,7 @@ impl<T> Fanout<T> {
     /// Removes the nonces of `peer` from the pool, and records that the owner's are affected too.
     pub(super) fn withdraw_nonces(&mut self, now: Instant, peer: PeerId, kind: NoticeKind) {
         self.record_withdrawal(kind);
+        self.trim_at.get_or_insert_with(|| now + TRIM_INTERVAL);
         let replica = &mut self.replicas[peer.0 as usize];
         replica.generation += 1;
         let child = &mut self.children[replica.child.0];
@@ -200,6 +189,10 @@ impl<T> Fanout<T> {
             let max_size = 2 * self.compute_pool_size(now, ChildId(index));
             let child = &mut self.children[index];
             let mut excess = Vec::new();
+            // No replacement arrives for a stale nonce once the pool is full.
+            if child.pool.len() >= MIN_POOL_SIZE {
+                excess.extend(child.stale_pool.drain(..));
+            }
             for pool in [&mut child.pool, &mut child.stale_pool] {
                 excess.extend(pool.drain(..pool.len().saturating_sub(max_size)));
                 pool.shrink_to(2 * max_size);

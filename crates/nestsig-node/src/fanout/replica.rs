@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::ChildId;
+use super::reserved::Cancellations;
 use crate::estimators::LatencyEstimate;
 use crate::outbox::{MAX_DEFERRAL, Outbox};
 use crate::report::Reason;
@@ -59,6 +60,7 @@ pub(super) struct Replica {
     pub(super) address: Arc<str>,
     pub(super) link_state: LinkState,
     pub(super) outbox: Outbox,
+    pub(super) cancellations: Cancellations,
     pub(super) epoch: Option<Epoch>,
     /// Nonces received under an earlier value must not return to the pool.
     pub(super) generation: u64,
@@ -84,6 +86,7 @@ impl Replica {
             address,
             link_state: LinkState::Closed,
             outbox: Outbox::default(),
+            cancellations: Cancellations::default(),
             epoch: None,
             generation: 0,
             credit_count: 0,

@@ -8,6 +8,7 @@ use nestsig_musig::{
 };
 
 use super::replica::Health;
+use super::reserved::UnsentSigning;
 use super::{ChildId, ChildNonce, Fanout};
 use crate::machine::PeerId;
 use crate::report::{Finding, Reason};
@@ -122,7 +123,8 @@ impl<T> Round<T> {
 }
 
 impl<T> Fanout<T> {
-    /// Asks one replica of each of `child_ids` for a nonce, bypassing the pools.
+    /// Obtains a nonce of each of `child_ids` by a deadline. Unless `is_reserved`, a child with a
+    /// pooled nonce is not asked: it would be blamed if that pool had filled its quota.
     pub(crate) fn start_commit(
         &mut self,
         now: Instant,
@@ -131,18 +133,30 @@ impl<T> Fanout<T> {
         is_reserved: bool,
         state: T,
     ) {
-        let mut peers = Vec::with_capacity(child_ids.len());
-        for child_id in child_ids {
-            let Some(peer) = self.select_replica(now, *child_id, 1) else {
-                let fault = self.explain_missing_child(now, *child_id);
-                return self.finished_rounds.push_back((state, Outcome::Failed(fault)));
-            };
-            peers.push(peer);
+        let mut replies = Vec::with_capacity(child_ids.len());
+        let mut fault = None;
+        for &child_id in child_ids {
+            let pooled =
+                if is_reserved { None } else { self.take_nonces(now, &[child_id], false).ok() };
+            if let Some(nonce) = pooled.into_iter().flatten().next() {
+                replies.push((nonce.peer, Some(Reply::Nonce(Box::new(nonce)))));
+            } else if let Some(peer) = self.select_replica(now, child_id, 1) {
+                replies.push((peer, None));
+            } else {
+                fault = Some(self.explain_missing_child(now, child_id));
+                break;
+            }
         }
         let request =
             ParentRecord::Commit { header: self.allocate_header(now, header), is_reserved };
-        peers.iter().for_each(|peer| self.get_replica_mut(*peer).send_request(now, &request));
-        self.insert_round(now, header.deadline, peers, RoundKind::Commit { is_reserved }, state);
+        let is_finished = fault.is_some() || replies.iter().all(|(_, reply)| reply.is_some());
+        for (peer, _) in replies.iter().filter(|(_, reply)| reply.is_none() && !is_finished) {
+            self.get_replica_mut(*peer).send_request(now, &request);
+        }
+        self.insert_round(now, header.deadline, replies, RoundKind::Commit { is_reserved }, state);
+        if is_finished {
+            self.finish_round(now, self.last_request_id, fault);
+        }
     }
 
     /// Asks the replica behind each of `nonces` for a partial signature.
@@ -154,8 +168,13 @@ impl<T> Fanout<T> {
         context: SigningContext,
         state: T,
     ) {
-        let peers: Vec<_> = nonces.iter().map(|nonce| nonce.peer).collect();
-        if let Some(fault) = peers.iter().find_map(|peer| self.check_replica(now, *peer)) {
+        self.send_or_postpone_signing(now, UnsentSigning { header, nonces, context, state });
+    }
+
+    /// Starts a signing round, or fails it if a replica cannot be asked.
+    pub(super) fn send_signing(&mut self, now: Instant, signing: UnsentSigning<T>) {
+        let UnsentSigning { header, nonces, context, state } = signing;
+        if let Some(fault) = nonces.iter().find_map(|nonce| self.check_replica(now, nonce.peer)) {
             self.return_nonces(now, nonces);
             return self.finished_rounds.push_back((state, Outcome::Failed(fault)));
         }
@@ -168,7 +187,8 @@ impl<T> Fanout<T> {
             }
             self.get_replica_mut(nonce.peer).send_request(now, &record);
         }
-        self.insert_round(now, header.deadline, peers, RoundKind::Sign { nonces }, state);
+        let replies = nonces.iter().map(|nonce| (nonce.peer, None)).collect();
+        self.insert_round(now, header.deadline, replies, RoundKind::Sign { nonces }, state);
     }
 
     /// Asks the replica behind each of the reserved `nonces` whether it still holds it.
@@ -181,13 +201,8 @@ impl<T> Fanout<T> {
     ) {
         self.last_request_id += 1;
         let (request_id, timeout) = (self.last_request_id, compute_child_timeout(now, deadline));
-        self.insert_round(
-            now,
-            deadline,
-            nonces.iter().map(|nonce| nonce.peer).collect(),
-            RoundKind::Query,
-            state,
-        );
+        let replies = nonces.iter().map(|nonce| (nonce.peer, None)).collect();
+        self.insert_round(now, deadline, replies, RoundKind::Query, state);
         for nonce in nonces {
             let replica = self.get_replica_mut(nonce.peer);
             if replica.is_connected() {
@@ -227,6 +242,7 @@ impl<T> Fanout<T> {
         }
         let replica = &mut self.replicas[peer.0 as usize];
         replica.record_reply();
+        replica.cancellations.confirm_before(request_id);
         let pending = self.rounds.get_mut(&request_id).and_then(|round| {
             let index = round
                 .replies
@@ -248,8 +264,12 @@ impl<T> Fanout<T> {
                 nonce.generation = None
             }
             (Reply::Nonce(_), RoundKind::Commit { .. }) | (Reply::State(_), RoundKind::Query) => {}
-            _ => {
-                let fault = self.explain_reply(now, peer, reply);
+            (_, kind) => {
+                let reason = match kind {
+                    RoundKind::Sign { .. } => Reason::InvalidPartialSignature,
+                    RoundKind::Commit { .. } | RoundKind::Query => Reason::InvalidNonce,
+                };
+                let fault = self.explain_reply(now, peer, reply, reason);
                 return self.finish_round(now, request_id, Some(fault));
             }
         }
@@ -309,11 +329,10 @@ impl<T> Fanout<T> {
         &mut self,
         now: Instant,
         deadline: Instant,
-        peers: Vec<PeerId>,
+        replies: Vec<(PeerId, Option<Reply>)>,
         kind: RoundKind,
         state: T,
     ) {
-        let replies = peers.into_iter().map(|peer| (peer, None)).collect();
         let round = Round { state, kind, started_at: now, deadline, replies };
         self.rounds.insert(self.last_request_id, Box::new(round));
         self.round_deadlines.insert(deadline, self.last_request_id);
@@ -360,18 +379,13 @@ impl<T> Fanout<T> {
         Some(Fault::new(Some(self.get_child_name(culprit.child)), Reason::Timeout, true))
     }
 
-    /// Returns the fault for a reply that does not complete its request.
-    fn explain_reply(&mut self, now: Instant, peer: PeerId, reply: Reply) -> Fault {
-        let reason = match reply {
-            Reply::Failure(Failure { is_retryable, report }) => {
-                let finding =
-                    Finding { child: Some(self.get_peer_name(peer).clone()), reason: None };
-                return Fault { finding, report: Some(report), is_retryable };
-            }
-            Reply::Invalid(reason) => reason,
-            Reply::Nonce(_) | Reply::State(_) => Reason::InvalidNonce,
-            Reply::Signature(_) => Reason::InvalidPartialSignature,
-        };
+    /// Returns the fault for a reply that does not complete its request. Any such reply but a
+    /// failure is a protocol violation, which is blamed with `reason`.
+    fn explain_reply(&mut self, now: Instant, peer: PeerId, reply: Reply, reason: Reason) -> Fault {
+        if let Reply::Failure(Failure { is_retryable, report }) = reply {
+            let finding = Finding { child: Some(self.get_peer_name(peer).clone()), reason: None };
+            return Fault { finding, report: Some(report), is_retryable };
+        }
         self.quarantine_replica(now, peer, reason);
         self.create_quarantine_fault(now, peer, reason)
     }

@@ -54,14 +54,15 @@ impl Group {
         nonce: nestsig_musig::Result<GroupNonce>,
     ) {
         let PendingAggregate { ticket, children } = pending;
+        let is_reserved = matches!(&ticket, NonceTicket::Commit(request) if request.is_reserved());
         match nonce {
-            // A notice that was sent while the job ran would not cover this aggregate.
-            Ok(_)
-                if matches!(ticket, NonceTicket::Refill(_))
-                    && self.fanout.is_any_withdrawn(&children) =>
-            {
+            // A notice that was sent since the nonces were taken would not cover this aggregate.
+            Ok(_) if !is_reserved && self.fanout.is_any_withdrawn(&children) => {
                 self.fanout.return_nonces(now, children);
-                self.parents.cancel_ticket(ticket);
+                match ticket {
+                    NonceTicket::Commit(request) => self.start_commit(now, request),
+                    NonceTicket::Refill(_) => self.parents.cancel_ticket(ticket),
+                }
             }
             Ok(nonce) => {
                 let contribution = nonce.contribution();

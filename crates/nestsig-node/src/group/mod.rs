@@ -82,18 +82,20 @@ impl Group {
         Ok(())
     }
 
+    fn start_commit(&mut self, now: Instant, request: Request) {
+        let (header, is_reserved) = (create_round_header(&request), request.is_reserved());
+        self.fanout.start_commit(now, header, &self.child_ids, is_reserved, Round::Commit(request));
+    }
+
+    fn handle_parent_items(&mut self, now: Instant) {
+        while let Some(item) = self.parents.pop_item() {
+            self.handle_parent_item(now, item);
+        }
+    }
+
     fn handle_parent_item(&mut self, now: Instant, item: ParentItem<Box<Aggregate>>) {
         match item {
-            ParentItem::Commit(request) => {
-                let (header, is_reserved) = (create_round_header(&request), request.is_reserved());
-                self.fanout.start_commit(
-                    now,
-                    header,
-                    &self.child_ids,
-                    is_reserved,
-                    Round::Commit(request),
-                );
-            }
+            ParentItem::Commit(request) => self.start_commit(now, request),
             ParentItem::Sign { request, context, nonce } => {
                 self.start_signing(now, request, context, *nonce)
             }
@@ -125,7 +127,14 @@ impl Group {
             (Round::Query(query), Outcome::Queried(state)) => {
                 self.parents.send_nonce_state(now, query, state)
             }
-            (Round::Commit(request), Outcome::Failed(fault)) => self.send_fault(request, fault),
+            (Round::Commit(request), Outcome::Failed(fault)) => {
+                // Unlike a timeout, an exceeded quota is not retryable.
+                if !request.is_reserved() && !fault.is_retryable {
+                    self.parents.evict_largest_pool(&request);
+                    self.handle_parent_items(now);
+                }
+                self.send_fault(request, fault);
+            }
             (Round::Sign(round), Outcome::Failed(fault)) => self.send_fault(round.request, fault),
             (_, outcome) => {
                 unreachable!("a round cannot end with the outcome of another kind: {outcome:?}")
@@ -154,13 +163,11 @@ impl StateMachine for Group {
 
     fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
         self.advanced_at = Some(now);
+        self.handle_parent_items(now);
         self.fanout.update_state(now, actions);
         // The notice precedes the failures, so that a retry does not draw another affected nonce.
         if let Some(withdrawal) = self.fanout.take_withdrawal() {
             self.parents.send_notice(now, withdrawal.kind, withdrawal.has_new_epoch);
-        }
-        while let Some(item) = self.parents.pop_item() {
-            self.handle_parent_item(now, item);
         }
         while let Some((round, outcome)) = self.fanout.pop_finished_round() {
             self.handle_finished_round(now, round, outcome);

@@ -4,6 +4,7 @@
 //! of the two is the same by construction.
 
 mod admission;
+mod eviction;
 mod failures;
 mod link;
 mod nonces;
