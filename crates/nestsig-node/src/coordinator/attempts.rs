@@ -20,7 +20,10 @@ use crate::machine::{Action, Metric, PeerId, start_batch_jobs};
 use crate::wire::SigningContext;
 
 /// Hedges and retries together.
-const MAX_ATTEMPTS: usize = 16;
+const MAX_ATTEMPTS: usize = 32;
+/// Later attempts run one at a time. One lost nonce fails every attempt in flight, so hedges would
+/// otherwise use up the attempts that the retries need.
+const MAX_HEDGED_ATTEMPTS: usize = 16;
 /// With less time than this, the deepest level could not blame a silent child.
 pub(super) const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(50);
 
@@ -87,6 +90,10 @@ impl Coordinator {
         let is_late = now + MIN_ATTEMPT_TIMEOUT > session.request.context.round_deadline;
         if session.started_attempt_count >= MAX_ATTEMPTS || is_late && !is_first {
             return self.stop_attempts(now, index);
+        }
+        if session.started_attempt_count >= MAX_HEDGED_ATTEMPTS && session.active_attempt_count > 0
+        {
+            return;
         }
         // A stale nonce may lead to the replica that stalled an earlier attempt.
         match self.fanout.take_nonces(now, &session.request.tree.child_ids, is_first) {

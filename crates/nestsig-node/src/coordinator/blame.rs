@@ -99,7 +99,7 @@ fn open_fault(
         Some(report) => open_report(audit_key, attempt_id, report),
         None => (Vec::new(), fault.finding.reason),
     };
-    Some(Culprit {
+    (reason != Some(Reason::DeadlineTooShort)).then(|| Culprit {
         path: std::iter::once(child.to_string()).chain(lower_path).collect(),
         reason: reason.map_or(UNDISCLOSED, Reason::as_str).into(),
     })

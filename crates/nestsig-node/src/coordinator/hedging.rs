@@ -8,6 +8,9 @@ use crate::timers::Timers;
 
 /// With 26% of attempts stalling, eight leave 2 sessions in 100,000 waiting.
 const MAX_ACTIVE_ATTEMPTS: usize = 8;
+/// The interval between hedges beyond those. All earlier ones may have reached a stalled replica
+/// before its parent withdrew it.
+const LATE_HEDGE_INTERVAL: Duration = Duration::from_millis(200);
 /// The hedges that each session adds to the budget.
 const BUDGET_PER_SESSION: f64 = 0.6;
 const MAX_BUDGET: f64 = 1024.0;
@@ -51,7 +54,10 @@ impl Hedging {
         session: &mut Session,
         median_latency: Duration,
     ) {
-        let threshold = median_latency * 2 + Duration::from_millis(2);
+        let mut threshold = median_latency * 2 + Duration::from_millis(2);
+        if session.active_attempt_count + 1 >= MAX_ACTIVE_ATTEMPTS {
+            threshold = threshold.max(LATE_HEDGE_INTERVAL);
+        }
         self.set_timer(session, (self.policy != HedgingPolicy::Off).then_some(now + threshold));
     }
 
@@ -91,7 +97,7 @@ impl Coordinator {
                 HedgingPolicy::Doubling if is_allowed => active_count + 1,
                 _ => 0,
             };
-            for _ in 0..count.min(MAX_ACTIVE_ATTEMPTS.saturating_sub(active_count)) {
+            for _ in 0..count.min(MAX_ACTIVE_ATTEMPTS.saturating_sub(active_count).max(1)) {
                 self.hedging.budget -= 1.0;
                 self.start_attempt(now, index);
             }

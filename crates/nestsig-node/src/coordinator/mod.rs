@@ -12,6 +12,7 @@ mod intake;
 mod pending_calls;
 pub mod records;
 mod reservations;
+mod reserved_sessions;
 mod results;
 mod sessions;
 mod starvation;
@@ -198,6 +199,7 @@ impl StateMachine for Coordinator {
             || now >= *self.started_at.get_or_insert(now) + STARTUP_GRACE_PERIOD
             || self.fanout.is_supplied(now, self.trees.get_child_ids());
 
+        self.apply_delayed_updates(now);
         // Rounds expire before their sessions, and sessions before their calls, so that each
         // outer timeout already knows the culprits.
         self.fanout.update_state(now, actions);
@@ -205,7 +207,6 @@ impl StateMachine for Coordinator {
         self.expire_sessions(now);
         self.calls.expire_calls(now);
 
-        self.apply_delayed_updates(now);
         self.release_batch(now, actions);
         self.resume_starved_sessions(now);
         self.start_hedges(now);

@@ -31,13 +31,17 @@ impl CallContext {
     /// Fails if the store left too little time to ask the tree. Recording a failure instead would
     /// burn the ID without a culprit.
     pub(super) fn check_remaining_time(&self, now: Instant) -> Result<(), CallError> {
-        if now + MIN_BLAME_TIMEOUT <= self.round_deadline {
-            return Ok(());
-        }
-        let message =
-            "the record store answered too late to start signing; repeat the call with the same ID";
-        Err(CallError::new(ErrorCode::OutcomeUnknown, message))
+        (now + MIN_BLAME_TIMEOUT <= self.round_deadline)
+            .then_some(())
+            .ok_or_else(create_lateness_error)
     }
+}
+
+/// Ends a call that had too little time left to attribute a failure. Nothing is recorded.
+pub(super) fn create_lateness_error() -> CallError {
+    let message =
+        "too little of timeout_ms was left for the signers; repeat the call with the same ID";
+    CallError::new(ErrorCode::OutcomeUnknown, message)
 }
 
 struct PendingCall {

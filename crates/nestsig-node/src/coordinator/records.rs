@@ -71,6 +71,13 @@ pub enum SessionOutcome {
     Erased,
 }
 
+impl SessionOutcome {
+    /// Returns whether it holds a signature or a partial signature.
+    pub fn has_result(&self) -> bool {
+        matches!(self, Self::Signed(_) | Self::PartiallySigned(_))
+    }
+}
+
 /// The result of a counterparty session.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PartialOutcome {

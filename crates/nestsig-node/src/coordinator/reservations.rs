@@ -1,4 +1,4 @@
-//! Nonces reserved for a counterparty: creation, queries, release and consumption.
+//! Nonces reserved for a counterparty: creation, queries and release.
 //!
 //! A reservation and its use are two write-once records, so any coordinator can continue after a
 //! failover. The signers, not these records, are what prevents a second signature.
@@ -9,17 +9,15 @@ use std::time::{Duration, Instant};
 use nestsig_musig::{PublicKey, PublicNonce, compute_funding_nonces};
 
 use super::admission::Permit;
-use super::attempts::{Attempt, MIN_ATTEMPT_TIMEOUT};
+use super::attempts::MIN_ATTEMPT_TIMEOUT;
 use super::blame::Blame;
 use super::call::{Answer, CallError, Caller, ErrorCode, Reservation, ReservationState};
-use super::intake::require_valid;
-use super::pending_calls::{CallContext, CallId};
-use super::records::{ConsumptionRecord, ReservationRecord, ReservedPart};
+use super::pending_calls::{CallContext, CallId, create_lateness_error};
+use super::records::{ConsumptionRecord, ReservationRecord, ReservedPart, SessionRecord};
 use super::results::{StepResult, check_owner, create_failure, create_step};
-use super::sessions::SessionRequest;
 use super::trees::Tree;
 use super::{Coordinator, Round};
-use crate::fanout::{ChildNonce, Fault, collect_contributions};
+use crate::fanout::{ChildId, ChildNonce, Fault, collect_contributions};
 use crate::machine::{Action, start_batch_jobs};
 use crate::report::Reason;
 use crate::wire::{AttemptId, NonceState};
@@ -100,11 +98,12 @@ impl Coordinator {
         self.find_culprits(
             Blame::from_fault(reserving.attempt_id, fault),
             move |coordinator, _, culprits| {
-                let error = create_failure(
-                    ErrorCode::Failed,
-                    "no nonce was reserved, and the ID may be repeated",
-                    culprits,
-                );
+                let summary = "no nonce was reserved, and the ID may be repeated";
+                let error = if culprits.is_empty() {
+                    create_lateness_error()
+                } else {
+                    create_failure(ErrorCode::Failed, summary, culprits)
+                };
                 coordinator.calls.answer_call(reserving.context.id, Err(error));
             },
         );
@@ -133,7 +132,10 @@ impl Coordinator {
             context,
             nonce_id,
             move |coordinator, now, nonce_id, tree, record| {
-                let nonces = coordinator.restore_nonces(&tree, &record);
+                let nonces = coordinator
+                    .restore_nonces(&tree, &record)
+                    .ok()
+                    .filter(|_| tree.key_bytes == record.tree_key);
                 let querying = Querying { call_id, permit, nonce_id, tree, record };
                 match nonces {
                     Some(nonces) => coordinator.fanout.start_query(
@@ -177,9 +179,7 @@ impl Coordinator {
             check_owner(&caller, &record.owner, &nonce_id)?;
             let release = ConsumptionRecord { session_id: None, attempt_id: record.attempt_id };
             let step = create_step(call_id, move |coordinator, now, stored: ConsumptionRecord| {
-                if stored.session_id.is_none() {
-                    coordinator.fanout.cancel_reservation(now, &tree.child_ids, record.attempt_id);
-                }
+                coordinator.cancel_consumed_nonce(now, tree, record.attempt_id, &stored);
                 Ok(Some(describe_consumption(&record, stored)))
             });
             coordinator.store.insert_record(&nonce_id, &release, step);
@@ -187,80 +187,27 @@ impl Coordinator {
         });
     }
 
-    /// Starts the only attempt of a session that names the reservation `nonce_id`.
-    pub(super) fn start_reserved_attempt(
+    /// Cancels a nonce that was released, or whose session is recorded. The coordinator that ran
+    /// the session may have stopped before its own cancellation reached the signers.
+    fn cancel_consumed_nonce(
         &mut self,
-        request: Arc<SessionRequest>,
-        nonce_id: String,
+        now: Instant,
+        tree: Arc<Tree>,
+        attempt_id: AttemptId,
+        consumption: &ConsumptionRecord,
     ) {
-        self.store.get_record(
-            &nonce_id.clone(),
-            true,
-            move |coordinator, now, stored| match stored
-                .and_then(|stored| coordinator.select_reserved_nonces(&request, &nonce_id, stored))
-            {
-                Ok(nonces) => coordinator.queue_attempt(request.index, nonces),
-                Err(error) => coordinator.abandon_session(now, request.index, error),
-            },
-        );
-    }
-
-    /// Sends `attempt` once the store has assigned the reservation to its session.
-    pub(super) fn consume_reservation(
-        &mut self,
-        nonce_id: String,
-        attempt: Box<Attempt>,
-        nonces: Vec<ChildNonce>,
-    ) {
-        let request = attempt.request.clone();
-        let claim = ConsumptionRecord {
-            session_id: Some(request.call.session_id.as_str().into()),
-            attempt_id: attempt.header.attempt_id,
+        let Some(session_id) = &consumption.session_id else {
+            return self.fanout.cancel_reservation(now, &tree.child_ids, attempt_id);
         };
-        self.store.insert_record(
-            &nonce_id.clone(),
-            &claim.clone(),
+        self.store.get_record::<SessionRecord>(
+            session_id,
+            true,
             move |coordinator, now, stored| {
-                let checked = stored.and_then(|stored: ConsumptionRecord| {
-                    if stored.session_id != claim.session_id {
-                        let usage = stored
-                            .session_id
-                            .map_or("released".into(), |id| format!("consumed by session {id:?}"));
-                        return Err(CallError::new(
-                            ErrorCode::Conflict,
-                            format!("nonce {nonce_id:?} was {usage}"),
-                        ));
-                    }
-                    request
-                        .context
-                        .check_remaining_time(now + MIN_ATTEMPT_TIMEOUT)
-                        .map(|()| stored != claim)
-                });
-                match checked {
-                    Ok(has_earlier_run) => {
-                        if has_earlier_run {
-                            coordinator.postpone_failure(&request);
-                        }
-                        coordinator.send_attempt(now, attempt, nonces);
-                    }
-                    Err(error) => coordinator.abandon_session(now, request.index, error),
+                if let Ok(Some(_)) = stored {
+                    coordinator.fanout.cancel_reservation(now, &tree.child_ids, attempt_id);
                 }
             },
         );
-    }
-
-    /// Counts another coordinator's run of this session as an attempt until the deadline, so that
-    /// its signature reaches the store before our failure to find the nonce does.
-    fn postpone_failure(&mut self, request: &SessionRequest) {
-        let index = request.index;
-        let Some(session) = self.sessions.get_undecided(index) else { return };
-        session.active_attempt_count += 1;
-        self.schedule_update(request.context.round_deadline, move |coordinator, now| {
-            if let Some(session) = coordinator.sessions.get_undecided(index) {
-                session.active_attempt_count -= 1;
-                coordinator.stop_attempts(now, index);
-            }
-        });
     }
 
     fn start_commit(&mut self, now: Instant, mut reserving: Reserving) {
@@ -371,7 +318,7 @@ impl Coordinator {
         self.store.get_record(&key, true, step);
     }
 
-    fn authorize_reservation(
+    pub(super) fn authorize_reservation(
         &self,
         caller: &Caller,
         nonce_id: &str,
@@ -383,48 +330,22 @@ impl Coordinator {
         Ok((self.trees.find_tree(caller, &record.tree)?, record))
     }
 
-    fn select_reserved_nonces(
-        &mut self,
-        request: &SessionRequest,
-        nonce_id: &str,
-        stored: Option<ReservationRecord>,
-    ) -> Result<Vec<ChildNonce>, CallError> {
-        let (tree, record) =
-            self.authorize_reservation(&request.context.caller, nonce_id, stored)?;
-        check_owner(&request.context.caller, &record.owner, nonce_id)?;
-        require_valid(
-            tree.key_bytes == request.tree.key_bytes
-                && request.call.selector.channel == Some(record.channel),
-            || {
-                format!(
-                    "nonce {nonce_id:?} is reserved for channel {} of tree {:?}",
-                    record.channel, record.tree
-                )
-            },
-        )?;
-        if let Some(session) = self.sessions.get_undecided(request.index) {
-            session.reservation_attempt_id = Some(record.attempt_id);
-        }
-        self.restore_nonces(&request.tree, &record).ok_or_else(|| {
-            CallError::new(
-                ErrorCode::NonceLost,
-                format!("nonce {nonce_id:?} is lost: its tree or a replica was reconfigured"),
-            )
-        })
-    }
-
-    fn restore_nonces(&self, tree: &Tree, record: &ReservationRecord) -> Option<Vec<ChildNonce>> {
-        if tree.key_bytes != record.tree_key {
-            return None;
-        }
+    /// Returns the nonces of `record`, or the child whose issuing replica is no longer configured.
+    pub(super) fn restore_nonces(
+        &self,
+        tree: &Tree,
+        record: &ReservationRecord,
+    ) -> Result<Vec<ChildNonce>, ChildId> {
         (tree.child_ids.iter().zip(&record.parts))
             .map(|(child_id, part)| {
-                self.fanout.restore_reserved_nonce(
-                    *child_id,
-                    part.replica_index as usize,
-                    part.nonce_id,
-                    part.contribution,
-                )
+                self.fanout
+                    .restore_reserved_nonce(
+                        *child_id,
+                        part.replica_index as usize,
+                        part.nonce_id,
+                        part.contribution,
+                    )
+                    .ok_or(*child_id)
             })
             .collect()
     }

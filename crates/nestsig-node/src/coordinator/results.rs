@@ -58,6 +58,19 @@ impl Coordinator {
         self.store.insert_record(session_id, &CompletionRecord(Some(signature)), answer);
     }
 
+    /// Answers `waiter` from a linearizable read of a record that is known to exist.
+    pub(super) fn reload_for_waiter(&mut self, waiter: Waiter, session_id: String) {
+        let key = session_id.clone();
+        let step = create_step(waiter.call_id, move |coordinator, _, stored| {
+            match stored {
+                Some(record) => coordinator.answer_waiter(waiter, &session_id, &record),
+                None => coordinator.calls.answer_unknown(waiter.call_id),
+            }
+            Ok(None)
+        });
+        self.store.get_record(&key, true, step);
+    }
+
     pub(super) fn get_session(&mut self, context: CallContext, session_id: String) {
         let call_id = context.id;
         self.load_session(context, session_id, move |coordinator, session_id, record| {

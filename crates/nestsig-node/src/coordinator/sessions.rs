@@ -14,7 +14,7 @@ use super::admission::Permit;
 use super::blame::Blame;
 use super::call::{CallError, SignCall};
 use super::intake::require_valid;
-use super::pending_calls::{CallContext, CallId};
+use super::pending_calls::{CallContext, CallId, create_lateness_error};
 use super::records::{SessionOutcome, SessionRecord};
 use super::trees::Tree;
 use crate::hash::hash_parts;
@@ -147,7 +147,7 @@ impl Coordinator {
             &call.session_id,
             is_linearizable,
             move |coordinator, now, stored| match stored.transpose() {
-                Some(stored) => coordinator.close_session(index, stored),
+                Some(stored) => coordinator.close_session(index, stored, is_linearizable),
                 None => coordinator.begin_signing(now, index),
             },
         );
@@ -197,6 +197,10 @@ impl Coordinator {
         }
         self.decide_session(now, index);
         self.find_culprits(blame, move |coordinator, _, culprits| {
+            // A recorded failure is final, so it must name the responsible subtree.
+            if culprits.is_empty() {
+                return coordinator.close_session(index, Err(create_lateness_error()), true);
+            }
             let outcome = if is_nonce_lost {
                 SessionOutcome::NonceLost(culprits)
             } else {
@@ -225,7 +229,7 @@ impl Coordinator {
     pub(super) fn abandon_session(&mut self, now: Instant, index: SessionIndex, error: CallError) {
         if self.sessions.get_undecided(index).is_some() {
             self.decide_session(now, index);
-            self.close_session(index, Err(error));
+            self.close_session(index, Err(error), true);
         }
     }
 
@@ -234,7 +238,7 @@ impl Coordinator {
         session.phase = Phase::Signing;
         let request = session.request.clone();
         if let Err(error) = check_start(now, &request) {
-            self.close_session(index, Err(error));
+            self.close_session(index, Err(error), true);
         } else if let Some(nonce_id) = request.call.nonce_id.clone() {
             self.start_reserved_attempt(request, nonce_id);
         } else {
@@ -285,21 +289,32 @@ impl Coordinator {
                 {
                     coordinator.admission.recording.record_completion(now, permit);
                 }
-                coordinator.close_session(index, stored);
+                coordinator.close_session(index, stored, true);
             },
         );
     }
 
-    /// Answers every waiting call from what the store holds.
-    fn close_session(&mut self, index: SessionIndex, stored: Result<SessionRecord, CallError>) {
+    /// Answers every waiting call from what the store holds. `is_linearizable` tells whether
+    /// `stored` reflects every write that preceded the session's first call.
+    pub(super) fn close_session(
+        &mut self,
+        index: SessionIndex,
+        stored: Result<SessionRecord, CallError>,
+        is_linearizable: bool,
+    ) {
         let Some(Session { request, waiters, .. }) = self.sessions.by_index.remove(&index) else {
             return;
         };
         self.sessions.by_id.remove(&request.call.session_id);
         for waiter in waiters {
+            let is_first = waiter.call_id == request.context.id;
             match &stored {
+                // The result may have been erased before this call started.
+                Ok(record) if record.outcome.has_result() && !(is_first && is_linearizable) => {
+                    self.reload_for_waiter(waiter, request.call.session_id.clone())
+                }
                 Ok(record) => self.answer_waiter(waiter, &request.call.session_id, record),
-                Err(error) if waiter.call_id == request.context.id => {
+                Err(error) if is_first => {
                     self.calls.answer_call(waiter.call_id, Err(error.clone()))
                 }
                 // The error may concern only the first call's parameters.

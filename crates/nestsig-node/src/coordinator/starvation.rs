@@ -196,6 +196,11 @@ impl Coordinator {
             return;
         };
 
+        // A full quota of pooled nonces frees up as the attempts in flight finish.
+        if culprit.reason == Reason::QuotaExceeded.as_str() {
+            return;
+        }
+
         // A quarantine concerns every tree. Any other refusal may concern only the probed one.
         let is_quarantine = [Reason::InvalidPartialSignature, Reason::InvalidNonce]
             .map(Reason::as_str)

@@ -1,0 +1,163 @@
+//! Sessions that consume a reserved nonce, which allows one attempt.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::Coordinator;
+use super::attempts::{Attempt, MIN_ATTEMPT_TIMEOUT};
+use super::blame::Blame;
+use super::call::{CallError, ErrorCode};
+use super::intake::require_valid;
+use super::records::{ConsumptionRecord, ReservationRecord};
+use super::results::check_owner;
+use super::sessions::SessionRequest;
+use crate::fanout::{ChildNonce, Fault};
+use crate::report::Reason;
+
+/// How long a repeat waits for the run that consumed its nonce, at most.
+const MAX_EARLIER_RUN_DELAY: Duration = Duration::from_millis(250);
+
+impl Coordinator {
+    /// Starts the only attempt of a session that names the reservation `nonce_id`.
+    pub(super) fn start_reserved_attempt(
+        &mut self,
+        request: Arc<SessionRequest>,
+        nonce_id: String,
+    ) {
+        self.store.get_record(
+            &nonce_id.clone(),
+            true,
+            move |coordinator, now, stored| match stored
+                .and_then(|stored| coordinator.check_reservation(&request, &nonce_id, stored))
+            {
+                Ok(record) => coordinator.queue_reserved_attempt(now, &request, &record),
+                Err(error) => coordinator.abandon_session(now, request.index, error),
+            },
+        );
+    }
+
+    fn queue_reserved_attempt(
+        &mut self,
+        now: Instant,
+        request: &SessionRequest,
+        record: &ReservationRecord,
+    ) {
+        let nonces = self.restore_nonces(&request.tree, record);
+        let Some(session) = self.sessions.get_undecided(request.index) else { return };
+        match nonces {
+            Ok(nonces) => {
+                session.reservation_attempt_id = Some(record.attempt_id);
+                self.queue_attempt(request.index, nonces);
+            }
+            Err(child_id) => {
+                let fault =
+                    Fault::new(Some(self.fanout.get_child_name(child_id)), Reason::NonceLost, true);
+                session.blame = Blame::from_fault(record.attempt_id, fault);
+                self.stop_attempts(now, request.index);
+            }
+        }
+    }
+
+    /// Sends `attempt` once the store has assigned the reservation to its session.
+    pub(super) fn consume_reservation(
+        &mut self,
+        nonce_id: String,
+        attempt: Box<Attempt>,
+        nonces: Vec<ChildNonce>,
+    ) {
+        let request = attempt.request.clone();
+        let claim = ConsumptionRecord {
+            session_id: Some(request.call.session_id.as_str().into()),
+            attempt_id: attempt.header.attempt_id,
+        };
+        self.store.insert_record(
+            &nonce_id.clone(),
+            &claim.clone(),
+            move |coordinator, now, stored| {
+                let checked = stored.and_then(|stored: ConsumptionRecord| {
+                    if stored.session_id != claim.session_id {
+                        let usage = stored
+                            .session_id
+                            .map_or("released".into(), |id| format!("consumed by session {id:?}"));
+                        return Err(CallError::new(
+                            ErrorCode::Conflict,
+                            format!("nonce {nonce_id:?} was {usage}"),
+                        ));
+                    }
+                    request
+                        .context
+                        .check_remaining_time(now + MIN_ATTEMPT_TIMEOUT)
+                        .map(|()| stored != claim)
+                });
+                match checked {
+                    Ok(true) => coordinator.resume_earlier_run(now, attempt, nonces),
+                    Ok(false) => coordinator.send_attempt(now, attempt, nonces),
+                    Err(error) => coordinator.abandon_session(now, request.index, error),
+                }
+            },
+        );
+    }
+
+    /// Sends `attempt` unless the run that consumed the nonce records the session soon. That run may
+    /// be live on another coordinator, and two runs that race for the nonce's parts both fail.
+    fn resume_earlier_run(&mut self, now: Instant, attempt: Box<Attempt>, nonces: Vec<ChildNonce>) {
+        let delay = ((attempt.header.deadline - now) / 4).min(MAX_EARLIER_RUN_DELAY);
+        self.schedule_update(now + delay, move |coordinator, _| {
+            let request = attempt.request.clone();
+            coordinator.store.get_record(
+                &request.call.session_id,
+                true,
+                |coordinator, now, stored| {
+                    let request = &attempt.request;
+                    match (stored.transpose(), request.context.check_remaining_time(now)) {
+                        (Some(stored), _) => coordinator.close_session(request.index, stored, true),
+                        (None, Err(error)) => {
+                            coordinator.abandon_session(now, request.index, error)
+                        }
+                        (None, Ok(())) => {
+                            coordinator.postpone_failure(request);
+                            coordinator.send_attempt(now, attempt, nonces);
+                        }
+                    }
+                },
+            );
+        });
+    }
+
+    /// Counts another coordinator's run of this session as an attempt until the deadline, so that
+    /// its signature reaches the store before our failure to find the nonce does.
+    fn postpone_failure(&mut self, request: &SessionRequest) {
+        let index = request.index;
+        let Some(session) = self.sessions.get_undecided(index) else { return };
+        session.active_attempt_count += 1;
+        self.schedule_update(request.context.round_deadline, move |coordinator, now| {
+            if let Some(session) = coordinator.sessions.get_undecided(index) {
+                session.active_attempt_count -= 1;
+                coordinator.stop_attempts(now, index);
+            }
+        });
+    }
+
+    fn check_reservation(
+        &self,
+        request: &SessionRequest,
+        nonce_id: &str,
+        stored: Option<ReservationRecord>,
+    ) -> Result<ReservationRecord, CallError> {
+        let (_, record) = self.authorize_reservation(&request.context.caller, nonce_id, stored)?;
+        check_owner(&request.context.caller, &record.owner, nonce_id)?;
+        require_valid(
+            record.tree_key == request.tree.key_bytes
+                && request.call.selector.channel == Some(record.channel),
+            || {
+                format!(
+                    "nonce {nonce_id:?} is reserved for channel {} of tree {:?} with the key {}",
+                    record.channel,
+                    record.tree,
+                    hex::encode(record.tree_key)
+                )
+            },
+        )?;
+        Ok(record)
+    }
+}
