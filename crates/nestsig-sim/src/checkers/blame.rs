@@ -1,0 +1,85 @@
+//! Promise 4: a call ends by its deadline, and a failure names the responsible subtree.
+
+use std::ops::Range;
+
+use nestsig_node::coordinator::call::{CallError, Culprit, ErrorCode};
+
+use crate::{COORDINATOR, CallIndex, Simulation};
+
+impl Simulation {
+    pub(super) fn check_deadline(&self, index: CallIndex) {
+        let entry = &self.calls[index];
+        // A coordinator wakes up once to accept the call and once to expire it, unless it is paused.
+        let started_at = entry.submitted_at.max(self.processes[entry.coordinator].resumed_at);
+        let (latency, limit) = (self.now - started_at, entry.timeout + 2 * self.timing.wakeup);
+        assert!(
+            latency <= limit,
+            "promise 4: call {index} was answered after {latency:?}, expected at most {limit:?}"
+        );
+    }
+
+    /// Checks what must hold under any combination of faults.
+    pub(super) fn check_culprits(&self, index: CallIndex, error: &CallError) {
+        let (Some(tree), ErrorCode::Failed | ErrorCode::NonceLost) =
+            (self.calls[index].get_tree(), error.code)
+        else {
+            return;
+        };
+        assert!(
+            !error.culprits.is_empty(),
+            "promise 4: call {index} failed without a culprit: {error}"
+        );
+        for Culprit { path, reason } in &error.culprits {
+            assert!(
+                self.cluster.paths[tree].values().any(|known| known == path),
+                "promise 4: call {index} blames {path:?}, which is not a path of tree {tree}"
+            );
+            let mut nodes = path.iter().map(String::as_str).chain([COORDINATOR]);
+            assert!(
+                !reason.starts_with("invalid_")
+                    || nodes.any(|node| self.checkers.dishonest_nodes.contains(node)),
+                "promise 4: call {index} blames the honest path {path:?} for {reason}"
+            );
+        }
+    }
+
+    /// Waits for the calls `indexes`, which must all succeed.
+    pub fn check_success(&mut self, indexes: Range<CallIndex>) {
+        for (entry, index) in self.wait_for_calls(indexes.clone()).into_iter().zip(indexes) {
+            assert!(
+                matches!(entry.result, Some(Ok(_))),
+                "availability: call {index} returned {:?}, expected success",
+                entry.result
+            );
+        }
+    }
+
+    /// Waits for the calls `indexes`, during which only `node` is faulty. Those on trees without it
+    /// must succeed. The others must blame exactly `node` for `reason`, or succeed if `may_succeed`.
+    pub(crate) fn check_exact_culprit(
+        &mut self,
+        indexes: Range<CallIndex>,
+        node: &str,
+        reason: &str,
+        may_succeed: bool,
+    ) {
+        for (entry, index) in self.wait_for_calls(indexes.clone()).into_iter().zip(indexes) {
+            let Some(path) = entry.get_tree().and_then(|tree| self.cluster.paths[tree].get(node))
+            else {
+                self.check_success(index..index + 1);
+                continue;
+            };
+            let expected = [Culprit { path: path.clone(), reason: reason.into() }];
+            let is_expected = match &entry.result {
+                Some(Ok(_)) => may_succeed,
+                Some(Err(error)) => error.code == ErrorCode::Failed && error.culprits == expected,
+                None => false,
+            };
+            assert!(
+                is_expected,
+                "promise 4: call {index} returned {:?}, expected the culprit {expected:?}",
+                entry.result
+            );
+        }
+    }
+}

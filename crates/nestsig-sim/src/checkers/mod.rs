@@ -1,0 +1,50 @@
+//! One checker per promise, and the checks on memory and scheduling. The message of a violation
+//! starts with the name of its checker.
+
+mod blame;
+mod durability;
+mod nonces;
+mod resources;
+mod signatures;
+mod uniformity;
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use nestsig_node::coordinator::call::{Answer, CallError};
+use nestsig_node::machine::LinkId;
+
+pub(crate) use self::nonces::IssuedNonces;
+use crate::cluster::Role;
+use crate::process::ProcessId;
+use crate::{CallIndex, Simulation};
+
+#[derive(Default)]
+pub(crate) struct Checkers {
+    /// The nodes that have deviated from the protocol at any time.
+    pub dishonest_nodes: BTreeSet<String>,
+    /// Whether a fault may have destroyed the only knowledge of an unrecorded reservation.
+    pub may_lose_cancellations: bool,
+    nonces: nonces::NonceHistory,
+    sessions: durability::SessionHistory,
+}
+
+impl Simulation {
+    /// Checks a frame that the signer or group `id` produced for a parent.
+    pub(crate) fn check_child_frame(&mut self, id: ProcessId, link: LinkId, frame: &Bytes) {
+        let process = &self.processes[id];
+        let may_forward_padding =
+            process.role == Role::Group && !self.checkers.dishonest_nodes.is_empty();
+        uniformity::check_record_sizes(&process.address, frame, may_forward_padding);
+        self.check_nonce_use(id, link, frame);
+    }
+
+    pub(crate) fn check_answer(&mut self, index: CallIndex, result: &Result<Answer, CallError>) {
+        self.check_deadline(index);
+        match result {
+            Ok(answer) => self.check_signatures(index, answer),
+            Err(error) => self.check_culprits(index, error),
+        }
+        self.check_durability(index, result);
+    }
+}

@@ -1,0 +1,95 @@
+//! Promise 2: no node releases two partial signatures under one nonce.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use nestsig_node::machine::{Event, LinkId};
+use nestsig_node::wire::{AttemptId, ChildRecord, NonceId, ParentRecord, decode_frame};
+
+use crate::Simulation;
+use crate::cluster::Role;
+use crate::driver::Input;
+use crate::process::ProcessId;
+
+type PublicNonce = [u8; 128];
+
+/// What the traffic of one process shows about its nonces. A rollback also rolls this back.
+#[derive(Default)]
+pub(crate) struct IssuedNonces {
+    unused: HashMap<NonceId, PublicNonce>,
+    /// `None` if a parent used the request ID for two nonces, so that a reply is ambiguous.
+    signing_requests: HashMap<(LinkId, u64), Option<NonceId>>,
+    /// The attempt of each request for a reserved nonce.
+    pub(super) reservation_attempts: Vec<AttemptId>,
+}
+
+impl IssuedNonces {
+    pub fn record_input(&mut self, input: &Input) {
+        let Input::Event(Event::InboundFrame { link, frame }) = input else { return };
+        for record in decode_frame(frame.clone()).flatten() {
+            match record {
+                ParentRecord::Sign(request) => {
+                    let entry = self.signing_requests.entry((*link, request.header.request_id));
+                    entry.or_insert(Some(request.nonce_id)).take_if(|id| *id != request.nonce_id);
+                }
+                ParentRecord::Commit { header, is_reserved: true } => {
+                    self.reservation_attempts.push(header.attempt_id)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn is_signing_request(&self, link: LinkId, request_id: u64) -> bool {
+        self.signing_requests.contains_key(&(link, request_id))
+    }
+}
+
+/// Every nonce of the run, over all processes.
+#[derive(Default)]
+pub(super) struct NonceHistory {
+    /// The `ancestor` of the signer that published each nonce.
+    publishers: HashMap<PublicNonce, ProcessId>,
+    released_signatures: HashMap<PublicNonce, [u8; 32]>,
+}
+
+impl Simulation {
+    pub(super) fn check_nonce_use(&mut self, id: ProcessId, link: LinkId, frame: &Bytes) {
+        let (process, history) = (&mut self.processes[id], &mut self.checkers.nonces);
+        let (address, issued) = (&process.address, &mut process.issued_nonces);
+        for record in decode_frame(frame.clone()).flatten() {
+            match record {
+                ChildRecord::Nonce { nonce_id, nonce, .. } => {
+                    issued.unused.insert(nonce_id, nonce);
+                    // Copies of one memory may publish equal nonces, and so may a group that
+                    // aggregates released nonces again.
+                    let publisher = *history.publishers.entry(nonce).or_insert(process.ancestor);
+                    assert!(
+                        publisher == process.ancestor || process.role == Role::Group,
+                        "promise 2: {address} published a nonce of process {publisher}, which was started separately"
+                    );
+                }
+                ChildRecord::PartialSignature { request_id, signature } => {
+                    let nonce = match issued.signing_requests.get(&(link, request_id)) {
+                        Some(Some(nonce_id)) => issued.unused.remove(nonce_id),
+                        Some(None) => continue,
+                        None => None,
+                    };
+                    let Some(nonce) = nonce else {
+                        panic!(
+                            "promise 2: {address} signed request {request_id}, which names no unused nonce"
+                        );
+                    };
+                    // A copy that is given the original's inputs repeats the original's bytes.
+                    let first = *history.released_signatures.entry(nonce).or_insert(signature);
+                    assert!(
+                        first == signature,
+                        "promise 2: {address} released a second partial signature under nonce {}",
+                        hex::encode(nonce)
+                    );
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! Promise 5: a parent sees the same record types and sizes from a group as from a signer.
+
+/// The encoded size of the child record types 1 to 6, stated independently of the encoder.
+const RECORD_SIZES: [usize; 6] = [50, 185, 41, 10, 922, 18];
+/// No field but a request ID has a structure, so a longer run of one byte is visible padding.
+const MAX_EQUAL_BYTES: usize = 16;
+
+/// With `may_forward_padding`, the sender may pass on a report that a dishonest child wrote.
+pub(super) fn check_record_sizes(address: &str, mut frame: &[u8], may_forward_padding: bool) {
+    while let Some(&record_type) = frame.first() {
+        let Some(&size) = RECORD_SIZES.get(usize::from(record_type).wrapping_sub(1)) else {
+            panic!("promise 5: {address} sent the unknown record type {record_type}");
+        };
+        let Some((record, remainder)) = frame.split_at_checked(size) else {
+            panic!(
+                "promise 5: {address} sent {} bytes of record type {record_type}, expected {size}",
+                frame.len()
+            );
+        };
+        assert!(
+            may_forward_padding || record.chunk_by(u8::eq).all(|run| run.len() <= MAX_EQUAL_BYTES),
+            "promise 5: {address} sent visible padding in record type {record_type}"
+        );
+        frame = remainder;
+    }
+}

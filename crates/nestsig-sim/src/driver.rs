@@ -1,0 +1,258 @@
+//! Presents the four state machines as one function from plain inputs to plain outputs.
+//!
+//! Jobs and store continuations stay here under serial numbers. An input is therefore a value that
+//! can be printed, recorded and replayed.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use nestsig_node::coordinator::call::{Answer, Call, CallError, Caller, Request};
+use nestsig_node::coordinator::{
+    Coordinator, CoordinatorConfig, StoreEffect, StoreOperation, StoreResult,
+};
+use nestsig_node::group::{Group, GroupConfig};
+use nestsig_node::machine::{Action, Event, Job, LinkId, Metric, PeerId, StateMachine, Update};
+use nestsig_node::signer::{Approval, ApprovalId, ApprovalRequest, Signer, SignerSettings};
+use nestsig_node::witness::Witness;
+
+use crate::calls::CallIndex;
+
+#[derive(Clone, Debug)]
+pub(crate) enum NodeConfig {
+    Signer(SignerSettings),
+    Witness,
+    Group(GroupConfig),
+    Coordinator(CoordinatorConfig),
+}
+
+/// A process's name for one of its links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Socket {
+    Inbound(LinkId),
+    Outbound(PeerId),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Input {
+    Event(Event),
+    FinishJob(u64),
+    Advance,
+    BeginShutdown,
+    Reconfigure(Box<NodeConfig>),
+    Approve(ApprovalId),
+    Submit(CallIndex, Box<Call>, Duration),
+    FinishStoreOperation(u64, StoreResult),
+    SetStoreReady(bool),
+}
+
+#[derive(Debug)]
+pub(crate) enum Output {
+    Connect(PeerId, Arc<str>),
+    Disconnect(PeerId),
+    Close(Socket, String),
+    Send(Socket, Bytes),
+    StartJob(u64),
+    RequestApproval(ApprovalId),
+    StartStoreOperation(u64, StoreOperation),
+    Answer(CallIndex, Box<Result<Answer, CallError>>),
+}
+
+pub(crate) trait Driver {
+    /// Only [`Input::Advance`] has outputs.
+    fn apply_input(&mut self, now: Instant, input: Input) -> Vec<Output>;
+    fn get_next_timeout(&self) -> Option<Instant>;
+    fn is_ready(&self) -> bool;
+    fn is_idle(&self) -> bool;
+    fn has_running_job(&self) -> bool;
+    fn collect_metrics(&self) -> Vec<Metric>;
+    /// Counts the references to the caller, which every session and reservation in memory holds.
+    fn count_call_references(&self) -> usize;
+}
+
+pub(crate) fn create_driver(config: NodeConfig, seed: [u8; 32]) -> Box<dyn Driver> {
+    match config {
+        NodeConfig::Signer(settings) => {
+            wrap_machine(Signer::new(settings, &seed).unwrap_or_else(|error| panic!("{error}")))
+        }
+        NodeConfig::Witness => wrap_machine(Witness::new(seed)),
+        NodeConfig::Group(config) => {
+            wrap_machine(Group::new(config, seed).expect("the config is valid"))
+        }
+        NodeConfig::Coordinator(config) => {
+            wrap_machine(Coordinator::new(config, seed).expect("the config is valid"))
+        }
+    }
+}
+
+fn wrap_machine<M: RoleAdapter>(machine: M) -> Box<dyn Driver> {
+    let (answer_sender, answers) = mpsc::channel();
+    Box::new(MachineDriver {
+        machine,
+        last_serial_number: 0,
+        jobs: BTreeMap::new(),
+        store_continuations: BTreeMap::new(),
+        caller: Arc::new(Caller { name: "client".into(), trees: None }),
+        answer_sender,
+        answers,
+    })
+}
+
+type StoreContinuation<M> = Box<dyn FnOnce(StoreResult) -> Update<M> + Send>;
+
+struct MachineDriver<M> {
+    machine: M,
+    last_serial_number: u64,
+    jobs: BTreeMap<u64, Job<M>>,
+    store_continuations: BTreeMap<u64, StoreContinuation<M>>,
+    caller: Arc<Caller>,
+    answer_sender: mpsc::Sender<Output>,
+    answers: mpsc::Receiver<Output>,
+}
+
+impl<M: RoleAdapter> MachineDriver<M> {
+    fn convert_action(&mut self, action: Action<M>) -> Output {
+        self.last_serial_number += 1;
+        match action {
+            Action::Connect { peer, address, .. } => Output::Connect(peer, address),
+            Action::Disconnect { peer } => Output::Disconnect(peer),
+            Action::ResetOutbound { peer, reason } => Output::Close(Socket::Outbound(peer), reason),
+            Action::CloseInbound { link, reason } => Output::Close(Socket::Inbound(link), reason),
+            Action::SendInbound { link, frame } => Output::Send(Socket::Inbound(link), frame),
+            Action::SendOutbound { peer, frame } => Output::Send(Socket::Outbound(peer), frame),
+            Action::RunJob(job) => {
+                self.jobs.insert(self.last_serial_number, job);
+                Output::StartJob(self.last_serial_number)
+            }
+            Action::Effect(effect) => M::convert_effect(self, effect),
+        }
+    }
+}
+
+impl<M: RoleAdapter> Driver for MachineDriver<M> {
+    fn apply_input(&mut self, now: Instant, input: Input) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        match input {
+            Input::Event(event) => self.machine.handle_event(now, event),
+            Input::FinishJob(serial_number) => {
+                let job = self.jobs.remove(&serial_number).expect("the job was started");
+                job()(&mut self.machine, now);
+            }
+            Input::BeginShutdown => self.machine.begin_shutdown(now),
+            Input::Advance => {
+                let mut actions = Vec::new();
+                self.machine.advance(now, &mut actions);
+                outputs.extend(actions.into_iter().map(|action| self.convert_action(action)));
+                outputs.extend(self.answers.try_iter());
+            }
+            input => M::apply_role_input(self, now, input),
+        }
+        outputs
+    }
+
+    fn get_next_timeout(&self) -> Option<Instant> {
+        self.machine.get_next_timeout()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.machine.is_ready()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.machine.is_idle()
+    }
+
+    fn has_running_job(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
+    fn collect_metrics(&self) -> Vec<Metric> {
+        let mut metrics = Vec::new();
+        self.machine.collect_metrics(&mut metrics);
+        metrics
+    }
+
+    fn count_call_references(&self) -> usize {
+        Arc::strong_count(&self.caller) - 1
+    }
+}
+
+/// The inputs and effects that are not part of [`StateMachine`].
+trait RoleAdapter: StateMachine {
+    fn apply_role_input(driver: &mut MachineDriver<Self>, now: Instant, input: Input);
+    fn convert_effect(driver: &mut MachineDriver<Self>, effect: Self::Effect) -> Output;
+}
+
+impl RoleAdapter for Signer {
+    fn apply_role_input(driver: &mut MachineDriver<Self>, _: Instant, input: Input) {
+        match input {
+            Input::Approve(id) => driver.machine.handle_approval(id, Approval::Approved),
+            Input::Reconfigure(config) if let NodeConfig::Signer(settings) = *config.clone() => {
+                driver.machine.reload(
+                    settings.enrollments,
+                    settings.policy,
+                    settings.limits.parent_count,
+                );
+            }
+            input => unreachable!("a signer does not accept {input:?}"),
+        }
+    }
+
+    fn convert_effect(_: &mut MachineDriver<Self>, request: ApprovalRequest) -> Output {
+        Output::RequestApproval(request.id)
+    }
+}
+
+impl RoleAdapter for Witness {
+    fn apply_role_input(_: &mut MachineDriver<Self>, _: Instant, input: Input) {
+        assert!(matches!(input, Input::Reconfigure(_)), "a witness does not accept {input:?}");
+    }
+
+    fn convert_effect(_: &mut MachineDriver<Self>, effect: Self::Effect) -> Output {
+        match effect {}
+    }
+}
+
+impl RoleAdapter for Group {
+    fn apply_role_input(driver: &mut MachineDriver<Self>, _: Instant, input: Input) {
+        match input {
+            Input::Reconfigure(config) if let NodeConfig::Group(config) = *config.clone() => {
+                driver.machine.reconfigure(config).expect("the config is valid");
+            }
+            input => unreachable!("a group does not accept {input:?}"),
+        }
+    }
+
+    fn convert_effect(_: &mut MachineDriver<Self>, effect: Self::Effect) -> Output {
+        match effect {}
+    }
+}
+
+impl RoleAdapter for Coordinator {
+    fn apply_role_input(driver: &mut MachineDriver<Self>, now: Instant, input: Input) {
+        match input {
+            Input::Submit(index, call, timeout) => {
+                let (sender, caller) = (driver.answer_sender.clone(), driver.caller.clone());
+                let respond = Box::new(move |result| {
+                    drop(sender.send(Output::Answer(index, Box::new(result))))
+                });
+                driver.machine.submit(now, Request { call: *call, caller, timeout, respond });
+            }
+            Input::FinishStoreOperation(serial_number, result) => {
+                let complete = driver.store_continuations.remove(&serial_number);
+                complete.expect("the operation was started")(result)(&mut driver.machine, now);
+            }
+            Input::SetStoreReady(is_ready) => driver.machine.set_store_ready(is_ready),
+            Input::Reconfigure(config) if let NodeConfig::Coordinator(config) = *config.clone() => {
+                driver.machine.reconfigure(config).expect("the config is valid");
+            }
+            input => unreachable!("a coordinator does not accept {input:?}"),
+        }
+    }
+
+    fn convert_effect(driver: &mut MachineDriver<Self>, effect: StoreEffect) -> Output {
+        driver.store_continuations.insert(driver.last_serial_number, effect.complete);
+        Output::StartStoreOperation(driver.last_serial_number, effect.operation)
+    }
+}

@@ -1,0 +1,28 @@
+//! A seeded simulator that runs the production state machines under faults in virtual time.
+//!
+//! [`Simulation`] replaces the runtime, the network and the record store, and checks every input and
+//! output of every process. A checker reports a violation by panicking. [`run_seed`] derives a
+//! cluster, a workload and a fault schedule from one number; scenario tests script their own.
+
+mod calls;
+mod checkers;
+mod cluster;
+mod driver;
+mod faults;
+mod network;
+mod planted_bugs;
+mod process;
+mod reference;
+mod seeded_run;
+mod simulation;
+mod store;
+mod trace;
+mod workload;
+
+pub use calls::{CallEntry, CallIndex};
+pub use cluster::{COORDINATOR, ClusterSpec, WITNESS};
+pub use faults::{Fault, FrameEdit, Misbehavior};
+pub use planted_bugs::PlantedBug;
+pub use seeded_run::{RunSummary, run_seed, run_seeds};
+pub use simulation::{Options, Simulation, Timing};
+pub use store::StoreFault;

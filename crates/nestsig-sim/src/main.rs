@@ -1,0 +1,35 @@
+//! Runs a range of simulator seeds.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+
+use clap::Parser;
+use nestsig_sim::{Options, run_seeds};
+
+/// Runs the nestsig state machines under seeded faults, and prints each seed that fails.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The number of seeds that run at once.
+    #[arg(long, default_value = "4")]
+    threads: NonZeroUsize,
+    /// Prints every fault, input and answer with its virtual time.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, count, threads, trace } = Arguments::parse();
+    let options = Options { is_traced: trace, planted_bug: None };
+    let (summary, failures) = run_seeds(seed..seed.saturating_add(count), threads.get(), options);
+    for (name, count) in &summary.counts {
+        println!("{count:>10} {name}");
+    }
+    println!("{} of {count} seeds failed", failures.len());
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

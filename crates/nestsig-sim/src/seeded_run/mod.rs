@@ -1,0 +1,87 @@
+//! One randomized run: single faults with exact expectations, overlapping faults, then recovery.
+
+mod generation;
+mod phases;
+
+use std::collections::BTreeMap;
+use std::hash::Hasher;
+use std::ops::Range;
+use std::sync::{Mutex, mpsc};
+use std::thread;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::{Options, Simulation};
+
+/// What happened in one or more runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RunSummary {
+    /// How often each kind of fault, answer and culprit occurred.
+    pub counts: BTreeMap<String, u64>,
+    /// A hash of every frame and the time at which it was sent.
+    pub traffic_hash: u64,
+}
+
+/// Runs the simulation that `seed` determines. An error names the seed and the violation.
+pub fn run_seed(seed: u64, options: Options) -> Result<RunSummary, String> {
+    // The panic message has the thread's name, so the seed is printed even if a panic aborts.
+    let builder = thread::Builder::new().name(format!("seed {seed}"));
+    let thread = builder.spawn(move || run_phases(seed, options)).expect("a thread can be started");
+    thread.join().map_err(|payload| {
+        let message = payload
+            .downcast_ref::<String>()
+            .map(String::as_str)
+            .or(payload.downcast_ref().copied());
+        format!("seed {seed}: {}", message.unwrap_or("panicked"))
+    })
+}
+
+/// Runs `seeds` on `thread_count` threads. Returns the sum of the passing runs, and the failures.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    thread_count: usize,
+    options: Options,
+) -> (RunSummary, Vec<String>) {
+    let (seeds, (sender, results)) = (Mutex::new(seeds), mpsc::channel());
+    thread::scope(|scope| {
+        for _ in 0..thread_count {
+            scope.spawn(|| {
+                std::iter::from_fn(|| seeds.lock().ok()?.next())
+                    .try_for_each(|seed| sender.send(run_seed(seed, options)))
+            });
+        }
+    });
+    let (mut total, mut failures) = (RunSummary::default(), Vec::new());
+    for result in results.try_iter() {
+        match result {
+            Ok(summary) => {
+                total.traffic_hash ^= summary.traffic_hash;
+                summary
+                    .counts
+                    .into_iter()
+                    .for_each(|(name, count)| *total.counts.entry(name).or_default() += count);
+            }
+            Err(failure) => failures.push(failure),
+        }
+    }
+    (total, failures)
+}
+
+fn run_phases(seed: u64, options: Options) -> RunSummary {
+    let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+    let mut simulation = Simulation::start(
+        generation::generate_spec(rng),
+        generation::generate_timing(rng),
+        seed,
+        options,
+    );
+    for _ in 0..2 {
+        simulation.run_single_fault();
+    }
+    simulation.run_overlapping_faults();
+    simulation.run_recovery();
+    let conflict_count = simulation.read_metric(crate::WITNESS, "witness_conflicts_total");
+    simulation.counts.insert("witness conflict".into(), conflict_count as u64);
+    RunSummary { traffic_hash: simulation.traffic_hasher.finish(), counts: simulation.counts }
+}

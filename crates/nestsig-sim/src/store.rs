@@ -1,0 +1,180 @@
+//! A model of the record store that behaves as badly as the `RecordStore` contract allows.
+//!
+//! With one coordinator it stands for the embedded store, and with several for the replicated one.
+//! Consensus itself is not modelled: `nestsig-raft` has its own seeded test.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nestsig_node::coordinator::records::{StoredRecord, decode_record, encode_key};
+use nestsig_node::coordinator::{StoreOperation, StoreResult};
+use rand::RngExt;
+
+use crate::driver::Input;
+use crate::process::ProcessId;
+use crate::{COORDINATOR, PlantedBug, Simulation};
+
+const MAX_ELECTION_DURATION: Duration = Duration::from_millis(800);
+const MAX_REPLICATION_LAG: Duration = Duration::from_millis(30);
+
+/// A fault of the record store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreFault {
+    /// Operations stall during an election. Those in flight are lost, or applied and then repeated.
+    LeaderChange,
+    /// Writes fail and have no effect.
+    FullDisk,
+    /// Writes fail, and some of their entries are durable nevertheless.
+    FailedSyncs,
+    /// Writes are durable, but report an error.
+    LostAcknowledgements,
+    /// Operations take up to 3 s.
+    SlowDisk,
+}
+
+impl StoreFault {
+    pub(crate) const ALL: [Self; 5] = [
+        Self::LeaderChange,
+        Self::FullDisk,
+        Self::FailedSyncs,
+        Self::LostAcknowledgements,
+        Self::SlowDisk,
+    ];
+}
+
+#[derive(Default)]
+pub(crate) struct StoreModel {
+    /// Each value that a key has held, with the time at which it became durable.
+    versions: BTreeMap<Bytes, Vec<(Duration, Bytes)>>,
+    fault: Option<StoreFault>,
+    term: u64,
+    election_ends_at: Duration,
+}
+
+impl StoreModel {
+    /// Returns the record of `id` that was durable at `time`.
+    pub fn read_record<R: StoredRecord>(&self, id: &str, time: Duration) -> Option<R> {
+        self.list_versions(id, time).pop()
+    }
+
+    /// Returns each record of `id` that became durable by `time`, oldest first.
+    pub fn list_versions<R: StoredRecord>(&self, id: &str, time: Duration) -> Vec<R> {
+        (self.versions.get(&encode_key::<R>(id)).into_iter().flatten())
+            .filter(|(durable_at, _)| *durable_at <= time)
+            .map(|(_, value)| {
+                decode_record(value.clone()).expect("the coordinator wrote a valid record")
+            })
+            .collect()
+    }
+
+    fn read_value(&self, key: &Bytes, time: Duration) -> Option<Bytes> {
+        let mut versions = self.versions.get(key)?.iter();
+        versions.rfind(|(durable_at, _)| *durable_at <= time).map(|(_, value)| value.clone())
+    }
+
+    fn apply_operation(
+        &mut self,
+        time: Duration,
+        operation: &StoreOperation,
+    ) -> Vec<Option<Bytes>> {
+        let (entries, requires_absence) = match operation {
+            StoreOperation::Get { keys, .. } => {
+                return keys.iter().map(|key| self.read_value(key, time)).collect();
+            }
+            StoreOperation::InsertIfAbsent { entries } => (entries, true),
+            StoreOperation::Erase { entries } => (entries, false),
+        };
+        let values = entries.iter().map(|(key, value)| {
+            if self.versions.contains_key(key) != requires_absence {
+                self.versions.entry(key.clone()).or_default().push((time, value.clone()));
+            }
+            self.read_value(key, time)
+        });
+        values.collect()
+    }
+}
+
+impl Simulation {
+    /// Replaces the store's fault. A leader change ends by itself.
+    pub fn set_store_fault(&mut self, fault: Option<StoreFault>) {
+        self.print_trace(|| format!("store fault {fault:?}"));
+        self.store.fault = fault;
+        if let Some(fault) = fault {
+            self.increment_count(format!("fault {fault:?}"));
+        }
+        if fault == Some(StoreFault::LeaderChange) {
+            self.store.term += 1;
+            self.store.election_ends_at = self.now + self.draw_delay(MAX_ELECTION_DURATION);
+        }
+    }
+
+    pub(crate) fn start_store_operation(
+        &mut self,
+        id: ProcessId,
+        serial_number: u64,
+        operation: StoreOperation,
+    ) {
+        if let StoreOperation::Get { is_linearizable: false, .. } = operation {
+            let lag = match self.cluster.spec.count_replicas(COORDINATOR) {
+                1 => Duration::ZERO,
+                _ => {
+                    self.draw_delay(MAX_REPLICATION_LAG) + self.processes[id].faults.replication_lag
+                }
+            };
+            let values = self.store.apply_operation(self.now.saturating_sub(lag), &operation);
+            return self.finish_store_operation(id, serial_number, Ok(values));
+        }
+        let delay = self.store.election_ends_at.saturating_sub(self.now)
+            + self.draw_store_delay(self.timing.sync);
+        if self.options.planted_bug == Some(PlantedBug::ReplyBeforeSync) {
+            let values = self.store.apply_operation(self.now + delay, &operation);
+            return self.finish_store_operation(id, serial_number, Ok(values));
+        }
+        let term = self.store.term;
+        self.schedule_task(delay, move |simulation| {
+            if simulation.store.term == term && simulation.processes[id].driver.is_some() {
+                let result = simulation.commit_operation(operation);
+                return simulation.finish_store_operation(id, serial_number, result);
+            }
+            simulation.apply_partially(operation.clone());
+            if simulation.processes[id].driver.is_some() {
+                simulation.start_store_operation(id, serial_number, operation);
+            }
+        });
+    }
+
+    fn commit_operation(&mut self, operation: StoreOperation) -> StoreResult {
+        let fault = self.store.fault.filter(|_| !matches!(operation, StoreOperation::Get { .. }));
+        match fault {
+            Some(StoreFault::FullDisk) => {}
+            Some(StoreFault::FailedSyncs) => self.apply_partially(operation),
+            Some(StoreFault::LostAcknowledgements) => {
+                drop(self.store.apply_operation(self.now, &operation))
+            }
+            _ => return Ok(self.store.apply_operation(self.now, &operation)),
+        }
+        Err(format!("simulated fault: {fault:?}"))
+    }
+
+    /// Keeps a random subset of an unsynced write's entries.
+    fn apply_partially(&mut self, mut operation: StoreOperation) {
+        if let StoreOperation::InsertIfAbsent { entries } | StoreOperation::Erase { entries } =
+            &mut operation
+        {
+            entries.retain(|_| self.rng.random());
+        }
+        self.store.apply_operation(self.now, &operation);
+    }
+
+    fn finish_store_operation(&mut self, id: ProcessId, serial_number: u64, result: StoreResult) {
+        let delay = self.draw_store_delay(self.timing.network);
+        let input = Input::FinishStoreOperation(serial_number, result);
+        self.schedule_task(delay, move |simulation| simulation.deliver_input(id, input));
+    }
+
+    fn draw_store_delay(&mut self, usual_maximum: Duration) -> Duration {
+        let is_slow = self.store.fault == Some(StoreFault::SlowDisk) && self.rng.random_ratio(1, 3);
+        self.draw_delay(if is_slow { Duration::from_millis(1500) } else { usual_maximum })
+    }
+}

@@ -1,0 +1,91 @@
+//! Failures name their culprit and cost the rest of the cluster little.
+
+use std::time::Duration;
+
+use nestsig_node::coordinator::call::{Call, MIN_TIMEOUT};
+use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Misbehavior, WITNESS};
+
+use crate::support::*;
+
+#[test]
+fn unavailable_leaf_costs_few_attempts_and_leaves_other_trees_alone() {
+    for fault in [Fault::Crash, Fault::Pause] {
+        let simulation = &mut start_simulation(create_spec());
+        run_successful_sessions(simulation, "custody", 400, 300);
+        let earlier_attempt_count = simulation.read_metric(COORDINATOR, "attempts_total");
+        simulation.inject_fault("team-1", 0, fault);
+        let calls = run_sessions(simulation, "custody", 400, 3000);
+        let attempt_count =
+            simulation.read_metric(COORDINATOR, "attempts_total") - earlier_attempt_count;
+        assert!(attempt_count * 10 <= calls.len() * 11, "{fault:?}: {attempt_count} attempts");
+
+        let latency = run_successful_sessions(simulation, "small", 400, 500);
+        assert!(latency < Duration::from_millis(10), "{fault:?}: {latency:?}");
+        assert_all_failed(&simulation.wait_for_calls(calls), LEAF_PATH, "timeout");
+        simulation.clear_faults("team-1", 0);
+        run_successful_sessions(simulation, "custody", 400, 100);
+    }
+}
+
+#[test]
+fn sessions_wait_for_a_quick_restart() {
+    let simulation = &mut start_simulation(create_spec());
+    for name in ["team-1", "team", "desk", WITNESS] {
+        let first_index = run_sessions(simulation, "custody", 1000, 20).start;
+        simulation.inject_fault(name, 0, Fault::Crash);
+        let calls = first_index..run_sessions(simulation, "custody", 50, 1000).end;
+        simulation.clear_faults(name, 0);
+        simulation.check_success(calls);
+    }
+}
+
+#[test]
+fn corrupt_leaf_is_quarantined_until_it_recovers() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.inject_fault("team-1", 0, Fault::Dishonest(Misbehavior::CorruptSignatures));
+    let calls = run_sessions(simulation, "custody", 100, 5000);
+    let entries = simulation.wait_for_calls(calls);
+    assert_all_failed(&entries, LEAF_PATH, "invalid_partial_signature");
+    assert!(find_max_latency(&entries) < Duration::from_millis(50));
+    let request_count = simulation.read_metric("ops-1", "signer_requests_total");
+    assert!(request_count * 10 < entries.len(), "{request_count} requests");
+    for name in [COORDINATOR, "desk", "region", "team"] {
+        assert_eq!(simulation.read_metric(name, "quarantines_total") > 0, name == "team");
+    }
+
+    simulation.clear_faults("team-1", 0);
+    simulation.run_for(Duration::from_secs(2));
+    run_successful_sessions(simulation, "custody", 100, 200);
+    assert_eq!(simulation.read_metric("team", "child_quarantined"), 0);
+}
+
+#[test]
+fn silent_leaf_at_depth_8_is_named_within_the_minimum_timeout() {
+    let groups: String = (1..7).map(|level| format!("g{level} = ['g{}']\n", level + 1)).collect();
+    let topology = format!(
+        "signers = ['top', 'leaf']\ntrees.deep = ['top', 'g1']\n[groups]\ng7 = ['leaf']\n{groups}"
+    );
+    let simulation = &mut start_simulation(ClusterSpec::new(&topology));
+    let run_load = |simulation: &mut nestsig_sim::Simulation| {
+        simulation.run_load(100, Duration::from_secs(2), |simulation| {
+            let call = Call::Sign(simulation.create_sign_call("deep"));
+            simulation.submit_call(call, MIN_TIMEOUT);
+        })
+    };
+    let calls = run_load(simulation);
+    simulation.check_success(calls);
+    simulation.inject_fault("leaf", 0, Fault::Pause);
+    let calls = run_load(simulation);
+    assert_all_failed(&simulation.wait_for_calls(calls), "g1/g2/g3/g4/g5/g6/g7/leaf", "timeout");
+}
+
+#[test]
+fn path_ends_at_a_group_with_its_own_auditor() {
+    for fault in [Fault::Crash, Fault::Freeze, Fault::Dishonest(Misbehavior::CorruptSignatures)] {
+        let spec = ClusterSpec { self_audited_groups: ["region".into()].into(), ..create_spec() };
+        let simulation = &mut start_simulation(spec);
+        simulation.inject_fault("team-1", 0, fault);
+        let calls = run_sessions(simulation, "custody", 100, 100);
+        assert_all_failed(&simulation.wait_for_calls(calls), "desk/region", "undisclosed");
+    }
+}

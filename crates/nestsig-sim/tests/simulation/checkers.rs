@@ -1,0 +1,60 @@
+//! Each checker detects a planted bug in the ordinary randomized runs.
+
+use nestsig_sim::{Options, PlantedBug, run_seed};
+
+/// Asserts that the first violation with `bug` comes from `checker` and contains `detail`.
+#[track_caller]
+fn assert_detected(bug: PlantedBug, checker: &str, detail: &str) {
+    let options = Options { planted_bug: Some(bug), ..Options::default() };
+    let failure = (0..200).find_map(|seed| Some((seed, run_seed(seed, options).err()?)));
+    let (seed, message) = failure.expect("a seed detects the bug");
+    assert!(
+        message.starts_with(&format!("seed {seed}: {checker}: ")) && message.contains(detail),
+        "{message}"
+    );
+}
+
+#[test]
+fn unverified_signature_violates_promise_1() {
+    assert_detected(PlantedBug::UnverifiedSignature, "promise 1", "does not verify");
+}
+
+#[test]
+fn missing_witness_check_violates_promise_2() {
+    assert_detected(PlantedBug::NoWitnessCheck, "promise 2", "a second partial signature");
+}
+
+#[test]
+fn reply_before_sync_violates_promise_3() {
+    assert_detected(PlantedBug::ReplyBeforeSync, "promise 3", "the durable records contradict");
+}
+
+#[test]
+fn missing_group_verification_violates_promise_4() {
+    assert_detected(PlantedBug::NoGroupVerification, "promise 4", "blames the honest path");
+}
+
+#[test]
+fn late_timers_violate_promise_4() {
+    assert_detected(PlantedBug::LateTimers, "promise 4", "was answered after");
+}
+
+#[test]
+fn variable_size_report_violates_promise_5() {
+    assert_detected(PlantedBug::VariableSizeReport, "promise 5", "of record type 5");
+}
+
+#[test]
+fn expired_timeout_is_a_busy_loop() {
+    assert_detected(PlantedBug::ExpiredTimeout, "scheduling", "after advancing");
+}
+
+#[test]
+fn missing_release_leaks_pooled_nonces() {
+    assert_detected(PlantedBug::NoRelease, "memory", "pooled nonces");
+}
+
+#[test]
+fn missing_cancellation_leaks_reserved_nonces() {
+    assert_detected(PlantedBug::NoCancellation, "memory", "reserved nonces");
+}

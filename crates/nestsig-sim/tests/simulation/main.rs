@@ -1,0 +1,10 @@
+//! The production state machines in virtual time: fixed seeds, planted bugs and scenarios.
+
+mod blame;
+mod checkers;
+mod pools;
+mod records;
+mod replicas;
+mod reservations;
+mod seeds;
+mod support;

@@ -1,0 +1,68 @@
+//! Recorded outcomes across faults of the coordinator and its store.
+
+use std::time::Duration;
+
+use nestsig_node::coordinator::call::{Answer, Call, ErrorCode};
+use nestsig_sim::{COORDINATOR, Fault, StoreFault};
+
+use crate::support::*;
+
+#[test]
+fn session_is_repeatable_after_the_root_dies_halfway() {
+    let simulation = &mut start_simulation(create_spec());
+    let call = simulation.create_sign_call("custody");
+    simulation.inject_fault("desk", 0, Fault::Pause);
+    simulation.submit_to_replica(0, Call::Sign(call.clone()));
+    simulation.run_for(Duration::from_millis(10));
+    let signature_counts = ["ops-1", "desk-1"]
+        .map(|name| simulation.read_metric(name, "signer_partial_signatures_total"));
+    assert_eq!(signature_counts, [1, 0]);
+
+    simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+    simulation.clear_faults("desk", 0);
+    simulation.clear_faults(COORDINATOR, 0);
+    let lookup = Call::GetSession { session_id: call.session_id.clone() };
+    assert_eq!(simulation.execute_call(lookup.clone()).unwrap_err().code, ErrorCode::NotFound);
+    let answer = simulation.execute_call(Call::Sign(call)).unwrap();
+    assert_eq!(simulation.execute_call(lookup), Ok(answer));
+    simulation.check_quiescence();
+}
+
+#[test]
+fn failed_write_yields_an_unknown_outcome_that_a_repeat_settles() {
+    let simulation = &mut start_simulation(create_spec());
+    for fault in [StoreFault::FullDisk, StoreFault::FailedSyncs, StoreFault::LostAcknowledgements] {
+        let call = Call::Sign(simulation.create_sign_call("custody"));
+        simulation.set_store_fault(Some(fault));
+        assert_eq!(
+            simulation.execute_call(call.clone()).unwrap_err().code,
+            ErrorCode::OutcomeUnknown
+        );
+        simulation.set_store_fault(None);
+        simulation.execute_call(call).unwrap();
+    }
+}
+
+#[test]
+fn no_session_fails_during_leader_changes() {
+    let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 3));
+    for _ in 0..3 {
+        let first_index = run_sessions(simulation, "small", 1000, 20).start;
+        simulation.set_store_fault(Some(StoreFault::LeaderChange));
+        let calls = first_index..run_sessions(simulation, "small", 100, 1000).end;
+        simulation.check_success(calls);
+    }
+}
+
+#[test]
+fn coordinator_with_a_stale_replica_does_not_return_an_erased_signature() {
+    let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 3));
+    for _ in 0..10 {
+        let call = simulation.create_sign_call("small");
+        simulation.execute_call(Call::Sign(call.clone())).unwrap();
+        simulation.run_for(Duration::from_secs(1));
+        let erasure = Call::EraseSession { session_id: call.session_id.clone() };
+        assert_eq!(simulation.execute_call(erasure), Ok(Answer::Erased));
+        assert_eq!(simulation.execute_call(Call::Sign(call)).unwrap_err().code, ErrorCode::Erased);
+    }
+}

@@ -1,0 +1,97 @@
+//! Hedging, failover and reconfiguration.
+
+use std::time::Duration;
+
+use nestsig_node::coordinator::HedgingPolicy;
+use nestsig_node::coordinator::call::{Call, ErrorCode};
+use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, WITNESS};
+
+use crate::support::*;
+
+fn create_replicated_spec() -> ClusterSpec {
+    let names = [
+        COORDINATOR,
+        WITNESS,
+        "ops",
+        "ops-1",
+        "ops-2",
+        "compliance",
+        "desk",
+        "desk-1",
+        "region",
+        "team",
+        "team-1",
+        "team-2",
+    ];
+    names.into_iter().fold(create_spec(), |spec, name| spec.with_replicas(name, 2))
+}
+
+#[test]
+fn hedge_avoids_a_paused_replica_below_three_groups() {
+    for hedging in [HedgingPolicy::Sequential, HedgingPolicy::Doubling, HedgingPolicy::Off] {
+        let spec = ClusterSpec { hedging, ..create_spec().with_replicas("team-1", 2) };
+        let simulation = &mut start_simulation(spec);
+        let first_index = run_sessions(simulation, "custody", 1000, 300).start;
+        simulation.inject_fault("team-1", 0, Fault::Pause);
+        let calls = first_index..run_sessions(simulation, "custody", 1000, 200).end;
+        simulation.clear_faults("team-1", 0);
+        simulation.check_success(calls.clone());
+        let latency = find_max_latency(&simulation.wait_for_calls(calls.clone()));
+        assert_eq!(
+            latency < Duration::from_millis(50),
+            hedging != HedgingPolicy::Off,
+            "{hedging:?}: {latency:?}"
+        );
+        assert!(simulation.read_metric(COORDINATOR, "attempts_total") * 10 < calls.len() * 11);
+    }
+}
+
+#[test]
+fn no_session_fails_when_any_one_process_is_lost() {
+    let simulation = &mut start_simulation(create_replicated_spec());
+    for name in [WITNESS, "team-1", "region", "desk"] {
+        for (replica, fault) in [(0, Fault::Crash), (1, Fault::Pause), (0, Fault::SilentLink)] {
+            let first_index = run_sessions(simulation, "custody", 1000, 20).start;
+            simulation.inject_fault(name, replica, fault);
+            let calls = first_index..run_sessions(simulation, "custody", 50, 1000).end;
+            simulation.check_success(calls);
+            let latency = run_successful_sessions(simulation, "custody", 200, 100);
+            assert!(latency < Duration::from_millis(15), "{fault:?} of {name}: {latency:?}");
+            simulation.clear_faults(name, replica);
+            simulation.run_for(Duration::from_secs(5));
+        }
+    }
+}
+
+#[test]
+fn no_session_fails_during_a_rolling_restart() {
+    let simulation = &mut start_simulation(create_replicated_spec());
+    for (name, replica) in simulation.list_replicas() {
+        let first_index = run_sessions(simulation, "custody", 1000, 10).start;
+        simulation.inject_fault(&name, replica, Fault::GracefulRestart);
+        let calls = first_index..run_sessions(simulation, "custody", 100, 300).end;
+        simulation.check_success(calls);
+    }
+    simulation.check_quiescence();
+}
+
+#[test]
+fn trees_and_replicas_change_under_load() {
+    let simulation = &mut start_simulation(create_spec());
+    run_sessions(simulation, "custody", 1000, 50);
+    let extended = ClusterSpec::new(&format!("{TOPOLOGY}added = ['compliance', 'team']"));
+    simulation.reconfigure_cluster(|spec| {
+        *spec = extended.with_replicas("team-1", 2).with_replicas("ops", 2)
+    });
+    run_sessions(simulation, "custody", 1000, 200);
+    run_successful_sessions(simulation, "added", 1000, 100);
+    assert!(simulation.read_metric("team", "child_connected:team-1") == 2);
+
+    run_sessions(simulation, "custody", 1000, 50);
+    simulation.reconfigure_cluster(|spec| *spec = create_spec());
+    let calls = 0..run_sessions(simulation, "custody", 1000, 50).end;
+    simulation.check_success(calls);
+    let call = Call::Sign(simulation.create_sign_call("added"));
+    assert_eq!(simulation.execute_call(call).unwrap_err().code, ErrorCode::InvalidRequest);
+    simulation.check_quiescence();
+}

@@ -1,0 +1,149 @@
+//! Sessions with a counterparty, and the life cycle of reserved nonces.
+
+use std::time::Duration;
+
+use nestsig_node::coordinator::call::{
+    Answer, Call, ErrorCode, Reservation, ReservationState, SessionResult,
+};
+use nestsig_sim::{COORDINATOR, Fault, Simulation};
+
+use crate::support::*;
+
+const CHANNEL: u32 = 7;
+
+fn create_reservation_call(nonce_id: &str) -> Call {
+    Call::ReserveNonce { nonce_id: nonce_id.into(), tree: "custody".into(), channel: CHANNEL }
+}
+
+fn reserve_nonce(simulation: &mut Simulation, nonce_id: &str) -> Reservation {
+    match simulation.execute_call(create_reservation_call(nonce_id)) {
+        Ok(Answer::Reservation(reservation)) => reservation,
+        result => panic!("expected a reservation, got {result:?}"),
+    }
+}
+
+#[test]
+fn reservation_is_usable_once_right_after_the_coordinator_restarts() {
+    let simulation = &mut start_simulation(create_spec());
+    let reservation = reserve_nonce(simulation, "n");
+    simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+    simulation.clear_faults(COORDINATOR, 0);
+    let [first, second] =
+        [(); 2].map(|()| simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
+    let first = simulation.add_counterparty_signature(&first, &reservation.public_nonce);
+    let answer = simulation.execute_call(Call::Sign(first));
+    assert!(
+        matches!(answer, Ok(Answer::Session(SessionResult { signature: Some(_), .. }))),
+        "{answer:?}"
+    );
+    assert_eq!(simulation.execute_call(Call::Sign(second)).unwrap_err().code, ErrorCode::Conflict);
+    simulation.check_quiescence();
+}
+
+#[test]
+fn reserved_session_survives_a_link_reset_at_any_level() {
+    let simulation = &mut start_simulation(create_spec());
+    for name in ["desk", "region", "team", "team-1"] {
+        reserve_nonce(simulation, name);
+        simulation.inject_fault(name, 0, Fault::LinkReset);
+        let call = simulation.create_counterparty_call("custody", CHANNEL, Some(name));
+        simulation.execute_call(Call::Sign(call)).unwrap();
+    }
+}
+
+#[test]
+fn concurrent_repeats_on_two_coordinators_share_one_reserved_nonce() {
+    let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 2));
+    for nonce_id in (0..40).map(|index| format!("n{index}")) {
+        reserve_nonce(simulation, &nonce_id);
+        let call =
+            Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some(&nonce_id)));
+        let indexes = [0, 1].map(|replica| simulation.submit_to_replica(replica, call.clone()));
+        let [first, second] = indexes.map(|index| simulation.wait_for_result(index).unwrap());
+        assert_eq!(first, second);
+    }
+}
+
+#[test]
+fn restart_loses_reservations_visibly_and_leaves_no_orphans() {
+    for (name, path) in [("team-1", LEAF_PATH), ("region", "desk/region")] {
+        let simulation = &mut start_simulation(create_spec());
+        let [_, queried] =
+            ["signed", "queried"].map(|nonce_id| reserve_nonce(simulation, nonce_id));
+        let epoch_call = Call::GetNonceEpoch { tree: "custody".into() };
+        let epoch = simulation.execute_call(epoch_call.clone());
+        simulation.inject_fault(name, 0, Fault::Crash);
+        simulation.clear_faults(name, 0);
+        simulation.run_for(Duration::from_millis(200));
+
+        assert_ne!(simulation.execute_call(epoch_call), epoch);
+        let state = simulation.execute_call(Call::GetNonce { nonce_id: "queried".into() });
+        assert_eq!(state, Ok(Answer::ReservationState(queried, ReservationState::Lost)));
+        let call = simulation.create_counterparty_call("custody", CHANNEL, Some("signed"));
+        assert_culprit(
+            &simulation.execute_call(Call::Sign(call)),
+            ErrorCode::NonceLost,
+            path,
+            "nonce_lost",
+        );
+        simulation.check_quiescence();
+    }
+}
+
+#[test]
+fn release_reaches_a_signer_that_was_partitioned() {
+    let simulation = &mut start_simulation(create_spec());
+    reserve_nonce(simulation, "n");
+    simulation.inject_fault("team-1", 0, Fault::Partition);
+    simulation.execute_call(Call::ReleaseNonce { nonce_id: "n".into() }).unwrap();
+    simulation.run_for(Duration::from_secs(10));
+    assert_eq!(simulation.read_metric("team-1", "issued_nonces:reserved"), 1);
+    simulation.clear_faults("team-1", 0);
+    simulation.check_quiescence();
+    assert_eq!(simulation.read_metric("team-1", "signer_nonce_erasures_total"), 0);
+}
+
+#[test]
+fn reservation_beyond_the_quota_is_refused_and_evicts_nothing() {
+    let mut spec = create_spec();
+    spec.limits.max_reserved_nonces = 2;
+    spec.limits.parent_count = 1;
+    let simulation = &mut start_simulation(spec);
+    let reservations = ["a", "b"].map(|nonce_id| (nonce_id, reserve_nonce(simulation, nonce_id)));
+    let error = simulation.execute_call(create_reservation_call("c")).unwrap_err();
+    assert_eq!(error.culprits[0].reason, "quota_exceeded");
+    simulation.run_for(Duration::from_secs(3600));
+    for (nonce_id, reservation) in reservations {
+        let state = simulation.execute_call(Call::GetNonce { nonce_id: nonce_id.into() });
+        assert_eq!(state, Ok(Answer::ReservationState(reservation, ReservationState::Live)));
+    }
+}
+
+#[test]
+fn fresh_session_is_completed_without_signers_and_then_erased() {
+    let simulation = &mut start_simulation(create_spec());
+    let call = simulation.create_counterparty_call("custody", CHANNEL, None);
+    let answer = simulation.execute_call(Call::Sign(call.clone()));
+    let Ok(Answer::Session(SessionResult {
+        partial: Some((public_nonce, _)),
+        signature: None,
+        ..
+    })) = answer
+    else {
+        panic!("expected only a partial signature, got {answer:?}");
+    };
+    simulation.inject_fault("team-1", 0, Fault::Crash);
+    let completion = Call::Sign(simulation.add_counterparty_signature(&call, &public_nonce));
+    let answer = simulation.execute_call(completion.clone());
+    assert!(
+        matches!(answer, Ok(Answer::Session(SessionResult { signature: Some(_), .. }))),
+        "{answer:?}"
+    );
+    assert_eq!(
+        simulation.execute_call(Call::GetSession { session_id: call.session_id.clone() }),
+        answer
+    );
+
+    simulation.execute_call(Call::EraseSession { session_id: call.session_id }).unwrap();
+    assert_eq!(simulation.execute_call(completion).unwrap_err().code, ErrorCode::Erased);
+}

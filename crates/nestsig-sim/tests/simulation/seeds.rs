@@ -1,0 +1,23 @@
+//! The fixed set of randomized runs.
+
+use nestsig_sim::{Options, run_seed, run_seeds};
+
+#[test]
+fn fixed_seeds_pass_and_reach_every_kind_of_answer() {
+    let (summary, failures) = run_seeds(0..48, 2, Options::default());
+    assert_eq!(failures, Vec::<String>::new());
+    let codes =
+        ["ok", "failed", "nonce_lost", "erased", "conflict", "outcome_unknown", "not_found"];
+    for name in
+        codes.map(|code| format!("answer {code}")).into_iter().chain(["witness conflict".into()])
+    {
+        assert!(summary.counts.get(&name) > Some(&0), "no {name} in {summary:?}");
+    }
+}
+
+#[test]
+fn seed_replays_identically() {
+    let [first, replay, other] = [7, 7, 8].map(|seed| run_seed(seed, Options::default()).unwrap());
+    assert_eq!(first, replay);
+    assert_ne!(first.traffic_hash, other.traffic_hash);
+}

@@ -1,0 +1,89 @@
+//! The cluster and the assertions that the scenarios share.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use nestsig_node::coordinator::call::{Answer, Call, CallError, DEFAULT_TIMEOUT, ErrorCode};
+use nestsig_sim::{CallEntry, CallIndex, ClusterSpec, Options, Simulation, Timing};
+
+/// `team-1` is at depth 4 of `custody`, and is not in `small`.
+pub const TOPOLOGY: &str = r#"
+signers = ["ops-1", "ops-2", "compliance", "desk-1", "team-1", "team-2"]
+[groups]
+ops = ["ops-1", "ops-2"]
+desk = ["desk-1", "region"]
+region = ["team"]
+team = ["team-1", "team-2"]
+[trees]
+custody = ["ops", "desk"]
+small = ["ops", "compliance"]
+"#;
+pub const LEAF_PATH: &str = "desk/region/team/team-1";
+
+pub fn create_spec() -> ClusterSpec {
+    ClusterSpec::new(TOPOLOGY)
+}
+
+pub fn start_simulation(spec: ClusterSpec) -> Simulation {
+    let options =
+        Options { is_traced: std::env::var_os("NESTSIG_SIM_TRACE").is_some(), planted_bug: None };
+    Simulation::start(spec, Timing::default(), 1, options)
+}
+
+/// Submits ordinary sessions on `tree` for `duration_ms`.
+pub fn run_sessions(
+    simulation: &mut Simulation,
+    tree: &str,
+    rate_per_s: u32,
+    duration_ms: u64,
+) -> Range<CallIndex> {
+    simulation.run_load(rate_per_s, Duration::from_millis(duration_ms), |simulation| {
+        let call = Call::Sign(simulation.create_sign_call(tree));
+        simulation.submit_call(call, DEFAULT_TIMEOUT);
+    })
+}
+
+/// Runs sessions that must all succeed, and returns their greatest latency.
+pub fn run_successful_sessions(
+    simulation: &mut Simulation,
+    tree: &str,
+    rate_per_s: u32,
+    duration_ms: u64,
+) -> Duration {
+    let calls = run_sessions(simulation, tree, rate_per_s, duration_ms);
+    simulation.check_success(calls.clone());
+    find_max_latency(&simulation.wait_for_calls(calls))
+}
+
+pub fn find_max_latency(entries: &[CallEntry]) -> Duration {
+    entries.iter().map(|entry| entry.latency).max().expect("there is a call")
+}
+
+#[track_caller]
+pub fn assert_culprit(
+    result: &Result<Answer, CallError>,
+    code: ErrorCode,
+    path: &str,
+    reason: &str,
+) {
+    let error = result.as_ref().expect_err("the call fails");
+    let culprits: Vec<_> = error
+        .culprits
+        .iter()
+        .map(|culprit| (culprit.path.join("/"), culprit.reason.as_str()))
+        .collect();
+    assert_eq!((error.code, culprits), (code, vec![(path.into(), reason)]));
+}
+
+#[track_caller]
+pub fn assert_all_failed(entries: &[CallEntry], path: &str, reason: &str) {
+    assert!(!entries.is_empty());
+    for entry in entries {
+        assert_culprit(
+            entry.result.as_ref().expect("the call is answered"),
+            ErrorCode::Failed,
+            path,
+            reason,
+        );
+    }
+}
