@@ -10,7 +10,7 @@ use nestsig_curve::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const BATCH_SIZES: [usize; 8] = [1, 4, 8, 16, 32, 64, 128, 256];
+const BATCH_SIZES: [usize; 8] = [1, 2, 4, 8, 16, 32, 64, 256];
 /// Enough distinct inputs that neither the branch predictor nor the L2 cache can retain them.
 const INPUT_COUNT: usize = 1 << 14;
 const ROUND_COUNT: usize = 31;
@@ -87,11 +87,8 @@ fn main() {
         ("P + k*Q", &|range| add_point_multiples(&triples[range])),
         ("verify hinted P + k*Q", &verify_hints),
     ];
-    let other_operations: [(&str, Operation); 4] = [
+    let other_operations: [(&str, Operation); 3] = [
         ("parse x || y", &|range| encodings[range].iter().flat_map(Point::from_raw).collect()),
-        ("secret k*G, libsecp256k1", &|range| {
-            scalars[range].iter().map(derive_public_key).collect()
-        }),
         ("secret k*G, default", &|range| multiply_secrets(range, false)),
         ("secret k*G, vector nonce generation", &|range| multiply_secrets(range, true)),
     ];
@@ -101,7 +98,6 @@ fn main() {
         rows.push((format!("{name}, auto"), Backend::Auto, operation));
     }
     rows.extend(other_operations.map(|(name, operation)| (name.into(), Backend::Auto, operation)));
-    rows.push(("secret k*G, library".into(), Backend::Library, other_operations[2].1));
     let filter = std::env::args().nth(1).unwrap_or_default();
     rows.retain(|(label, ..)| label.contains(&filter));
 

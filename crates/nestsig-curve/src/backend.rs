@@ -29,7 +29,7 @@ pub fn set_backend(backend: Backend) {
 /// Lets [`multiply_generator_secret`](crate::multiply_generator_secret) use the vector back end,
 /// if that is active.
 ///
-/// This makes nonce generation, the largest cost of a signing session, several times cheaper. It
+/// This makes nonce generation, the largest cost of a signing session, over 10 times cheaper. It
 /// is off by default because secret nonces then pass through this crate's own arithmetic, which has
 /// had no external audit. Turn it on when CPU limits throughput and the signer shares no core with
 /// untrusted code. See `journal/vector-nonce-generation.md`.

@@ -30,15 +30,20 @@ static CACHE: LazyLock<Cache<CacheKey, SessionKey>> = LazyLock::new(|| {
 
 /// Identifies a derivation. It is collision resistant because a parent chooses the selector.
 #[derive(Clone, Copy, Eq, Hash, PartialEq)]
-pub(crate) struct CacheKey([u8; 32]);
+pub(crate) struct CacheKey {
+    /// Covers the top node's child keys and every other field of the selector that affects the key.
+    digest: [u8; 32],
+    channel: Option<u32>,
+}
 
 impl CacheKey {
     pub(crate) fn new(group_key: &GroupKey, selector: &KeySelector) -> Self {
+        let channel = selector.channel;
+        if selector.taproot.is_none() && selector.counterparty.is_none() {
+            return Self { digest: *group_key.list_hash(), channel };
+        }
         // Each field has a fixed size after its own prefix byte, so the encoding is injective.
         let mut hash = hash::KEY_CACHE.chain(group_key.list_hash());
-        if let Some(channel) = selector.channel {
-            hash.chain([0]).chain(channel.to_be_bytes());
-        }
         if let Some(taproot) = &selector.taproot {
             match taproot {
                 Taproot::Bip86 => hash.chain([1]),
@@ -48,7 +53,7 @@ impl CacheKey {
         if let Some(counterparty) = &selector.counterparty {
             hash.chain([3]).chain(counterparty.key.to_bytes());
         }
-        Self(hash.finalize())
+        Self { digest: hash.finalize(), channel }
     }
 }
 

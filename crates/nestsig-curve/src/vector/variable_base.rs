@@ -2,41 +2,46 @@
 
 use super::digits::{BETA, Digits, HALF_SCALAR_BITS};
 use super::field::Field;
-use super::group::{Affine, Jacobian, Selection, scale_coordinates, store_points};
+use super::group::{Jacobian, Selection, scale_coordinates, store_points};
 use super::inverse::invert_public;
-use super::lanes::LANE_COUNT;
+use super::lanes::{LANE_COUNT, Mask};
 use super::normalize::normalize_points;
 use crate::{Point, Scalar};
 
-const WINDOW_BITS: usize = 5;
-const WINDOW_COUNT: usize = (HALF_SCALAR_BITS + 1).div_ceil(WINDOW_BITS);
-const ENTRY_COUNT: usize = 1 << (WINDOW_BITS - 1);
+const MAX_WINDOW_BITS: usize = 5;
+const MAX_ENTRY_COUNT: usize = 1 << (MAX_WINDOW_BITS - 1);
 
 /// Per lane, the multiples `[Q, 2Q, ...]` and the same times lambda. They share a `z` that is not
 /// stored, which makes them affine points of an isomorphic curve without an inversion.
 #[repr(align(64))]
-struct Tables([[[Point; ENTRY_COUNT]; 2]; LANE_COUNT]);
+struct Tables([[[Point; MAX_ENTRY_COUNT]; 2]; LANE_COUNT]);
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub(super) fn add_point_multiples(items: &[(Point, Scalar, Point)]) -> Vec<Point> {
-    let mut tables = Tables([[[Point::INFINITY; ENTRY_COUNT]; 2]; LANE_COUNT]);
+    let mut tables = Tables([[[Point::INFINITY; MAX_ENTRY_COUNT]; 2]; LANE_COUNT]);
     let mut sums = vec![Jacobian::INFINITY; items.len().div_ceil(LANE_COUNT)];
     for (sum, chunk) in sums.iter_mut().zip(items.chunks(LANE_COUNT)) {
         *sum = match chunk.len() {
-            ..=4 => multiply_chunk::<4>(chunk, &mut tables),
-            _ => multiply_chunk::<8>(chunk, &mut tables),
+            1 => multiply_chunk::<1>(chunk, &mut tables, 3),
+            2 => multiply_chunk::<2>(chunk, &mut tables, 3),
+            3 | 4 => multiply_chunk::<4>(chunk, &mut tables, 4),
+            _ => multiply_chunk::<8>(chunk, &mut tables, MAX_WINDOW_BITS),
         };
         sum.add_selection(&Selection::from_points(chunk.iter().map(|(addend, ..)| addend)));
     }
     normalize_points(&mut sums, items.len(), invert_public)
 }
 
-/// Returns `k*Q` of item `i` in lane `i`. With a `STRIDE` of 4, the two halves of its scalar are
-/// processed side by side in lanes `i` and `i + 4`, which halves the additions.
+/// Returns `k*Q` of item `i` in lane `i`.
+///
+/// A short chunk also uses the lanes `i + STRIDE`, `i + 2*STRIDE`, ...: first for the second half of
+/// the decomposed scalar, then for segments of both halves. That divides the additions among the
+/// lanes, so a smaller table suffices. The doublings stay sequential.
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn multiply_chunk<const STRIDE: usize>(
     chunk: &[(Point, Scalar, Point)],
     tables: &mut Tables,
+    window_bits: usize,
 ) -> Jacobian {
     let mut bases = [&Point::GENERATOR; STRIDE];
     let mut digits = [[Digits::ZERO; 2]; STRIDE];
@@ -46,18 +51,28 @@ fn multiply_chunk<const STRIDE: usize>(
         }
     }
     let bases = Selection::from_points(bases.into_iter().cycle().take(LANE_COUNT));
-    let table_z = fill_tables(tables, &bases.load_points());
+    let segment_count = LANE_COUNT.div_ceil(2 * STRIDE);
+    let slot_count = 2 * segment_count * STRIDE;
+    let window_count = (HALF_SCALAR_BITS + 1).div_ceil(segment_count * window_bits);
+    let mut bases = bases.load_points().to_jacobian();
+    for segment in 1..segment_count {
+        let mut shifted = bases;
+        shifted.double_repeatedly(window_count * window_bits);
+        bases.assign_lanes(Mask::MAX << (2 * segment * STRIDE), &shifted);
+    }
+    let table_z = fill_tables(tables, &bases, 1 << (window_bits - 1));
 
     let mut product = Jacobian::INFINITY;
-    for window in (0..WINDOW_COUNT).rev() {
+    for window in (0..window_count).rev() {
         let mut steps = [Selection::EMPTY; 2];
-        for slot in 0..2 * STRIDE {
-            let (half, lane) = (slot / STRIDE, slot % LANE_COUNT);
-            let digit = digits[slot % STRIDE][half].get_digit(window * WINDOW_BITS, WINDOW_BITS);
+        for slot in 0..slot_count {
+            let (segment, half, lane) = (slot / STRIDE / 2, slot / STRIDE % 2, slot % LANE_COUNT);
+            let bit_offset = (segment * window_count + window) * window_bits;
+            let digit = digits[slot % STRIDE][half].get_digit(bit_offset, window_bits);
             steps[slot / LANE_COUNT].set_multiple(lane, &tables.0[lane][half], digit);
         }
-        product.double_repeatedly(WINDOW_BITS);
-        for step in &steps[..2 * STRIDE / LANE_COUNT] {
+        product.double_repeatedly(window_bits);
+        for step in &steps[..slot_count / LANE_COUNT] {
             product.add_selection(step);
         }
     }
@@ -68,17 +83,17 @@ fn multiply_chunk<const STRIDE: usize>(
 
 /// Fills `tables` with the multiples of the finite points `base`, and returns their common `z`.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn fill_tables(tables: &mut Tables, base: &Affine) -> Field {
-    let mut doubled = base.to_jacobian();
+fn fill_tables(tables: &mut Tables, base: &Jacobian, entry_count: usize) -> Field {
+    let mut doubled = Jacobian { z: Field::ONE, ..*base };
     doubled.double_repeatedly(1);
     let (base_x, base_y) = scale_coordinates(base.x, base.y, doubled.z);
     let (mut base_x, mut base_y) = (base_x.carry(), base_y.carry());
 
     // Each entry is x, y and the ratio of its z to that of the previous entry. Meloni's co-Z
     // addition also rescales the base to the new z. No multiple from 2Q on is Q or -Q.
-    let mut entries = [(base.x, base.y, Field::ONE); ENTRY_COUNT];
+    let mut entries = [(base.x, base.y, Field::ONE); MAX_ENTRY_COUNT];
     entries[1] = (doubled.x, doubled.y, doubled.z);
-    for index in 2..ENTRY_COUNT {
+    for index in 2..entry_count {
         let (previous_x, previous_y, _) = entries[index - 1];
         let (delta_x, delta_y) = ((previous_x - base_x).carry(), (previous_y - base_y).carry());
         let delta_x_squared = delta_x.square().carry();
@@ -92,7 +107,7 @@ fn fill_tables(tables: &mut Tables, base: &Affine) -> Field {
     }
 
     let mut factor = Field::ONE;
-    for (index, &(x, y, z_ratio)) in entries.iter().enumerate().rev() {
+    for (index, &(x, y, z_ratio)) in entries[..entry_count].iter().enumerate().rev() {
         let (x, y) = scale_coordinates(x, y, factor);
         let (x, y) = (x.carry(), y.carry());
         factor = (factor * z_ratio).carry();
@@ -102,5 +117,5 @@ fn fill_tables(tables: &mut Tables, base: &Affine) -> Field {
             }
         }
     }
-    factor
+    (factor * base.z).carry()
 }

@@ -1,7 +1,8 @@
 //! Dimensions of the precomputed tables, shared with the build script.
 
-/// Bits per signed digit of a public scalar.
-pub(crate) const PUBLIC_WINDOW_BITS: usize = 13;
+/// Bits per signed digit of a public scalar. Larger windows are faster only with warm caches; see
+/// `journal/vector-arithmetic.md`.
+pub(crate) const PUBLIC_WINDOW_BITS: usize = 11;
 /// Signed digits need one bit more than the scalar has.
 pub(crate) const PUBLIC_WINDOW_COUNT: usize = 257_usize.div_ceil(PUBLIC_WINDOW_BITS);
 pub(crate) const PUBLIC_ENTRY_COUNT: usize = 1 << (PUBLIC_WINDOW_BITS - 1);
