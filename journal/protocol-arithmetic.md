@@ -44,7 +44,8 @@ The cache was meant for counterparty keys, which need two key aggregations per c
 
 With `quick_cache`'s default shard count, a full cache of 131,072 keys took 38 MB for channel keys and 75 MB for counterparty keys. Four shards
 take 30 MB and 64 MB, presumably because fewer growing vectors leave fewer freed blocks in the heap. The cache key is a full SHA-256 hash: a
-parent chooses the selector, and a collision would make a signer sign under a key that its policy did not approve.
+parent chooses the selector, and a collision would make a signer sign under a key that its policy did not approve. For a plain channel
+key, the stored hash of the child keys and the index serve directly, which halves a hit (0.12 to 0.06 on an idle core).
 
 ## Counterparty mode
 
