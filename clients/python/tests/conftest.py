@@ -27,7 +27,9 @@ GENERATOR = bytes.fromhex("0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f
 class DevCluster:
     def __init__(self, cluster_path: Path) -> None:
         self.config = nestsig.Cluster.load(cluster_path)
-        self.processes: list[dict[str, Any]] = json.loads(cluster_path.read_text())["processes"]
+        document = json.loads(cluster_path.read_text())
+        self.http_url: str = document["coordinators"][0]["http_url"]
+        self.processes: list[dict[str, Any]] = document["processes"]
 
     @contextlib.contextmanager
     def pause_process(self, name: str) -> Iterator[None]:

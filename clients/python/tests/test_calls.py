@@ -36,9 +36,9 @@ def test_concurrent_sessions_get_their_own_signatures(cluster: DevCluster) -> No
     async def sign_messages(messages: list[bytes]) -> list[nestsig.Session]:
         async with nestsig.AsyncClient(cluster.config) as client:
             sign = functools.partial(client.sign, tree="main", timeout_ms=TIMEOUT_MS)
-            return await asyncio.gather(*(sign(item.hex(), message=item) for item in messages))
+            return await asyncio.gather(*(sign(str(item[0]), message=item) for item in messages))
 
-    messages = [bytes([index]) for index in range(50)]
+    messages = [bytes([index]) * 4096 for index in range(100)]
     for message, session in zip(messages, asyncio.run(sign_messages(messages)), strict=True):
         assert PublicKeyXOnly(session.public_key).verify(session.signature, message)
 

@@ -2,91 +2,123 @@
 
 import asyncio
 import contextlib
-import ssl
+from collections.abc import AsyncIterator
 
+import grpc
 import pytest
-from aiohttp import test_utils, web
 from conftest import TIMEOUT_MS
 
 import nestsig
-from nestsig._failover import Router
+from nestsig._connection import CHANNEL_OPTIONS, Connection
+from nestsig._dispatcher import TICK_INTERVAL_S, Dispatcher
+from nestsig._messages import CallBatch, Message, ReplyBatch
 
 
-class MockCoordinator:
-    def __init__(self, behavior: str) -> None:
-        self.behavior = behavior
+class MockCluster:
+    """Each stream adopts the next of `behaviors` when it receives its first call."""
+
+    def __init__(self, behaviors: list[str]) -> None:
+        self.behaviors = iter(behaviors)
         self.timeouts_ms: list[int] = []
-        self.server = test_utils.RawTestServer(self.handle_request)
 
-    async def handle_request(self, request: web.BaseRequest) -> web.Response:
-        if request.method == "PUT":
-            self.timeouts_ms.append((await request.json())["timeout_ms"])
-        match self.behavior:
-            case "paused":
-                await asyncio.Event().wait()
-            case "killed" if request.transport:
-                request.transport.abort()
-            case "unavailable" if request.method == "PUT":
-                await asyncio.Event().wait()
-            case "unavailable":
-                return web.json_response({}, headers={"nestsig-unavailable": "true"})
-            case "slow" if request.method == "PUT":
-                await asyncio.sleep(2.5)
-            case "overloaded" | "outcome_unknown" | "failed" | "unauthorized":
-                error = {"code": self.behavior, "message": ""}
-                return web.json_response({"error": error}, status=400)
-        return web.json_response({"result": "signed"})
+    async def stream_calls(
+        self, batches: AsyncIterator[Message], context: object
+    ) -> AsyncIterator[Message]:
+        behavior = None
+        async for batch in batches:
+            if not batch.calls:
+                yield ReplyBatch(
+                    store_unavailable=behavior == "no_store", draining=behavior == "draining"
+                )
+            for call in batch.calls:
+                self.timeouts_ms.append(call.sign.timeout_ms)
+                behavior = behavior or next(self.behaviors)
+                response: dict[str, object] = {"session": {}}
+                match behavior:
+                    case "killed":
+                        return
+                    case "paused":
+                        await asyncio.Event().wait()
+                    case "no_store":
+                        continue
+                    case "slow":
+                        # Heartbeats are 40 ms apart, so these outlast the silence timeout.
+                        for _ in range(60):
+                            await anext(batches)
+                            yield ReplyBatch()
+                    case "draining":
+                        response = {"error": {"code": "ERROR_CODE_OVERLOADED"}}
+                    case "overloaded" | "outcome_unknown" | "failed" | "unauthorized":
+                        response = {"error": {"code": f"ERROR_CODE_{behavior.upper()}"}}
+                replies = [{"tag": call.tag, **response}]
+                yield ReplyBatch(replies=replies, draining=behavior == "draining")
+
+    async def execute_calls(self, coordinator_count: int, call_count: int) -> list[str]:
+        """Return "signed" or the error code of each call."""
+        server = grpc.aio.server()
+        handler: grpc.RpcMethodHandler[Message, Message] = grpc.stream_stream_rpc_method_handler(
+            self.stream_calls, CallBatch.FromString, ReplyBatch.SerializeToString
+        )
+        service = grpc.method_handlers_generic_handler(
+            "nestsig.v1.Coordinator", {"StreamCalls": handler}
+        )
+        server.add_generic_rpc_handlers([service])
+        address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+        results = []
+        async with contextlib.AsyncExitStack() as stack:
+            await server.start()
+            stack.push_async_callback(server.stop, None)
+            connections = [Connection(address, create_channel) for _ in range(coordinator_count)]
+            dispatcher = Dispatcher(connections, silence_timeout_s=2)
+            stack.push_async_callback(dispatcher.close)
+            while not all(coordinator.is_connected for coordinator in dispatcher._coordinators):
+                await asyncio.sleep(0.01)
+            for _ in range(call_count):
+                await asyncio.sleep(TICK_INTERVAL_S)
+                try:
+                    await dispatcher.submit_call("sign", {"timeout_ms": TIMEOUT_MS})
+                    results.append("signed")
+                except nestsig.NestsigError as error:
+                    results.append(error.code)
+        return results
 
 
-async def execute_calls(coordinators: list[MockCoordinator], call_count: int) -> list[str]:
-    """Return the result or error code of each call. The first call goes to `coordinators[0]`."""
-    results = []
-    async with contextlib.AsyncExitStack() as stack:
-        servers = [await stack.enter_async_context(mock.server) for mock in coordinators]
-        urls = [str(server.make_url("")) for server in servers[-1:] + servers[:-1]]
-        router = Router(urls, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), silence_timeout_s=2)
-        stack.push_async_callback(router.close)
-        for _ in range(call_count):
-            try:
-                body = await router.execute_call("PUT", "/", {"timeout_ms": TIMEOUT_MS})
-                results.append(body["result"])
-            except nestsig.NestsigError as error:
-                results.append(error.code)
-    return results
+def create_channel(address: str) -> grpc.aio.Channel:
+    return grpc.aio.insecure_channel(address, CHANNEL_OPTIONS)
 
 
 @pytest.mark.parametrize(
-    ("first", "second", "expected_result", "expected_repeat_count"),
+    ("coordinator_count", "behaviors", "expected_result"),
     [
-        ("killed", "healthy", "signed", 1),
-        ("paused", "healthy", "signed", 1),
-        ("unavailable", "healthy", "signed", 1),
-        ("overloaded", "healthy", "signed", 1),
-        ("outcome_unknown", "healthy", "signed", 1),
-        ("killed", "overloaded", "outcome_unknown", 1),
-        ("slow", "healthy", "signed", 0),
-        ("failed", "healthy", "failed", 0),
-        ("unauthorized", "healthy", "unauthorized", 0),
+        (2, ["killed", "healthy"], "signed"),
+        (1, ["killed", "healthy"], "signed"),
+        (2, ["draining", "healthy"], "signed"),
+        (2, ["no_store", "healthy"], "signed"),
+        (2, ["overloaded", "healthy"], "signed"),
+        (2, ["outcome_unknown", "healthy"], "signed"),
+        (1, ["killed", "overloaded"], "outcome_unknown"),
+        (2, ["slow"], "signed"),
+        (2, ["failed"], "failed"),
+        (2, ["unauthorized"], "unauthorized"),
     ],
 )
 def test_call_is_repeated_only_if_its_coordinator_fails(
-    first: str, second: str, expected_result: str, expected_repeat_count: int
+    coordinator_count: int, behaviors: list[str], expected_result: str
 ) -> None:
-    coordinators = [MockCoordinator(first), MockCoordinator(second)]
-    assert asyncio.run(execute_calls(coordinators, 1)) == [expected_result]
-    assert coordinators[0].timeouts_ms == [TIMEOUT_MS]
-    assert len(coordinators[1].timeouts_ms) == expected_repeat_count
-    assert all(timeout_ms < TIMEOUT_MS for timeout_ms in coordinators[1].timeouts_ms)
+    cluster = MockCluster(behaviors)
+    assert asyncio.run(cluster.execute_calls(coordinator_count, 1)) == [expected_result]
+    assert len(cluster.timeouts_ms) == len(behaviors)
+    assert all(timeout_ms < TIMEOUT_MS for timeout_ms in cluster.timeouts_ms[1:])
 
 
 def test_paused_coordinator_gets_no_further_calls() -> None:
-    coordinators = [MockCoordinator("paused"), MockCoordinator("healthy")]
-    assert asyncio.run(execute_calls(coordinators, 10)) == ["signed"] * 10
-    assert len(coordinators[0].timeouts_ms) == 1
+    cluster = MockCluster(["paused", "healthy"])
+    assert asyncio.run(cluster.execute_calls(2, 10)) == ["signed"] * 10
+    assert len(cluster.timeouts_ms) == 11
 
 
 def test_general_overload_stops_repeats(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("nestsig._coordinator.BACKOFF_S", 60)
-    coordinators = [MockCoordinator("overloaded") for _ in range(3)]
-    assert asyncio.run(execute_calls(coordinators, 10)) == ["overloaded"] * 10
-    assert sum(len(coordinator.timeouts_ms) for coordinator in coordinators) == 12
+    monkeypatch.setattr("nestsig._dispatcher.BACKOFF_S", 60)
+    cluster = MockCluster(["overloaded"] * 3)
+    assert asyncio.run(cluster.execute_calls(3, 10)) == ["overloaded"] * 10
+    assert len(cluster.timeouts_ms) == 12

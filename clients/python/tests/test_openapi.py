@@ -2,6 +2,7 @@
 
 import json
 import re
+import ssl
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -26,8 +27,11 @@ JsonObject = dict[str, Any]
 
 class Checker:
     def __init__(self, cluster: DevCluster) -> None:
-        self.url = cluster.config.http_urls[0]
-        handler = urllib.request.HTTPSHandler(context=cluster.config.create_ssl_context())
+        self.url = cluster.http_url
+        context = ssl.create_default_context(cafile=cluster.config.ca)
+        context.verify_flags |= ssl.VERIFY_X509_STRICT
+        context.load_cert_chain(cluster.config.certificate, cluster.config.key)
+        handler = urllib.request.HTTPSHandler(context=context)
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), handler)
         _, self.document = self.send_request("get", "/v1/openapi.json", {})
 

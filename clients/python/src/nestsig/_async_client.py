@@ -1,16 +1,22 @@
 """The calls of the API."""
 
-from collections.abc import Callable, Iterable, Mapping
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from functools import partial
+from pathlib import Path
 from typing import Self, TypeVar
-from urllib.parse import quote
+from urllib.parse import urlsplit
+
+import grpc
 
 from . import _models as models
 from ._cluster import Cluster
-from ._errors import NestsigError, parse_error
-from ._failover import DEFAULT_TIMEOUT_MS, Router
+from ._connection import CHANNEL_OPTIONS, Connection
+from ._dispatcher import DEFAULT_TIMEOUT_MS, MIN_TIMEOUT_MS, Dispatcher
+from ._errors import InvalidRequestError, NestsigError
+from ._messages import Message
 from ._models import (
     CounterpartySession,
-    JsonObject,
     Key,
     NonceStatus,
     Reservation,
@@ -21,21 +27,32 @@ from ._models import (
 
 T = TypeVar("T")
 
-BATCH_SIZE = 500
+# How many calls of one batch method are in progress at once.
+BATCH_CONCURRENCY = 512
+# Checked here, because such a value may be impossible to encode or to send in time.
+INTEGER_RANGES = {
+    "channel": (0, 2**31 - 1),
+    "timeout_ms": (MIN_TIMEOUT_MS, 60_000),
+    "wait_ms": (0, 60_000),
+}
 
 
 class AsyncClient:
-    """A client for one asyncio event loop. Each concurrent call uses its own connection.
+    """A client for one asyncio event loop. Concurrent calls share one stream per coordinator.
 
-    Calls raise subclasses of `NestsigError`. A coordinator that leaves a probe unanswered for
-    `silence_timeout_s` loses its calls to the others. That must exceed three round-trip times.
+    It connects on the first call. Calls raise subclasses of `NestsigError`, and cancelling one does
+    not stop it. A coordinator that leaves a heartbeat unanswered for `silence_timeout_s` loses its
+    calls to the others, so that value must exceed the round-trip time.
     """
 
-    def __init__(self, cluster: Cluster, *, silence_timeout_s: float = 0.25) -> None:
-        self._http_urls = cluster.http_urls
-        self._ssl_context = cluster.create_ssl_context()
+    def __init__(self, cluster: Cluster, *, silence_timeout_s: float = 0.2) -> None:
+        pem_paths = (cluster.ca, cluster.key, cluster.certificate)
+        credentials = grpc.ssl_channel_credentials(*(Path(path).read_bytes() for path in pem_paths))
+        connect = partial(grpc.aio.secure_channel, credentials=credentials, options=CHANNEL_OPTIONS)
+        self._connections = [Connection(urlsplit(url).netloc, connect) for url in cluster.grpc_urls]
         self._silence_timeout_s = silence_timeout_s
-        self._router: Router | None = None
+        self._dispatcher: Dispatcher | None = None
+        self._is_closed = False
 
     async def __aenter__(self) -> Self:
         return self
@@ -44,23 +61,24 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        """Close all connections."""
-        if self._router is not None:
-            await self._router.close()
+        """Close all connections. Calls in progress raise `OutcomeUnknownError`."""
+        self._is_closed = True
+        if self._dispatcher is not None:
+            await self._dispatcher.close()
 
     async def get_key(
         self, tree: str, *, channel: int | None = None, taproot: Taproot | None = None
     ) -> Key:
         """Return the key that `tree`, `channel` and `taproot` select."""
-        path = build_path("trees", tree, "key")
-        return models.parse_key(
-            await self._send_call("GET", path, channel=channel, taproot=taproot)
+        reply = await self._submit_call(
+            "get_key", tree=tree, channel=channel, taproot=encode_taproot(taproot)
         )
+        return Key(reply.key.public_key, reply.key.plain_public_key)
 
     async def get_funding_key(self, tree: str, *, channel: int) -> bytes:
         """Return the 33-byte key of `tree` in the 2-of-2 of `channel`."""
-        path = build_path("trees", tree, "funding-key")
-        return bytes.fromhex((await self._send_call("GET", path, channel=channel))["funding_key"])
+        reply = await self._submit_call("get_funding_key", tree=tree, channel=channel)
+        return bytes(reply.funding_key.funding_key)
 
     async def sign(
         self,
@@ -75,18 +93,18 @@ class AsyncClient:
         timeout_ms: int = DEFAULT_TIMEOUT_MS,
     ) -> Session:
         """Sign `message` exactly as given, or repeat the recorded outcome of `session_id`."""
-        body = await self._send_call(
-            "PUT",
-            build_path("sessions", session_id),
+        reply = await self._submit_call(
+            "sign",
+            session_id=session_id,
             tree=tree,
-            message=memoryview(message),
+            message=encode_message(message),
             channel=channel,
-            taproot=taproot,
+            taproot=encode_taproot(taproot),
             expected_public_key=expected_public_key,
             policy_data=policy_data,
             timeout_ms=timeout_ms,
         )
-        return models.parse_session(body)
+        return models.parse_session(reply.session)
 
     async def sign_with_counterparty(
         self,
@@ -105,13 +123,13 @@ class AsyncClient:
         timeout_ms: int = DEFAULT_TIMEOUT_MS,
     ) -> CounterpartySession:
         """Sign as one of two BIP-327 signers, with the reservation `nonce_id` or a fresh nonce."""
-        body = await self._send_call(
-            "PUT",
-            build_path("counterparty-sessions", session_id),
+        reply = await self._submit_call(
+            "sign_with_counterparty",
+            session_id=session_id,
             tree=tree,
-            message=memoryview(message),
+            message=encode_message(message),
             channel=channel,
-            taproot=taproot,
+            taproot=encode_taproot(taproot),
             counterparty_key=counterparty_key,
             counterparty_nonce=counterparty_nonce,
             nonce_id=nonce_id,
@@ -120,69 +138,62 @@ class AsyncClient:
             policy_data=policy_data,
             timeout_ms=timeout_ms,
         )
-        return models.parse_counterparty_session(body)
+        return models.parse_counterparty_session(reply.session)
 
     async def get_session(
         self, session_id: str, *, timeout_ms: int = DEFAULT_TIMEOUT_MS
     ) -> Session | CounterpartySession:
         """Return the recorded outcome of `session_id`."""
-        path = build_path("sessions", session_id)
-        body = await self._send_call("GET", path, timeout_ms=timeout_ms)
-        if "partial_signature" in body:
-            return models.parse_counterparty_session(body)
-        return models.parse_session(body)
+        reply = await self._submit_call("get_session", session_id=session_id, timeout_ms=timeout_ms)
+        if reply.session.HasField("partial_signature"):
+            return models.parse_counterparty_session(reply.session)
+        return models.parse_session(reply.session)
 
     async def erase_session(self, session_id: str, *, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> None:
         """Replace the result of `session_id` with a tombstone."""
-        await self._send_call("DELETE", build_path("sessions", session_id), timeout_ms=timeout_ms)
+        await self._submit_call("erase_session", session_id=session_id, timeout_ms=timeout_ms)
 
     async def reserve_nonce(
         self, nonce_id: str, *, tree: str, channel: int, timeout_ms: int = DEFAULT_TIMEOUT_MS
     ) -> Reservation:
         """Reserve a nonce for a counterparty session, or repeat the reservation `nonce_id`."""
-        path = build_path("nonces", nonce_id)
-        body = await self._send_call("PUT", path, tree=tree, channel=channel, timeout_ms=timeout_ms)
-        return models.parse_reservation(body)
+        reply = await self._submit_call(
+            "reserve_nonce", nonce_id=nonce_id, tree=tree, channel=channel, timeout_ms=timeout_ms
+        )
+        return Reservation(reply.reservation.funding_key, reply.reservation.public_nonce)
 
     async def get_nonce(
         self, nonce_id: str, *, timeout_ms: int = DEFAULT_TIMEOUT_MS
     ) -> NonceStatus:
         """Ask the signers whether they still hold the reservation `nonce_id`."""
-        body = await self._send_call("GET", build_path("nonces", nonce_id), timeout_ms=timeout_ms)
-        return models.parse_nonce_status(body)
+        reply = await self._submit_call("get_nonce", nonce_id=nonce_id, timeout_ms=timeout_ms)
+        return models.parse_nonce_status(reply.nonce_status)
 
     async def release_nonce(
         self, nonce_id: str, *, timeout_ms: int = DEFAULT_TIMEOUT_MS
     ) -> NonceStatus:
         """Discard the reservation `nonce_id`, unless a session consumed it."""
-        body = await self._send_call(
-            "DELETE", build_path("nonces", nonce_id), timeout_ms=timeout_ms
-        )
-        return models.parse_nonce_status(body)
+        reply = await self._submit_call("release_nonce", nonce_id=nonce_id, timeout_ms=timeout_ms)
+        return models.parse_nonce_status(reply.nonce_status)
 
     async def reserve_nonces(
         self, channels: Mapping[str, int], *, tree: str, timeout_ms: int = DEFAULT_TIMEOUT_MS
     ) -> dict[str, Reservation | NestsigError]:
         """Reserve many nonces. `channels` maps each nonce ID to its channel."""
-        nonces = [
-            {"nonce_id": nonce_id, "tree": tree, "channel": channel}
-            for nonce_id, channel in channels.items()
-        ]
-        return await self._send_batches("reserve", nonces, timeout_ms, models.parse_reservation)
+        reserve = partial(self.reserve_nonce, tree=tree, timeout_ms=timeout_ms)
+        return await execute_batch(channels, lambda key: reserve(key, channel=channels[key]))
 
     async def get_nonces(
         self, nonce_ids: Iterable[str], *, timeout_ms: int = DEFAULT_TIMEOUT_MS
     ) -> dict[str, NonceStatus | NestsigError]:
         """Query many reservations, and return each one's result by its ID."""
-        nonces = [{"nonce_id": nonce_id} for nonce_id in nonce_ids]
-        return await self._send_batches("query", nonces, timeout_ms, models.parse_nonce_status)
+        return await execute_batch(nonce_ids, partial(self.get_nonce, timeout_ms=timeout_ms))
 
     async def release_nonces(
         self, nonce_ids: Iterable[str], *, timeout_ms: int = DEFAULT_TIMEOUT_MS
     ) -> dict[str, NonceStatus | NestsigError]:
         """Release many reservations, and return each one's result by its ID."""
-        nonces = [{"nonce_id": nonce_id} for nonce_id in nonce_ids]
-        return await self._send_batches("release", nonces, timeout_ms, models.parse_nonce_status)
+        return await execute_batch(nonce_ids, partial(self.release_nonce, timeout_ms=timeout_ms))
 
     async def get_nonce_epoch(
         self, tree: str, *, known_epoch: bytes | None = None, wait_ms: int = 30_000
@@ -191,43 +202,61 @@ class AsyncClient:
 
         After a change, `get_nonces` tells which reservations are lost.
         """
-        path = build_path("trees", tree, "nonce-epoch")
         wait_ms = 0 if known_epoch is None else wait_ms
-        body = await self._send_call("GET", path, known_epoch=known_epoch, wait_ms=wait_ms)
-        return bytes.fromhex(body["epoch"])
+        reply = await self._submit_call(
+            "get_nonce_epoch", tree=tree, known_epoch=known_epoch, wait_ms=wait_ms
+        )
+        return bytes(reply.nonce_epoch.epoch)
 
     async def get_status(self) -> list[TreeStatus]:
         """Return the health of this client's trees."""
-        body = await self._send_call("GET", build_path("status"))
-        return [models.parse_tree_status(tree) for tree in body["trees"]]
+        reply = await self._submit_call("get_status")
+        return [models.parse_tree_status(tree) for tree in reply.coordinator_status.trees]
 
-    async def _send_batches(
-        self,
-        action: str,
-        nonces: list[JsonObject],
-        timeout_ms: int,
-        parse_result: Callable[[JsonObject], T],
-    ) -> dict[str, T | NestsigError]:
-        path = build_path("nonce-batches", action)
-        results: dict[str, T | NestsigError] = {}
-        for start in range(0, len(nonces), BATCH_SIZE):
-            batch = nonces[start : start + BATCH_SIZE]
-            body = await self._send_call("POST", path, nonces=batch, timeout_ms=timeout_ms)
-            for nonce, item in zip(batch, body["results"], strict=True):
-                result = parse_error(item["error"]) if "error" in item else parse_result(item)
-                results[nonce["nonce_id"]] = result
-        return results
-
-    async def _send_call(self, method: str, path: str, **fields: object) -> JsonObject:
-        if self._router is None:
-            self._router = Router(self._http_urls, self._ssl_context, self._silence_timeout_s)
-        parameters = {
-            name: value.hex() if isinstance(value, bytes | bytearray | memoryview) else value
-            for name, value in fields.items()
-            if value is not None
-        }
-        return await self._router.execute_call(method, path, parameters)
+    def _submit_call(self, method: str, **fields: object) -> Awaitable[Message]:
+        if self._is_closed:
+            raise RuntimeError("the client is closed")
+        fields = {name: value for name, value in fields.items() if value is not None}
+        for name, (minimum, maximum) in INTEGER_RANGES.items():
+            value = fields.get(name, minimum)
+            if not (isinstance(value, int) and minimum <= value <= maximum):
+                raise InvalidRequestError(f"{name}: expected {minimum} to {maximum}, got {value!r}")
+        if self._dispatcher is None:
+            self._dispatcher = Dispatcher(self._connections, self._silence_timeout_s)
+        return self._dispatcher.submit_call(method, fields)
 
 
-def build_path(*segments: str) -> str:
-    return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
+def encode_message(message: bytes) -> bytes:
+    # protobuf would encode None as the empty message, which would then be signed.
+    if not isinstance(message, bytes | bytearray | memoryview):
+        raise TypeError(f"message: expected bytes, got {type(message).__name__}")
+    return bytes(message)
+
+
+def encode_taproot(taproot: Taproot | None) -> dict[str, bytes] | None:
+    match taproot:
+        case None:
+            return None
+        case "bip86":
+            return {}
+        case bytes():
+            return {"merkle_root": taproot}
+    raise TypeError(f'taproot: expected "bip86" or bytes, got {taproot!r}')
+
+
+async def execute_batch(
+    nonce_ids: Iterable[str], execute_call: Callable[[str], Awaitable[T]]
+) -> dict[str, T | NestsigError]:
+    results: dict[str, T | NestsigError] = {}
+    ordered_ids = list(nonce_ids)
+    remaining_ids = iter(ordered_ids)
+
+    async def run_worker() -> None:
+        for nonce_id in remaining_ids:
+            try:
+                results[nonce_id] = await execute_call(nonce_id)
+            except NestsigError as error:
+                results[nonce_id] = error
+
+    await asyncio.gather(*(run_worker() for _ in ordered_ids[:BATCH_CONCURRENCY]))
+    return {nonce_id: results[nonce_id] for nonce_id in ordered_ids}

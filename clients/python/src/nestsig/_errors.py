@@ -2,7 +2,8 @@
 
 from typing import ClassVar
 
-from ._models import Culprit, JsonObject, parse_culprit
+from ._messages import Message, get_enum_name
+from ._models import Culprit, parse_culprit
 
 
 class NestsigError(Exception):
@@ -88,6 +89,6 @@ ERROR_TYPES = {
 }
 
 
-def parse_error(body: JsonObject) -> NestsigError:
-    culprits = tuple(map(parse_culprit, body.get("culprits", ())))
-    return ERROR_TYPES.get(body["code"], OutcomeUnknownError)(body["message"], culprits)
+def parse_error(error: Message) -> NestsigError:
+    error_type = ERROR_TYPES.get(get_enum_name(error, "code", "ERROR_CODE_"), OutcomeUnknownError)
+    return error_type(error.message, tuple(map(parse_culprit, error.culprits)))

@@ -1,9 +1,9 @@
-"""The results of calls, and their conversion from JSON."""
+"""The results of calls, and their conversion from protobuf messages."""
 
 from dataclasses import dataclass
-from typing import Any, Literal
+from typing import Literal, cast
 
-JsonObject = dict[str, Any]
+from ._messages import Message, get_enum_name
 
 Taproot = Literal["bip86"] | bytes
 """A BIP-341 tweak: "bip86", or the 32-byte root of a script tree."""
@@ -88,43 +88,30 @@ class TreeStatus:
     children: tuple[ChildStatus, ...]
 
 
-def decode_fields(body: JsonObject, first: str, second: str) -> tuple[bytes, bytes]:
-    return bytes.fromhex(body[first]), bytes.fromhex(body[second])
+def parse_session(session: Message) -> Session:
+    return Session(session.signature, session.public_key)
 
 
-def parse_key(body: JsonObject) -> Key:
-    return Key(*decode_fields(body, "public_key", "plain_public_key"))
+def parse_counterparty_session(session: Message) -> CounterpartySession:
+    contribution = (session.public_nonce, session.partial_signature)
+    return CounterpartySession(session.signature or None, session.public_key, *contribution)
 
 
-def parse_session(body: JsonObject) -> Session:
-    return Session(*decode_fields(body, "signature", "public_key"))
+def parse_nonce_status(status: Message) -> NonceStatus:
+    state = cast(NonceState, get_enum_name(status, "state", "NONCE_STATE_"))
+    return NonceStatus(status.funding_key, status.public_nonce, state, status.session_id or None)
 
 
-def parse_counterparty_session(body: JsonObject) -> CounterpartySession:
-    signature = bytes.fromhex(body["signature"]) if "signature" in body else None
-    contribution = decode_fields(body, "public_nonce", "partial_signature")
-    return CounterpartySession(signature, bytes.fromhex(body["public_key"]), *contribution)
+def parse_culprit(culprit: Message) -> Culprit:
+    return Culprit(tuple(culprit.path), culprit.reason)
 
 
-def parse_reservation(body: JsonObject) -> Reservation:
-    return Reservation(*decode_fields(body, "funding_key", "public_nonce"))
+def parse_child_status(child: Message) -> ChildStatus:
+    fault = parse_culprit(child.fault) if child.HasField("fault") else None
+    replicas = (ReplicaStatus(replica.state, replica.latency_ms) for replica in child.replicas)
+    return ChildStatus(child.name, child.pooled_nonce_count, fault, tuple(replicas))
 
 
-def parse_nonce_status(body: JsonObject) -> NonceStatus:
-    reservation = decode_fields(body, "funding_key", "public_nonce")
-    return NonceStatus(*reservation, body["state"], body.get("session_id"))
-
-
-def parse_culprit(body: JsonObject) -> Culprit:
-    return Culprit(tuple(body["path"]), body["reason"])
-
-
-def parse_child_status(body: JsonObject) -> ChildStatus:
-    fault = parse_culprit(body["fault"]) if "fault" in body else None
-    replicas = (ReplicaStatus(item["state"], item["latency_ms"]) for item in body["replicas"])
-    return ChildStatus(body["name"], body["pooled_nonce_count"], fault, tuple(replicas))
-
-
-def parse_tree_status(body: JsonObject) -> TreeStatus:
-    children = tuple(map(parse_child_status, body["children"]))
-    return TreeStatus(body["name"], bytes.fromhex(body["plain_public_key"]), children)
+def parse_tree_status(tree: Message) -> TreeStatus:
+    children = tuple(map(parse_child_status, tree.children))
+    return TreeStatus(tree.name, tree.plain_public_key, children)

@@ -33,7 +33,7 @@ class Client:
     Its calls run on an event loop in a background thread.
     """
 
-    def __init__(self, cluster: Cluster, *, silence_timeout_s: float = 0.25) -> None:
+    def __init__(self, cluster: Cluster, *, silence_timeout_s: float = 0.2) -> None:
         self._async_client = AsyncClient(cluster, silence_timeout_s=silence_timeout_s)
         self._loop = asyncio.new_event_loop()
         self._close_requested = asyncio.Event()
@@ -47,7 +47,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Close all connections, and cancel the calls in progress."""
+        """Close all connections. Calls in progress raise `OutcomeUnknownError`."""
         if self._thread.is_alive():
             self._loop.call_soon_threadsafe(self._close_requested.set)
             self._thread.join()

@@ -1,0 +1,245 @@
+"""Routes calls to coordinators, and repeats a call only on evidence against its coordinator.
+
+A call that is merely slow, for example because a leaf is down, is never repeated. That would
+multiply the load on every signer.
+"""
+
+import asyncio
+import enum
+import itertools
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+
+from ._connection import MAX_BATCH_BYTES, Connection
+from ._errors import (
+    InvalidRequestError,
+    NestsigError,
+    OutcomeUnknownError,
+    OverloadedError,
+    RejectedError,
+    parse_error,
+)
+from ._messages import CallBatch, Message
+
+DEFAULT_TIMEOUT_MS = 2000
+MIN_TIMEOUT_MS = 100
+MAX_PENDING_CALL_COUNT = 65_536
+TICK_INTERVAL_S = 0.02
+TICKS_PER_EXPIRY_SCAN = 5
+# How long a coordinator is avoided after `overloaded` or `outcome_unknown`.
+BACKOFF_S = 0.1
+# A coordinator answers by the deadline, so its answer may arrive slightly after it.
+DEADLINE_GRACE_S = 0.5
+
+
+class Health(enum.IntEnum):
+    """A coordinator's fitness for new calls, best first."""
+
+    HEALTHY = 0
+    OVERLOADED = 1
+    SILENT = 2
+    UNAVAILABLE = 3
+
+
+@dataclass(eq=False)
+class Coordinator:
+    connection: Connection
+    is_connected: bool = False
+    # Whether it accepts new calls, and whether those in progress can be expected to finish.
+    is_available: bool = False
+    can_make_progress: bool = True
+    # Counting ticks, not time, keeps a blocked event loop from implicating a coordinator.
+    silent_tick_count: int = 0
+    backoff_until: float = 0.0
+
+    def get_health(self) -> Health:
+        if not self.is_available:
+            return Health.UNAVAILABLE
+        if not self.can_make_progress:
+            return Health.SILENT
+        return Health.OVERLOADED if time.monotonic() < self.backoff_until else Health.HEALTHY
+
+
+@dataclass(slots=True)
+class Call:
+    tag: int
+    method: str
+    fields: dict[str, Any]
+    deadline: float
+    result: asyncio.Future[Message]
+    # The coordinators that owe a reply, and those that declined and are not asked again.
+    sent_to: set[Coordinator] = field(default_factory=set)
+    declined_by: set[Coordinator] = field(default_factory=set)
+    # Set once a coordinator may have started the call. A later rejection then proves nothing.
+    unknown_outcome: NestsigError | None = None
+
+    def encode_batch(self) -> bytes:
+        calls = [{"tag": self.tag, self.method: self.fields}]
+        encoded_batch: bytes = CallBatch(calls=calls).SerializeToString()
+        return encoded_batch
+
+
+class Dispatcher:
+    """Must be created on the event loop that uses it."""
+
+    def __init__(self, connections: Sequence[Connection], silence_timeout_s: float) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._silence_timeout_s = silence_timeout_s
+        self._coordinators = [Coordinator(connection) for connection in connections]
+        # Rotated on each tick, so that whole batches are spread over the coordinators.
+        self._rotation = list(self._coordinators)
+        self._calls: dict[int, Call] = {}
+        self._tags = itertools.count()
+        self._has_calls = asyncio.Event()
+        self._last_unavailability = "no connection was established"
+        self._tasks = [asyncio.create_task(self._run_ticks())]
+        for coordinator in self._coordinators:
+            stream = coordinator.connection.maintain_stream(
+                partial(self._handle_replies, coordinator),
+                partial(self._handle_disconnection, coordinator),
+            )
+            self._tasks.append(asyncio.create_task(stream))
+
+    async def close(self) -> None:
+        for call in list(self._calls.values()):
+            self._finish_call(call, OutcomeUnknownError("the client was closed"))
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.wait(self._tasks)
+
+    def submit_call(self, method: str, fields: dict[str, Any]) -> asyncio.Future[Message]:
+        """Start a call, and return the future of its `Reply`."""
+        if len(self._calls) >= MAX_PENDING_CALL_COUNT:
+            raise OverloadedError(f"the client is at its limit of {MAX_PENDING_CALL_COUNT} calls")
+        timeout_ms = fields.get("timeout_ms", DEFAULT_TIMEOUT_MS) + fields.get("wait_ms", 0)
+        deadline = time.monotonic() + timeout_ms / 1000
+        call = Call(next(self._tags), method, fields, deadline, self._loop.create_future())
+        encoded_batch = call.encode_batch()
+        # The coordinator would close the stream, which the other calls share.
+        if (size := len(encoded_batch)) > MAX_BATCH_BYTES:
+            raise InvalidRequestError(
+                f"request: expected at most {MAX_BATCH_BYTES} bytes, got {size}"
+            )
+        self._calls[call.tag] = call
+        self._has_calls.set()
+        if coordinator := self._assign_coordinator(call, Health.SILENT):
+            coordinator.connection.send_call(encoded_batch)
+        return call.result
+
+    def _assign_coordinator(self, call: Call, worst_health: Health) -> Coordinator | None:
+        # An epoch is one coordinator's view, so successive long polls should reach the same one.
+        order = self._coordinators if call.method == "get_nonce_epoch" else self._rotation
+        if excluded := call.sent_to | call.declined_by:
+            order = [coordinator for coordinator in order if coordinator not in excluded]
+        best = min(order, key=Coordinator.get_health, default=None)
+        if best is None or best.get_health() > worst_health:
+            return None
+        call.sent_to.add(best)
+        return best
+
+    def _resend_call(self, call: Call, worst_health: Health) -> None:
+        remaining_ms = int((call.deadline - time.monotonic()) * 1000)
+        if remaining_ms < MIN_TIMEOUT_MS:
+            return
+        if coordinator := self._assign_coordinator(call, worst_health):
+            if "timeout_ms" in call.fields:
+                call.fields["timeout_ms"] = remaining_ms
+            if "wait_ms" in call.fields:
+                call.fields["wait_ms"] = max(0, remaining_ms - DEFAULT_TIMEOUT_MS)
+            coordinator.connection.send_call(call.encode_batch())
+
+    def _resend_unassigned_calls(self) -> None:
+        for call in self._calls.values():
+            if not any(coordinator.can_make_progress for coordinator in call.sent_to):
+                self._resend_call(call, Health.OVERLOADED if call.sent_to else Health.SILENT)
+
+    def _finish_call(self, call: Call, result: Message | NestsigError) -> None:
+        del self._calls[call.tag]
+        if call.result.cancelled():
+            return
+        if isinstance(result, NestsigError):
+            call.result.set_exception(result)
+        else:
+            call.result.set_result(result)
+
+    def _handle_replies(self, coordinator: Coordinator, batch: Message) -> None:
+        previous_state = (coordinator.is_available, coordinator.can_make_progress)
+        coordinator.is_connected = True
+        coordinator.is_available = not (batch.draining or batch.store_unavailable)
+        coordinator.can_make_progress = not batch.store_unavailable
+        coordinator.silent_tick_count = 0
+        if not coordinator.is_available:
+            self._last_unavailability = "shutting down, or cannot reach the record store"
+        for reply in batch.replies:
+            if (call := self._calls.get(reply.tag)) is None:
+                continue
+            if reply.WhichOneof("response") in ("error", None):
+                self._handle_error(coordinator, call, parse_error(reply.error))
+            else:
+                self._finish_call(call, reply)
+        if (coordinator.is_available, coordinator.can_make_progress) != previous_state:
+            self._resend_unassigned_calls()
+
+    def _handle_error(self, coordinator: Coordinator, call: Call, error: NestsigError) -> None:
+        if not isinstance(error, RejectedError | OutcomeUnknownError):
+            self._finish_call(call, error)
+            return
+        call.sent_to.discard(coordinator)
+        if isinstance(error, OverloadedError) and not coordinator.is_available:
+            # Without another coordinator, the call waits for this one to recover.
+            self._resend_call(call, Health.SILENT)
+            return
+        if isinstance(error, OutcomeUnknownError):
+            call.unknown_outcome = error
+        if isinstance(error, OverloadedError | OutcomeUnknownError):
+            call.declined_by.add(coordinator)
+            coordinator.backoff_until = time.monotonic() + BACKOFF_S
+            # In a general overload no coordinator is healthy, so nothing is repeated.
+            self._resend_call(call, Health.HEALTHY)
+        if not call.sent_to:
+            self._finish_call(call, call.unknown_outcome or error)
+
+    def _handle_disconnection(self, coordinator: Coordinator, reason: str) -> None:
+        self._last_unavailability = reason
+        if coordinator.is_connected:
+            coordinator.is_connected = coordinator.is_available = False
+            for call in self._calls.values():
+                if coordinator in call.sent_to:
+                    call.sent_to.remove(coordinator)
+                    call.unknown_outcome = call.unknown_outcome or OutcomeUnknownError(reason)
+            self._resend_unassigned_calls()
+
+    async def _run_ticks(self) -> None:
+        while await self._has_calls.wait():
+            for _ in range(TICKS_PER_EXPIRY_SCAN):
+                await asyncio.sleep(TICK_INTERVAL_S)
+                self._rotation.append(self._rotation.pop(0))
+                for coordinator in self._coordinators:
+                    if coordinator.is_connected:
+                        self._check_silence(coordinator)
+            self._expire_calls()
+            if not self._calls:
+                self._has_calls.clear()
+
+    def _check_silence(self, coordinator: Coordinator) -> None:
+        ticks_since_heartbeat = coordinator.silent_tick_count - 1
+        coordinator.silent_tick_count += 1
+        is_silent = ticks_since_heartbeat * TICK_INTERVAL_S >= self._silence_timeout_s
+        if ticks_since_heartbeat == 0:
+            coordinator.connection.send_heartbeat()
+        elif is_silent and coordinator.can_make_progress:
+            coordinator.can_make_progress = False
+            self._resend_unassigned_calls()
+
+    def _expire_calls(self) -> None:
+        now = time.monotonic()
+        for call in [call for call in self._calls.values() if now >= call.deadline]:
+            if not call.sent_to:
+                message = f"no coordinator is available: {self._last_unavailability}"
+                self._finish_call(call, call.unknown_outcome or OverloadedError(message))
+            elif now >= call.deadline + DEADLINE_GRACE_S:
+                message = "no coordinator answered by the deadline"
+                self._finish_call(call, call.unknown_outcome or OutcomeUnknownError(message))
