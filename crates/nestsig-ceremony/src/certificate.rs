@@ -102,7 +102,8 @@ pub(crate) fn build_node_parameters(name: &Name, hosts: &[String]) -> Result<Cer
 }
 
 pub(crate) fn generate_key_pair(path: &Path) -> Result<KeyPair> {
-    let key_pair = KeyPair::generate()?;
+    // rcgen defaults to P-384, which is far slower in ring. See `journal/test-cluster-start-up.md`.
+    let key_pair = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
     files::create_secret_file(path, Zeroizing::new(key_pair.serialize_pem()).as_bytes())?;
     Ok(key_pair)
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 use nestsig_ceremony::file_names;
-use nestsig_client::{ClusterFile, Role};
+use nestsig_client::{ClusterFile, CoordinatorStatus, Role};
 use nestsig_config::{Topology, files};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -21,6 +21,7 @@ use super::supervisor::{Exit, Supervisor, read_log_tail};
 use super::{LOG_FILE, store};
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
@@ -126,8 +127,14 @@ async fn run_cluster(
         let pid = supervisor.start_process(node.to_string(), &entries[0].command, log_path)?;
         entries.iter_mut().for_each(|entry| entry.pid = pid);
     }
+    let start_up = async {
+        wait_until_ready(plan).await?;
+        tokio::time::timeout(READINESS_TIMEOUT, wait_until_connected(&cluster)).await.with_context(
+            || format!("a coordinator has a disconnected child after {READINESS_TIMEOUT:?}"),
+        )?
+    };
     tokio::select! {
-        result = wait_until_ready(plan) => result?,
+        result = start_up => result?,
         exit = supervisor.wait_for_exit() => {
             let Exit { description, status, log_path } = exit?;
             bail!("{description} ended during start-up ({status}); {}", read_log_tail(&log_path));
@@ -165,4 +172,22 @@ async fn wait_until_ready(plan: &Plan) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A coordinator also reports readiness without some of its children, after a grace period, and with
+/// only one replica of each.
+async fn wait_until_connected(cluster: &ClusterFile) -> Result<()> {
+    for coordinator in &cluster.coordinators {
+        let cluster = ClusterFile { coordinators: vec![coordinator.clone()], ..cluster.clone() };
+        let client = nestsig_client::Client::connect(&cluster).await?;
+        while client.get_status().await.is_ok_and(|status| has_disconnected_child(&status)) {
+            tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
+
+fn has_disconnected_child(status: &CoordinatorStatus) -> bool {
+    let children = status.trees.iter().flat_map(|tree| &tree.children);
+    children.flat_map(|child| &child.replicas).any(|replica| replica.state == "disconnected")
 }
