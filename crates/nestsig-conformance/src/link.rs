@@ -16,7 +16,7 @@ use nestsig_node::wire::{
 };
 use nestsig_proto::v1::Frame;
 use nestsig_proto::v1::link_client::LinkClient;
-use nestsig_tls::{create_channel, create_endpoint};
+use nestsig_tls::{create_channel, create_endpoint, remove_status_details};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Device;
@@ -83,7 +83,9 @@ impl ChildLink {
         let (sender, frames) = mpsc::unbounded();
         // A server may delay its response headers until it has read the hello.
         sender.unbounded_send(encode_frame([ParentRecord::Hello { parent_keys }]))?;
-        let response = timeout(REPLY_TIMEOUT, LinkClient::new(channel).open(frames)).await??;
+        let response =
+            timeout(REPLY_TIMEOUT, LinkClient::new(remove_status_details(channel)).open(frames))
+                .await??;
         let mut link = Self {
             sender,
             receiver: response.into_inner(),

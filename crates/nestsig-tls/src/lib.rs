@@ -8,6 +8,7 @@ mod credentials;
 mod error;
 mod identity;
 mod listener;
+mod status_details;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -18,6 +19,7 @@ pub use credentials::{CredentialFiles, Credentials, read_identity};
 pub use error::{Error, Result};
 pub use identity::{Identity, PublicKeyPin, get_dns_name, parse_dns_name};
 pub use listener::{Connection, Listener, MAX_CONCURRENT_HANDSHAKES, ServerStream};
+pub use status_details::{FilteredChannel, remove_status_details};
 
 /// The limit on a TLS handshake, including the TCP connection on the client side.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -140,6 +140,7 @@ impl<T> Parents<T> {
         if has_new_epoch {
             self.epoch = self.rng.random();
         }
+        let kind = if self.is_draining { NoticeKind::Draining } else { kind };
         self.links.values_mut().for_each(|link| link.send_notice(now, self.epoch, kind));
     }
 

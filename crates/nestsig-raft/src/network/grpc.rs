@@ -9,18 +9,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use http_body_util::BodyExt;
 use nestsig_proto::v1::ReplicationFrame;
 use nestsig_proto::v1::replication_client::ReplicationClient;
 use nestsig_proto::v1::replication_server::{Replication, ReplicationServer};
 use nestsig_store::MAX_VALUE_BYTES;
 use nestsig_tls::{Credentials, Identity, Listener, Target, create_channel, create_endpoint};
 use parking_lot::Mutex;
-use tonic::body::Body;
-use tonic::codegen::http;
 use tonic::transport::{Channel, Server};
 use tonic::{Request, Response, Status, Streaming};
-use tower::ServiceExt;
 
 use super::message::{MAX_OPERATION_ENTRIES, PAGE_BYTES};
 use super::{Frames, Handler, Transport};
@@ -70,26 +66,13 @@ impl Transport for GrpcTransport {
         requests: Frames,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
         let mut client =
-            ReplicationClient::new(self.get_channel(address).map_response(remove_status_details))
+            ReplicationClient::new(nestsig_tls::remove_status_details(self.get_channel(address)))
                 .max_decoding_message_size(MAX_RESPONSE_BYTES);
         let call: futures::future::BoxFuture<_> =
             Box::pin(client.exchange(requests.map(|payload| ReplicationFrame { payload })));
         let responses = call.await.map_err(convert_status)?.into_inner();
         Ok(responses.map_ok(|frame| frame.payload).map_err(convert_status).boxed())
     }
-}
-
-/// tonic panics on status details that are not valid base64.
-fn remove_status_details(mut response: http::Response<Body>) -> http::Response<Body> {
-    response.headers_mut().remove(Status::GRPC_STATUS_DETAILS);
-    response.map(|body| {
-        Body::new(body.map_frame(|mut frame| {
-            if let Some(trailers) = frame.trailers_mut() {
-                trailers.remove(Status::GRPC_STATUS_DETAILS);
-            }
-            frame
-        }))
-    })
 }
 
 /// tonic's own message is often only "transport error"; the innermost source names the cause.

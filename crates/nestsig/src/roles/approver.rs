@@ -10,8 +10,9 @@ use nestsig_node::signer::{Approval, ApprovalRequest, Signer};
 use nestsig_proto::v1::approver_client::ApproverClient;
 use nestsig_proto::v1::{self, ApproveRequest};
 use nestsig_runtime::Handle;
-use nestsig_tls::{Credentials, Target, create_channel, create_endpoint};
-use tonic::transport::Channel;
+use nestsig_tls::{
+    Credentials, FilteredChannel, Target, create_channel, create_endpoint, remove_status_details,
+};
 
 /// Refusals are logged at most this often. The metric `signer_refusals_total` counts all of them.
 const LOG_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,7 +27,7 @@ pub(super) struct Approver {
 
 #[derive(Default)]
 struct State {
-    client: Option<ApproverClient<Channel>>,
+    client: Option<ApproverClient<FilteredChannel>>,
     logged_at: Option<Instant>,
 }
 
@@ -43,7 +44,10 @@ impl Approver {
             PolicyConfig::Approver { name, address, .. } => {
                 let target = Target::for_node(name, address);
                 let channel = create_channel(&self.credentials, target, create_endpoint());
-                Some(ApproverClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES))
+                Some(
+                    ApproverClient::new(remove_status_details(channel))
+                        .max_decoding_message_size(MAX_RESPONSE_BYTES),
+                )
             }
             _ => None,
         };
