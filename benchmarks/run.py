@@ -165,7 +165,9 @@ def run_failover() -> None:
         targets = ("signer", "group", "witness", "follower", "leader")
         for target, action in itertools.product(targets, ("kill", "pause")):
             disturb = partial(interrupt_process, cluster, find_process(cluster, target), action)
-            print_seconds(measure_load(f"{action} {target}", cluster, duration_s=8, disturb=disturb))
+            print_seconds(
+                measure_load(f"{action} {target}", cluster, duration_s=8, disturb=disturb)
+            )
 
 
 def restart_processes(cluster: Cluster) -> None:
@@ -192,7 +194,10 @@ def run_outage() -> None:
         with ThreadPoolExecutor() as executor:
             blocked = executor.submit(cluster.run_bench, PEAK_RATE, DURATION_S + 4, "--tree large")
             measure_load("unaffected tree", cluster, options="--tree small")
-        print("blocked tree:", *(f"{e['count']} {e['first']['message']}" for e in blocked.result()["errors"]))
+        print(
+            "blocked tree:",
+            *(f"{e['count']} {e['first']['message']}" for e in blocked.result()["errors"]),
+        )
         attempts = cluster.run_bench(PEAK_RATE, 3, "--tree large")["attempts_per_session"]
         print(f"blocked tree alone: attempts={attempts}")
 
@@ -203,7 +208,10 @@ def run_overload() -> None:
         steady = executor.submit(cluster.run_bench, PEAK_RATE, DURATION_S + 5)
         flood = cluster.run_bench(50000, DURATION_S)
         pairs = zip(flood["seconds"], steady.result()["seconds"], strict=False)
-        print("signed on time by second:", *(sum(s["signed"] - s["late"] for s in pair) for pair in pairs))
+        print(
+            "signed on time by second:",
+            *(sum(s["signed"] - s["late"] for s in pair) for pair in pairs),
+        )
         print_roles(flood)
         print_seconds(steady.result())
 
@@ -211,7 +219,9 @@ def run_overload() -> None:
 def run_shapes() -> None:
     """Other trees, channel distributions, interfaces and the library back end."""
     signers = [f"s{index}" for index in range(30)]
-    chain = {f"g{level}": [*signers[4 * level : 4 * level + 4], f"g{level + 1}"] for level in range(7)}
+    chain = {
+        f"g{level}": [*signers[4 * level : 4 * level + 4], f"g{level + 1}"] for level in range(7)
+    }
     top = chain.pop("g0")
     fleet = [f"s{index}" for index in range(50)]
     pairs = {f"g{index}": fleet[2 * index : 2 * index + 2] for index in range(25)}
@@ -219,7 +229,9 @@ def run_shapes() -> None:
     topologies = {
         "flat": format_topology(signers, {}, {"flat": signers}),
         "depth 8": format_topology(signers, {**chain, "g7": signers[28:]}, {"deep": top}),
-        "10000 trees": format_topology(fleet, pairs, {f"t{i}": list(s) for i, s in enumerate(subsets)}),
+        "10000 trees": format_topology(
+            fleet, pairs, {f"t{i}": list(s) for i, s in enumerate(subsets)}
+        ),
     }
     with start_cluster(CUSTODY) as cluster:
         measure_load("5 leaves", cluster, options="--tree small")
@@ -242,7 +254,11 @@ def run_shapes() -> None:
 def run_counterparty() -> None:
     """Counterparty sessions beside the main job."""
     with start_cluster(LARGE, "--allow-counterparty --reserved-nonces 500000") as cluster:
-        modes = {"main": "", "fresh": "--counterparty", "reserved": "--counterparty --reservations 120000"}
+        modes = {
+            "main": "",
+            "fresh": "--counterparty",
+            "reserved": "--counterparty --reservations 120000",
+        }
         for label, options in modes.items():
             print_roles(measure_load(label, cluster, options=options, duration_s=20))
         for signer in cluster.list_processes("signer"):
@@ -253,12 +269,25 @@ def run_counterparty() -> None:
 
 SCENARIOS = {
     run.__name__.removeprefix("run_"): run
-    for run in (run_custody, run_cost, run_load, run_slow, run_paused, run_failover, run_rolling, run_outage, run_overload, run_shapes, run_counterparty)
+    for run in (
+        run_custody,
+        run_cost,
+        run_load,
+        run_slow,
+        run_paused,
+        run_failover,
+        run_rolling,
+        run_outage,
+        run_overload,
+        run_shapes,
+        run_counterparty,
+    )
 }
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(
-        description=__doc__, epilog="`ms` is p50/p99/p99.9/slowest signed; `cpu` and `peer` are ms per session."
+        description=__doc__,
+        epilog="`ms` is p50/p99/p99.9/slowest signed; `cpu` and `peer` are ms per session.",
     )
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
     for scenario in parser.parse_args().scenarios:

@@ -158,17 +158,14 @@ class Signer:
 
     def sign_message(self, nonce: Nonce, path: NoncePath) -> int:
         k1, k2 = self._secret_nonces.pop(nonce)
-        binding, challenge = derive_values(
-            self._group, self.tree_key, path, self.is_committed
-        )
+        binding, challenge = derive_values(self._group, self.tree_key, path, self.is_committed)
         return (k1 + binding * k2 + challenge * self._secret_key) % self._group.order
 
 
 def check_forgery(group: Group, signer: Signer, paths: list[NoncePath]) -> bool:
     """Run the ROS attack, one session per bit, and verify the resulting signature."""
     (binding, challenge), (_, other_challenge) = (
-        derive_values(group, signer.tree_key, path, signer.is_committed)
-        for path in paths
+        derive_values(group, signer.tree_key, path, signer.is_committed) for path in paths
     )
     nonces = [signer.generate_nonce() for _ in range(group.order.bit_length())]
     inverse = pow(other_challenge - challenge, -1, group.order)
@@ -199,9 +196,7 @@ def main() -> None:
             for is_committed in (False, True)
         )
         cost = math.log2(hash_count)
-        print(
-            f"{bit_count:4}  {depth:5}  {cost:12.1f}  {draft!s:>14}  {committed!s:>18}"
-        )
+        print(f"{bit_count:4}  {depth:5}  {cost:12.1f}  {draft!s:>14}  {committed!s:>18}")
 
     print("\nbits  depth  log2(committed paths until a collision), 3 runs")
     for bit_count in (32, 40):
