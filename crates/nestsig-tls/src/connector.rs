@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tonic::transport::{Channel, Endpoint};
@@ -16,7 +17,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The client side of an established connection.
-pub type ClientStream = tokio_rustls::client::TlsStream<TcpStream>;
+pub type ClientStream = tokio_rustls::client::TlsStream<BufReader<TcpStream>>;
 
 /// A server's address and what its certificate must prove.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,8 +77,7 @@ impl Target {
 pub async fn connect(credentials: &Credentials, target: &Target) -> Result<ClientStream> {
     let server_name = target.get_server_name()?;
     let handshake = async {
-        let socket = TcpStream::connect(&*target.address).await?;
-        socket.set_nodelay(true)?;
+        let socket = crate::prepare_socket(TcpStream::connect(&*target.address).await?)?;
         TlsConnector::from(credentials.get_client_config()).connect(server_name, socket).await
     };
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::Stream;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -25,7 +25,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The server side of an established connection.
-pub type ServerStream = tokio_rustls::server::TlsStream<TcpStream>;
+pub type ServerStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
 
 /// A listening socket that requires a client certificate from a trusted CA.
 #[derive(Debug)]
@@ -108,7 +108,7 @@ async fn perform_handshake(
     socket: TcpStream,
     remote_address: SocketAddr,
 ) -> Result<Connection> {
-    socket.set_nodelay(true)?;
+    let socket = crate::prepare_socket(socket)?;
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket))
         .await
         .map_err(|_| Error::HandshakeTimeout)??;
