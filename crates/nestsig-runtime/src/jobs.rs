@@ -4,8 +4,7 @@
 //! the I/O thread is short of time.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use nestsig_node::machine::{Job, Metric, StateMachine, Update};
@@ -21,6 +20,16 @@ const OFFLOAD_START_LOAD: f64 = 0.7;
 const OFFLOAD_STOP_LOAD: f64 = 0.6;
 /// Jobs that waited this long behind inline jobs go to workers. It covers a burst after idling.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1);
+/// A node may use this many workers, plus two for each core that it used in the last window. The
+/// limit grows quickly where cores are free, and stays low where processes compete for them.
+const MIN_WORKER_LIMIT: usize = 2;
+
+/// The state that a scheduler shares with its workers.
+struct WorkerQueue<M> {
+    jobs: VecDeque<Job<M>>,
+    worker_count: usize,
+    window_cpu_time: Duration,
+}
 
 pub(crate) struct JobScheduler<M: StateMachine> {
     workers: WorkerPool,
@@ -29,7 +38,8 @@ pub(crate) struct JobScheduler<M: StateMachine> {
     is_offloading: bool,
     window_start: Instant,
     window_start_cpu_time: Duration,
-    window_worker_nanoseconds: Arc<AtomicU64>,
+    worker_queue: Arc<Mutex<WorkerQueue<M>>>,
+    worker_limit: usize,
     inline_count: u64,
     offloaded_count: u64,
 }
@@ -44,7 +54,12 @@ impl<M: StateMachine> JobScheduler<M> {
             window_start: Instant::now(),
             // The constructor runs on another thread. This value makes the first window idle.
             window_start_cpu_time: Duration::MAX,
-            window_worker_nanoseconds: Arc::default(),
+            worker_queue: Arc::new(Mutex::new(WorkerQueue {
+                jobs: VecDeque::new(),
+                worker_count: 0,
+                window_cpu_time: Duration::ZERO,
+            })),
+            worker_limit: MIN_WORKER_LIMIT,
             inline_count: 0,
             offloaded_count: 0,
         }
@@ -61,17 +76,16 @@ impl<M: StateMachine> JobScheduler<M> {
         if let Some(runtime) = self.workers.get_runtime()
             && (self.is_offloading || queue_delay > MAX_QUEUE_DELAY)
         {
-            for (_, job) in self.queue.drain(..) {
-                self.offloaded_count += 1;
-                let handle = self.handle.clone();
-                let nanoseconds = self.window_worker_nanoseconds.clone();
-                runtime.spawn_blocking(move || {
-                    let start = get_thread_cpu_time();
-                    let update = job();
-                    let cpu_time = get_thread_cpu_time().saturating_sub(start);
-                    nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Ordering::Relaxed);
-                    handle.apply_update(update);
-                });
+            self.offloaded_count += self.queue.len() as u64;
+            let mut shared = lock_queue(&self.worker_queue);
+            shared.jobs.extend(self.queue.drain(..).map(|(_, job)| job));
+            let start_count =
+                shared.jobs.len().min(self.worker_limit.saturating_sub(shared.worker_count));
+            shared.worker_count += start_count;
+            drop(shared);
+            for _ in 0..start_count {
+                let (queue, handle) = (self.worker_queue.clone(), self.handle.clone());
+                runtime.spawn_blocking(move || run_worker(&queue, &handle));
             }
             return None;
         }
@@ -87,9 +101,11 @@ impl<M: StateMachine> JobScheduler<M> {
         }
         let cpu_time = get_thread_cpu_time();
         let busy_time = cpu_time.saturating_sub(self.window_start_cpu_time)
-            + Duration::from_nanos(self.window_worker_nanoseconds.swap(0, Ordering::Relaxed));
+            + std::mem::take(&mut lock_queue(&self.worker_queue).window_cpu_time);
         let threshold = if self.is_offloading { OFFLOAD_STOP_LOAD } else { OFFLOAD_START_LOAD };
-        self.is_offloading = busy_time.div_duration_f64(elapsed) > threshold;
+        let load = busy_time.div_duration_f64(elapsed);
+        self.is_offloading = load > threshold;
+        self.worker_limit = MIN_WORKER_LIMIT + (2.0 * load) as usize;
         (self.window_start, self.window_start_cpu_time) = (now, cpu_time);
     }
 
@@ -99,6 +115,25 @@ impl<M: StateMachine> JobScheduler<M> {
             metrics.push(metric.with_label("thread", thread));
         }
     }
+}
+
+/// Runs jobs until `queue` is empty.
+fn run_worker<M: StateMachine>(queue: &Mutex<WorkerQueue<M>>, handle: &Handle<M>) {
+    let mut start_cpu_time = get_thread_cpu_time();
+    let mut shared = lock_queue(queue);
+    while let Some(job) = shared.jobs.pop_front() {
+        drop(shared);
+        handle.apply_update(job());
+        let cpu_time = get_thread_cpu_time();
+        shared = lock_queue(queue);
+        shared.window_cpu_time += cpu_time.saturating_sub(start_cpu_time);
+        start_cpu_time = cpu_time;
+    }
+    shared.worker_count -= 1;
+}
+
+fn lock_queue<M>(queue: &Mutex<WorkerQueue<M>>) -> MutexGuard<'_, WorkerQueue<M>> {
+    queue.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn get_thread_cpu_time() -> Duration {
