@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::IsIdentity;
 use curve25519_dalek::{EdwardsPoint, MontgomeryPoint};
 use hpke::aead::ChaCha20Poly1305;
@@ -251,14 +252,22 @@ fn open_slot(audit_key: &AuditSecretKey, attempt_id: &AttemptId, slot: &[u8]) ->
 }
 
 /// A ciphertext is pseudorandom, but an encapsulated key is a point of the prime-order subgroup,
-/// which random bytes are with probability 1/32. A dummy is therefore a real ephemeral public key
-/// followed by random bytes, and needs no key agreement.
+/// which random bytes are with probability 1/32. A dummy is therefore a random point of that
+/// subgroup followed by random bytes, and needs no key agreement.
 fn fill_dummy_slots(slots: &mut [u8], rng: &mut ChaCha20Rng) {
     rng.fill_bytes(slots);
     let slots = slots.chunks_exact_mut(REPORT_SLOT_BYTES);
-    let points: Vec<_> =
-        (0..slots.len()).map(|_| EdwardsPoint::mul_base_clamped(rng.random())).collect();
+    let points: Vec<_> = (0..slots.len()).map(|_| draw_subgroup_point(rng)).collect();
     for (slot, point) in slots.zip(EdwardsPoint::to_montgomery_batch(&points)) {
         slot[..ENCAPSULATED_KEY_BYTES].copy_from_slice(point.as_bytes());
+    }
+}
+
+/// Takes two square roots on average, which is faster than a scalar multiplication.
+fn draw_subgroup_point(rng: &mut ChaCha20Rng) -> EdwardsPoint {
+    loop {
+        if let Some(point) = CompressedEdwardsY(rng.random()).decompress() {
+            return point.mul_by_cofactor();
+        }
     }
 }

@@ -11,10 +11,10 @@ use crate::machine::{Action, create_job};
 use crate::parents::{NonceTicket, Request};
 use crate::report::Reason;
 
-/// Fills one batch of the curve back end, and delays a signing request by less than a millisecond.
-const MAX_NONCES_PER_JOB: usize = 32;
-/// Non-urgent refills that do not fill a job are served at most this often, because a nonce costs
-/// twice as much in a small batch.
+/// About 0.6 ms on libsecp256k1, which is how long a job can delay a signing request.
+const MAX_NONCES_PER_JOB: usize = 16;
+/// Non-urgent refills that do not fill a job are served at most this often, because a job and a
+/// batch of the vector back end each have a fixed cost.
 const PARTIAL_JOB_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_GENERATION_JOBS: usize = 8;
 /// Refills that nobody waits for get one job at a time, and one more per this many due nonces.
