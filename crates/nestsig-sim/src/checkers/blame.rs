@@ -34,10 +34,14 @@ impl Simulation {
                 self.cluster.paths[tree].values().any(|known| known == path),
                 "promise 4: call {index} blames {path:?}, which is not a path of tree {tree}"
             );
+            // A copy of a signer can hold another nonce under an ID that the original issued.
+            let is_faulty = |node: &str| {
+                self.checkers.dishonest_nodes.contains(node)
+                    || reason == "invalid_context" && self.checkers.copied_signers.contains(node)
+            };
             let mut nodes = path.iter().map(String::as_str).chain([COORDINATOR]);
             assert!(
-                !reason.starts_with("invalid_")
-                    || nodes.any(|node| self.checkers.dishonest_nodes.contains(node)),
+                !reason.starts_with("invalid_") || nodes.any(is_faulty),
                 "promise 4: call {index} blames the honest path {path:?} for {reason}"
             );
         }

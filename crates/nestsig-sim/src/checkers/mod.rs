@@ -23,6 +23,10 @@ use crate::{CallIndex, Simulation};
 pub(crate) struct Checkers {
     /// The nodes that have deviated from the protocol at any time.
     pub dishonest_nodes: BTreeSet<String>,
+    /// The signers whose memory has been rolled back or cloned.
+    pub copied_signers: BTreeSet<String>,
+    /// Whether a parent has requested unlimited nonces, for which groups below it evict a link.
+    pub has_abandoned_nonces: bool,
     /// Whether a fault may have destroyed the only knowledge of an unrecorded reservation.
     pub may_lose_cancellations: bool,
     nonces: nonces::NonceHistory,

@@ -44,8 +44,9 @@ impl Simulation {
     }
 
     pub(crate) fn check_link_rejection(&mut self, id: ProcessId, socket: Socket, reason: &str) {
-        let is_justified =
-            self.get_connection(id, socket).is_none_or(|connection| connection.is_corrupted);
+        let is_eviction = reason.contains("has no nonce for another parent");
+        let is_justified = is_eviction && self.checkers.has_abandoned_nonces
+            || self.get_connection(id, socket).is_none_or(|connection| connection.is_corrupted);
         assert!(
             is_justified,
             "availability: {} closed a correct link: {reason}",

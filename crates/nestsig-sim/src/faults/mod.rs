@@ -214,6 +214,7 @@ impl Simulation {
             ParentRecord::Hello { parent_keys },
             ParentRecord::Refill { count: u32::MAX, is_urgent: true },
         ];
+        self.checkers.has_abandoned_nonces = true;
         let connection_id = self.allocate_connection_id();
         let socket = self.accept_connection(connection_id, id, "abandoning-parent");
         self.mark_corrupted(id, socket);
