@@ -63,6 +63,22 @@ A variable-base multiplication has about 128 sequential doublings however many l
 over four lanes as two dependent multiplications. Those alone measured 55 ns against 82 ns, so the gain would be at most 3.5 µs, for batches of
 one or two only. It was not built. In a cluster profile at 3,000 sessions/s, all doublings together were 3.9% of CPU.
 
+## Processors without IFMA
+
+On a Zen 3 machine the library back end cost 8.4 ms per session, and 32 cores held only 3,400 sessions/s. The algorithms are now generic over a
+field of `N` lanes, and the portable back end is the same code with one lane of four 64-bit words, compiled with BMI2 where available. These
+figures are from the Zen 5 machine.
+
+| Operation | Library | Portable, batch of 1 | Of 8 | Of 32 | Source of the gain |
+|---|---|---|---|---|---|
+| Sum of 3 points | 3.4 | 2.2 | 0.60 | 0.46 | one variable-time inversion per batch |
+| `P + k*G` | 19.0 | 6.1 | 3.3 | 3.2 | 24 direct lookups instead of 43 constant-time scans |
+| `P + k*Q` | 34.6 | 21.7 | 17.3 | 17.9 | no inversion per item, and 21 word products per multiplication |
+| Linear combination, one full and one 128-bit term per item | 62.3 | 58.4 | 18.5 | 12.4 | shared doublings |
+
+Not tried: sliding windows, which one lane would allow (about 12% fewer multiplications in `P + k*Q`), and an AVX2 field. On this back end a
+hinted `R` would win from about 16 items (12.4 against 17.9 at 32).
+
 ## No measurable gain
 
 One hash-map lookup per run of equal keys in batch verification, and testing the curve equation before the comparison with infinity. Both were

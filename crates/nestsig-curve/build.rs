@@ -1,4 +1,4 @@
-//! Computes the generator tables that `src/vector/tables` describes and includes.
+//! Computes the generator tables that `src/tables` describes and includes.
 
 use std::path::PathBuf;
 use std::{env, fs, io, iter};
@@ -6,7 +6,7 @@ use std::{env, fs, io, iter};
 use k256::elliptic_curve::{BatchNormalize, PrimeField, point::AffineCoordinates};
 use k256::{ProjectivePoint, Scalar};
 
-#[path = "src/vector/tables/layout.rs"]
+#[path = "src/tables/layout.rs"]
 mod layout;
 use layout::*;
 
@@ -47,7 +47,7 @@ fn compute_secret_table() -> Vec<u8> {
 }
 
 fn main() -> io::Result<()> {
-    println!("cargo::rerun-if-changed=src/vector/tables/layout.rs");
+    println!("cargo::rerun-if-changed=src/tables/layout.rs");
     let output_directory = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     fs::write(output_directory.join("public_table.bin"), compute_public_table())?;
     fs::write(output_directory.join("secret_table.bin"), compute_secret_table())

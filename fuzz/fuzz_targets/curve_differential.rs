@@ -8,7 +8,9 @@ mod oracle;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use nestsig_curve::{Point, derive_public_key, reduce_scalar, set_vector_nonce_generation};
+use nestsig_curve::{
+    Backend, Point, derive_public_key, reduce_scalar, set_backend, set_vector_nonce_generation,
+};
 
 const MAX_ITEM_COUNT: usize = 40;
 
@@ -64,5 +66,8 @@ fuzz_target!(|input: Input| {
         history.push(oracle::compute_expected(&[(scalar, base)]));
         items.push((item.addend.build_point(&mut history), scalar, base));
     }
-    oracle::check_batch(&items);
+    for backend in [Backend::Auto, Backend::Portable] {
+        set_backend(backend);
+        oracle::check_batch(&items);
+    }
 });

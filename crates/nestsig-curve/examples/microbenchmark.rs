@@ -95,6 +95,7 @@ fn main() {
     let mut rows = Vec::new();
     for (name, operation) in public_operations {
         rows.push((format!("{name}, library"), Backend::Library, operation));
+        rows.push((format!("{name}, portable"), Backend::Portable, operation));
         rows.push((format!("{name}, auto"), Backend::Auto, operation));
     }
     rows.extend(other_operations.map(|(name, operation)| (name.into(), Backend::Auto, operation)));

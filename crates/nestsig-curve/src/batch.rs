@@ -1,32 +1,22 @@
 //! The batch functions, which dispatch to the active back end.
 
+use crate::backend::get_operations;
 use crate::{Point, Scalar, library};
 
 /// Returns the sum of each list. Lists may differ in length; an empty list sums to infinity.
 pub fn sum_point_lists<List: AsRef<[Point]>>(lists: &[List]) -> Vec<Point> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(vector) = crate::backend::get_vector_backend() {
-        return vector.sum_point_lists(lists);
-    }
-    lists.iter().map(|list| library::ffi::sum_points(list.as_ref())).collect()
+    let lists: Vec<_> = lists.iter().map(AsRef::as_ref).collect();
+    (get_operations().sum_point_lists)(&lists)
 }
 
 /// Returns `P + k*G` for each public `(P, k)`.
 pub fn add_generator_multiples(items: &[(Point, Scalar)]) -> Vec<Point> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(vector) = crate::backend::get_vector_backend() {
-        return vector.add_generator_multiples(items);
-    }
-    items.iter().map(library::ffi::add_generator_multiple).collect()
+    (get_operations().add_generator_multiples)(items)
 }
 
 /// Returns `P + k*Q` for each public `(P, k, Q)`.
 pub fn add_point_multiples(items: &[(Point, Scalar, Point)]) -> Vec<Point> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(vector) = crate::backend::get_vector_backend() {
-        return vector.add_point_multiples(items);
-    }
-    items.iter().map(library::ffi::add_point_multiple).collect()
+    (get_operations().add_point_multiples)(items)
 }
 
 /// Returns `k*Q` for each public `(k, Q)`.
@@ -39,11 +29,7 @@ pub fn multiply_points(items: &[(Scalar, Point)]) -> Vec<Point> {
 /// Returns the sum of `k*Q` over all public `(k, Q)`. A scalar below 2^128 costs half as much as
 /// a full one.
 pub fn compute_linear_combination(terms: &[(Scalar, Point)]) -> Point {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(vector) = crate::backend::get_vector_backend() {
-        return vector.compute_linear_combination(terms);
-    }
-    library::compute_linear_combination(terms)
+    (get_operations().compute_linear_combination)(terms)
 }
 
 /// Whether [`compute_linear_combination`] of `terms` is infinity.

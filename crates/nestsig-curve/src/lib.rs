@@ -4,12 +4,15 @@
 //! returns one result per item in input order. Only [`multiply_generator_secret`] and
 //! [`derive_public_key`] run in constant time; all other functions are for public data.
 
+mod algorithms;
 mod backend;
 mod batch;
 mod library;
 mod peer;
 mod point;
+mod portable;
 mod scalar;
+mod tables;
 #[cfg(target_arch = "x86_64")]
 mod vector;
 mod words;

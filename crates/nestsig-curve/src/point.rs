@@ -4,7 +4,8 @@ use std::fmt;
 use std::ops::Neg;
 
 use crate::library::ffi;
-use crate::words::{Words, is_on_curve, negate_words, parse_words, serialize_words};
+use crate::portable::is_on_curve;
+use crate::words::{FIELD_PRIME, Words, parse_words, serialize_words, subtract_words};
 
 /// Why bytes do not encode a point.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
@@ -114,7 +115,11 @@ impl Neg for Point {
 
     #[inline]
     fn neg(self) -> Self {
-        if self.is_infinity() { self } else { Self { x: self.x, y: negate_words(&self.y) } }
+        if self.is_infinity() {
+            self
+        } else {
+            Self { x: self.x, y: subtract_words(FIELD_PRIME, self.y).0 }
+        }
     }
 }
 

@@ -1,7 +1,5 @@
 //! Field elements as four 64-bit words, the form in which points store their coordinates.
 
-#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no vector back end"))]
-
 use k256::Secp256k1;
 use k256::elliptic_curve::hazmat::FieldArithmetic;
 
@@ -39,62 +37,33 @@ pub(crate) fn convert_to_words(element: &FieldElement) -> Words {
     parse_words(&element.to_bytes().into())
 }
 
-/// Returns `p - words`.
-#[inline]
-pub(crate) fn negate_words(words: &Words) -> Words {
-    let (mut result, mut borrow) = (FIELD_PRIME, false);
-    for (result_word, &word) in result.iter_mut().zip(words) {
-        (*result_word, borrow) = result_word.borrowing_sub(word, borrow);
+/// Returns the wrapped sum and whether it overflowed.
+#[inline(always)]
+pub(crate) fn add_words<const COUNT: usize>(
+    mut left: [u64; COUNT],
+    right: [u64; COUNT],
+) -> ([u64; COUNT], bool) {
+    let mut has_carry = false;
+    for (word, &addend) in left.iter_mut().zip(&right) {
+        (*word, has_carry) = word.carrying_add(addend, has_carry);
     }
-    result
+    (left, has_carry)
 }
 
-/// Whether `x` and `y` are below `p` and `y^2 = x^3 + 7`, in variable time.
-///
-/// Every point of every received record passes through here; k256 takes several times as long.
-pub(crate) fn is_on_curve(x: &Words, y: &Words) -> bool {
-    is_reduced(x)
-        && is_reduced(y)
-        && multiply_add(&multiply_add(x, x, 0), x, 7) == multiply_add(y, y, 0)
+/// Returns the wrapped difference and whether it underflowed.
+#[inline(always)]
+pub(crate) fn subtract_words(mut left: Words, right: Words) -> (Words, bool) {
+    let mut has_borrow = false;
+    for (word, &subtrahend) in left.iter_mut().zip(&right) {
+        (*word, has_borrow) = word.borrowing_sub(subtrahend, has_borrow);
+    }
+    (left, has_borrow)
 }
 
-#[inline]
-fn is_reduced(&[w0, w1, w2, w3]: &Words) -> bool {
+/// Whether `words` is below `p`.
+#[inline(always)]
+pub(crate) fn is_reduced(&[w0, w1, w2, w3]: &Words) -> bool {
     w1 & w2 & w3 != u64::MAX || w0 < FIELD_PRIME[0]
-}
-
-/// Returns `left * right + addend`, reduced below `p`.
-#[inline(always)]
-fn multiply_add(left: &Words, right: &Words, addend: u64) -> Words {
-    let mut product = [addend, 0, 0, 0, 0, 0, 0, 0];
-    for (row, &left_word) in left.iter().enumerate() {
-        let mut carry = 0;
-        for (word, &right_word) in product[row..].iter_mut().zip(right) {
-            (*word, carry) = left_word.carrying_mul_add(right_word, *word, carry);
-        }
-        product[row + 4] = carry;
-    }
-    let (mut result, mut overflow) = ([0; 4], 0);
-    for (index, word) in result.iter_mut().enumerate() {
-        (*word, overflow) = product[index + 4].carrying_mul_add(FOLD_256, product[index], overflow);
-    }
-    // Modulo 2^256, adding FOLD_256 once more also subtracts p.
-    if fold_overflow(&mut result, overflow) || !is_reduced(&result) {
-        fold_overflow(&mut result, 1);
-    }
-    result
-}
-
-/// Adds `overflow * FOLD_256` to `words`, and returns whether the sum wrapped.
-#[inline(always)]
-fn fold_overflow(words: &mut Words, overflow: u64) -> bool {
-    let mut carry = u128::from(overflow) * u128::from(FOLD_256);
-    for word in words {
-        carry += u128::from(*word);
-        *word = carry as u64;
-        carry >>= 64;
-    }
-    carry != 0
 }
 
 #[cfg(test)]
@@ -118,19 +87,11 @@ pub(crate) mod tests {
             elements.push(rng.random());
         }
         elements.retain(is_reduced);
-        let negations: Vec<_> = elements.iter().map(negate_words).filter(is_reduced).collect();
+        let negations: Vec<_> = elements
+            .iter()
+            .map(|&words| subtract_words(FIELD_PRIME, words).0)
+            .filter(is_reduced)
+            .collect();
         [elements, negations].concat()
-    }
-
-    #[test]
-    fn multiply_add_matches_k256() {
-        let elements = generate_edge_elements();
-        for (index, left) in elements.iter().enumerate() {
-            for right in elements.iter().skip(index % 7).step_by(7) {
-                let product = convert_to_element(left) * convert_to_element(right);
-                let expected = convert_to_words(&(product + FieldElement::from_u64(7)));
-                assert_eq!(multiply_add(left, right, 7), expected, "{left:x?} * {right:x?}");
-            }
-        }
     }
 }

@@ -65,6 +65,8 @@ pub enum Arithmetic {
     /// The fastest back end that the processor supports.
     #[default]
     Auto,
+    /// The batched back end for processors without AVX-512 IFMA, on every processor.
+    Portable,
     /// The library back end, on every processor.
     Library,
 }

@@ -1,10 +1,18 @@
-//! The portable back end, built on libsecp256k1 and k256.
+//! The library back end: libsecp256k1, one item at a time.
 
 pub(crate) mod ffi;
 
+use crate::backend::Operations;
 use crate::{Point, Scalar};
 
-pub(crate) fn compute_linear_combination(terms: &[(Scalar, Point)]) -> Point {
+pub(crate) const OPERATIONS: Operations = Operations {
+    sum_point_lists: |lists| lists.iter().copied().map(ffi::sum_points).collect(),
+    add_generator_multiples: |items| items.iter().map(ffi::add_generator_multiple).collect(),
+    add_point_multiples: |items| items.iter().map(ffi::add_point_multiple).collect(),
+    compute_linear_combination,
+};
+
+fn compute_linear_combination(terms: &[(Scalar, Point)]) -> Point {
     let products: Vec<_> =
         terms.iter().map(|(scalar, base)| ffi::multiply_point(scalar, base)).collect();
     ffi::sum_points(&products)

@@ -1,7 +1,7 @@
 //! Arithmetic modulo `p = 2^256 - 2^32 - 977` on eight elements at once, in five 52-bit limbs.
 //!
 //! IFMA reads only 52 bits of each operand, so carries must be propagated before a multiplication.
-//! The types enforce that: every operator returns a [`Loose`], and only a [`Field`] can be
+//! The types enforce that: every operator returns a [`LooseVector`], and only a [`VectorField`] can be
 //! multiplied. No function has a branch or an address that depends on an element's value.
 
 // Index loops mirror the limb formulas. Closures would not inherit the caller's target features.
@@ -11,33 +11,26 @@ use std::ops::{Add, Mul, Neg, Shl, Sub};
 
 use zeroize::Zeroize;
 
-use super::lanes::{Lanes, Mask};
+use super::lanes::{LANE_COUNT, Lanes, transpose_rows};
+use crate::Point;
+use crate::algorithms::field::{Field, Loose, Mask};
 use crate::words::{FOLD_256, Words};
 
-pub(super) const LIMB_MASK: u64 = (1 << 52) - 1;
+const LIMB_MASK: u64 = (1 << 52) - 1;
 const TOP_LIMB_MASK: u64 = (1 << 48) - 1;
 /// `2^260 mod p`.
 const FOLD_260: Lanes = Lanes::splat(FOLD_256 << 4);
 
 /// Elements with limbs 0 to 3 below 2^52 and limb 4 below 2^50; not necessarily below `p`.
 #[derive(Clone, Copy, Zeroize)]
-pub(super) struct Field([Lanes; 5]);
+pub(super) struct VectorField([Lanes; 5]);
 
 /// Elements with signed limbs. A product's limbs are below 2^56, so any sum or difference of up to
-/// 64 products stays within the 2^62 that [`Loose::carry`] accepts.
+/// 64 products stays within the 2^62 that [`LooseVector::carry`] accepts.
 #[derive(Clone, Copy)]
-pub(super) struct Loose([Lanes; 5]);
+pub(super) struct LooseVector([Lanes; 5]);
 
-impl Field {
-    pub(super) const ZERO: Self = Self([Lanes::ZERO; 5]);
-    pub(super) const ONE: Self =
-        Self([Lanes::splat(1), Lanes::ZERO, Lanes::ZERO, Lanes::ZERO, Lanes::ZERO]);
-
-    #[inline(always)]
-    pub(super) fn splat([w0, w1, w2, w3]: Words) -> Self {
-        Self::from_words([Lanes::splat(w0), Lanes::splat(w1), Lanes::splat(w2), Lanes::splat(w3)])
-    }
-
+impl VectorField {
     #[inline(always)]
     pub(super) fn from_words([w0, w1, w2, w3]: [Lanes; 4]) -> Self {
         Self([
@@ -65,43 +58,78 @@ impl Field {
         let [l0, l1, l2, l3, l4] = propagate_carries(limbs);
         [l0 | (l1 << 52), (l1 >> 12) | (l2 << 40), (l2 >> 24) | (l3 << 28), (l3 >> 36) | (l4 << 16)]
     }
+}
+
+impl Field<LANE_COUNT> for VectorField {
+    type Loose = LooseVector;
+
+    const ZERO: Self = Self([Lanes::ZERO; 5]);
+    const ONE: Self = Self([Lanes::splat(1), Lanes::ZERO, Lanes::ZERO, Lanes::ZERO, Lanes::ZERO]);
 
     #[inline(always)]
-    pub(super) fn get_first_lane(self) -> Words {
+    fn splat([w0, w1, w2, w3]: Words) -> Self {
+        Self::from_words([Lanes::splat(w0), Lanes::splat(w1), Lanes::splat(w2), Lanes::splat(w3)])
+    }
+
+    #[inline(always)]
+    fn run_with_features<Output>(operation: impl FnOnce() -> Output) -> Output {
+        #[inline(never)]
+        #[target_feature(enable = "avx512ifma,avx512dq")]
+        fn run_with_ifma<Output>(operation: impl FnOnce() -> Output) -> Output {
+            operation()
+        }
+        // SAFETY: the parent module detects the features before any code that can name this type runs.
+        unsafe { run_with_ifma(operation) }
+    }
+
+    #[inline(always)]
+    fn load_coordinates(points: &[&Point; LANE_COUNT]) -> (Self, Self) {
+        let mut rows = [Lanes::ZERO; LANE_COUNT];
+        for (row, point) in rows.iter_mut().zip(points) {
+            *row = Lanes::from_point(point);
+        }
+        let [x0, x1, x2, x3, y @ ..] = transpose_rows(rows);
+        (Self::from_words([x0, x1, x2, x3]), Self::from_words(y))
+    }
+
+    #[inline(always)]
+    fn store_points(x: &Self, y: &Self) -> [Point; LANE_COUNT] {
+        let ([x0, x1, x2, x3], [y0, y1, y2, y3]) = (x.to_words(), y.to_words());
+        transpose_rows([x0, x1, x2, x3, y0, y1, y2, y3]).map(Lanes::to_point)
+    }
+
+    #[inline(always)]
+    fn get_first_lane(self) -> Words {
         self.to_words().map(|word| word.to_array()[0])
     }
 
     #[inline(always)]
-    pub(super) fn find_zeros(self) -> Mask {
+    fn find_zeros(self) -> Mask {
         let [w0, w1, w2, w3] = self.to_words();
         (w0 | w1 | w2 | w3).compare_equal(Lanes::ZERO)
     }
 
-    /// A cheap superset of [`Self::find_zeros`]: limb 1 of a small multiple of `p` is all zeros or
-    /// all ones.
+    /// Limb 1 of a small multiple of `p` is all zeros or all ones.
     #[inline(always)]
-    pub(super) fn find_possible_zeros(self) -> Mask {
+    fn find_possible_zeros(self) -> Mask {
         !(self.0[1] + 1).test_bits(LIMB_MASK - 1)
     }
 
-    /// Takes the lanes in `mask` from `other`.
     #[inline(always)]
-    pub(super) fn blend(mut self, mask: Mask, other: Self) -> Self {
+    fn blend(mut self, mask: Mask, other: Self) -> Self {
         for index in 0..5 {
             self.0[index] = self.0[index].blend(mask, other.0[index]);
         }
         self
     }
 
-    /// Negates the lanes in `mask`.
     #[inline(always)]
-    pub(super) fn negate_lanes(self, mask: Mask) -> Loose {
-        Loose(self.blend(mask, Self((-self).0)).0)
+    fn negate_lanes(self, mask: Mask) -> Self {
+        LooseVector(self.blend(mask, Self((-self).0)).0).carry()
     }
 
-    /// Exchanges each lane `i` with lane `i ^ distance`.
     #[inline(always)]
-    pub(super) fn swap_lanes(mut self, distance: usize) -> Self {
+    fn swap_lanes(mut self, distance: usize) -> Self {
         for index in 0..5 {
             self.0[index] = self.0[index].swap_lanes(distance);
         }
@@ -109,7 +137,7 @@ impl Field {
     }
 
     #[inline(always)]
-    pub(super) fn square(self) -> Loose {
+    fn square(self) -> LooseVector {
         let limbs = self.0;
         let mut columns = [Lanes::ZERO; 10];
         accumulate_row(&mut columns[1..], limbs[0], &limbs[1..]);
@@ -126,11 +154,11 @@ impl Field {
     }
 }
 
-impl Mul for Field {
-    type Output = Loose;
+impl Mul for VectorField {
+    type Output = LooseVector;
 
     #[inline(always)]
-    fn mul(self, other: Self) -> Loose {
+    fn mul(self, other: Self) -> LooseVector {
         let mut columns = [Lanes::ZERO; 10];
         for index in 0..5 {
             accumulate_row(&mut columns[index..], self.0[index], &other.0);
@@ -150,7 +178,7 @@ fn accumulate_row(columns: &mut [Lanes], factor: Lanes, limbs: &[Lanes]) {
 /// Folds columns 5 to 9 of a product into columns 0 to 4, each of which then has at most 11 terms
 /// below 2^52.
 #[inline(always)]
-fn reduce_columns(columns: [Lanes; 10]) -> Loose {
+fn reduce_columns(columns: [Lanes; 10]) -> LooseVector {
     let [c0, c1, c2, c3, c4, mut high @ ..] = columns;
     // IFMA ignores the bits that were carried out, so they need no masking. Column 9 is below
     // 2^49 and has no carry.
@@ -161,7 +189,7 @@ fn reduce_columns(columns: [Lanes; 10]) -> Loose {
     accumulate_row(&mut low, FOLD_260, &high);
     let [mut limbs @ .., overflow] = low;
     accumulate_row(&mut limbs, FOLD_260, &[overflow]);
-    Loose(limbs)
+    LooseVector(limbs)
 }
 
 #[inline(always)]
@@ -173,41 +201,43 @@ fn propagate_carries(mut limbs: [Lanes; 5]) -> [Lanes; 5] {
     limbs
 }
 
-impl Loose {
-    #[inline(always)]
+#[cfg(test)]
+impl LooseVector {
     pub(super) fn splat(limbs: [i64; 5]) -> Self {
         Self(limbs.map(|limb| Lanes::splat(limb as u64)))
     }
+}
 
+impl Loose<VectorField> for LooseVector {
     #[inline(always)]
-    pub(super) fn carry(self) -> Field {
+    fn carry(self) -> VectorField {
         let mut limbs = self.0;
         // Folds all but one multiple of 2^256. The one that stays absorbs a negative carry, so
         // the result is positive for inputs of either sign.
         limbs[0] = limbs[0] - FOLD_256 + limbs[4].shift_right_signed(48) * FOLD_256;
         limbs[4] = (limbs[4] & TOP_LIMB_MASK) | (TOP_LIMB_MASK + 1);
-        Field(propagate_carries(limbs))
+        VectorField(propagate_carries(limbs))
     }
 }
 
-impl From<Field> for Loose {
+impl From<VectorField> for LooseVector {
     #[inline(always)]
-    fn from(element: Field) -> Self {
+    fn from(element: VectorField) -> Self {
         Self(element.0)
     }
 }
 
-impl Neg for Field {
-    type Output = Loose;
+impl Neg for VectorField {
+    type Output = LooseVector;
 
     #[inline(always)]
-    fn neg(self) -> Loose {
+    fn neg(self) -> LooseVector {
         Self::ZERO - self
     }
 }
 
 /// Multiplies by a power of two.
-impl Shl<u64> for Loose {
+impl Shl<u64> for LooseVector {
     type Output = Self;
 
     #[inline(always)]
@@ -221,11 +251,11 @@ impl Shl<u64> for Loose {
 
 macro_rules! implement_limbwise_operator {
     ($operator:ident, $method:ident, $left:ty) => {
-        impl<Right: Into<Loose>> $operator<Right> for $left {
-            type Output = Loose;
+        impl<Right: Into<LooseVector>> $operator<Right> for $left {
+            type Output = LooseVector;
 
             #[inline(always)]
-            fn $method(self, other: Right) -> Loose {
+            fn $method(self, other: Right) -> LooseVector {
                 let mut result = other.into();
                 for index in 0..5 {
                     result.0[index] = self.0[index].$method(result.0[index]);
@@ -236,7 +266,7 @@ macro_rules! implement_limbwise_operator {
     };
 }
 
-implement_limbwise_operator!(Add, add, Field);
-implement_limbwise_operator!(Add, add, Loose);
-implement_limbwise_operator!(Sub, sub, Field);
-implement_limbwise_operator!(Sub, sub, Loose);
+implement_limbwise_operator!(Add, add, VectorField);
+implement_limbwise_operator!(Add, add, LooseVector);
+implement_limbwise_operator!(Sub, sub, VectorField);
+implement_limbwise_operator!(Sub, sub, LooseVector);

@@ -7,11 +7,9 @@ use std::arch::x86_64::*;
 use std::ops::{Add, BitAnd, BitOr, BitXor, Mul, Shl, Shr, Sub};
 
 use crate::Point;
+use crate::algorithms::field::Mask;
 
 pub(super) const LANE_COUNT: usize = 8;
-
-/// One bit per lane.
-pub(super) type Mask = u8;
 
 /// Calls intrinsics that operate on registers only.
 macro_rules! call_intrinsic {
@@ -157,12 +155,6 @@ fn exchange_blocks(rows: &mut [Lanes; LANE_COUNT], size: usize, indices: [u64; L
             rows[index + size] = (indices + size as u64).select_from(upper, lower);
         }
     }
-}
-
-#[inline(always)]
-pub(super) fn prefetch_point(point: &Point) {
-    // SAFETY: every x86-64 processor has this instruction, and it has no visible effect.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(point).cast()) }
 }
 
 impl Default for Lanes {

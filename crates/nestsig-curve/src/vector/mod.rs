@@ -5,21 +5,15 @@
 
 #![allow(unsafe_code)]
 
-mod digits;
 mod field;
-mod fixed_base;
-mod group;
-mod inverse;
 mod lanes;
-mod linear_combination;
-mod normalize;
 mod secret;
-mod sum;
-mod tables;
 #[cfg(test)]
 mod tests;
-mod variable_base;
 
+use self::field::VectorField;
+use crate::algorithms::instantiate_operations;
+use crate::backend::Operations;
 use crate::{Point, Scalar};
 
 /// Proof that the processor supports AVX-512 F, DQ and IFMA.
@@ -34,25 +28,8 @@ impl VectorBackend {
         is_supported.then_some(Self(()))
     }
 
-    pub(crate) fn sum_point_lists<List: AsRef<[Point]>>(self, lists: &[List]) -> Vec<Point> {
-        let lists: Vec<_> = lists.iter().map(AsRef::as_ref).collect();
-        // SAFETY: `self` proves that the target features are available.
-        unsafe { sum::sum_point_lists(&lists) }
-    }
-
-    pub(crate) fn add_generator_multiples(self, items: &[(Point, Scalar)]) -> Vec<Point> {
-        // SAFETY: `self` proves that the target features are available.
-        unsafe { fixed_base::add_generator_multiples(items) }
-    }
-
-    pub(crate) fn add_point_multiples(self, items: &[(Point, Scalar, Point)]) -> Vec<Point> {
-        // SAFETY: `self` proves that the target features are available.
-        unsafe { variable_base::add_point_multiples(items) }
-    }
-
-    pub(crate) fn compute_linear_combination(self, terms: &[(Scalar, Point)]) -> Point {
-        // SAFETY: `self` proves that the target features are available.
-        unsafe { linear_combination::compute_linear_combination(terms) }
+    pub(crate) fn get_operations(self) -> Operations {
+        instantiate_operations::<VectorField, _>()
     }
 
     pub(crate) fn multiply_generator_secret(self, scalars: &[Scalar]) -> Vec<Point> {

@@ -11,14 +11,16 @@ use k256::U256;
 use k256::elliptic_curve::Field as _;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use super::group::{Affine, Jacobian, Selection};
-use super::inverse::invert_secret;
+use super::field::VectorField;
 use super::lanes::{LANE_COUNT, Lanes};
-use super::normalize::normalize_points;
-use super::tables::{
+use crate::algorithms::field::Field;
+use crate::algorithms::group::{Jacobian, Selection};
+use crate::algorithms::inverse::invert_secret;
+use crate::algorithms::normalize::normalize_points;
+use crate::scalar::generate_secret_scalar;
+use crate::tables::{
     SECRET_ENTRY_COUNT, SECRET_TABLE, SECRET_WINDOW_BITS, SecretWindow, compute_secret_offset,
 };
-use crate::scalar::generate_secret_scalar;
 use crate::{Point, Scalar, derive_public_key};
 
 /// Exceeds the stack that `multiply_batch` and its callees use in an optimized build.
@@ -32,7 +34,7 @@ struct Blinding {
     /// `r`, per lane.
     scalars: [Scalar; LANE_COUNT],
     /// `r*G`, per lane.
-    points: Jacobian,
+    points: Jacobian<VectorField, LANE_COUNT>,
     offset: Scalar,
     remaining_uses: usize,
 }
@@ -54,7 +56,7 @@ impl Blinding {
         if self.remaining_uses == 0 {
             self.scalars.fill_with(generate_secret_scalar);
             let points = self.scalars.each_ref().map(derive_public_key);
-            self.points = Selection::from_points(points.iter()).load_points().to_jacobian();
+            self.points = Selection::from_points(points.iter()).load_points();
             self.offset = compute_secret_offset();
             self.remaining_uses = BLINDING_RESEED_INTERVAL;
         }
@@ -107,7 +109,11 @@ fn multiply_batch(scalars: &[Scalar], blinding: &mut Blinding) -> Vec<Point> {
 /// no vector or mask into a general-purpose register.
 #[inline(never)]
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn add_secret_window(sum: &mut Jacobian, words: &mut [Lanes; 4], window: &SecretWindow) {
+fn add_secret_window(
+    sum: &mut Jacobian<VectorField, LANE_COUNT>,
+    words: &mut [Lanes; 4],
+    window: &SecretWindow,
+) {
     const BITS: u64 = SECRET_WINDOW_BITS as u64;
     let [w0, w1, w2, w3] = *words;
     *words = [
@@ -122,7 +128,9 @@ fn add_secret_window(sum: &mut Jacobian, words: &mut [Lanes; 4], window: &Secret
     for (word, candidates) in entry.iter_mut().zip(window) {
         *word = select_word(candidates, indices);
     }
-    sum.add_affine_incomplete(&Affine::from_words(entry, negative, 0));
+    let [x0, x1, x2, x3, y @ ..] = entry;
+    let (x, y) = (VectorField::from_words([x0, x1, x2, x3]), VectorField::from_words(y));
+    sum.add_affine_incomplete(x, y.negate_lanes(negative));
 }
 
 /// Loads all 64 candidates and selects in registers, by the low 6 bits of each index.

@@ -5,8 +5,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::VectorBackend;
-use super::field::{Field, Loose};
-use super::inverse::{invert_public, invert_secret};
+use super::field::{LooseVector, VectorField};
+use crate::algorithms::field::{Field, Loose};
 use crate::words::tests::generate_edge_elements;
 use crate::words::{FOLD_256, FieldElement, convert_to_element, convert_to_words};
 
@@ -28,11 +28,11 @@ fn evaluate_limbs(limbs: [i64; 5]) -> FieldElement {
 
 /// Returns equal pairs: reduced edge elements, and carried limbs at the extremes of their range.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn generate_operands() -> Vec<(Field, FieldElement)> {
+fn generate_operands() -> Vec<(VectorField, FieldElement)> {
     let mut rng = ChaCha8Rng::seed_from_u64(2);
     let mut operands = Vec::new();
     for words in generate_edge_elements() {
-        operands.push((Field::splat(words), convert_to_element(&words)));
+        operands.push((VectorField::splat(words), convert_to_element(&words)));
     }
     let centers = [0, 0, FOLD_256 as i64, 1 << 48, 1 << 49, 1 << 52, (1 << 62) - 2];
     for _ in 0..20_000 {
@@ -40,14 +40,14 @@ fn generate_operands() -> Vec<(Field, FieldElement)> {
             centers.choose(&mut rng).unwrap() * [-1, 1].choose(&mut rng).unwrap()
                 + rng.random_range(-1..=1_i64)
         });
-        operands.push((Loose::splat(limbs).carry(), evaluate_limbs(limbs)));
+        operands.push((LooseVector::splat(limbs).carry(), evaluate_limbs(limbs)));
     }
     operands
 }
 
 #[track_caller]
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn assert_equivalent(actual: Field, expected: FieldElement) {
+fn assert_equivalent(actual: VectorField, expected: FieldElement) {
     let expected = convert_to_words(&expected);
     assert_eq!(actual.get_first_lane(), expected);
     assert_eq!(actual.find_zeros() != 0, expected == [0; 4]);
@@ -63,27 +63,12 @@ fn field_operations_match_k256() {
         for operand @ &(left, expected_left) in &operands {
             assert_equivalent(left, expected_left);
             assert_equivalent(left.square().carry(), expected_left.square());
-            assert_equivalent(left.negate_lanes(u8::MAX).carry(), -expected_left);
+            assert_equivalent(left.negate_lanes(u8::MAX), -expected_left);
             for &(right, expected_right) in operands.sample(&mut rng, 20).chain([operand]) {
                 assert_equivalent((left * right).carry(), expected_left * expected_right);
                 assert_equivalent((left + right).carry(), expected_left + expected_right);
                 assert_equivalent((left - right).carry(), expected_left - expected_right);
             }
-        }
-    }
-    run_if_supported(run_test);
-}
-
-#[test]
-fn inversions_match_k256() {
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn run_test() {
-        for (element, reference) in generate_operands() {
-            let inverse = invert_public(&element);
-            let expected = reference.invert().unwrap_or(FieldElement::ZERO);
-            assert_equivalent(inverse, expected);
-            assert_equivalent(invert_secret(&element), expected);
-            assert_equivalent(invert_public(&inverse), reference);
         }
     }
     run_if_supported(run_test);

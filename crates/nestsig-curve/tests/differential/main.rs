@@ -23,7 +23,7 @@ fn check_all_backends(mut items: &[(Point, Scalar, Point)], batch_sizes: &[usize
     for &batch_size in batch_sizes.iter().cycle() {
         let (batch, remainder) = items.split_at(batch_size.min(items.len()));
         for (backend, vector_nonce_generation) in
-            [(Backend::Library, false), (Backend::Auto, false), (Backend::Auto, true)]
+            [(Backend::Library, false), (Backend::Portable, false), (Backend::Auto, true)]
         {
             set_backend(backend);
             set_vector_nonce_generation(vector_nonce_generation);

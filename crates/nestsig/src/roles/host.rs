@@ -38,6 +38,7 @@ pub(super) fn count_cores() -> usize {
 pub(super) fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
     nestsig_curve::set_backend(match config.arithmetic {
         Arithmetic::Auto => nestsig_curve::Backend::Auto,
+        Arithmetic::Portable => nestsig_curve::Backend::Portable,
         Arithmetic::Library => nestsig_curve::Backend::Library,
     });
     Ok(WorkerPool::new(config.worker_threads.unwrap_or_else(count_cores))?)

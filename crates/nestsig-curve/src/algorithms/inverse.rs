@@ -5,9 +5,11 @@
 
 use std::hint::select_unpredictable;
 
-use super::field::{Field, LIMB_MASK, Loose};
+use super::field::Field;
+use crate::portable::PortableField;
 use crate::words::{FIELD_PRIME, FOLD_256, Words, convert_to_element, convert_to_words};
 
+const LIMB_MASK: u64 = (1 << 52) - 1;
 /// Halvings per round. The two coefficients of a row then fit in the halves of an `i64`.
 const ROUND_BITS: u32 = 30;
 const ROUND_MASK: u64 = (1 << ROUND_BITS) - 1;
@@ -17,18 +19,16 @@ const MINUS_PRIME_INVERSE: u64 = 0x1225_3531;
 /// An integer in 52-bit limbs, of which only the last is signed.
 type Limbs = [i64; 5];
 
-/// Returns in every lane the inverse of lane 0, in constant time. Zero gives zero.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub(super) fn invert_secret(elements: &Field) -> Field {
-    let element = convert_to_element(&elements.get_first_lane());
-    Field::splat(convert_to_words(&element.invert().unwrap_or(element)))
+/// Inverts an element below `p` in constant time. Zero gives zero.
+pub(crate) fn invert_secret(words: &Words) -> Words {
+    let element = convert_to_element(words);
+    convert_to_words(&element.invert().unwrap_or(element))
 }
 
-/// Returns in every lane the inverse of lane 0, in variable time. Zero gives zero.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub(super) fn invert_public(elements: &Field) -> Field {
+/// Inverts an element below `p` in variable time. Zero gives zero.
+pub(crate) fn invert_public(words: &Words) -> Words {
     // Invariants for the input x: b is odd, a = u*x and b = v*x (mod p). At the end b = 1.
-    let (mut a, mut b) = (split_words(elements.get_first_lane()), split_words(FIELD_PRIME));
+    let (mut a, mut b) = (split_words(*words), split_words(FIELD_PRIME));
     let (mut u, mut v) = ([1, 0, 0, 0, 0], [0; 5]);
     // There are at most 18 rounds, and each adds at most p to the magnitudes of u and v.
     while a != [0; 5] {
@@ -36,7 +36,21 @@ pub(super) fn invert_public(elements: &Field) -> Field {
         (a, b) = (apply_row_absolute(&mut row_a, &a, &b), apply_row_absolute(&mut row_b, &a, &b));
         (u, v) = (apply_row(row_a, &u, &v), apply_row(row_b, &u, &v));
     }
-    Loose::splat(v).carry()
+    reduce_limbs(v)
+}
+
+fn reduce_limbs(limbs: Limbs) -> Words {
+    let [l0, l1, l2, l3, l4] = limbs.map(|limb| limb as u64);
+    let words = [
+        l0 | (l1 << 52),
+        (l1 >> 12) | (l2 << 40),
+        (l2 >> 24) | (l3 << 28),
+        (l3 >> 36) | (l4 << 16),
+    ];
+    let overflow = limbs[4] >> 48;
+    let (low, high) =
+        (PortableField(words), PortableField::fold_overflow([0; 4], overflow.unsigned_abs()));
+    (if overflow < 0 { low - high } else { low + high }).get_first_lane()
 }
 
 #[inline(always)]
@@ -112,4 +126,13 @@ fn apply_row(row: [i64; 2], left: &Limbs, right: &Limbs) -> Limbs {
     }
     result[4] = carry as i64;
     result
+}
+
+#[test]
+fn binary_gcd_matches_k256() {
+    for words in crate::words::tests::generate_edge_elements() {
+        let inverse = invert_public(&words);
+        assert_eq!(inverse, invert_secret(&words), "{words:x?}");
+        assert_eq!(invert_public(&inverse), words);
+    }
 }

@@ -3,6 +3,9 @@
 //! As read-only data of the executable, the tables cost no start-up time, and all processes on a
 //! machine share one copy in memory and in the caches.
 
+#![allow(unsafe_code)]
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no vector nonce generation"))]
+
 mod layout;
 
 pub(crate) use layout::*;

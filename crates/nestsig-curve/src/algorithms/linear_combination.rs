@@ -1,33 +1,33 @@
 //! Multi-scalar multiplication for public inputs: the bucket method with lanes across windows.
 //!
-//! Scalars are decomposed into 128-bit halves, and lane `i` handles bits `16i` to `16i + 15` of
+//! Scalars are decomposed into 128-bit halves, and lane `i` handles slice `i` of the bits of
 //! every half. Within a window each lane adds its points in order of descending digit magnitude.
 //! The running sum after all magnitudes of at least `j` is `S_j`, and the window's value is the sum
 //! of all `S_j`. Every lane is busy at every step, and a bucket costs one addition instead of two.
 
 use super::digits::{BETA, Digits, HALF_SCALAR_BITS};
-use super::field::Field;
-use super::group::{Jacobian, Selection, store_points};
+use super::field::{Field, Loose};
+use super::group::{Jacobian, Selection};
 use super::inverse::invert_public;
-use super::lanes::LANE_COUNT;
 use super::normalize::normalize_points;
 use crate::{Point, Scalar};
 
-const BITS_PER_LANE: usize = HALF_SCALAR_BITS / LANE_COUNT;
-
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub(super) fn compute_linear_combination(terms: &[(Scalar, Point)]) -> Point {
-    let terms = decompose_terms(terms);
-    let mut sum = Jacobian::INFINITY;
-    let mut bit_offset = BITS_PER_LANE;
-    for &bit_count in choose_window_sizes(terms.len()) {
+#[inline(always)]
+pub(crate) fn compute_linear_combination<F: Field<N>, const N: usize>(
+    terms: &[(Scalar, Point)],
+) -> Point {
+    let terms = decompose_terms::<F, N>(terms);
+    let mut sum = Jacobian::<F, N>::INFINITY;
+    let bits_per_lane = HALF_SCALAR_BITS / N;
+    let mut bit_offset = bits_per_lane;
+    for bit_count in choose_window_sizes(terms.len()).repeat(bits_per_lane / 16) {
         bit_offset -= bit_count;
         sum.double_repeatedly(bit_count);
         accumulate_window(&mut sum, &terms, bit_offset, bit_count);
     }
-    for distance in [1, 2, 4] {
+    for distance in (0..N.ilog2()).map(|level| 1 << level) {
         let mut upper = sum.swap_lanes(distance);
-        upper.double_repeatedly(distance * BITS_PER_LANE);
+        upper.double_repeatedly(distance * bits_per_lane);
         sum.add_jacobian(&upper);
     }
     // Only lane 0 holds the result. Discarding the others skips the inversion if it is infinity.
@@ -35,7 +35,7 @@ pub(super) fn compute_linear_combination(terms: &[(Scalar, Point)]) -> Point {
     normalize_points(&mut [sum], 1, invert_public)[0]
 }
 
-/// Splits [`BITS_PER_LANE`] into windows, most significant first. A window costs one addition per
+/// Splits 16 bits into windows, most significant first. A window costs one addition per
 /// term and one per bucket.
 fn choose_window_sizes(term_count: usize) -> &'static [usize] {
     match term_count {
@@ -46,12 +46,12 @@ fn choose_window_sizes(term_count: usize) -> &'static [usize] {
 }
 
 /// Returns equivalent terms with finite points and nonzero scalars of half the size.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn decompose_terms(terms: &[(Scalar, Point)]) -> Vec<(Digits, Point)> {
+#[inline(always)]
+fn decompose_terms<F: Field<N>, const N: usize>(terms: &[(Scalar, Point)]) -> Vec<(Digits, Point)> {
     let mut half_terms = Vec::with_capacity(2 * terms.len());
-    for chunk in terms.chunks(LANE_COUNT) {
-        let bases = Selection::from_points(chunk.iter().map(|(_, base)| base)).load_points();
-        let lambda_bases = store_points(&(bases.x * Field::splat(BETA)).carry(), &bases.y);
+    for chunk in terms.chunks(N) {
+        let bases = Selection::from_points(chunk.iter().map(|(_, base)| base)).load_points::<F>();
+        let lambda_bases = F::store_points(&(bases.x * F::splat(BETA)).carry(), &bases.y);
         for ((scalar, base), lambda_base) in chunk.iter().zip(&lambda_bases) {
             for (digits, point) in Digits::decompose_scalar(scalar).iter().zip([base, lambda_base])
             {
@@ -65,20 +65,20 @@ fn decompose_terms(terms: &[(Scalar, Point)]) -> Vec<(Digits, Point)> {
 }
 
 /// Adds to each lane of `sum` the value of the window at `bit_offset` within that lane's bits.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn accumulate_window(
-    sum: &mut Jacobian,
+#[inline(always)]
+fn accumulate_window<F: Field<N>, const N: usize>(
+    sum: &mut Jacobian<F, N>,
     terms: &[(Digits, Point)],
     bit_offset: usize,
     bit_count: usize,
 ) {
-    let schedule = Schedule::new(terms, bit_offset, bit_count);
+    let schedule = Schedule::<N>::new(terms, bit_offset, bit_count);
     let max_magnitude = schedule.magnitudes[0].into_iter().max().unwrap_or(0);
-    let mut partial_sums = vec![Jacobian::INFINITY; max_magnitude.into()];
-    let mut running_sum = Jacobian::INFINITY;
+    let mut partial_sums = vec![Jacobian::<F, N>::INFINITY; max_magnitude.into()];
+    let mut running_sum = Jacobian::<F, N>::INFINITY;
     for (step, [current, next]) in schedule.steps.iter().zip(schedule.magnitudes.array_windows()) {
         running_sum.add_selection(step);
-        for lane in 0..LANE_COUNT {
+        for lane in 0..N {
             for partial_sum in &mut partial_sums[next[lane].into()..current[lane].into()] {
                 partial_sum.assign_lanes(1 << lane, &running_sum);
             }
@@ -90,19 +90,20 @@ fn accumulate_window(
 }
 
 /// The terms of one window, sorted in each lane by descending digit magnitude.
-struct Schedule<'a> {
-    steps: Vec<Selection<'a>>,
+struct Schedule<'a, const N: usize> {
+    steps: Vec<Selection<'a, N>>,
     /// The digit magnitudes of each step, followed by zeros.
-    magnitudes: Vec<[u16; LANE_COUNT]>,
+    magnitudes: Vec<[u16; N]>,
 }
 
-impl<'a> Schedule<'a> {
+impl<'a, const N: usize> Schedule<'a, N> {
     fn new(terms: &'a [(Digits, Point)], bit_offset: usize, bit_count: usize) -> Self {
         let mut steps = vec![Selection::EMPTY; terms.len()];
-        let mut magnitudes = vec![[0; LANE_COUNT]; terms.len() + 1];
+        let mut magnitudes = vec![[0; N]; terms.len() + 1];
         let mut digits = vec![0; terms.len()];
         let mut bucket_ends = vec![0; (1 << bit_count) + 1];
-        for (lane, bit_offset) in (bit_offset..HALF_SCALAR_BITS).step_by(BITS_PER_LANE).enumerate()
+        for (lane, bit_offset) in
+            (bit_offset..HALF_SCALAR_BITS).step_by(HALF_SCALAR_BITS / N).enumerate()
         {
             // The most significant window has no successor to carry into, so it is one bit wider.
             let bit_count = bit_count + usize::from(bit_offset + bit_count == HALF_SCALAR_BITS);

@@ -1,15 +1,15 @@
 //! Sums of point lists, one list per lane.
 
+use super::field::Field;
 use super::group::{Jacobian, Selection};
 use super::inverse::invert_public;
-use super::lanes::LANE_COUNT;
 use super::normalize::normalize_points;
 use crate::Point;
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub(super) fn sum_point_lists(lists: &[&[Point]]) -> Vec<Point> {
-    let mut sums = vec![Jacobian::INFINITY; lists.len().div_ceil(LANE_COUNT)];
-    for (sum, chunk) in sums.iter_mut().zip(lists.chunks(LANE_COUNT)) {
+#[inline(always)]
+pub(crate) fn sum_point_lists<F: Field<N>, const N: usize>(lists: &[&[Point]]) -> Vec<Point> {
+    let mut sums = vec![Jacobian::<F, N>::INFINITY; lists.len().div_ceil(N)];
+    for (sum, chunk) in sums.iter_mut().zip(lists.chunks(N)) {
         let max_length = chunk.iter().map(|list| list.len()).max().unwrap_or(0);
         for index in 0..max_length {
             let points = chunk.iter().map(|list| list.get(index).unwrap_or(&Point::INFINITY));

@@ -1,0 +1,60 @@
+//! The field arithmetic that a back end provides.
+
+use std::ops::{Add, Mul, Shl, Sub};
+
+use zeroize::Zeroize;
+
+use crate::Point;
+use crate::words::Words;
+
+/// One bit per lane. In a mask of points at infinity, the bits beyond the last lane are set.
+pub(crate) type Mask = u8;
+
+/// `N` elements modulo `p`, one per lane, not necessarily below `p`. `N` is 1, 2, 4 or 8.
+pub(crate) trait Field<const N: usize>:
+    Copy + Zeroize + Mul<Output = Self::Loose> + Sub<Output = Self::Loose>
+{
+    /// The result of every operator.
+    type Loose: Loose<Self>;
+
+    const ZERO: Self;
+    const ONE: Self;
+
+    /// Calls `operation`, an `#[inline(always)]` closure, in a function of its own that is compiled
+    /// with the processor features of this back end.
+    fn run_with_features<Output>(operation: impl FnOnce() -> Output) -> Output;
+
+    fn splat(words: Words) -> Self;
+
+    /// Returns lane 0, reduced below `p`.
+    fn get_first_lane(self) -> Words;
+
+    fn load_coordinates(points: &[&Point; N]) -> (Self, Self);
+
+    /// Returns the coordinates of each lane, reduced below `p`.
+    fn store_points(x: &Self, y: &Self) -> [Point; N];
+
+    fn square(self) -> Self::Loose;
+
+    /// Negates the lanes in `mask`.
+    fn negate_lanes(self, mask: Mask) -> Self;
+
+    /// Takes the lanes in `mask` from `other`.
+    fn blend(self, mask: Mask, other: Self) -> Self;
+
+    /// Exchanges each lane `i` with lane `i ^ distance`, for a `distance` below `N`.
+    fn swap_lanes(self, distance: usize) -> Self;
+
+    fn find_zeros(self) -> Mask;
+
+    /// A cheap superset of [`Self::find_zeros`].
+    fn find_possible_zeros(self) -> Mask;
+}
+
+/// Elements whose carries may be pending: a sum or difference of up to 64 products. A left shift
+/// multiplies by a power of two.
+pub(crate) trait Loose<F>:
+    Copy + Add<Output = Self> + Sub<Output = Self> + Sub<F, Output = Self> + Shl<u64, Output = Self>
+{
+    fn carry(self) -> F;
+}
