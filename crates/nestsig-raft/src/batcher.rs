@@ -1,7 +1,8 @@
 //! Merges concurrent calls of one kind into one operation.
 //!
 //! The cost of a log entry is mostly independent of its size. An idle member sends a call at once;
-//! calls that arrive while [`MAX_PENDING_OPERATIONS`] are pending share the next operation.
+//! calls that arrive just after it, or while [`MAX_PENDING_OPERATIONS`] are pending, share the next
+//! operation.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +14,9 @@ use crate::network::message::{MAX_OPERATION_ENTRIES, Operation, PAGE_BYTES};
 use crate::router::Router;
 use crate::types::{Values, get_entry_bytes};
 
-const MAX_PENDING_OPERATIONS: usize = 2;
+const MAX_PENDING_OPERATIONS: usize = 4;
+/// Rounded up to the timer's resolution of 1 ms. See journal/replicated-store.md.
+const MIN_OPERATION_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_QUEUED_CALLS: usize = 65_536;
 /// How long a call waits for a quorum.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -105,6 +108,7 @@ async fn merge_calls(
             execute_calls(calls, &router, build_operation).await;
             drop(permit);
         });
+        tokio::time::sleep(MIN_OPERATION_INTERVAL).await;
     }
 }
 

@@ -25,6 +25,9 @@ use crate::storage::run_blocking;
 use crate::storage::state_machine::{Applied, StateMachine};
 use crate::types::{Snapshot, Types, Vote};
 
+/// Delays only a follower's local reads, because results come from the leader.
+const MAX_COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(10);
+
 type RpcResult<T> = Result<T, RPCError<Types>>;
 
 impl From<ReplicationError> for RPCError<Types> {
@@ -110,6 +113,25 @@ impl RaftClient {
     }
 }
 
+/// openraft follows each commit with a request that has no entries. Under load, the next request
+/// with entries carries the same commit index, so the empty one is dropped if that comes soon.
+fn defer_commit_notices(
+    requests: impl Stream<Item = AppendEntriesRequest<Types>> + Unpin,
+) -> impl Stream<Item = AppendEntriesRequest<Types>> {
+    futures::stream::unfold(requests.enumerate().fuse(), |mut requests| async move {
+        let (request_index, mut request) = requests.next().await?;
+        let deadline = tokio::time::Instant::now() + MAX_COMMIT_NOTICE_DELAY;
+        // The first request of a stream may be a heartbeat or a probe.
+        while request_index > 0
+            && request.entries.is_empty()
+            && let Ok(Some((_, next))) = tokio::time::timeout_at(deadline, requests.next()).await
+        {
+            request = next;
+        }
+        Some((request, requests))
+    })
+}
+
 fn parse_append_response(response: Result<Response>) -> RpcResult<AppendResult<Types>> {
     match response? {
         Response::Append(result) => Ok(result.map_err(Into::into)),
@@ -138,7 +160,7 @@ impl RaftNetworkV2<Types> for RaftClient {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let requests = requests.map(Request::Append).boxed();
+        let requests = defer_commit_notices(requests).map(Request::Append).boxed();
         Box::pin(async move {
             let responses = self.shared.peers.open_stream(self.target_id, requests).await?;
             Ok(responses.map(parse_append_response).boxed())
