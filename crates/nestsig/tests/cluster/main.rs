@@ -7,6 +7,7 @@ mod client_commands;
 mod conformance;
 mod deployment_guide;
 mod dev_up;
+mod store_backup;
 
 mod http_api;
 mod operations;
