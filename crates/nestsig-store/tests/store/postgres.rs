@@ -1,4 +1,7 @@
 //! The PostgreSQL store against real servers.
+//!
+//! The runtimes are multi-threaded because stopping a server blocks the test thread, and the server
+//! waits up to 60 s for the handshake of a store that is reconnecting.
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -49,7 +52,7 @@ async fn passes_conformance_suite() {
     run_conformance_suite(connect_store(&server).await).await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stores_that_share_a_database_agree() {
     let server = PostgresServer::start_primary().await;
     server.execute_sql("ALTER ROLE nestsig SET default_transaction_isolation = serializable");
@@ -72,7 +75,7 @@ async fn stores_that_share_a_database_agree() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refuses_settings_that_acknowledge_unsynced_commits() {
     let server = PostgresServer::start_primary().await;
     connect_store(&server).await.shutdown().await;
@@ -92,7 +95,7 @@ async fn refuses_settings_that_acknowledge_unsynced_commits() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fails_while_a_reload_has_disabled_syncs() {
     let server = PostgresServer::start_primary().await;
     let store = connect_minimal_store(server.get_config()).await;
@@ -112,14 +115,14 @@ async fn fails_while_a_reload_has_disabled_syncs() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refuses_unknown_schema_version() {
     let server = PostgresServer::start_primary().await;
     server.execute_sql("CREATE TABLE nestsig_schema AS SELECT 2 AS version");
     assert_connect_fails(server.get_config(), "version 2, expected 1").await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reconnects_after_server_crash() {
     let mut server = PostgresServer::start_primary().await;
     let store = connect_minimal_store(server.get_config()).await;
@@ -134,7 +137,7 @@ async fn reconnects_after_server_crash() {
     assert_records_present(&store, 0..200).await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fails_over_to_promoted_synchronous_standby() {
     let mut primary = PostgresServer::start_primary().await;
     let mut standby = primary.create_standby();
@@ -156,7 +159,7 @@ async fn fails_over_to_promoted_synchronous_standby() {
     assert_records_present(&store, 0..200).await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn record_that_standby_lacks_is_neither_acknowledged_nor_read() {
     const CANCEL_STANDBY_WAIT: &str =
         "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
@@ -180,7 +183,7 @@ async fn record_that_standby_lacks_is_neither_acknowledged_nor_read() {
     assert!(result.is_err());
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn tls_verifies_issuer_and_host_name() {
     let generate_identity = || rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let identity = generate_identity();
@@ -220,7 +223,7 @@ async fn tls_verifies_issuer_and_host_name() {
     assert_connect_fails(create_config("localhost", &certificate), "does not support TLS").await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn vacuum_full_removes_erased_value_from_table_files() {
     let server = PostgresServer::start_primary().await;
     let store = connect_store(&server).await;
@@ -238,7 +241,7 @@ async fn vacuum_full_removes_erased_value_from_table_files() {
     assert!(is_value_on_disk(&directory, 1));
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn import_is_repeatable_and_never_overwrites() {
     let directory = tempfile::tempdir().unwrap();
     let [source, backup_file] = ["source", "backup"].map(|name| directory.path().join(name));
