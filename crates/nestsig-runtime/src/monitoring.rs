@@ -10,8 +10,12 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use futures::future::try_join_all;
 use http::StatusCode;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use nestsig_node::machine::{Metric, StateMachine};
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 
 use crate::driver::Driver;
 use crate::error::describe_failure;
@@ -19,6 +23,9 @@ use crate::{Handle, metrics, process};
 
 /// A node whose I/O thread does not answer within this time is unhealthy.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The port is unauthenticated, so it must not use up the file descriptors that links need.
+const MAX_CONNECTIONS: usize = 128;
+const REQUEST_HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A part of a process that is not a state machine, such as a record store.
 pub trait Dependency: Send + Sync + 'static {
@@ -54,7 +61,7 @@ impl<M: StateMachine> Monitor<M> {
             .route("/ready", get(Self::get_readiness));
         #[cfg(feature = "fault-injection")]
         let router = router.route("/faults/{node}", axum::routing::put(crate::fault::put_fault));
-        tokio::spawn(axum::serve(listener, router.with_state(self)).into_future());
+        tokio::spawn(serve_connections(listener, router.with_state(self)));
         Ok(local_address)
     }
 
@@ -106,5 +113,20 @@ impl<M: StateMachine> Monitor<M> {
             });
         }
         try_join_all(queries).await
+    }
+}
+
+async fn serve_connections(mut listener: TcpListener, router: Router) {
+    let capacity = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(permit) = capacity.clone().acquire_owned().await {
+        let (socket, _) = axum::serve::Listener::accept(&mut listener).await;
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(REQUEST_HEADER_TIMEOUT)
+            .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router.clone()));
+        tokio::spawn(async move {
+            let _ = connection.await;
+            drop(permit);
+        });
     }
 }

@@ -135,3 +135,29 @@ async fn dev_fault_slows_and_corrupts_a_group_until_cleared() {
     cluster.inject_fault("pair", 0, "clear").await.unwrap();
     crate::support::wait_until_signing(&client, "main").await;
 }
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn capture_has_the_released_partial_signature_after_sigkill() {
+    use nestsig_node::wire::{ChildRecord, decode_frame};
+    use nestsig_runtime::fault::{CAPTURE_DIRECTORY_VARIABLE, CaptureKind, CaptureReader};
+
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    cluster.kill_process("alice", 0).await.unwrap();
+    let command = &cluster.get_process("alice", 0).unwrap().command;
+    let directory = cluster.directory().join("captures");
+    let mut signer = tokio::process::Command::new(&command[0])
+        .args(&command[1..])
+        .env(CAPTURE_DIRECTORY_VARIABLE, &directory)
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
+    signer.kill().await.unwrap();
+
+    let path = directory.read_dir().unwrap().next().unwrap().unwrap().path();
+    let entries = CaptureReader::open(&path).unwrap().map(Result::unwrap);
+    let released = entries.filter(|entry| entry.kind == CaptureKind::Released);
+    let mut records = released.flat_map(|entry| decode_frame(entry.payload));
+    assert!(records.any(|record| matches!(record, Ok(ChildRecord::PartialSignature { .. }))));
+}
