@@ -96,5 +96,5 @@ def test_failure_names_the_paused_signer(cluster: DevCluster, client: nestsig.Cl
     # A slow disk can turn the failure into an unknown outcome, which has the same culprits.
     expected_errors = (nestsig.FailedError, nestsig.OutcomeUnknownError)
     with cluster.pause_process("alice"), pytest.raises(expected_errors) as failure:
-        client.sign("paused", tree="main", message=b"")
+        client.sign("paused", tree="main", message=b"", timeout_ms=4000)
     assert failure.value.culprits == (nestsig.Culprit(("alice",), "timeout"),)

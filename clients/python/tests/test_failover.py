@@ -83,8 +83,8 @@ class MockCluster:
         return results
 
 
-def create_channel(address: str) -> grpc.aio.Channel:
-    return grpc.aio.insecure_channel(address, CHANNEL_OPTIONS)
+def create_channel(address: str) -> grpc.Channel:
+    return grpc.insecure_channel(address, CHANNEL_OPTIONS)
 
 
 @pytest.mark.parametrize(

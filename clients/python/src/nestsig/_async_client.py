@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from functools import partial
-from pathlib import Path
 from typing import Self, TypeVar
 from urllib.parse import urlsplit
 
@@ -28,7 +27,7 @@ from ._models import (
 T = TypeVar("T")
 
 # How many calls of one batch method are in progress at once.
-BATCH_CONCURRENCY = 512
+BATCH_CONCURRENCY = 256
 # Checked here, because such a value may be impossible to encode or to send in time.
 INTEGER_RANGES = {
     "channel": (0, 2**31 - 1),
@@ -46,9 +45,8 @@ class AsyncClient:
     """
 
     def __init__(self, cluster: Cluster, *, silence_timeout_s: float = 0.2) -> None:
-        pem_paths = (cluster.ca, cluster.key, cluster.certificate)
-        credentials = grpc.ssl_channel_credentials(*(Path(path).read_bytes() for path in pem_paths))
-        connect = partial(grpc.aio.secure_channel, credentials=credentials, options=CHANNEL_OPTIONS)
+        credentials = cluster.load_credentials()
+        connect = partial(grpc.secure_channel, credentials=credentials, options=CHANNEL_OPTIONS)
         self._connections = [Connection(urlsplit(url).netloc, connect) for url in cluster.grpc_urls]
         self._silence_timeout_s = silence_timeout_s
         self._dispatcher: Dispatcher | None = None

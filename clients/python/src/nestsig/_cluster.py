@@ -1,10 +1,13 @@
 """The coordinators' addresses and the client's credentials."""
 
 import json
+import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
+
+import grpc
 
 
 @dataclass(frozen=True)
@@ -31,3 +34,15 @@ class Cluster:
         except KeyError as error:
             raise ValueError(f"{path}: missing field {error}") from None
         return cls(grpc_urls, *(path.parent / pem_path for pem_path in pem_paths))
+
+    def load_credentials(self) -> grpc.ChannelCredentials:
+        """Read and check the PEM files."""
+        pems = [Path(path).read_bytes() for path in (self.ca, self.key, self.certificate)]
+        # gRPC would report an invalid file only as a failed connection.
+        try:
+            ssl.create_default_context(cafile=self.ca).load_cert_chain(
+                self.certificate, self.key, ""
+            )
+        except ssl.SSLError as error:
+            raise ValueError(f"invalid or mismatched PEM files in {self}: {error}") from None
+        return grpc.ssl_channel_credentials(*pems)

@@ -1,8 +1,10 @@
 """The stream to one coordinator, reopened whenever it fails."""
 
 import asyncio
-from collections import deque
-from collections.abc import Callable
+import contextlib
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from queue import SimpleQueue
 
 import grpc
 
@@ -23,27 +25,25 @@ CHANNEL_OPTIONS = (
     ("grpc.http2.max_pings_without_data", 0),
 )
 
-ChannelFactory = Callable[[str], grpc.aio.Channel]
+HEARTBEAT = b""
+
+# Encoded batches of at most one call. None ends the stream.
+Outbox = SimpleQueue[bytes | None]
 
 
 class Connection:
-    def __init__(self, address: str, create_channel: ChannelFactory) -> None:
+    """Uses gRPC's blocking API in a thread: `grpc.aio` fails once one of its event loops closes."""
+
+    def __init__(self, address: str, create_channel: Callable[[str], grpc.Channel]) -> None:
         self._address = address
         self._create_channel = create_channel
-        self._batches: deque[bytearray] = deque()
-        self._has_batches = asyncio.Event()
+        self._outbox = Outbox()
 
     def send_call(self, encoded_batch: bytes) -> None:
-        """Queue a batch of one call. Concatenated batches decode as one batch."""
-        if self._batches and 0 < len(self._batches[-1]) <= MAX_BATCH_BYTES - len(encoded_batch):
-            self._batches[-1] += encoded_batch
-        else:
-            self._batches.append(bytearray(encoded_batch))
-            self._has_batches.set()
+        self._outbox.put(encoded_batch)
 
     def send_heartbeat(self) -> None:
-        self._batches.appendleft(bytearray())
-        self._has_batches.set()
+        self._outbox.put(HEARTBEAT)
 
     async def maintain_stream(
         self, handle_replies: Callable[[Message], None], handle_disconnection: Callable[[str], None]
@@ -51,30 +51,54 @@ class Connection:
         while True:
             reason = await self._run_stream(handle_replies)
             handle_disconnection(f"{self._address}: {reason}")
-            self._batches.clear()
             await asyncio.sleep(RECONNECT_DELAY_S)
 
     async def _run_stream(self, handle_replies: Callable[[Message], None]) -> str:
         """Return the reason why the stream ended."""
+        loop = asyncio.get_running_loop()
+        # Encoded reply batches, and then the reason.
+        inbox: asyncio.Queue[bytes | str] = asyncio.Queue()
+
+        def forward_replies(stream: Iterable[bytes]) -> None:
+            # RuntimeError means that the loop has closed.
+            with contextlib.suppress(RuntimeError):
+                for item in read_replies(stream):
+                    loop.call_soon_threadsafe(inbox.put_nowait, item)
+
+        self._outbox = Outbox()
         # The answer to this first heartbeat marks the coordinator as connected.
         self.send_heartbeat()
-        async with self._create_channel(self._address) as channel:
-            stream: grpc.aio.StreamStreamCall[bytes, bytes]
-            stream = channel.stream_stream("/nestsig.v1.Coordinator/StreamCalls")()
-            writer = asyncio.create_task(self._write_batches(stream))
+        with self._create_channel(self._address) as channel:
+            method: grpc.StreamStreamMultiCallable[bytes, bytes]
+            method = channel.stream_stream("/nestsig.v1.Coordinator/StreamCalls")
+            stream = method(merge_batches(self._outbox))
+            threading.Thread(target=forward_replies, args=[stream], daemon=True).start()
             try:
-                while isinstance(encoded_batch := await stream.read(), bytes):
-                    handle_replies(ReplyBatch.FromString(encoded_batch))
-            except grpc.aio.AioRpcError as error:
-                return error.details() or error.code().name
+                while isinstance(item := await inbox.get(), bytes):
+                    handle_replies(ReplyBatch.FromString(item))
+                return item
             finally:
-                writer.cancel()
-                # A failed write also ends the read, which has the reason.
-                await asyncio.gather(writer, return_exceptions=True)
-        return "the coordinator closed the stream"
+                self._outbox.put(None)
 
-    async def _write_batches(self, stream: "grpc.aio.StreamStreamCall[bytes, bytes]") -> None:
-        while await self._has_batches.wait():
-            while self._batches:
-                await stream.write(bytes(self._batches.popleft()))
-            self._has_batches.clear()
+
+def read_replies(stream: Iterable[bytes]) -> Iterator[bytes | str]:
+    try:
+        yield from stream
+        yield "the coordinator closed the stream"
+    except grpc.RpcError as error:
+        yield error.details() or error.code().name
+
+
+def merge_batches(outbox: Outbox) -> Iterator[bytes]:
+    """Concatenate whatever is queued. Concatenated batches decode as one batch."""
+    batch = bytearray()
+    while (item := outbox.get()) is not None:
+        if item == HEARTBEAT:
+            yield item
+        if len(batch) + len(item) > MAX_BATCH_BYTES:
+            yield bytes(batch)
+            batch.clear()
+        batch += item
+        if batch and outbox.empty():
+            yield bytes(batch)
+            batch.clear()
