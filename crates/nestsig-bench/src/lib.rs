@@ -97,6 +97,9 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
         duration_s: workload.options.duration_s,
         start_unix_ms,
         errors: recorder.list_errors(),
+        failed_reservations: (0..workload.get_reservation_count())
+            .filter(|index| recorder.wait_for_reservation(*index).is_none())
+            .count(),
         seconds: Statistics::compute_series(&workload, &recorder, &outcomes),
     })
 }

@@ -26,6 +26,7 @@ pub struct Report {
     #[serde(flatten)]
     pub(crate) usage: Usage,
     pub(crate) errors: Vec<ErrorSummary>,
+    pub(crate) failed_reservations: usize,
     /// Entry `i` covers the sessions whose intended send time is in second `i`.
     pub(crate) seconds: Vec<Statistics>,
 }
@@ -175,6 +176,9 @@ impl fmt::Display for Report {
         )?;
         for ErrorSummary { count, first } in &self.errors {
             writeln!(output, "  first of {count}: {first}")?;
+        }
+        if self.failed_reservations > 0 {
+            writeln!(output, "failed reservations: {}", self.failed_reservations)?;
         }
         writeln!(output, "\nlatency, ms         p50       p90       p99     p99.9       max")?;
         writeln!(output, "all sessions {}", self.total.latency)?;

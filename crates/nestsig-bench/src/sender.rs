@@ -16,7 +16,7 @@ use crate::workload::Workload;
 const MIN_SLEEP: Duration = Duration::from_micros(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// The number of concurrent calls before and after the run.
-pub(crate) const SETUP_CONCURRENCY: usize = 512;
+pub(crate) const SETUP_CONCURRENCY: usize = 256;
 
 /// Returns a progress bar on stderr. It is hidden unless that is a terminal, and cleared on drop.
 pub(crate) fn create_progress_bar(phase: &'static str, length: usize) -> ProgressBar {

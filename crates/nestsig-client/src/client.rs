@@ -18,8 +18,8 @@ use crate::{
     Session, SessionRequest, SignRequest, Taproot,
 };
 
-/// How many calls of one batch method are in progress at once.
-const BATCH_CONCURRENCY: usize = 512;
+/// How many calls of one batch method are in progress at once: a coordinator's lowest limit.
+const BATCH_CONCURRENCY: usize = 256;
 
 type Result<T, E = Error> = std::result::Result<T, E>;
 
