@@ -86,7 +86,7 @@ def test_misuse_raises_an_error_that_names_the_cause(client: nestsig.Client) -> 
     with pytest.raises(nestsig.InvalidRequestError, match="timeout_ms"):
         client.sign("short", tree="main", message=b"", timeout_ms=60_001)
     with pytest.raises(TypeError, match="bytes"):
-        client.sign("text", tree="main", message="abcd")  # type: ignore[arg-type]
+        client.sign("text", tree="main", message="abcd")
     client.close()
     with pytest.raises(RuntimeError, match="closed"):
         client.get_status()

@@ -84,7 +84,7 @@ impl Transport {
 }
 
 async fn call_unary(channel: Channel, request: Request) -> Result<Session> {
-    let mut client = CoordinatorClient::new(channel);
+    let mut client = CoordinatorClient::new(nestsig_tls::remove_status_details(channel));
     let result = match request {
         Request::Sign(request) => client.sign(request).await,
         Request::SignWithCounterparty(request) => client.sign_with_counterparty(request).await,

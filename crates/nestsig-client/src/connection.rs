@@ -62,8 +62,8 @@ impl Connector {
     async fn run_stream(&self, emit: &impl Fn(Event)) -> Result<Infallible, Status> {
         let endpoint = nestsig_tls::create_endpoint();
         let channel = nestsig_tls::create_channel(&self.credentials, self.target.clone(), endpoint);
-        let mut client =
-            CoordinatorClient::new(channel).max_decoding_message_size(MAX_REPLY_BATCH_BYTES);
+        let mut client = CoordinatorClient::new(nestsig_tls::remove_status_details(channel))
+            .max_decoding_message_size(MAX_REPLY_BATCH_BYTES);
         let (sender, receiver) = unbounded();
         // The answer to this first heartbeat marks the coordinator as connected.
         let batches = stream::iter([CallBatch::default()])
