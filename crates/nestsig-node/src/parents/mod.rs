@@ -4,6 +4,7 @@
 //! of the two is the same by construction.
 
 mod admission;
+mod cancellations;
 mod eviction;
 mod failures;
 mod link;
@@ -18,6 +19,7 @@ use std::time::Instant;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use self::cancellations::RecentCancellations;
 use self::failures::Failures;
 use self::link::Link;
 pub use self::link::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
@@ -48,6 +50,7 @@ pub struct Parents<T> {
     last_refilled: LinkId,
     /// A B-tree grows to 500,000 entries without a rehashing pause or a doubled peak.
     reserved: BTreeMap<ReservationKey, T>,
+    cancellations: RecentCancellations,
     quotas: Quotas,
     items: VecDeque<ParentItem<T>>,
     failures: Failures,
@@ -75,6 +78,7 @@ impl<T> Parents<T> {
             links_to_close: Vec::new(),
             last_refilled: LinkId(0),
             reserved: BTreeMap::new(),
+            cancellations: RecentCancellations::default(),
             quotas: Quotas::new(limits),
             items: VecDeque::new(),
             failures: Failures::default(),

@@ -51,8 +51,8 @@ impl<T> Parents<T> {
         tickets
     }
 
-    /// Sends a contribution under a new ID and stores `value` for it. If the link has closed or the
-    /// node is draining, `value` comes back as [`ParentItem::Released`].
+    /// Sends a contribution under a new ID and stores `value` for it. If the link has closed, the
+    /// request is cancelled or the node is draining, `value` comes back as [`ParentItem::Released`].
     pub fn issue_nonce(
         &mut self,
         now: Instant,
@@ -67,7 +67,11 @@ impl<T> Parents<T> {
             }
             NonceTicket::Refill(credit) => (credit.link, credit.account, 0),
         };
-        let Some(link) = self.links.get_mut(&link_id).filter(|_| !self.is_draining) else {
+        let is_cancelled = matches!(&ticket, NonceTicket::Commit(request)
+            if self.cancellations.contains(account.parent_index, request.header.attempt_id));
+        let Some(link) =
+            self.links.get_mut(&link_id).filter(|_| !self.is_draining && !is_cancelled)
+        else {
             self.items.push_back(ParentItem::Released(value));
             return self.cancel_ticket(ticket);
         };
@@ -152,6 +156,7 @@ impl<T> Parents<T> {
             self.quotas.release(account);
             self.items.push_back(ParentItem::Released(value));
         }
+        self.cancellations.insert(account.parent_index, attempt_id);
         self.items.push_back(ParentItem::Cancel(attempt_id));
     }
 

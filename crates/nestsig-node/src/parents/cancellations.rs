@@ -1,0 +1,31 @@
+//! Remembers recent cancellations, because one can precede the nonce that it cancels: the commit
+//! request may still be in a job, or in transit on an earlier link.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use crate::wire::AttemptId;
+
+/// Four seconds of releases at 4,000 per second, which is how long a silent link stays open.
+const CAPACITY: usize = 16_384;
+
+/// The parent's index and the attempt of each of the latest cancellations.
+#[derive(Default)]
+pub(super) struct RecentCancellations {
+    keys: BTreeSet<(usize, AttemptId)>,
+    insertion_order: VecDeque<(usize, AttemptId)>,
+}
+
+impl RecentCancellations {
+    pub fn insert(&mut self, parent_index: usize, attempt_id: AttemptId) {
+        if self.keys.insert((parent_index, attempt_id)) {
+            self.insertion_order.push_back((parent_index, attempt_id));
+        }
+        if let Some(oldest) = self.insertion_order.pop_front_if(|_| self.keys.len() > CAPACITY) {
+            self.keys.remove(&oldest);
+        }
+    }
+
+    pub fn contains(&self, parent_index: usize, attempt_id: AttemptId) -> bool {
+        self.keys.contains(&(parent_index, attempt_id))
+    }
+}
