@@ -96,7 +96,7 @@ impl Coordinator {
             return;
         }
         // A stale nonce may lead to the replica that stalled an earlier attempt.
-        match self.fanout.take_nonces(now, &session.request.tree.child_ids, is_first) {
+        match self.fanout.take_nonces(&session.request.tree.child_ids, is_first) {
             Ok(nonces) => {
                 self.hedging.schedule_hedge(
                     now,

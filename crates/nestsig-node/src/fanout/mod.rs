@@ -69,6 +69,8 @@ struct Child {
     pool: VecDeque<ChildNonce>,
     /// Withdrawn nonces that still sign. One is released for each replacement that arrives.
     stale_pool: VecDeque<ChildNonce>,
+    /// Counts signing requests. Refills also replace withdrawn nonces, so pools that they sized
+    /// would grow with every withdrawal.
     demand: RateEstimate,
     /// The number of nonces that the owner is waiting for.
     backlog: usize,

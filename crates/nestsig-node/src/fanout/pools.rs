@@ -19,7 +19,7 @@ const MAX_BACKLOG: usize = 1024;
 /// A pool covers demand for this long, plus two round trips to the child. Queuing is left out of
 /// them: it would enlarge the pools exactly when the signers have no time to fill them.
 const POOL_HORIZON: Duration = Duration::from_millis(50);
-/// A parent's refill is demand at the next level, so a long horizon multiplies from level to level.
+/// A signer holds the nonces of the pools at every level above it.
 const MAX_POOL_HORIZON: Duration = Duration::from_millis(400);
 /// Unused nonces count against quotas that other parents share, so idle pools shrink.
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,7 +34,6 @@ impl<T> Fanout<T> {
     /// Takes one nonce of every child, or returns the first child that has none.
     pub(crate) fn take_nonces(
         &mut self,
-        now: Instant,
         child_ids: &[ChildId],
         accepts_stale: bool,
     ) -> Result<Vec<ChildNonce>, ChildId> {
@@ -45,7 +44,6 @@ impl<T> Fanout<T> {
         let mut nonces = Vec::with_capacity(child_ids.len());
         for child_id in child_ids {
             let child = &mut self.children[child_id.0];
-            child.demand.record_events(now, 1);
             nonces.extend(child.pool.pop_front().or_else(|| child.stale_pool.pop_front()));
         }
         Ok(nonces)

@@ -136,8 +136,7 @@ impl<T> Fanout<T> {
         let mut replies = Vec::with_capacity(child_ids.len());
         let mut fault = None;
         for &child_id in child_ids {
-            let pooled =
-                if is_reserved { None } else { self.take_nonces(now, &[child_id], false).ok() };
+            let pooled = if is_reserved { None } else { self.take_nonces(&[child_id], false).ok() };
             if let Some(nonce) = pooled.into_iter().flatten().next() {
                 replies.push((nonce.peer, Some(Reply::Nonce(Box::new(nonce)))));
             } else if let Some(peer) = self.select_replica(now, child_id, 1) {
@@ -185,7 +184,11 @@ impl<T> Fanout<T> {
             if let ParentRecord::Sign(request) = &mut record {
                 request.nonce_id = nonce.id;
             }
-            self.get_replica_mut(nonce.peer).send_request(now, &record);
+            let replica = &mut self.replicas[nonce.peer.0 as usize];
+            replica.send_request(now, &record);
+            if nonce.generation.is_some() {
+                self.children[replica.child.0].demand.record_events(now, 1);
+            }
         }
         let replies = nonces.iter().map(|nonce| (nonce.peer, None)).collect();
         self.insert_round(now, header.deadline, replies, RoundKind::Sign { nonces }, state);

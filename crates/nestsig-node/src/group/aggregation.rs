@@ -22,11 +22,11 @@ pub(super) struct PendingAggregate {
 }
 
 impl Group {
-    pub(super) fn serve_refills(&mut self, now: Instant) {
+    pub(super) fn serve_refills(&mut self) {
         let pool_sizes =
             self.child_ids.iter().map(|child_id| self.fanout.count_nonces(*child_id, false));
         for ticket in self.parents.take_refill_tickets(pool_sizes.min().unwrap_or(0)) {
-            match self.fanout.take_nonces(now, &self.child_ids, false) {
+            match self.fanout.take_nonces(&self.child_ids, false) {
                 Ok(children) => self.pending_aggregates.push(PendingAggregate { ticket, children }),
                 Err(_) => self.parents.cancel_ticket(ticket),
             }

@@ -172,7 +172,7 @@ impl StateMachine for Group {
         while let Some((round, outcome)) = self.fanout.pop_finished_round() {
             self.handle_finished_round(now, round, outcome);
         }
-        self.serve_refills(now);
+        self.serve_refills();
         self.fanout.flush_links(now, actions);
         self.parents.advance(now, actions, |group| &mut group.parents);
         self.start_verification_jobs(actions);

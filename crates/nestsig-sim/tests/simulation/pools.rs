@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestsig_node::parents::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
-use nestsig_sim::{COORDINATOR, Fault};
+use nestsig_sim::{COORDINATOR, Fault, Misbehavior};
 
 use crate::support::*;
 
@@ -63,4 +63,15 @@ fn abandoned_nonces_stay_within_the_quota_and_starve_no_other_parent() {
         simulation.clear_faults(name, 0);
         simulation.check_quiescence();
     }
+}
+
+#[test]
+fn repeated_withdrawals_do_not_enlarge_the_pools() {
+    let simulation = &mut start_simulation(create_spec());
+    run_successful_sessions(simulation, "custody", 100, 3000);
+    let usual_count = simulation.read_metric("team-2", "issued_nonces:pooled");
+    simulation.inject_fault("team-1", 0, Fault::Dishonest(Misbehavior::SpuriousNotices));
+    run_successful_sessions(simulation, "custody", 100, 500);
+    let count = simulation.read_metric("team-2", "issued_nonces:pooled");
+    assert!(count <= 2 * usual_count, "{count} nonces are pooled, and usually {usual_count}");
 }
