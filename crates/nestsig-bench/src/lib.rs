@@ -5,6 +5,7 @@
 
 mod history;
 mod options;
+mod peer;
 mod recorder;
 mod report;
 mod resources;
@@ -15,7 +16,7 @@ mod workload;
 
 use std::fs::File;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use nestsig_client::ClusterFile;
@@ -29,8 +30,6 @@ use crate::transport::Transport;
 use crate::verifier::Outcome;
 use crate::workload::Workload;
 
-/// The peer is timed for this long both before and after the load, because CPU speed drifts.
-const PEER_DURATION: Duration = Duration::from_millis(250);
 /// The transports without batching need more than one core at high rates.
 const UNBATCHED_THREAD_COUNT: usize = 4;
 
@@ -40,10 +39,7 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
         .map(|path| File::create(path).with_context(|| format!("cannot create {}", path.display())))
         .transpose()?;
     let peer_signer_count = options.peer_signers.map_or(cluster.signer_keys.len(), usize::from);
-    let measure_peer = || {
-        (peer_signer_count > 0)
-            .then(|| nestsig_curve::measure_peer(peer_signer_count, PEER_DURATION))
-    };
+    let mut peer = peer::PeerSamples::new(peer_signer_count);
     let thread_count =
         if options.transport == TransportKind::Grpc { 1 } else { UNBATCHED_THREAD_COUNT };
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -62,12 +58,12 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
     let keys = runtime.block_on(verifier::fetch_channel_keys(&workload, client))?;
     runtime.block_on(sender::reserve_initial_nonces(&workload, client, &recorder))?;
 
-    let peer_before = measure_peer();
+    peer.sample_idle();
     let before = runtime.block_on(Snapshot::capture(cluster));
     let start_unix_ms = report::convert_to_ms(UNIX_EPOCH.elapsed()?);
-    sender::send_sessions(&workload, &transport, &recorder);
+    peer.sample_during(|| sender::send_sessions(&workload, &transport, &recorder));
     let after = runtime.block_on(Snapshot::capture(cluster));
-    let peer_cpu_time = peer_before.zip(measure_peer()).map(|(before, after)| (before + after) / 2);
+    peer.sample_idle();
 
     let outcomes = verifier::verify_sessions(&workload, &keys, &recorder);
     let unused_indexes = (0..workload.get_reservation_count())
@@ -85,13 +81,7 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
 
     let total = Statistics::compute(&workload, &recorder, &outcomes, 0..outcomes.len());
     Ok(Report {
-        usage: Usage::compute(
-            &before,
-            &after,
-            total.signed,
-            total.sent - total.rejected,
-            peer_cpu_time,
-        ),
+        usage: Usage::compute(&before, &after, total.signed, total.sent - total.rejected, &peer),
         total,
         offered_rate: workload.options.rate,
         duration_s: workload.options.duration_s,

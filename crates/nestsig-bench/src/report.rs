@@ -153,6 +153,9 @@ impl Report {
                 ratio.unwrap_or_default()
             )?;
         }
+        if let Some(peer_ms) = usage.loaded_peer_cpu_ms_per_session {
+            writeln!(output, "  the same during the load: {peer_ms:.3} CPU ms/session")?;
+        }
         if let Some(attempts) = usage.attempts_per_session {
             writeln!(output, "attempts per session: {attempts:.3}")?;
         }

@@ -9,6 +9,8 @@ use nestsig_client::{ClusterFile, Process, Role};
 use nix::time::ClockId;
 use nix::unistd::Pid;
 
+use crate::peer::PeerSamples;
+
 const METRICS_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct ProcessSample {
@@ -46,6 +48,8 @@ pub(crate) struct Usage {
     pub(crate) peer_cpu_ms_per_session: Option<f64>,
     /// The peer's CPU time per session divided by the service's.
     pub(crate) peer_cpu_ratio: Option<f64>,
+    /// The peer's CPU time per session while the load ran.
+    pub(crate) loaded_peer_cpu_ms_per_session: Option<f64>,
     pub(crate) attempts_per_session: Option<f64>,
     pub(crate) bench_cpu_s: f64,
     pub(crate) unmeasured_process_count: usize,
@@ -76,7 +80,7 @@ impl Usage {
         after: &Snapshot,
         signed_count: usize,
         admitted_count: usize,
-        peer_cpu_time: Option<Duration>,
+        peer: &PeerSamples,
     ) -> Self {
         let mut usage = Self::default();
         for samples in before.processes.values().zip(after.processes.values()) {
@@ -112,7 +116,10 @@ impl Usage {
                 .filter(|_| is_complete)
                 .and_then(|count| compute_mean(count, admitted_count));
         }
-        usage.peer_cpu_ms_per_session = peer_cpu_time.map(|time| time.as_secs_f64() * 1e3);
+        [usage.peer_cpu_ms_per_session, usage.loaded_peer_cpu_ms_per_session] =
+            [&peer.idle, &peer.loaded].map(|samples| {
+                compute_mean(samples.iter().sum::<Duration>().as_secs_f64() * 1e3, samples.len())
+            });
         usage.peer_cpu_ratio = usage
             .peer_cpu_ms_per_session
             .zip(usage.cpu_ms_per_session)
