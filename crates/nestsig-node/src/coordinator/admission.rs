@@ -29,6 +29,7 @@ pub(super) struct Limiter {
     /// The limit while latency is below the target, which admits bursts after idling.
     burst_limit: f64,
     limit: f64,
+    full_at: Option<Instant>,
     window_started_at: Option<Instant>,
     window_count: u32,
     window_latency: Duration,
@@ -41,6 +42,7 @@ impl Limiter {
             target_delay,
             burst_limit,
             limit: burst_limit,
+            full_at: None,
             window_started_at: None,
             window_count: 0,
             window_latency: Duration::ZERO,
@@ -66,23 +68,26 @@ impl Limiter {
         if elapsed < WINDOW {
             return;
         }
-        // A window much longer than nominal spans a stall or idle time, and says nothing about capacity.
-        if elapsed < 2 * WINDOW {
-            let is_congested = self.window_latency / self.window_count > self.target_delay;
-            let recovered = (self.limit * 1.1).min(self.burst_limit).max(self.limit * 0.98);
-            self.limit = sustainable.max(if is_congested { self.limit / 2.0 } else { recovered });
-            self.limit = self.limit.clamp(MIN_LIMIT, MAX_LIMIT);
-        }
+        let is_congested = self.window_latency / self.window_count > self.target_delay;
+        let recovered = (self.limit * 1.1).min(self.burst_limit).max(self.limit * 0.98);
+        self.limit = sustainable.max(if is_congested { self.limit / 2.0 } else { recovered });
+        self.limit = self.limit.clamp(MIN_LIMIT, MAX_LIMIT);
         (self.window_started_at, self.window_count, self.window_latency) =
             (Some(now), 0, Duration::ZERO);
     }
 
-    /// Returns whether the limit is reached. Idleness ends an overload, so it restores the limit.
-    fn is_full(&mut self) -> bool {
-        if self.count_permits() == 0 {
+    /// Returns whether the limit is reached. A quiet period ends an overload and restores the limit.
+    fn is_full(&mut self, now: Instant) -> bool {
+        if self.count_permits() == 0
+            && self.full_at.is_none_or(|full_at| full_at + 2 * WINDOW < now)
+        {
             self.limit = self.limit.max(self.burst_limit);
         }
-        self.get_utilization() >= 1.0
+        let is_full = self.get_utilization() >= 1.0;
+        if is_full {
+            self.full_at = Some(now);
+        }
+        is_full
     }
 
     fn count_permits(&self) -> usize {
@@ -113,7 +118,7 @@ impl Admission {
         for (stage, limiter) in
             [("signers", &mut self.signing), ("record store", &mut self.recording)]
         {
-            if limiter.is_full() {
+            if limiter.is_full(now) {
                 let message = format!(
                     "{} calls are waiting for the {stage}, which is the current limit",
                     limiter.count_permits()

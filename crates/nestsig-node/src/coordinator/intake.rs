@@ -61,12 +61,13 @@ impl Intake {
 }
 
 impl Coordinator {
-    /// Accepts or rejects a client's call. `request.respond` is called once, by the timeout.
-    pub fn submit(&mut self, now: Instant, request: Request) {
+    /// Accepts or rejects a client's call. `request.respond` is called once, by the timeout,
+    /// which counts from `received_at`.
+    pub fn submit(&mut self, received_at: Instant, request: Request) {
         let Request { call, caller, timeout, respond } = request;
-        match validate_call(&call, timeout).and_then(|()| self.admit_call(now)) {
+        match validate_call(&call, timeout).and_then(|()| self.admit_call(received_at)) {
             Ok(permit) => {
-                let context = self.calls.insert_call(now, caller, timeout, respond);
+                let context = self.calls.insert_call(received_at, caller, timeout, respond);
                 self.intake.queue.push(QueuedCall { call, context, permit });
             }
             Err(error) => self.calls.send_answer(respond, Err(error)),

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nestsig_api::Api;
@@ -70,8 +70,9 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
 
 fn create_api(config: &CoordinatorConfig, handle: Handle<Coordinator>) -> Api {
     let submit_requests = move |requests: Vec<_>| {
-        handle.apply_update(Box::new(|coordinator, now| {
-            requests.into_iter().for_each(|request| coordinator.submit(now, request));
+        let received_at = Instant::now();
+        handle.apply_update(Box::new(move |coordinator, _| {
+            requests.into_iter().for_each(|request| coordinator.submit(received_at, request));
         }));
     };
     Api::new(submit_requests, &config.clients)
