@@ -8,6 +8,7 @@ from __future__ import annotations
 import argparse
 import itertools
 import json
+import math
 import os
 import random
 import signal
@@ -51,8 +52,10 @@ def measure_load(
     print(
         f"{label} @{rate}: {on_time / duration_s:.0f}/s missed={report['sent'] - on_time}",
         f"ms={latencies}/{format_latency(report['signed_latency']['max_ms'])}",
-        f"cpu={report['cpu_ms_per_session']:.3f} peer={report['peer_cpu_ms_per_session']:.2f}",
-        f"attempts={report['attempts_per_session'] or 0:.2f}",
+        f"cpu={report['cpu_ms_per_session'] or math.nan:.3f}",
+        f"peer={report['peer_cpu_ms_per_session']:.2f}"
+        f"/{report['loaded_peer_cpu_ms_per_session']:.2f}",
+        f"attempts={report['attempts_per_session'] or math.nan:.2f}",
         flush=True,
     )
     return report
@@ -287,7 +290,7 @@ SCENARIOS = {
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(
         description=__doc__,
-        epilog="`ms` is p50/p99/p99.9/slowest signed; `cpu` and `peer` are ms per session.",
+        epilog="`ms` is p50/p99/p99.9/slowest signed; `cpu` and `peer` (idle/loaded) are ms each.",
     )
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
     for scenario in parser.parse_args().scenarios:
