@@ -1,6 +1,7 @@
 //! A `nestsig dev up` cluster in a temporary directory.
 
 use std::collections::HashMap;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -16,6 +17,8 @@ use crate::{fetch_text, run_command, sum_metric, wait_until};
 
 const LOG_TAIL_LINE_COUNT: usize = 8;
 
+type Environment = Vec<(String, OsString)>;
+
 /// A running cluster. Dropping it ends every process and deletes its directory; during a panic it
 /// first prints the end of each log.
 ///
@@ -24,6 +27,7 @@ const LOG_TAIL_LINE_COUNT: usize = 8;
 pub struct Cluster {
     dev_up: DevUp,
     binary: PathBuf,
+    environment: Environment,
     file: ClusterFile,
     /// By original process ID: the replacement of each stopped process, or `None` while it is down.
     replacements: Mutex<HashMap<u32, Option<Child>>>,
@@ -38,16 +42,35 @@ impl Cluster {
         topology: &str,
         arguments: &[&str],
     ) -> Result<Self> {
+        Self::start_with_environment(binary, topology, arguments, &[]).await
+    }
+
+    /// Like [`Self::start`], with further environment variables for every process and its restarts.
+    pub async fn start_with_environment(
+        binary: impl AsRef<Path>,
+        topology: &str,
+        arguments: &[&str],
+        variables: &[(&str, &OsStr)],
+    ) -> Result<Self> {
+        let environment =
+            variables.iter().map(|&(name, value)| (name.into(), value.into())).collect();
         let (binary, directory) = (binary.as_ref().to_owned(), TempDir::with_prefix("nestsig-")?);
-        let (dev_up, file) = DevUp::start(&binary, directory.path(), topology, arguments).await?;
-        Ok(Self { dev_up, binary, file, replacements: Mutex::default(), directory })
+        let (dev_up, file) =
+            DevUp::start(&binary, directory.path(), topology, arguments, &environment).await?;
+        Ok(Self { dev_up, binary, environment, file, replacements: Mutex::default(), directory })
     }
 
     /// Kills every process and runs `dev up` again on the same data directory.
     pub async fn restart_cluster(&mut self, topology: &str, arguments: &[&str]) -> Result<()> {
         self.kill_cluster();
-        (self.dev_up, self.file) =
-            DevUp::start(&self.binary, self.directory.path(), topology, arguments).await?;
+        (self.dev_up, self.file) = DevUp::start(
+            &self.binary,
+            self.directory.path(),
+            topology,
+            arguments,
+            &self.environment,
+        )
+        .await?;
         Ok(())
     }
 
@@ -149,7 +172,9 @@ impl Cluster {
         let process = self.get_process(name, replica)?;
         ensure!(self.has_ended(process.pid), "replica {replica} of `{name}` is still running");
         let (program, arguments) = process.command.split_first().context("the command is empty")?;
-        let child = spawn_with_log(Command::new(program).args(arguments), &get_log_path(process))?;
+        let mut command = Command::new(program);
+        command.args(arguments).envs(self.environment.clone());
+        let child = spawn_with_log(&mut command, &get_log_path(process))?;
         self.lock_replacements().insert(process.pid, Some(child));
         Ok(())
     }
@@ -242,6 +267,7 @@ impl DevUp {
         directory: &Path,
         topology: &str,
         arguments: &[&str],
+        environment: &Environment,
     ) -> Result<(Self, ClusterFile)> {
         let [topology_path, cluster_path, log_path] =
             ["topology.toml", "cluster.json", "dev-up.log"].map(|name| directory.join(name));
@@ -253,7 +279,8 @@ impl DevUp {
             .args(["dev", "up", "--topology"])
             .arg(topology_path)
             .arg("--data-dir")
-            .arg(directory);
+            .arg(directory)
+            .envs(environment.clone());
         let mut dev_up = Self(spawn_with_log(command.args(arguments), &log_path)?);
         let is_settled = || std::future::ready(cluster_path.exists() || !dev_up.is_running());
         wait_until("`dev up` has written cluster.json", is_settled).await?;

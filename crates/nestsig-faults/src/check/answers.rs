@@ -1,0 +1,92 @@
+//! Promise 4 and availability: whether the injected faults explain an answer.
+
+use anyhow::{Context, Result, bail, ensure};
+use nestsig_client::Role;
+
+use super::Topology;
+use crate::history::{Call, Fault};
+
+/// How long a fault may have effects after its process is ready: a quarantine lasts up to 2 s.
+const RECOVERY_MS: f64 = 2000.0;
+
+/// What the answers of a history are compared with.
+pub(super) struct Expectations<'a> {
+    pub(super) topology: &'a Topology,
+    pub(super) timeout_ms: f64,
+    /// Whether every node keeps a live replica and the store a majority.
+    pub(super) is_redundant: bool,
+    /// `None` if the faults of the run are unknown.
+    pub(super) faults: Option<&'a [Fault]>,
+}
+
+impl Expectations<'_> {
+    /// Checks the culprits of a failure whose session began at `start_ms`.
+    pub(super) fn check_blame(&self, call: &Call, start_ms: f64) -> Result<()> {
+        ensure!(!call.culprits.is_empty(), "the failure has no culprit");
+        // A restart at any time after the reservation loses a reserved nonce.
+        let start_ms =
+            if call.nonce_id.is_some() { start_ms - 2.0 * self.timeout_ms } else { start_ms };
+        for culprit in &call.culprits {
+            let name = culprit.path.last().context("an honest counterparty is blamed")?;
+            let path = self.topology.get_tree(&call.tree)?.paths.get(name);
+            ensure!(path == Some(&culprit.path), "expected the path {path:?}");
+            // A signer cannot sign while it waits for its witness.
+            let is_cause = |fault: &Fault| {
+                fault.name == *name
+                    || fault.role == Role::Witness
+                        && call.nonce_id.is_some()
+                        && self.topology.signers.contains(name)
+            };
+            ensure!(self.may_have_fault(start_ms, call, is_cause), "{name} had no fault");
+        }
+        Ok(())
+    }
+
+    /// Checks the latency of a failure.
+    pub(super) fn check_deadline(&self, call: &Call) -> Result<()> {
+        let is_excused = self.faults.is_some() && self.may_lack_coordinator(call);
+        ensure!(
+            call.latency_ms <= self.timeout_ms || is_excused,
+            "the timeout is {} ms",
+            self.timeout_ms
+        );
+        Ok(())
+    }
+
+    /// Checks that a signing call got a definite answer in time, and no new failure despite replicas.
+    pub(super) fn check_availability(&self, call: &Call, is_new_outcome: bool) -> Result<()> {
+        match call.error_code.as_deref() {
+            Some("invalid_request" | "unauthorized") => bail!("a valid call was rejected"),
+            // A reserved nonce allows one attempt, on the replicas that hold it.
+            _ if call.nonce_id.is_some() => {}
+            Some("failed" | "nonce_lost") => {
+                ensure!(!(self.is_redundant && is_new_outcome), "every node had a live replica")
+            }
+            _ if self.may_lack_coordinator(call) => {}
+            Some("outcome_unknown" | "overloaded") => {
+                bail!("a coordinator and the store were available")
+            }
+            _ => {
+                ensure!(call.latency_ms <= self.timeout_ms, "the timeout is {} ms", self.timeout_ms)
+            }
+        }
+        Ok(())
+    }
+
+    fn may_lack_coordinator(&self, call: &Call) -> bool {
+        (!self.is_redundant || call.coordinator.is_some())
+            && self.may_have_fault(call.start_ms, call, |fault| fault.role == Role::Coordinator)
+    }
+
+    fn may_have_fault(
+        &self,
+        start_ms: f64,
+        call: &Call,
+        is_cause: impl Fn(&Fault) -> bool,
+    ) -> bool {
+        let is_concurrent = |fault: &&Fault| {
+            fault.start_ms <= call.get_end_ms() && start_ms <= fault.end_ms + RECOVERY_MS
+        };
+        self.faults.is_none_or(|faults| faults.iter().rev().filter(is_concurrent).any(is_cause))
+    }
+}

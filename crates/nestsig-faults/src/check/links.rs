@@ -1,0 +1,166 @@
+//! Promises 2 and 5 on the records of a node's links, decoded as `docs/signer-interface.md` says.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::{Context, Result, bail};
+use bytes::Buf;
+use serde::Serialize;
+
+use super::{Check, Report};
+
+/// The types of records that a signer or group sends to its parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "see docs/signer-interface.md")]
+pub enum ChildRecordType {
+    Hello,
+    Nonce,
+    PartialSignature,
+    NonceState,
+    Failure,
+    Notice,
+}
+
+/// The captured records of all processes of one node.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Traffic {
+    /// Signing requests received.
+    pub sign_request_count: u64,
+    /// Records sent. Each had the documented size of its type.
+    pub sent_counts: BTreeMap<ChildRecordType, u64>,
+}
+
+impl Traffic {
+    /// Returns the number of sent records of `record_type`.
+    pub fn get_sent_count(&self, record_type: ChildRecordType) -> u64 {
+        self.sent_counts.get(&record_type).copied().unwrap_or_default()
+    }
+}
+
+/// The state of one process, which a restart does not carry over.
+#[derive(Default)]
+pub(super) struct ProcessState {
+    /// Issued nonces that no signing request or release has named.
+    unused_nonce_ids: HashSet<u128>,
+    /// The link and ID of each unanswered request that was the first to name its nonce.
+    first_uses: HashSet<(u64, u64)>,
+}
+
+/// The state of one node, over all its replicas and restarts.
+///
+/// If no public nonce is issued twice, and only the first request that names a nonce gets a partial
+/// signature, no secret nonce signs twice.
+#[derive(Default)]
+pub(super) struct NodeState {
+    pub(super) is_signer: bool,
+    pub(super) traffic: Traffic,
+    pub(super) report: Report,
+    /// 64 bits of each nonce's first point. 20 million nonces collide with probability 10^-5.
+    pub(super) nonce_prefixes: HashSet<u64>,
+}
+
+impl NodeState {
+    pub(super) fn read_parent_frame(
+        &mut self,
+        process: &mut ProcessState,
+        link: u64,
+        mut frame: &[u8],
+    ) -> Result<()> {
+        while let Ok(record_type) = frame.try_get_u8() {
+            let remaining_size = match record_type {
+                1 => frame.try_get_u32()? as usize * 33,
+                2 => 5,
+                3 => 62,
+                4 => {
+                    let (request_id, nonce_id) = read_sign_request(&mut frame)?;
+                    self.traffic.sign_request_count += 1;
+                    if process.unused_nonce_ids.remove(&nonce_id) {
+                        process.first_uses.insert((link, request_id));
+                    }
+                    0
+                }
+                5 => 28,
+                6 => {
+                    process.unused_nonce_ids.remove(&frame.try_get_u128()?);
+                    0
+                }
+                7 => 16,
+                _ => bail!("parent record type: expected 1 to 7, got {record_type}"),
+            };
+            take_bytes(&mut frame, remaining_size)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if `frame` is not a sequence of records with the documented sizes.
+    pub(super) fn read_child_frame(
+        &mut self,
+        process: &mut ProcessState,
+        link: u64,
+        mut frame: &[u8],
+    ) -> Result<()> {
+        while let Ok(type_byte) = frame.try_get_u8() {
+            let (record_type, size) = match type_byte {
+                1 => (ChildRecordType::Hello, 50),
+                2 => (ChildRecordType::Nonce, 185),
+                3 => (ChildRecordType::PartialSignature, 41),
+                4 => (ChildRecordType::NonceState, 10),
+                5 => (ChildRecordType::Failure, 922),
+                6 => (ChildRecordType::Notice, 18),
+                _ => bail!("child record type: expected 1 to 6, got {type_byte}"),
+            };
+            let mut fields = take_bytes(&mut frame, size - 1)?;
+            *self.traffic.sent_counts.entry(record_type).or_default() += 1;
+            let request_id = fields.get_u64();
+            match record_type {
+                ChildRecordType::Nonce => {
+                    let (nonce_id, prefix) = (fields.get_u128(), fields.get_u64());
+                    if !process.unused_nonce_ids.insert(nonce_id)
+                        || self.is_signer && !self.nonce_prefixes.insert(prefix)
+                    {
+                        let description = format!(
+                            "nonce {prefix:016x} or its ID {nonce_id:032x} was issued before"
+                        );
+                        self.report.add_violation(Check::NonceReuse, description);
+                    }
+                }
+                ChildRecordType::PartialSignature | ChildRecordType::Failure => {
+                    let is_first_use = process.first_uses.remove(&(link, request_id));
+                    if !is_first_use && record_type == ChildRecordType::PartialSignature {
+                        let description = format!(
+                            "request {request_id} on link {link} was signed with a used or unknown nonce"
+                        );
+                        self.report.add_violation(Check::NonceReuse, description);
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the request ID and the nonce ID.
+fn read_sign_request(frame: &mut &[u8]) -> Result<(u64, u128)> {
+    let request_id = take_bytes(frame, 61)?.get_u64();
+    let nonce_id = frame.try_get_u128()?;
+    // The selector's channel, Merkle root and counterparty.
+    for (presence_tag, size) in [(1, 4), (2, 32), (1, 192)] {
+        if frame.try_get_u8()? == presence_tag {
+            take_bytes(frame, size)?;
+        }
+    }
+    // The message, the policy data and the nonce path.
+    for _ in 0..3 {
+        let size = frame.try_get_u32()? as usize;
+        take_bytes(frame, size)?;
+    }
+    Ok((request_id, nonce_id))
+}
+
+fn take_bytes<'a>(frame: &mut &'a [u8], size: usize) -> Result<&'a [u8]> {
+    let actual_size = frame.len();
+    frame
+        .split_off(..size)
+        .with_context(|| format!("expected {size} more bytes, got {actual_size}"))
+}

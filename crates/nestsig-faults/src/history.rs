@@ -1,0 +1,110 @@
+//! The records of calls and faults. Each is one line of a JSON Lines file.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use nestsig_client::{Culprit, Role, Taproot};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Bytes that are hex in JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Hex(#[serde(with = "hex")] pub Vec<u8>);
+
+/// The API call that a [`Call`] records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CallKind {
+    /// `Sign`, or `SignWithCounterparty` if the call has a counterparty key.
+    #[default]
+    Sign,
+    /// `GetSession`.
+    Lookup,
+    /// `EraseSession`.
+    Erase,
+    /// `ReserveNonce`.
+    Reserve,
+}
+
+/// A request and its answer. A line of `nestsig bench --history` has a subset of these fields.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "fields without a comment are those of docs/api.md")]
+pub struct Call {
+    #[serde(default)]
+    pub kind: CallKind,
+    pub session_id: String,
+    /// The intended send time, from the start of the run.
+    pub start_ms: f64,
+    /// The time from `start_ms` to the answer.
+    pub latency_ms: f64,
+    /// The only coordinator that was asked. Without it, the client could fail over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub coordinator: Option<usize>,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub tree: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub channel: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub taproot: Option<Taproot>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message: Option<Hex>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub counterparty_key: Option<Hex>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub counterparty_nonce: Option<Hex>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub counterparty_partial_signature: Option<Hex>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nonce_id: Option<String>,
+
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub public_key: Option<Hex>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub signature: Option<Hex>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub public_nonce: Option<Hex>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partial_signature: Option<Hex>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub erased: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error_code: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error_message: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub culprits: Vec<Culprit>,
+}
+
+impl Call {
+    /// Returns the time of the answer, from the start of the run.
+    pub fn get_end_ms(&self) -> f64 {
+        self.start_ms + self.latency_ms
+    }
+}
+
+/// An injected fault.
+#[derive(Clone, Debug, Serialize)]
+pub struct Fault {
+    /// What was done to the process.
+    pub description: String,
+    /// The role of the process.
+    pub role: Role,
+    /// The name of its node.
+    pub name: String,
+    /// Its index among the node's replicas.
+    pub replica: usize,
+    /// When the fault began, from the start of the run.
+    pub start_ms: f64,
+    /// When the process was ready again. Infinite while the fault lasts.
+    pub end_ms: f64,
+}
+
+/// Iterates over the records of the JSON Lines file at `path`.
+pub fn read_records<T: DeserializeOwned>(path: &Path) -> Result<impl Iterator<Item = Result<T>>> {
+    let describe_error = move || format!("cannot read {}", path.display());
+    let reader = BufReader::new(File::open(path).with_context(describe_error)?);
+    let records = serde_json::Deserializer::from_reader(reader).into_iter();
+    Ok(records.map(move |record| record.with_context(describe_error)))
+}

@@ -1,0 +1,242 @@
+//! Seeded fault schedules.
+//!
+//! A schedule owns whole nodes and injects one fault at a time, so with replicas every node keeps a
+//! live replica, every signer a witness, and the store a majority.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Error, Result};
+use futures::future::join_all;
+use nestsig_client::{Process, Role};
+use nestsig_harness::{Cluster, Signal, run_command};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::{Run, lock_mutex};
+use crate::history::Fault;
+
+/// With replicas, this many signers and groups can have a fault at once.
+const NODE_SCHEDULE_COUNT: usize = 3;
+/// An empty coordinator copies every record before it is ready.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(600);
+/// A slow coordinator or witness alternates between stopped and running for this long each.
+const SLOW_PERIOD: Duration = Duration::from_millis(30);
+
+#[derive(Clone, Copy, Debug)]
+enum FaultKind {
+    /// SIGKILL, and a start after the fault's duration.
+    Kill,
+    /// SIGTERM, and a start at once.
+    Restart,
+    Pause,
+    Slow,
+    Corrupt,
+    OldDisk,
+    EmptyDisk,
+}
+
+/// Injects faults until the run stops. Returns the errors of processes that ended or did not recover.
+pub(super) async fn inject_faults(run: &Run, cluster: &Cluster) -> Result<Vec<Error>> {
+    let log = &File::create(run.options.output_dir.join("faults.jsonl"))?;
+    let node_names = Vec::from_iter(run.topology.signers.iter().chain(&run.topology.groups));
+    let mut process_lists = vec![Vec::new(); NODE_SCHEDULE_COUNT + 2];
+    for process in &cluster.file().processes {
+        // Without replicas, concurrent faults would excuse almost every failure.
+        let schedule_index = match node_names.iter().position(|name| **name == process.name) {
+            _ if !run.options.replicas => 0,
+            Some(node_index) => 2 + node_index % NODE_SCHEDULE_COUNT,
+            None => usize::from(process.role == Role::Witness),
+        };
+        process_lists[schedule_index].push(process);
+    }
+    let schedules = process_lists.iter().zip(0..).map(|(processes, index)| {
+        let mut random = ChaCha8Rng::seed_from_u64(run.options.seed);
+        // The sessions use the streams from 0 upwards.
+        random.set_stream(u64::MAX - index);
+        Schedule { run, cluster, log, random }.run_schedule(processes)
+    });
+    Ok(join_all(schedules).await.into_iter().flatten().collect())
+}
+
+struct Schedule<'a> {
+    run: &'a Run,
+    cluster: &'a Cluster,
+    log: &'a File,
+    random: ChaCha8Rng,
+}
+
+impl Schedule<'_> {
+    async fn run_schedule(mut self, processes: &[&Process]) -> Vec<Error> {
+        let mut errors = Vec::new();
+        let mean_interval = Duration::from_millis(self.run.options.fault_interval_ms);
+        // A single coordinator would rarely be drawn among all processes.
+        let get_weight = |process: &&Process| if process.role == Role::Coordinator { 3 } else { 1 };
+        while let Ok(process) = processes.choose_weighted(&mut self.random, get_weight) {
+            let interval = mean_interval.mul_f64(self.random.random_range(0.5..1.5));
+            if self.run.stop.run_until_cancelled(sleep(interval)).await.is_none() {
+                break;
+            }
+            if let Err(error) = self.inject_random_fault(process).await {
+                // Another fault could take the node's last replica.
+                eprintln!("a fault schedule stops: {error:#}");
+                errors.push(error);
+                break;
+            }
+        }
+        for process in processes {
+            errors
+                .extend(self.cluster.wait_until_ready(&process.name, process.replica).await.err());
+        }
+        errors
+    }
+
+    async fn inject_random_fault(&mut self, process: &Process) -> Result<()> {
+        use FaultKind::{Corrupt, EmptyDisk, Kill, OldDisk, Pause, Restart, Slow};
+        let is_store_member = process.role == Role::Coordinator && self.run.options.replicas;
+        let kinds: &[_] = match process.role {
+            Role::Signer | Role::Group => &[Kill, Restart, Pause, Slow, Corrupt],
+            _ if is_store_member => &[Kill, Kill, Restart, Pause, Pause, Slow, OldDisk, EmptyDisk],
+            _ => &[Kill, Restart, Pause, Slow],
+        };
+        let kind = kinds[self.random.random_range(0..kinds.len())];
+        let duration =
+            Duration::from_millis(self.random.random_range(0..=self.run.options.max_fault_ms));
+        let leader = if is_store_member { self.find_leader(process).await? } else { None };
+        let replica =
+            self.random.random_bool(0.25).then_some(leader).flatten().unwrap_or(process.replica);
+        let process = self.cluster.get_process(&process.name, replica)?;
+        // This fails if the process has crashed, which a restart would hide.
+        self.wait_until_ready(process).await?;
+
+        let mut fault = Fault {
+            description: format!(
+                "{kind:?}{}",
+                if leader == Some(replica) { " (leader)" } else { "" }
+            ),
+            role: process.role,
+            name: process.name.clone(),
+            replica,
+            start_ms: self.run.get_elapsed_ms(),
+            end_ms: f64::INFINITY,
+        };
+        let index = {
+            let mut faults = lock_mutex(&self.run.faults);
+            faults.push(fault.clone());
+            faults.len() - 1
+        };
+        self.apply_fault(process, kind, duration).await.with_context(|| format!("{fault:?}"))?;
+        fault.end_ms = self.run.get_elapsed_ms();
+        writeln!(self.log, "{}", serde_json::to_string(&fault)?)?;
+        lock_mutex(&self.run.faults)[index] = fault;
+        Ok(())
+    }
+
+    /// Returns when the fault has ended and the process is ready.
+    async fn apply_fault(
+        &mut self,
+        process: &Process,
+        kind: FaultKind,
+        duration: Duration,
+    ) -> Result<()> {
+        let (cluster, name, replica) = (self.cluster, process.name.as_str(), process.replica);
+        let [store, old_store] = ["store", "old-store"].map(|name| process.data_dir.join(name));
+        match kind {
+            FaultKind::Kill | FaultKind::EmptyDisk => {
+                cluster.kill_process(name, replica).await?;
+                if matches!(kind, FaultKind::EmptyDisk) {
+                    tokio::fs::remove_dir_all(store).await?;
+                }
+                sleep(duration).await;
+                cluster.start_process(name, replica)?;
+            }
+            FaultKind::Restart => {
+                cluster.stop_process(name, replica, Signal::SIGTERM).await?;
+                cluster.start_process(name, replica)?;
+            }
+            FaultKind::Pause => self.pause_process(process, duration).await?,
+            FaultKind::Slow if matches!(process.role, Role::Coordinator | Role::Witness) => {
+                let end_time = Instant::now() + duration;
+                while Instant::now() < end_time {
+                    self.pause_process(process, SLOW_PERIOD).await?;
+                    sleep(SLOW_PERIOD).await;
+                }
+            }
+            FaultKind::Slow | FaultKind::Corrupt => {
+                let probability = [0.01, 0.1, 1.0][self.random.random_range(0..3)];
+                let fault =
+                    if matches!(kind, FaultKind::Slow) { "slow --delay-ms 250" } else { "corrupt" };
+                cluster
+                    .inject_fault(name, replica, &format!("{fault} --probability {probability}"))
+                    .await?;
+                sleep(duration).await;
+                cluster.inject_fault(name, replica, "clear").await?;
+            }
+            FaultKind::OldDisk => {
+                cluster.kill_process(name, replica).await?;
+                let (source, destination) = (store.clone(), old_store.clone());
+                spawn_blocking(move || copy_store(&source, &destination)).await??;
+                cluster.start_process(name, replica)?;
+                self.wait_until_ready(process).await?;
+                // The member acknowledges records now that the copy does not have.
+                sleep(duration).await;
+                cluster.kill_process(name, replica).await?;
+                tokio::fs::remove_dir_all(&store).await?;
+                tokio::fs::rename(old_store, store).await?;
+                cluster.start_process(name, replica)?;
+            }
+        }
+        self.wait_until_ready(process).await
+    }
+
+    async fn pause_process(&self, process: &Process, duration: Duration) -> Result<()> {
+        self.cluster.pause_process(&process.name, process.replica).await?;
+        sleep(duration).await;
+        self.cluster.resume_process(&process.name, process.replica)
+    }
+
+    async fn wait_until_ready(&self, process: &Process) -> Result<()> {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        loop {
+            match self.cluster.wait_until_ready(&process.name, process.replica).await {
+                Err(error)
+                    if error.is::<tokio::time::error::Elapsed>() && Instant::now() < deadline => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn find_leader(&self, coordinator: &Process) -> Result<Option<usize>> {
+        let mut command = Command::new(&self.run.options.binary);
+        command
+            .args(["store", "members", "--json", "--config"])
+            .arg(coordinator.data_dir.join("config.toml"));
+        let output = spawn_blocking(move || run_command(&mut command)).await??;
+        let members: Vec<serde_json::Value> = serde_json::from_str(&output)?;
+        let leader = members.iter().find(|member| member["phase"] == "leader");
+        Ok(leader.and_then(|member| member["id"].as_u64()).map(|id| id as usize))
+    }
+}
+
+/// Copies a stopped store. Table files are immutable, so hard links suffice for them.
+fn copy_store(source: &Path, destination: &Path) -> Result<()> {
+    fs::create_dir(destination)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let (source, destination) = (entry.path(), destination.join(entry.file_name()));
+        if entry.file_type()?.is_dir() {
+            copy_store(&source, &destination)?;
+        } else if source.extension().is_some_and(|extension| extension == "sst") {
+            fs::hard_link(source, destination)?;
+        } else {
+            fs::copy(source, destination)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! One run: a cluster, its load and faults, and the checker that follows them.
+
+mod faults;
+mod load;
+mod monitor;
+mod options;
+mod recorder;
+mod transport;
+
+use std::fs;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use nestsig_harness::Cluster;
+pub use options::RunOptions;
+use tokio_util::sync::CancellationToken;
+
+use crate::check::{Check, Report, Topology};
+use crate::history::Fault;
+
+/// The state that the parts of a run share.
+struct Run {
+    options: RunOptions,
+    topology: Topology,
+    start_time: Instant,
+    /// Ends the load and the faults.
+    stop: CancellationToken,
+    faults: Mutex<Vec<Fault>>,
+    /// Of the main-job sessions since the last report line. Infinite if not signed in time.
+    latencies_ms: Mutex<Vec<f64>>,
+}
+
+impl Run {
+    fn get_elapsed_ms(&self) -> f64 {
+        self.start_time.elapsed().as_micros() as f64 / 1000.0
+    }
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Runs a new cluster under load and faults until the duration ends or `stop` is cancelled, then
+/// reads the sessions back and returns the checker's report.
+pub async fn run_cluster(options: RunOptions, stop: CancellationToken) -> Result<Report> {
+    let topology_text = fs::read_to_string(&options.topology).context("cannot read --topology")?;
+    let (output_directory, capture_directory) =
+        (options.output_dir.clone(), options.get_capture_directory()?);
+    // Files of an earlier run would be checked, or deleted, as part of this one.
+    for directory in [&output_directory, &capture_directory] {
+        fs::create_dir(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+    }
+    let mut arguments = vec!["--allow-counterparty", "--reserved-nonces", "20000"];
+    if options.replicas {
+        arguments.extend([
+            "--signer-replicas",
+            "2",
+            "--group-replicas",
+            "2",
+            "--coordinators",
+            "3",
+        ]);
+    }
+    let environment = [("NESTSIG_CAPTURE_DIR", capture_directory.as_os_str())];
+    let cluster =
+        Cluster::start_with_environment(&options.binary, &topology_text, &arguments, &environment)
+            .await?;
+    fs::copy(cluster.get_cluster_path(), output_directory.join("cluster.json"))?;
+
+    let run = Arc::new(Run {
+        topology: Topology::new(&topology_text, cluster.file())?,
+        options,
+        start_time: Instant::now(),
+        stop,
+        faults: Mutex::default(),
+        latencies_ms: Mutex::default(),
+    });
+    let (sender, receiver) = mpsc::channel();
+    let transport = transport::Transport::connect(run.clone(), cluster.file(), sender).await?;
+    let recorder = tokio::task::spawn_blocking({
+        let run = run.clone();
+        move || recorder::record_and_check(&run, receiver)
+    });
+    let (session_count, recovery_errors, monitoring) = tokio::join!(
+        // Its own task, because starting a process blocks this one.
+        tokio::spawn(load::generate_load(transport.clone())),
+        faults::inject_faults(&run, &cluster),
+        monitor::report_intervals(&run, &cluster),
+    );
+    load::audit_sessions(transport, session_count?).await;
+    let mut report = recorder.await??;
+    monitoring?;
+
+    for error in recovery_errors? {
+        report.add_violation(Check::Recovery, format!("{error:#}"));
+    }
+    for Fault { role, description, .. } in lock_mutex(&run.faults).iter() {
+        *report.fault_counts.entry(format!("{} {description}", role.as_str())).or_default() += 1;
+    }
+    for process in &cluster.file().processes {
+        let log_path = output_directory.join(format!("{}.{}.log", process.name, process.replica));
+        fs::write(log_path, cluster.read_log(&process.name, process.replica)?)?;
+    }
+    fs::write(output_directory.join("report.json"), serde_json::to_vec_pretty(&report)?)?;
+    drop(cluster);
+    if !run.options.keep_captures {
+        fs::remove_dir_all(capture_directory)?;
+    }
+    Ok(report)
+}
