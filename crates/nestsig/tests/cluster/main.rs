@@ -2,6 +2,8 @@
 #![allow(clippy::unwrap_used, reason = "helpers of tests panic like the tests themselves")]
 
 mod approver;
+#[cfg(feature = "fault-injection")]
+mod captured_traffic;
 mod ceremony;
 mod client_commands;
 mod conformance;
@@ -9,8 +11,11 @@ mod deployment_guide;
 mod dev_up;
 mod store_backup;
 
+#[cfg(feature = "fault-injection")]
+mod fault_harness;
 mod http_api;
 mod operations;
+mod promises;
 mod replication;
 mod support;
 mod workspace;

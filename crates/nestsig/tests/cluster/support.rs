@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use nestsig_client::{Client, Session, SignRequest};
+use nestsig_client::{Client, Culprit, Error, ErrorCode, Session, SignRequest};
 use nestsig_harness::{Cluster, wait_until};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_nestsig");
@@ -13,6 +13,14 @@ signers = ["alice", "bob", "carol"]
 groups = { pair = ["bob", "carol"] }
 trees = { main = ["alice", "pair"] }
 "#;
+
+/// `main` has the leaf `deep` at depth 4, below the depth-3 group `region`. `other` lacks that group.
+pub const DEEP_TOPOLOGY: &str = r#"
+signers = ["alice", "bob", "carol", "deep", "sibling"]
+groups = { pair = ["bob", "carol"], region = ["desk"], desk = ["team"], team = ["deep", "sibling"] }
+trees = { main = ["alice", "pair", "region"], other = ["alice", "pair"] }
+"#;
+pub const DEEP_PATH: &str = "region/desk/team/deep";
 
 /// Starts `dev up` on the TOML text `topology` with further `arguments`.
 pub async fn start_cluster(topology: &str, arguments: &[&str]) -> Cluster {
@@ -45,4 +53,20 @@ pub async fn sign_and_verify(client: &Client, request: &SignRequest) -> Session 
 pub async fn wait_until_signing(client: &Client, tree: &str) {
     let is_signing = || async { client.sign(build_request(tree)).await.is_ok() };
     wait_until("signing resumes", is_signing).await.unwrap();
+}
+
+/// Asserts that a new session fails with one culprit, and returns its request and error. An answer
+/// after the deadline fails the assertion, because the client reports it as `outcome_unknown`.
+pub async fn sign_expecting_culprit(
+    client: &Client,
+    tree: &str,
+    path: &str,
+    reason: &str,
+) -> (SignRequest, Error) {
+    let request = SignRequest { timeout_ms: Some(5000), ..build_request(tree) };
+    let error = client.sign(request.clone()).await.unwrap_err();
+    let culprit =
+        Culprit { path: path.split('/').map(String::from).collect(), reason: reason.into() };
+    assert_eq!((error.code(), &error.culprits), (ErrorCode::Failed, &vec![culprit]), "{error}");
+    (request, error)
 }

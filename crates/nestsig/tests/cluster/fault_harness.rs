@@ -1,0 +1,286 @@
+//! Short runs of `nestsig-faults`, and a planted violation for each of its checks.
+
+use std::fs;
+use std::path::Path;
+
+use bytes::BytesMut;
+use clap::Parser;
+use nestsig_client::{ClusterFile, Culprit, Role};
+use nestsig_faults::check::{CallChecker, Check, CheckOptions, Report, Topology, check_files};
+use nestsig_faults::history::{Call, CallKind, Fault, Hex, read_records};
+use nestsig_faults::run::{RunOptions, run_cluster};
+use nestsig_harness::{Signal, wait_until};
+use nestsig_node::wire::{ChildRecord, Record, decode_frame};
+use nestsig_runtime::fault::{CaptureEntry, CaptureKind, CaptureReader};
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
+use tempfile::TempDir;
+use tokio_util::sync::CancellationToken;
+
+use crate::support::{BINARY, SMALL_TOPOLOGY};
+
+/// Long enough that a loaded machine misses no deadline.
+const TIMEOUT_MS: u32 = 60_000;
+const WITH_FAULTS: &str = "--rate 50 --duration-s 10 --fault-interval-ms 300 --max-fault-ms 1000";
+const WITHOUT_FAULTS: &str = "--fault-interval-ms 3600000";
+
+async fn run_harness(directory: &Path, arguments: &str, stop: CancellationToken) -> Report {
+    let paths = ["topology.toml", "run"].map(|name| directory.join(name).display().to_string());
+    fs::write(&paths[0], SMALL_TOPOLOGY).unwrap();
+    let command = ["run", "--binary", BINARY, "--topology", &paths[0], "--output-dir", &paths[1]];
+    let options = RunOptions::parse_from(command.into_iter().chain(arguments.split(' ')));
+    run_cluster(RunOptions { timeout_ms: TIMEOUT_MS, ..options }, stop).await.unwrap()
+}
+
+fn get_violated_checks(report: Report) -> Vec<Check> {
+    report.violations.into_keys().collect()
+}
+
+async fn check_run_with_faults(arguments: &str) {
+    let report =
+        run_harness(TempDir::new().unwrap().path(), arguments, CancellationToken::new()).await;
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    assert!(report.signed_counts["main"] > 100 && !report.fault_counts.is_empty(), "{report:#?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_with_replicas_violates_no_promise() {
+    check_run_with_faults(&format!("{WITH_FAULTS} --replicas")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_without_replicas_violates_no_promise() {
+    check_run_with_faults(WITH_FAULTS).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn crash_outside_the_schedule_is_a_violation() {
+    let (directory, stop) = (TempDir::new().unwrap(), CancellationToken::new());
+    let kill_witness = async {
+        let has_started = || async { directory.path().join("run/faults.jsonl").exists() };
+        wait_until("the run starts", has_started).await.unwrap();
+        let processes =
+            ClusterFile::load(directory.path().join("run/cluster.json")).unwrap().processes;
+        let pid = processes.iter().find(|process| process.role == Role::Witness).unwrap().pid;
+        kill(Pid::from_raw(pid as i32), Signal::SIGKILL).unwrap();
+        stop.cancel();
+    };
+    let arguments = format!("{WITHOUT_FAULTS} --rate 1 --duration-s 600");
+    let (report, ()) =
+        tokio::join!(run_harness(directory.path(), &arguments, stop.clone()), kill_witness);
+    assert_eq!(get_violated_checks(report), [Check::Recovery]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_check_catches_a_planted_violation() {
+    let directory = TempDir::new().unwrap();
+    let arguments = format!("{WITHOUT_FAULTS} --rate 150 --duration-s 2 --keep-captures");
+    let report = run_harness(directory.path(), &arguments, CancellationToken::new()).await;
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    let options = CheckOptions {
+        cluster: directory.path().join("run/cluster.json"),
+        topology: directory.path().join("topology.toml"),
+        history: vec![directory.path().join("run/history.jsonl")],
+        capture_dir: vec![directory.path().join("run/captures")],
+        require_signed: true,
+        timeout_ms: TIMEOUT_MS,
+    };
+    assert_eq!(get_violated_checks(check_files(&options).unwrap()), []);
+    let history = History {
+        topology: Topology::new(SMALL_TOPOLOGY, &ClusterFile::load(&options.cluster).unwrap())
+            .unwrap(),
+        calls: read_records(&options.history[0]).unwrap().map(Result::unwrap).collect(),
+    };
+    plant_invalid_results(&history);
+    plant_inconsistent_answers(&history);
+    plant_unexplained_failures(&history);
+    plant_capture_violations(&options);
+}
+
+struct History {
+    topology: Topology,
+    calls: Vec<Call>,
+}
+
+impl History {
+    /// Returns two successful signing calls of different sessions.
+    fn find_signed_calls(&self, has_counterparty: bool) -> [Call; 2] {
+        let mut calls = self.calls.iter().filter(|call| {
+            let has_one_result = call.signature.is_some() != call.partial_signature.is_some();
+            call.kind == CallKind::Sign
+                && has_one_result
+                && call.nonce_id.is_none()
+                && call.counterparty_key.is_some() == has_counterparty
+        });
+        let first = calls.next().unwrap();
+        let second = calls.find(|call| call.session_id != first.session_id).unwrap();
+        [first, second].map(|call| Call { coordinator: None, latency_ms: 1.0, ..call.clone() })
+    }
+
+    /// Checks `calls` as a history in which each call starts after the previous one has ended.
+    fn check_sequence(&self, calls: &[&Call], is_redundant: bool, faults: &[Fault]) -> Vec<Check> {
+        let mut checker = CallChecker::new(&self.topology, TIMEOUT_MS, is_redundant);
+        for (index, &call) in calls.iter().enumerate() {
+            checker.check_calls(
+                &[Call { start_ms: 2.0 * index as f64, ..call.clone() }],
+                Some(faults),
+            );
+        }
+        get_violated_checks(checker.finish_checks())
+    }
+}
+
+fn flip_bit(field: &Option<Hex>) -> Option<Hex> {
+    let mut bytes = field.clone().unwrap();
+    *bytes.0.last_mut().unwrap() ^= 1;
+    Some(bytes)
+}
+
+fn replace_answer(call: &Call, error_code: &str) -> Call {
+    Call { signature: None, public_key: None, error_code: Some(error_code.into()), ..call.clone() }
+}
+
+fn build_failure(call: &Call, path: &str) -> Call {
+    let culprit =
+        Culprit { path: path.split('/').map(String::from).collect(), reason: "timeout".into() };
+    Call { culprits: vec![culprit], ..replace_answer(call, "failed") }
+}
+
+fn build_bob_fault() -> [Fault; 1] {
+    let (description, name) = ("Kill".into(), "bob".into());
+    [Fault { description, role: Role::Signer, name, replica: 0, start_ms: 0.0, end_ms: 10.0 }]
+}
+
+fn plant_invalid_results(history: &History) {
+    let ([signed, other], [partial, _]) =
+        (history.find_signed_calls(false), history.find_signed_calls(true));
+    for call in [
+        Call { signature: flip_bit(&signed.signature), ..signed.clone() },
+        Call { signature: None, ..signed.clone() },
+        Call { public_key: flip_bit(&signed.public_key), ..signed.clone() },
+        Call { message: other.message, ..signed.clone() },
+        Call { channel: Some(1 << 30), public_key: None, ..signed },
+        Call { partial_signature: flip_bit(&partial.partial_signature), ..partial.clone() },
+        Call { signature: other.signature, ..partial.clone() },
+    ] {
+        assert_eq!(history.check_sequence(&[&call], true, &[]), [Check::Signature], "{call:?}");
+    }
+    let partial_signature = flip_bit(&partial.partial_signature);
+    let second_use = Call { session_id: "second".into(), partial_signature, ..partial.clone() };
+    assert!(
+        history.check_sequence(&[&partial, &second_use], true, &[]).contains(&Check::NonceReuse)
+    );
+}
+
+fn plant_inconsistent_answers(history: &History) {
+    let [signed, other] = history.find_signed_calls(false);
+    let other = Call { session_id: signed.session_id.clone(), ..other };
+    let [other_lookup, not_found] = [other.clone(), replace_answer(&signed, "not_found")]
+        .map(|call| Call { kind: CallKind::Lookup, ..call });
+    let [conflict, erased] = ["conflict", "erased"].map(|code| replace_answer(&signed, code));
+    let erasure =
+        Call { kind: CallKind::Erase, erased: Some(true), error_code: None, ..erased.clone() };
+    let [failure, other_failure] = [&signed, &other].map(|call| build_failure(call, "pair/bob"));
+    let [reservation, other_reservation] = history.find_signed_calls(true).map(|call| Call {
+        kind: CallKind::Reserve,
+        nonce_id: Some("nonce".into()),
+        ..call
+    });
+    // These faults explain the failures and the rejection.
+    let [bob_fault] = build_bob_fault();
+    let faults = [
+        Fault { role: Role::Coordinator, name: "coordinator".into(), ..bob_fault.clone() },
+        bob_fault,
+    ];
+    let check_sequence = |calls: &[&Call]| history.check_sequence(calls, false, &faults);
+
+    assert_eq!(check_sequence(&[&not_found, &signed, &signed, &erasure, &erased]), []);
+    let sequences: [(&str, &[&Call]); 10] = [
+        ("a lost record", &[&signed, &not_found]),
+        ("two signatures", &[&signed, &other_lookup]),
+        ("a signature after a failure", &[&failure, &signed]),
+        ("a missing conflict", &[&failure, &other_failure]),
+        ("a conflict for the recorded request", &[&signed, &conflict]),
+        ("a conflict for the only request", &[&conflict]),
+        ("a result after its erasure", &[&signed, &erasure, &signed]),
+        ("an erasure without a call", &[&signed, &erased]),
+        ("a record of a rejected call", &[&replace_answer(&other, "overloaded"), &other_lookup]),
+        ("two nonces under one ID", &[&reservation, &other_reservation]),
+    ];
+    for (description, calls) in sequences {
+        assert_eq!(check_sequence(calls), [Check::Durability], "{description}");
+    }
+}
+
+fn plant_unexplained_failures(history: &History) {
+    let [signed, _] = history.find_signed_calls(false);
+    let (failure, latency_ms) = (build_failure(&signed, "pair/bob"), f64::from(TIMEOUT_MS + 1));
+    for (call, is_redundant, expected) in [
+        (replace_answer(&signed, "failed"), false, Check::Blame),
+        (build_failure(&signed, "pair/carol"), false, Check::Blame),
+        (build_failure(&signed, "pair"), false, Check::Blame),
+        (build_failure(&signed, "bob"), false, Check::Blame),
+        (Call { latency_ms, ..failure.clone() }, false, Check::Deadline),
+        (replace_answer(&signed, "outcome_unknown"), false, Check::Availability),
+        (failure, true, Check::Availability),
+        (Call { latency_ms, ..signed }, true, Check::Availability),
+    ] {
+        assert_eq!(
+            history.check_sequence(&[&call], is_redundant, &build_bob_fault()),
+            [expected],
+            "{call:?}"
+        );
+    }
+}
+
+fn plant_capture_violations(options: &CheckOptions) {
+    let mut files = options.capture_dir[0].read_dir().unwrap().map(Result::unwrap);
+    let path =
+        files.find(|file| file.file_name().to_str().unwrap().starts_with("alice.")).unwrap().path();
+    let entries: Vec<_> = CaptureReader::open(&path).unwrap().map(Result::unwrap).collect();
+    let check_entries = |path: &Path, entries: &[CaptureEntry]| {
+        let mut bytes = b"nestsig-capture-1\n".to_vec();
+        for CaptureEntry { kind, link, payload, .. } in entries {
+            let size = (payload.len() as u32).to_be_bytes();
+            bytes.extend(
+                [&[*kind as u8][..], &[0; 8], &link.0.to_be_bytes(), &size, payload].concat(),
+            );
+        }
+        fs::write(path, bytes).unwrap();
+        get_violated_checks(check_files(options).unwrap())
+    };
+    let append_release = |frame: &[u8]| {
+        let entry = CaptureEntry {
+            kind: CaptureKind::Released,
+            payload: frame.to_vec().into(),
+            ..entries[0].clone()
+        };
+        [&entries[..], &[entry]].concat()
+    };
+
+    // Every request is repeated and signed again, but no nonce is issued again.
+    let replay = entries.iter().cloned().map(|mut entry| {
+        if entry.kind == CaptureKind::Released {
+            let mut frame = BytesMut::new();
+            let records = decode_frame::<ChildRecord>(entry.payload).map(Result::unwrap);
+            records
+                .filter(|record| !matches!(record, ChildRecord::Nonce { .. }))
+                .for_each(|record| record.encode(&mut frame));
+            entry.payload = frame.freeze();
+        }
+        entry
+    });
+    assert_eq!(
+        check_entries(&path, &[entries.clone(), replay.collect()].concat()),
+        [Check::NonceReuse]
+    );
+    assert_eq!(check_entries(&path, &append_release(&[5; 921])), [Check::Uniformity]);
+    assert_eq!(check_entries(&path, &append_release(&[5; 923])), [Check::Uniformity]);
+    assert_eq!(check_entries(&path, &entries[..1]), [Check::Coverage]);
+    assert_eq!(check_entries(&path, &append_release(&[5; 922])), []);
+    // A restarted process issues the same nonces.
+    assert_eq!(
+        check_entries(&path.with_file_name("alice.0.0.capture"), &entries),
+        [Check::NonceReuse]
+    );
+}
