@@ -30,12 +30,13 @@ impl Expectations<'_> {
             let name = culprit.path.last().context("an honest counterparty is blamed")?;
             let path = self.topology.get_tree(&call.tree)?.paths.get(name);
             ensure!(path == Some(&culprit.path), "expected the path {path:?}");
-            // A signer cannot sign while it waits for its witness.
-            let is_cause = |fault: &Fault| {
-                fault.name == *name
-                    || fault.role == Role::Witness
-                        && call.nonce_id.is_some()
-                        && self.topology.signers.contains(name)
+            let is_cause = |fault: &Fault| match fault.role {
+                Role::Signer | Role::Group => fault.name == *name,
+                _ if call.nonce_id.is_none() => false,
+                // A reserved nonce depends on the witness of its incarnation.
+                Role::Witness => self.topology.signers.contains(name),
+                // After a failover, the repeat finds the nonce used by the interrupted run.
+                Role::Coordinator => culprit.reason == "nonce_lost",
             };
             ensure!(self.may_have_fault(start_ms, call, is_cause), "{name} had no fault");
         }
