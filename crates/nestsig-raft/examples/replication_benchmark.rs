@@ -155,7 +155,8 @@ async fn inject_fault(
     arguments: &Arguments,
     admin: &AdminClient,
 ) -> Result<()> {
-    ensure!(admin.list_members().await?[0].phase == Some(Phase::Leader), "member 0 does not lead");
+    let is_leader = admin.list_members().await?[0].phase == Some(Phase::Leader);
+    ensure!(is_leader || fault == Fault::Wipe, "member 0 is no longer the leader");
     match fault {
         Fault::Kill => leader.kill().await?,
         Fault::Pause => {
