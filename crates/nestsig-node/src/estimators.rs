@@ -37,12 +37,14 @@ pub(crate) struct LatencyEstimate {
 
 impl LatencyEstimate {
     const INITIAL: Duration = Duration::from_millis(10);
+    /// The first sample may be a stall, which would disable hedging for hundreds of samples.
+    const MAX_FIRST_MEDIAN: Duration = Duration::from_millis(100);
     const FLOOR: Duration = Duration::from_micros(50);
     const STEP_DIVISOR: u32 = 64;
     const DRIFT_DIVISOR: u32 = 8192;
 
     pub(crate) fn record_sample(&mut self, sample: Duration) {
-        let median = self.median.unwrap_or(sample);
+        let median = self.median.unwrap_or(sample.min(Self::MAX_FIRST_MEDIAN));
         let step = median / Self::STEP_DIVISOR;
         self.median = Some(sample.clamp(median - step, median + step).max(Self::FLOOR));
         let drifted = self.minimum.map(|minimum| minimum + minimum / Self::DRIFT_DIVISOR);

@@ -54,7 +54,10 @@ impl Hedging {
         session: &mut Session,
         median_latency: Duration,
     ) {
-        let mut threshold = median_latency * 2 + Duration::from_millis(2);
+        // The replies that end a long stall inflate the median, so the deadline bounds the threshold.
+        let remaining = session.request.context.round_deadline - now;
+        let mut threshold = (median_latency * 2 + Duration::from_millis(2))
+            .min((remaining / 2).max(LATE_HEDGE_INTERVAL));
         if session.active_attempt_count + 1 >= MAX_ACTIVE_ATTEMPTS {
             threshold = threshold.max(LATE_HEDGE_INTERVAL);
         }

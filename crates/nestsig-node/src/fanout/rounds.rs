@@ -245,7 +245,10 @@ impl<T> Fanout<T> {
         }
         let replica = &mut self.replicas[peer.0 as usize];
         replica.record_reply();
-        replica.cancellations.confirm_before(request_id);
+        // A query gets a substitute reply for a disconnected replica, which confirms nothing.
+        if replica.is_connected() {
+            replica.cancellations.confirm_before(request_id);
+        }
         let pending = self.rounds.get_mut(&request_id).and_then(|round| {
             let index = round
                 .replies

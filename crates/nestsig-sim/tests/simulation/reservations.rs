@@ -97,6 +97,7 @@ fn release_reaches_a_signer_that_was_partitioned() {
     simulation.inject_fault("team-1", 0, Fault::Partition);
     simulation.execute_call(Call::ReleaseNonce { nonce_id: "n".into() }).unwrap();
     simulation.run_for(Duration::from_secs(10));
+    simulation.execute_call(Call::GetNonce { nonce_id: "n".into() }).unwrap();
     assert_eq!(simulation.read_metric("team-1", "issued_nonces:reserved"), 1);
     simulation.clear_faults("team-1", 0);
     simulation.check_quiescence();
