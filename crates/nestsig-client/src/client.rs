@@ -31,11 +31,18 @@ pub struct ClientOptions {
     pub silence_timeout: Duration,
     /// Calls beyond this many unanswered ones fail with `overloaded`.
     pub max_pending_call_count: u32,
+    /// The `timeout_ms` of the methods that take IDs instead of a request, such as
+    /// [`Client::reserve_nonce`]. `None` is the coordinator's default.
+    pub timeout_ms: Option<u32>,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { silence_timeout: Duration::from_millis(200), max_pending_call_count: 1 << 19 }
+        Self {
+            silence_timeout: Duration::from_millis(200),
+            max_pending_call_count: 1 << 19,
+            timeout_ms: None,
+        }
     }
 }
 
@@ -62,6 +69,7 @@ pub struct Client {
     submissions: mpsc::UnboundedSender<(Request, Callback)>,
     permits: Arc<Semaphore>,
     credentials: Credentials,
+    timeout_ms: Option<u32>,
 }
 
 /// Executes `request` and unwraps the response variant `variant`.
@@ -105,7 +113,7 @@ impl Client {
         let (submissions, receiver) = mpsc::unbounded_channel();
         tokio::spawn(driver.run(receiver));
         let permits = Arc::new(Semaphore::new(options.max_pending_call_count as usize));
-        Ok(Self { submissions, permits, credentials })
+        Ok(Self { submissions, permits, credentials, timeout_ms: options.timeout_ms })
     }
 
     /// Uses the PEM files in `tls` for all later connections, after a certificate rotation.
@@ -181,13 +189,13 @@ impl Client {
 
     /// Returns the recorded outcome of a session.
     pub async fn get_session(&self, session_id: &str) -> Result<Session> {
-        let request = SessionRequest { session_id: session_id.into(), timeout_ms: None };
+        let request = SessionRequest { session_id: session_id.into(), timeout_ms: self.timeout_ms };
         execute_typed!(self, Request::GetSession(request), Session)
     }
 
     /// Replaces the result of a session with a tombstone.
     pub async fn erase_session(&self, session_id: &str) -> Result<Erasure> {
-        let request = SessionRequest { session_id: session_id.into(), timeout_ms: None };
+        let request = SessionRequest { session_id: session_id.into(), timeout_ms: self.timeout_ms };
         execute_typed!(self, Request::EraseSession(request), Erasure)
     }
 
@@ -199,19 +207,19 @@ impl Client {
         channel: u32,
     ) -> Result<Reservation> {
         let (nonce_id, tree, channel) = (nonce_id.into(), tree.into(), Some(channel));
-        let request = ReserveNonceRequest { nonce_id, tree, channel, timeout_ms: None };
+        let request = ReserveNonceRequest { nonce_id, tree, channel, timeout_ms: self.timeout_ms };
         execute_typed!(self, Request::ReserveNonce(request), Reservation)
     }
 
     /// Asks the signers whether they still hold a reserved nonce.
     pub async fn get_nonce(&self, nonce_id: &str) -> Result<NonceStatus> {
-        let request = NonceRequest { nonce_id: nonce_id.into(), timeout_ms: None };
+        let request = NonceRequest { nonce_id: nonce_id.into(), timeout_ms: self.timeout_ms };
         execute_typed!(self, Request::GetNonce(request), NonceStatus)
     }
 
     /// Discards a reserved nonce, unless a session consumed it.
     pub async fn release_nonce(&self, nonce_id: &str) -> Result<NonceStatus> {
-        let request = NonceRequest { nonce_id: nonce_id.into(), timeout_ms: None };
+        let request = NonceRequest { nonce_id: nonce_id.into(), timeout_ms: self.timeout_ms };
         execute_typed!(self, Request::ReleaseNonce(request), NonceStatus)
     }
 
