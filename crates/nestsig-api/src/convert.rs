@@ -95,7 +95,8 @@ fn parse_counterparty_sign(request: v1::CounterpartySignRequest) -> Result<SignC
     call.nonce_id = request.nonce_id;
     call.counterparty_partial_signature = (request.counterparty_partial_signature.as_deref())
         .map(|bytes| {
-            parse_value("counterparty_partial_signature", bytes, PartialSignature::from_bytes)
+            PartialSignature::from_bytes(&parse_array("counterparty_partial_signature", bytes)?)
+                .map_err(|_| convert_error(CallError::blame_counterparty()))
         })
         .transpose()?;
     Ok(call)

@@ -12,7 +12,6 @@ use nestsig_musig::{
 use super::blame::{Evidence, Weight};
 use super::call::CallError;
 use super::records::{PartialOutcome, SessionOutcome};
-use super::results::create_counterparty_error;
 use super::sessions::{Phase, SessionIndex, SessionRequest};
 use super::{Coordinator, Round};
 use crate::fanout::{ChildNonce, Fault, RoundHeader, Signed, collect_contributions};
@@ -229,7 +228,7 @@ fn compute_top_sessions(batch: &[NewAttempt]) -> Vec<Result<TopSession, CallErro
         theirs
             .is_none_or(|theirs| top.verify_counterparty(theirs))
             .then_some(top)
-            .ok_or_else(create_counterparty_error)
+            .ok_or_else(CallError::blame_counterparty)
     };
     begin_top_sessions(&inputs).into_iter().zip(batch).map(check_counterparty).collect()
 }

@@ -193,6 +193,17 @@ impl CallError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into(), culprits: Vec::new() }
     }
+
+    /// Rejects a wrong counterparty partial signature. Nothing is recorded or consumed.
+    pub fn blame_counterparty() -> Self {
+        let message = "counterparty_partial_signature does not verify for this key, message and \
+                       pair of nonces";
+        let reason = "invalid_counterparty_partial_signature".into();
+        Self {
+            culprits: vec![Culprit { path: Vec::new(), reason }],
+            ..Self::new(ErrorCode::InvalidRequest, message)
+        }
+    }
 }
 
 /// Receives the result of one call, exactly once. It must not block.

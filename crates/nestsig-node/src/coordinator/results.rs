@@ -49,7 +49,7 @@ impl Coordinator {
         let Ok(signature) =
             combine_signatures(&partial.signature, theirs, &record.public_key, &message)
         else {
-            return self.calls.answer_call(call_id, Err(create_counterparty_error()));
+            return self.calls.answer_call(call_id, Err(CallError::blame_counterparty()));
         };
         let record = record.clone();
         let answer = create_step(call_id, move |_, _, stored| {
@@ -156,15 +156,6 @@ pub(super) fn check_owner(caller: &Caller, owner: &str, id: &str) -> Result<(), 
     }
     let message = format!("ID {id:?} belongs to client {owner:?}, not to {:?}", caller.name);
     Err(CallError::new(ErrorCode::Unauthorized, message))
-}
-
-/// Rejects a wrong counterparty partial signature. Nothing is recorded or consumed.
-pub(super) fn create_counterparty_error() -> CallError {
-    CallError {
-        code: ErrorCode::InvalidRequest,
-        message: "counterparty_partial_signature does not verify for this key, message and pair of nonces".into(),
-        culprits: vec![Culprit { path: Vec::new(), reason: "invalid_counterparty_partial_signature".into() }],
-    }
 }
 
 /// Creates an error whose message names `culprits` after `summary`.
