@@ -218,14 +218,11 @@ fn reservation_records_match_format_1() {
          00000001 00000002 bb*16 {G}*2 44*32"
     );
     assert_stored_record(record, "rID", &snapshot);
-    assert_stored_record(
-        ConsumptionRecord { session_id: Some("s".into()), attempt_id },
-        "cID",
-        "01 00000001 73 aa*16",
-    );
-    assert_stored_record(
-        ConsumptionRecord { session_id: None, attempt_id },
-        "cID",
-        "01 00000000 aa*16",
-    );
+    for (consumption, snapshot) in [
+        (Consumption::Released, "01 00 aa*16"),
+        (Consumption::Session("s".into()), "01 01 00000001 73 aa*16"),
+        (Consumption::Lost("s".into()), "01 02 00000001 73 aa*16"),
+    ] {
+        assert_stored_record(ConsumptionRecord { consumption, attempt_id }, "cID", snapshot);
+    }
 }

@@ -149,8 +149,8 @@ impl Coordinator {
             (Round::Reserve(reserving), Outcome::Failed(fault)) => {
                 self.fail_reservation(now, reserving, fault)
             }
-            (Round::Query(querying), Outcome::Queried(state)) => {
-                self.finish_query(now, *querying, state)
+            (Round::Query(querying), Outcome::Queried(state, lost_child)) => {
+                self.finish_query(now, *querying, state, lost_child)
             }
             (_, outcome) => {
                 unreachable!("a round cannot end with the outcome of another kind: {outcome:?}")

@@ -128,10 +128,22 @@ pub struct ReservedPart {
 /// The write-once record of a reserved nonce's use.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ConsumptionRecord {
-    /// The session that consumed the nonce, or `None` if the client released it.
-    pub session_id: Option<Arc<str>>,
+    /// What ended the reservation.
+    pub consumption: Consumption,
     /// The attempt that wrote the record. It tells two coordinators that run one session apart.
     pub attempt_id: AttemptId,
+}
+
+/// What ended a reservation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Consumption {
+    /// The client released it.
+    Released,
+    /// The session with this ID consumed it.
+    Session(Arc<str>),
+    /// A query found it lost in the subtree with this name. The other subtrees then discard their
+    /// parts, so only this record can still name the responsible one.
+    Lost(Arc<str>),
 }
 
 impl StoredRecord for SessionRecord {
@@ -288,17 +300,28 @@ impl Record for ReservedPart {
 
 impl Record for ConsumptionRecord {
     fn encode(&self, buffer: &mut BytesMut) {
-        // No session has the empty ID.
-        put_bytes(buffer, self.session_id.as_deref().unwrap_or_default().as_bytes());
+        match &self.consumption {
+            Consumption::Released => buffer.put_u8(0),
+            Consumption::Session(session_id) => {
+                buffer.put_u8(1);
+                put_bytes(buffer, session_id.as_bytes());
+            }
+            Consumption::Lost(subtree) => {
+                buffer.put_u8(2);
+                put_bytes(buffer, subtree.as_bytes());
+            }
+        }
         buffer.put_slice(&self.attempt_id);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let session_id: Arc<str> = read_text(reader, "session ID")?;
-        Ok(Self {
-            session_id: Some(session_id).filter(|id| !id.is_empty()),
-            attempt_id: reader.read_array()?,
-        })
+        let consumption = match reader.read_u8()? {
+            0 => Consumption::Released,
+            1 => Consumption::Session(read_text(reader, "session ID")?),
+            2 => Consumption::Lost(read_text(reader, "subtree")?),
+            _ => return Err(DecodeError::InvalidValue { field: "consumption" }),
+        };
+        Ok(Self { consumption, attempt_id: reader.read_array()? })
     }
 }
 

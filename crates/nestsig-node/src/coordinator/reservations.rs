@@ -13,7 +13,9 @@ use super::attempts::MIN_ATTEMPT_TIMEOUT;
 use super::blame::Blame;
 use super::call::{Answer, CallError, Caller, ErrorCode, Reservation, ReservationState};
 use super::pending_calls::{CallContext, CallId, create_lateness_error};
-use super::records::{ConsumptionRecord, ReservationRecord, ReservedPart, SessionRecord};
+use super::records::{
+    Consumption, ConsumptionRecord, ReservationRecord, ReservedPart, SessionRecord,
+};
 use super::results::{StepResult, check_owner, create_failure, create_step};
 use super::trees::Tree;
 use super::{Coordinator, Round};
@@ -132,19 +134,23 @@ impl Coordinator {
             context,
             nonce_id,
             move |coordinator, now, nonce_id, tree, record| {
-                let nonces = coordinator
-                    .restore_nonces(&tree, &record)
-                    .ok()
-                    .filter(|_| tree.key_bytes == record.tree_key);
+                let nonces = if tree.key_bytes == record.tree_key {
+                    let nonces = coordinator.restore_nonces(&tree, &record);
+                    nonces.map_err(|child_id| coordinator.fanout.get_child_name(child_id).clone())
+                } else {
+                    Err(tree.name.clone())
+                };
                 let querying = Querying { call_id, permit, nonce_id, tree, record };
                 match nonces {
-                    Some(nonces) => coordinator.fanout.start_query(
+                    Ok(nonces) => coordinator.fanout.start_query(
                         now,
                         deadline,
                         &nonces,
                         Round::Query(Box::new(querying)),
                     ),
-                    None => coordinator.finish_query(now, querying, NonceState::Lost),
+                    Err(subtree) => {
+                        coordinator.finish_query(now, querying, NonceState::Lost, Some(subtree))
+                    }
                 }
                 Ok(None)
             },
@@ -153,20 +159,29 @@ impl Coordinator {
 
     /// Reads the consumption record only after the signers' answer. A session writes it before it
     /// signs, so a nonce that is being used is never mistaken for a lost one.
-    pub(super) fn finish_query(&mut self, now: Instant, querying: Querying, state: NonceState) {
+    pub(super) fn finish_query(
+        &mut self,
+        now: Instant,
+        querying: Querying,
+        state: NonceState,
+        lost_subtree: Option<Arc<str>>,
+    ) {
         let Querying { call_id, permit, nonce_id, tree, record } = querying;
         self.admission.signing.record_completion(now, permit);
-        let step = create_step(call_id, move |coordinator, now, consumption| {
-            let state = match (consumption, state) {
-                (Some(consumption), _) => {
-                    return Ok(Some(describe_consumption(&record, consumption)));
-                }
+        if let Some(subtree) = lost_subtree {
+            return self.end_reservation(
+                call_id,
+                &nonce_id,
+                tree,
+                record,
+                Consumption::Lost(subtree),
+            );
+        }
+        let step = create_step(call_id, move |_, _, stored| {
+            let state = match (stored, state) {
+                (Some(stored), _) => describe_consumption(stored),
                 (None, NonceState::Live) => ReservationState::Live,
-                (None, NonceState::Unknown) => ReservationState::Unknown,
-                (None, NonceState::Lost) => {
-                    coordinator.fanout.cancel_reservation(now, &tree.child_ids, record.attempt_id);
-                    ReservationState::Lost
-                }
+                (None, _) => ReservationState::Unknown,
             };
             Ok(Some(Answer::ReservationState(record.reservation, state)))
         });
@@ -177,26 +192,38 @@ impl Coordinator {
         let (call_id, caller) = (context.id, context.caller.clone());
         self.load_reservation(context, nonce_id, move |coordinator, _, nonce_id, tree, record| {
             check_owner(&caller, &record.owner, &nonce_id)?;
-            let release = ConsumptionRecord { session_id: None, attempt_id: record.attempt_id };
-            let step = create_step(call_id, move |coordinator, now, stored: ConsumptionRecord| {
-                coordinator.cancel_consumed_nonce(now, tree, record.attempt_id, &stored);
-                Ok(Some(describe_consumption(&record, stored)))
-            });
-            coordinator.store.insert_record(&nonce_id, &release, step);
+            coordinator.end_reservation(call_id, &nonce_id, tree, record, Consumption::Released);
             Ok(None)
         });
     }
 
-    /// Cancels a nonce that was released, or whose session is recorded. The coordinator that ran
-    /// the session may have stopped before its own cancellation reached the signers.
+    /// Records `consumption` unless the reservation has already ended, and answers with its state.
+    fn end_reservation(
+        &mut self,
+        call_id: CallId,
+        nonce_id: &str,
+        tree: Arc<Tree>,
+        record: ReservationRecord,
+        consumption: Consumption,
+    ) {
+        let claim = ConsumptionRecord { consumption, attempt_id: record.attempt_id };
+        let step = create_step(call_id, move |coordinator, now, stored: ConsumptionRecord| {
+            coordinator.cancel_consumed_nonce(now, tree, record.attempt_id, &stored.consumption);
+            Ok(Some(Answer::ReservationState(record.reservation, describe_consumption(stored))))
+        });
+        self.store.insert_record(nonce_id, &claim, step);
+    }
+
+    /// Cancels a nonce that was released or lost, or whose session is recorded. The coordinator that
+    /// ran the session may have stopped before its own cancellation reached the signers.
     fn cancel_consumed_nonce(
         &mut self,
         now: Instant,
         tree: Arc<Tree>,
         attempt_id: AttemptId,
-        consumption: &ConsumptionRecord,
+        consumption: &Consumption,
     ) {
-        let Some(session_id) = &consumption.session_id else {
+        let Consumption::Session(session_id) = consumption else {
             return self.fanout.cancel_reservation(now, &tree.child_ids, attempt_id);
         };
         self.store.get_record::<SessionRecord>(
@@ -369,9 +396,10 @@ fn match_reservation(
     Err(CallError::new(ErrorCode::Conflict, message))
 }
 
-fn describe_consumption(record: &ReservationRecord, consumption: ConsumptionRecord) -> Answer {
-    let state = consumption
-        .session_id
-        .map_or(ReservationState::Released, |id| ReservationState::Consumed(id.to_string()));
-    Answer::ReservationState(record.reservation, state)
+fn describe_consumption(record: ConsumptionRecord) -> ReservationState {
+    match record.consumption {
+        Consumption::Released => ReservationState::Released,
+        Consumption::Session(session_id) => ReservationState::Consumed(session_id.to_string()),
+        Consumption::Lost(_) => ReservationState::Lost,
+    }
 }

@@ -8,7 +8,7 @@ use super::attempts::{Attempt, MIN_ATTEMPT_TIMEOUT};
 use super::blame::Blame;
 use super::call::{CallError, ErrorCode};
 use super::intake::require_valid;
-use super::records::{ConsumptionRecord, ReservationRecord};
+use super::records::{Consumption, ConsumptionRecord, ReservationRecord};
 use super::results::check_owner;
 use super::sessions::SessionRequest;
 use crate::fanout::{ChildNonce, Fault};
@@ -67,33 +67,26 @@ impl Coordinator {
     ) {
         let request = attempt.request.clone();
         let claim = ConsumptionRecord {
-            session_id: Some(request.call.session_id.as_str().into()),
+            consumption: Consumption::Session(request.call.session_id.as_str().into()),
             attempt_id: attempt.header.attempt_id,
         };
         self.store.insert_record(
             &nonce_id.clone(),
             &claim.clone(),
-            move |coordinator, now, stored| {
-                let checked = stored.and_then(|stored: ConsumptionRecord| {
-                    if stored.session_id != claim.session_id {
-                        let usage = stored
-                            .session_id
-                            .map_or("released".into(), |id| format!("consumed by session {id:?}"));
-                        return Err(CallError::new(
-                            ErrorCode::Conflict,
-                            format!("nonce {nonce_id:?} was {usage}"),
-                        ));
-                    }
-                    request
-                        .context
-                        .check_remaining_time(now + MIN_ATTEMPT_TIMEOUT)
-                        .map(|()| stored != claim)
-                });
-                match checked {
-                    Ok(true) => coordinator.resume_earlier_run(now, attempt, nonces),
-                    Ok(false) => coordinator.send_attempt(now, attempt, nonces),
-                    Err(error) => coordinator.abandon_session(now, request.index, error),
+            move |coordinator, now, stored| match stored {
+                Ok(ConsumptionRecord { consumption: Consumption::Lost(subtree), .. }) => {
+                    let fault = Fault::new(Some(&subtree), Reason::NonceLost, true);
+                    coordinator.fail_attempt(now, &attempt, fault);
                 }
+                stored => match stored.and_then(|stored| {
+                    check_claim(&nonce_id, &claim, &stored)?;
+                    request.context.check_remaining_time(now + MIN_ATTEMPT_TIMEOUT)?;
+                    Ok(stored)
+                }) {
+                    Ok(stored) if stored == claim => coordinator.send_attempt(now, attempt, nonces),
+                    Ok(_) => coordinator.resume_earlier_run(now, attempt, nonces),
+                    Err(error) => coordinator.abandon_session(now, request.index, error),
+                },
             },
         );
     }
@@ -160,4 +153,18 @@ impl Coordinator {
         )?;
         Ok(record)
     }
+}
+
+/// Fails unless `stored` assigns the reservation `nonce_id` to the session of `claim`.
+fn check_claim(
+    nonce_id: &str,
+    claim: &ConsumptionRecord,
+    stored: &ConsumptionRecord,
+) -> Result<(), CallError> {
+    let usage = match &stored.consumption {
+        consumption if *consumption == claim.consumption => return Ok(()),
+        Consumption::Session(session_id) => format!("consumed by session {session_id:?}"),
+        Consumption::Released | Consumption::Lost(_) => "released".into(),
+    };
+    Err(CallError::new(ErrorCode::Conflict, format!("nonce {nonce_id:?} was {usage}")))
 }

@@ -89,7 +89,8 @@ impl Signed {
 pub(crate) enum Outcome {
     Committed(Vec<ChildNonce>),
     Signed(Signed),
-    Queried(NonceState),
+    /// The worst state, and the name of the child that reported a loss.
+    Queried(NonceState, Option<Arc<str>>),
     Failed(Fault),
 }
 
@@ -349,7 +350,11 @@ impl<T> Fanout<T> {
         self.round_deadlines.remove(round.deadline, request_id);
         let (mut committed, mut signatures, mut nonce_state) =
             (Vec::new(), Vec::new(), NonceState::Live);
-        for (_, reply) in round.replies {
+        let mut lost_child = None;
+        for (peer, reply) in round.replies {
+            if let Some(Reply::State(NonceState::Lost)) = reply {
+                lost_child = Some(self.get_peer_name(peer).clone());
+            }
             match reply {
                 Some(Reply::Nonce(nonce)) => committed.push(*nonce),
                 Some(Reply::Signature(signature)) => signatures.push(signature),
@@ -364,7 +369,7 @@ impl<T> Fanout<T> {
             _ => fault,
         };
         let outcome = match (round.kind, fault) {
-            (RoundKind::Query, _) => Outcome::Queried(nonce_state),
+            (RoundKind::Query, _) => Outcome::Queried(nonce_state, lost_child),
             (_, Some(fault)) => {
                 self.return_nonces(now, committed);
                 Outcome::Failed(fault)

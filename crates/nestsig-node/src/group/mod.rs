@@ -124,7 +124,7 @@ impl Group {
             (Round::Sign(round), Outcome::Signed(signed)) => {
                 self.pending_signatures.push(PendingSignature { round, signed });
             }
-            (Round::Query(query), Outcome::Queried(state)) => {
+            (Round::Query(query), Outcome::Queried(state, _)) => {
                 self.parents.send_nonce_state(now, query, state)
             }
             (Round::Commit(request), Outcome::Failed(fault)) => {

@@ -7,7 +7,8 @@ use nestsig_node::coordinator::call::{
     Answer, Call, CallError, ErrorCode, ReservationState, SessionResult, SignCall,
 };
 use nestsig_node::coordinator::records::{
-    CompletionRecord, ConsumptionRecord, ReservationRecord, SessionOutcome, SessionRecord,
+    CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
+    SessionRecord,
 };
 
 use crate::{CallIndex, Simulation};
@@ -153,7 +154,9 @@ impl Simulation {
         let reservation = self.store.read_record::<ReservationRecord>(nonce_id, self.now);
         let consumption = self.store.read_record::<ConsumptionRecord>(nonce_id, self.now);
         reservation.is_some_and(|record| record.reservation.public_nonce == *public_nonce)
-            && consumption.is_some_and(|record| record.session_id.as_deref() == Some(session_id))
+            && consumption.is_some_and(|record| {
+                record.consumption == Consumption::Session(session_id.as_str().into())
+            })
     }
 
     fn is_reservation_answer_durable(
@@ -166,7 +169,7 @@ impl Simulation {
         let read_reservation =
             |time| Some(self.store.read_record::<ReservationRecord>(nonce_id, time)?.reservation);
         let read_consumer =
-            |time| Some(self.store.read_record::<ConsumptionRecord>(nonce_id, time)?.session_id);
+            |time| Some(self.store.read_record::<ConsumptionRecord>(nonce_id, time)?.consumption);
         match result {
             Ok(Answer::Reservation(reservation)) => {
                 read_reservation(self.now) == Some(*reservation)
@@ -174,9 +177,14 @@ impl Simulation {
             Ok(Answer::ReservationState(reservation, state)) => {
                 let is_state_durable = match state {
                     ReservationState::Consumed(id) => {
-                        read_consumer(self.now) == Some(Some(id.as_str().into()))
+                        read_consumer(self.now) == Some(Consumption::Session(id.as_str().into()))
                     }
-                    ReservationState::Released => read_consumer(self.now) == Some(None),
+                    ReservationState::Released => {
+                        read_consumer(self.now) == Some(Consumption::Released)
+                    }
+                    ReservationState::Lost => {
+                        matches!(read_consumer(self.now), Some(Consumption::Lost(_)))
+                    }
                     _ => read_consumer(submitted_at).is_none(),
                 };
                 is_state_durable && read_reservation(self.now) == Some(*reservation)

@@ -64,7 +64,7 @@ async fn status_and_nonce_watch_report_a_restarted_signer() {
     cluster.start_process("carol", 0).unwrap();
     let loss = run_json(&cluster, "nonce watch --tree main n").await;
     assert_eq!(loss, json!({"nonce_id": "n", "state": "lost"}));
-    assert_eq!(run_json(&cluster, "nonce release n").await["state"], "released");
+    assert_eq!(run_json(&cluster, "nonce release n").await["state"], "lost");
 }
 
 #[tokio::test]
