@@ -8,7 +8,7 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, UnitWeighter};
 use crate::{GroupKey, KeySelector, SessionKey, Taproot, hash};
 
 /// The most derived keys that a process caches. An evicted key is derived again on its next use.
-pub const KEY_CACHE_CAPACITY: usize = 131_072;
+pub const KEY_CACHE_CAPACITY: usize = 122_880;
 
 /// The default grows with the core count. Few shards use less memory; see
 /// `journal/protocol-arithmetic.md`.
@@ -20,12 +20,15 @@ static CACHE: LazyLock<Cache<CacheKey, SessionKey>> = LazyLock::new(|| {
         .weight_capacity(KEY_CACHE_CAPACITY as u64)
         .build()
         .expect("weight_capacity is set");
-    Cache::with_options(
+    let cache = Cache::with_options(
         options,
         UnitWeighter,
         DefaultHashBuilder::default(),
         DefaultLifecycle::default(),
-    )
+    );
+    // Untouched pages take no memory, whereas growth by doubling leaves freed blocks in the heap.
+    cache.reserve(KEY_CACHE_CAPACITY);
+    cache
 });
 
 /// Identifies a derivation. It is collision resistant because a parent chooses the selector.

@@ -93,6 +93,18 @@ pub struct NonceInput<'a> {
     pub extra_in: &'a [u8],
 }
 
+impl NonceInput<'_> {
+    /// Returns the digest that [`generate_nonces`] returns for this input, so that a signer need
+    /// not store it.
+    pub fn compute_digest(&self, secret_key: &SecretKey) -> Result<[u8; 32]> {
+        Ok(compute_signer_digest(&*self.secret_nonce.derive_seed(secret_key)?, self.extra_in))
+    }
+}
+
+fn compute_signer_digest(seed: &[u8; 32], extra_in: &[u8]) -> [u8; 32] {
+    hash::SIGNER_DIGEST.chain(seed).chain(extra_in).finalize()
+}
+
 /// `NonceGen`'s encoding of an absent `aggpk` and an absent message: round 1 precedes both.
 const ABSENT_KEY_AND_MESSAGE: &[u8] = &[0, 0];
 
@@ -128,7 +140,7 @@ pub fn generate_nonces(
             let public_key = secret_key.public_key();
             *pair =
                 *derive_nonce_scalars(&seed, &public_key, ABSENT_KEY_AND_MESSAGE, input.extra_in)?;
-            Ok(hash::SIGNER_DIGEST.chain(seed.as_slice()).chain(input.extra_in).finalize())
+            Ok(compute_signer_digest(&seed, input.extra_in))
         })
         .collect();
     let points = multiply_generator_secret(scalars.as_flattened());

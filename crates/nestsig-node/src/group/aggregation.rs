@@ -53,7 +53,7 @@ impl Group {
         pending: PendingAggregate,
         nonce: nestsig_musig::Result<GroupNonce>,
     ) {
-        let PendingAggregate { ticket, children } = pending;
+        let PendingAggregate { ticket, mut children } = pending;
         let is_reserved = matches!(&ticket, NonceTicket::Commit(request) if request.is_reserved());
         match nonce {
             // A notice that was sent since the nonces were taken would not cover this aggregate.
@@ -66,6 +66,9 @@ impl Group {
             }
             Ok(nonce) => {
                 let contribution = nonce.contribution();
+                if is_reserved {
+                    children.shrink_to_fit();
+                }
                 let aggregate = Box::new(Aggregate { nonce, children });
                 self.parents.issue_nonce(
                     now,

@@ -11,6 +11,7 @@ mod link;
 mod nonces;
 mod quota;
 mod request;
+mod reserved;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -25,8 +26,8 @@ use self::link::Link;
 pub use self::link::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
 pub use self::quota::ParentLimits;
 use self::quota::Quotas;
-use self::request::ReservationKey;
 pub use self::request::{NonceTicket, ParentItem, Query, RefillCredit, RefillDemand, Request};
+use self::reserved::ReservedNonces;
 use crate::enrollment::Enrollments;
 use crate::hash::hash_parts;
 use crate::machine::{Action, Event, LinkId, Metric, StateMachine};
@@ -48,8 +49,7 @@ pub struct Parents<T> {
     links_to_close: Vec<(LinkId, String)>,
     /// The link that received the latest refill credit, for round-robin service.
     last_refilled: LinkId,
-    /// A B-tree grows to 500,000 entries without a rehashing pause or a doubled peak.
-    reserved: BTreeMap<ReservationKey, T>,
+    reserved: ReservedNonces<T>,
     cancellations: RecentCancellations,
     quotas: Quotas,
     items: VecDeque<ParentItem<T>>,
@@ -77,7 +77,7 @@ impl<T> Parents<T> {
             links: BTreeMap::new(),
             links_to_close: Vec::new(),
             last_refilled: LinkId(0),
-            reserved: BTreeMap::new(),
+            reserved: ReservedNonces::default(),
             cancellations: RecentCancellations::default(),
             quotas: Quotas::new(limits),
             items: VecDeque::new(),

@@ -5,6 +5,7 @@ use std::time::Instant;
 use rand::RngExt;
 
 use super::quota::Account;
+use super::reserved::ReservationKey;
 use super::{NonceTicket, ParentItem, Parents, Query, RefillCredit, RefillDemand};
 use crate::hash::hash_parts;
 use crate::machine::LinkId;
@@ -83,7 +84,7 @@ impl<T> Parents<T> {
                     &request.header.attempt_id,
                     nonce_id,
                 );
-                self.reserved.insert((account.parent_index, nonce_id), value);
+                self.reserved.insert(ReservationKey::new(account.parent_index, nonce_id), value);
             }
             _ => link.insert_pooled(now, nonce_id, value),
         }
@@ -130,7 +131,7 @@ impl<T> Parents<T> {
             let account = link.get_account(false);
             link.pooled.drain().for_each(|_| self.quotas.release(account));
         }
-        for (parent_index, _) in std::mem::take(&mut self.reserved).into_keys() {
+        for parent_index in std::mem::take(&mut self.reserved).into_parent_indexes() {
             self.quotas.release(Account { parent_index, is_reserved: true });
         }
         self.send_notice(now, NoticeKind::Lost, true);
@@ -141,18 +142,21 @@ impl<T> Parents<T> {
         let link = self.links.get_mut(&link)?;
         match link.pooled.remove(&id) {
             Some(nonce) => Some((link.get_account(false), nonce.value)),
-            None => Some((link.get_account(true), self.reserved.remove(&(link.parent_index, id))?)),
+            None => Some((
+                link.get_account(true),
+                self.reserved.remove(&ReservationKey::new(link.parent_index, id))?,
+            )),
         }
     }
 
     pub(super) fn cancel_reservation(&mut self, account: Account, attempt_id: AttemptId) {
         let [first, last] = [[0; 16], [0xff; 16]].map(|suffix| {
-            (
+            ReservationKey::new(
                 account.parent_index,
                 derive_reserved_id(&self.reservation_id_key, &attempt_id, suffix),
             )
         });
-        for (_, value) in self.reserved.extract_if(first..=last, |_, _| true) {
+        for value in self.reserved.remove_range(first..=last) {
             self.quotas.release(account);
             self.items.push_back(ParentItem::Released(value));
         }

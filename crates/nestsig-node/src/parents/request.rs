@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use super::quota::Account;
+use super::reserved::ReservationKey;
 use crate::enrollment::Enrollment;
 use crate::machine::LinkId;
-use crate::wire::{AttemptId, NonceId, RequestHeader, SigningContext};
+use crate::wire::{AttemptId, RequestHeader, SigningContext};
 
 /// Work for the node. `T` is what the node keeps per issued nonce.
 #[derive(Debug)]
@@ -59,9 +60,6 @@ pub struct Query {
     pub(super) request_id: u64,
     pub(super) key: ReservationKey,
 }
-
-/// The owning parent's index and the nonce ID.
-pub(super) type ReservationKey = (usize, NonceId);
 
 /// One nonce of a refill.
 #[derive(Debug)]

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use super::Signer;
 use super::locked_memory::run_and_zeroize_stack;
-use super::nonce::{IssuedNonce, NonceSource, compute_public_nonces};
+use super::nonce::{GeneratedNonce, NonceSource, compute_public_nonces};
 use super::witnesses::IncarnationId;
 use crate::machine::{Action, create_job};
 use crate::parents::{NonceTicket, Request};
@@ -135,7 +135,7 @@ impl Signer {
         now: Instant,
         incarnation: IncarnationId,
         tickets: Vec<NonceTicket>,
-        mut nonces: Vec<([u8; 128], IssuedNonce)>,
+        mut nonces: Vec<GeneratedNonce>,
     ) {
         self.generation.job_count -= 1;
         self.generation.nonce_count += nonces.len() as u64;
@@ -144,8 +144,8 @@ impl Signer {
         }
         for ticket in tickets {
             match (nonces.pop(), ticket) {
-                (Some((public_nonce, nonce)), ticket) => {
-                    self.parents.issue_nonce(now, ticket, public_nonce, nonce.digest, nonce);
+                (Some(GeneratedNonce { issued, public_nonce, digest }), ticket) => {
+                    self.parents.issue_nonce(now, ticket, public_nonce, digest, issued);
                 }
                 (None, NonceTicket::Commit(request)) => self.generation.queue_commit(request),
                 (None, ticket) => self.parents.cancel_ticket(ticket),

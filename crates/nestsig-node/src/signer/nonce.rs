@@ -22,14 +22,31 @@ impl NumberedNonce {
         extra_input[32..].copy_from_slice(&self.counter.to_be_bytes());
         extra_input
     }
+
+    /// Returns the digest that the signer sent with the public nonce.
+    pub fn compute_digest(
+        &self,
+        secret_key: &SecretKey,
+        token: &Token,
+    ) -> nestsig_musig::Result<[u8; 32]> {
+        let extra_in = &self.create_extra_input(token);
+        NonceInput { secret_nonce: &self.secret, extra_in }.compute_digest(secret_key)
+    }
 }
 
-/// What the signer keeps per issued nonce.
+/// What the signer keeps per issued nonce. Signing computes the digest again.
 pub(super) struct IssuedNonce {
     pub nonce: NumberedNonce,
-    pub digest: [u8; 32],
     /// Stands for the public nonce in the witness's chain, at a quarter of its size.
     pub public_nonce_hash: [u8; 32],
+}
+
+/// A new nonce, and the contribution that the signer sends for it.
+pub(super) struct GeneratedNonce {
+    pub issued: IssuedNonce,
+    /// Uncompressed.
+    pub public_nonce: [u8; 128],
+    pub digest: [u8; 32],
 }
 
 /// Draws secret nonces into locked memory.
@@ -56,12 +73,12 @@ impl NonceSource {
     }
 }
 
-/// Pairs each nonce with its uncompressed public nonce, omitting any whose scalar is zero.
+/// Computes the contribution of each nonce, omitting any whose scalar is zero.
 pub(super) fn compute_public_nonces(
     secret_key: &SecretKey,
     token: &Token,
     nonces: Vec<NumberedNonce>,
-) -> Vec<([u8; 128], IssuedNonce)> {
+) -> Vec<GeneratedNonce> {
     let extra_inputs: Vec<_> = nonces.iter().map(|nonce| nonce.create_extra_input(token)).collect();
     let inputs: Vec<_> = std::iter::zip(&nonces, &extra_inputs)
         .map(|(nonce, extra_in)| NonceInput { secret_nonce: &nonce.secret, extra_in })
@@ -71,10 +88,8 @@ pub(super) fn compute_public_nonces(
             let contribution = contribution.ok()?;
             let public_nonce = contribution.nonce.to_uncompressed();
             let public_nonce_hash = Sha256::digest(public_nonce).into();
-            Some((
-                public_nonce,
-                IssuedNonce { nonce, digest: contribution.digest, public_nonce_hash },
-            ))
+            let issued = IssuedNonce { nonce, public_nonce_hash };
+            Some(GeneratedNonce { issued, public_nonce, digest: contribution.digest })
         })
         .collect()
 }

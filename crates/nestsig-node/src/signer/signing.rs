@@ -41,14 +41,18 @@ fn sign_batch(
     incarnation: IncarnationId,
     tasks: Vec<SigningTask>,
 ) -> (SignedBatch, Vec<Request>) {
-    let inputs: Vec<_> = tasks
-        .iter()
-        .map(|SigningTask { request, context, nonce }| SessionInput {
+    // Only an empty secret nonce has no digest, and `sign` rejects it.
+    let compute_digest = |task: &SigningTask| {
+        task.nonce.nonce.compute_digest(secret_key, &incarnation.token).unwrap_or_default()
+    };
+    let digests: Vec<_> = tasks.iter().map(compute_digest).collect();
+    let inputs: Vec<_> = zip(&tasks, &digests)
+        .map(|(SigningTask { request, context, .. }, digest)| SessionInput {
             key_path: &request.enrollment.key_path,
             selector: &context.selector,
             message: &context.message,
             nonce_path: &context.nonce_path,
-            digest: &nonce.digest,
+            digest,
         })
         .collect();
     let sessions = derive_sessions(&inputs);
