@@ -13,7 +13,7 @@ use crate::support::{SMALL_TOPOLOGY, start_cluster};
 const GENERATOR: &str = "0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
 
 /// Sends `target`, such as `GET /v1/status`, without ALPN and without `Content-Type`.
-async fn send_request(cluster: &Cluster, target: &str, body: impl ToString) -> (u16, Value) {
+pub async fn send_request(cluster: &Cluster, target: &str, body: impl ToString) -> (u16, Value) {
     let credentials = cluster.file().client_tls.load_credentials().unwrap();
     let mut config = Arc::unwrap_or_clone(credentials.get_client_config());
     config.alpn_protocols.clear();

@@ -7,6 +7,7 @@ mod captured_traffic;
 mod ceremony;
 mod client_commands;
 mod conformance;
+mod counterparty;
 mod deployment_guide;
 mod dev_up;
 mod store_backup;

@@ -1,0 +1,8 @@
+//! Signing as one side of a BIP-327 2-of-2, as a channel node does.
+
+mod failover;
+mod fixture;
+mod interoperability;
+mod nonce_loss;
+mod reservations;
+mod sessions;
