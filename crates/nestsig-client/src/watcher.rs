@@ -4,9 +4,12 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use futures::future::join_all;
+
 use crate::{Bytes, Client, Error, ErrorCode, GetNonceEpochRequest, NonceState, Reservation};
 
-/// The reservations queried between two polls of the epoch.
+/// The reservations queried at once, between two polls of the epoch: half of the burst that a
+/// coordinator admits. A query that it rejects is repeated later.
 const QUERY_BATCH_SIZE: usize = 2_048;
 /// Also the longest delay before a newly tracked reservation is queried.
 const POLL_WAIT_MS: u32 = 1_000;
@@ -101,7 +104,7 @@ impl NonceWatcher {
     async fn query_unchecked_nonces(&self) -> Result<Vec<String>, Error> {
         let nonce_ids: Vec<_> =
             self.lock_state().unchecked_ids.iter().take(QUERY_BATCH_SIZE).cloned().collect();
-        let results = self.client.get_nonces(nonce_ids.clone()).await;
+        let results = join_all(nonce_ids.iter().map(|id| self.client.get_nonce(id))).await;
         let nonce_states = results.into_iter().map(|result| match result {
             Ok(status) => Ok(status.state()),
             // For example after the store was restored from a backup. No session can use it.
