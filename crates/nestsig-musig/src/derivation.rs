@@ -6,7 +6,7 @@ use nestsig_curve::Scalar;
 
 use crate::batch::{map_batch, update_batch};
 use crate::funding::{FundingKey, derive_funding_keys};
-use crate::key_aggregation::aggregate_key_lists;
+use crate::key_aggregation::{KeyCoefficients, aggregate_key_lists};
 use crate::key_cache::{self, CacheKey};
 use crate::tweak::{Tweak, TweakedKey, apply_tweaks, encode_xpub};
 use crate::{GroupKey, KeySelector, PublicKey, Result};
@@ -19,12 +19,42 @@ pub struct SessionKey {
     pub(crate) outer_level: Option<Arc<OuterLevel>>,
 }
 
-/// The tree as one signer of an outer 2-of-2.
+/// The tree as one signer of an outer 2-of-2. The cache holds one per channel, so it is compact.
 #[derive(Debug)]
 pub(crate) struct OuterLevel {
-    pub(crate) funding: FundingKey,
-    /// The key coefficient of `funding` in the 2-of-2.
+    /// Compressed, because only the top node needs its y coordinate.
+    funding_key: [u8; 33],
+    /// With `second_child_index`, the [`KeyCoefficients`] of the funding key.
+    list_hash: [u8; 32],
+    /// `None` if BIP-327's second key is the channel participant's.
+    second_child_index: Option<u8>,
+    /// See [`FundingKey`].
+    pub(crate) participant_term: Scalar,
+    /// The key coefficient of the funding key in the 2-of-2.
     pub(crate) coefficient: Scalar,
+}
+
+impl OuterLevel {
+    fn new(top: &GroupKey, funding: FundingKey, coefficient: Scalar) -> Self {
+        let FundingKey { aggregate, participant_term } = funding;
+        let KeyCoefficients { list_hash, second_key } = aggregate.coefficients;
+        let second_child_index = std::iter::zip(0..2, top.child_keys())
+            .find_map(|(index, key)| (key.to_bytes() == second_key).then_some(index));
+        let funding_key = aggregate.key.to_bytes();
+        Self { funding_key, list_hash, second_child_index, participant_term, coefficient }
+    }
+
+    pub(crate) fn get_x_only_funding_key(&self) -> [u8; 32] {
+        let [_parity, x_only_key @ ..] = self.funding_key;
+        x_only_key
+    }
+
+    fn restore_coefficients(&self, top: &GroupKey) -> KeyCoefficients {
+        let second_key = self
+            .second_child_index
+            .map_or([0; 33], |index| top.child_keys()[usize::from(index)].to_bytes());
+        KeyCoefficients { list_hash: self.list_hash, second_key }
+    }
 }
 
 impl SessionKey {
@@ -33,9 +63,9 @@ impl SessionKey {
         self.output.key
     }
 
-    /// The tree's key in the outer 2-of-2, if the selector has a counterparty.
+    /// The tree's key in the outer 2-of-2, if the selector has a counterparty. Costs a square root.
     pub fn funding_key(&self) -> Option<PublicKey> {
-        self.outer_level.as_ref().map(|outer_level| outer_level.funding.aggregate.key)
+        PublicKey::from_bytes(&self.outer_level.as_ref()?.funding_key).ok()
     }
 
     /// Returns the product `A` of the key coefficients between this key and a child of `top`.
@@ -43,8 +73,9 @@ impl SessionKey {
         let child_key = &top.child_keys()[child_index];
         match self.outer_level.as_deref() {
             None => top.coefficients().compute_coefficient(child_key),
-            Some(OuterLevel { funding, coefficient }) => {
-                funding.aggregate.coefficients.compute_coefficient(child_key) * coefficient
+            Some(outer_level) => {
+                outer_level.restore_coefficients(top).compute_coefficient(child_key)
+                    * outer_level.coefficient
             }
         }
     }
@@ -135,15 +166,15 @@ fn aggregate_with_counterparties(items: &[(&GroupKey, u32, PublicKey)]) -> Vec<R
     let channels: Vec<_> =
         items.iter().map(|&(group_key, channel, _)| (group_key, channel)).collect();
     let key_pairs = std::iter::zip(derive_funding_keys(&channels), items)
-        .map(|(funding, &(_, _, counterparty_key))| Ok((funding?, counterparty_key)));
+        .map(|(funding, &(top, _, counterparty_key))| Ok((top, funding?, counterparty_key)));
     map_batch(
         key_pairs.collect(),
-        |(funding, counterparty_key)| sort_key_pair(funding.aggregate.key, *counterparty_key),
+        |(_, funding, counterparty_key)| sort_key_pair(funding.aggregate.key, *counterparty_key),
         aggregate_key_lists,
-        |(funding, _), aggregate| {
+        |(top, funding, _), aggregate| {
             let aggregate = aggregate?;
             let coefficient = aggregate.coefficients.compute_coefficient(&funding.aggregate.key);
-            let outer_level = Some(Arc::new(OuterLevel { funding, coefficient }));
+            let outer_level = Some(Arc::new(OuterLevel::new(top, funding, coefficient)));
             Ok(SessionKey { output: TweakedKey::new(aggregate.key), outer_level })
         },
     )

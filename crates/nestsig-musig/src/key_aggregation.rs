@@ -9,8 +9,8 @@ use crate::{Error, PublicKey, Result, hash};
 /// The inputs of BIP-327 `KeyAggCoeff` that all keys of one list share.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) struct KeyCoefficients {
-    list_hash: [u8; 32],
-    second_key: [u8; 33],
+    pub(crate) list_hash: [u8; 32],
+    pub(crate) second_key: [u8; 33],
 }
 
 impl KeyCoefficients {

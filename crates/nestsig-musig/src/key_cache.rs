@@ -14,7 +14,9 @@ pub const KEY_CACHE_CAPACITY: usize = 122_880;
 /// `journal/protocol-arithmetic.md`.
 const SHARD_COUNT: usize = 4;
 
-static CACHE: LazyLock<Cache<CacheKey, SessionKey>> = LazyLock::new(|| {
+static CACHE: LazyLock<Cache<CacheKey, SessionKey>> = LazyLock::new(create_cache);
+
+fn create_cache<Value: Clone>() -> Cache<CacheKey, Value> {
     let options = OptionsBuilder::new()
         .shards(SHARD_COUNT)
         .weight_capacity(KEY_CACHE_CAPACITY as u64)
@@ -29,19 +31,20 @@ static CACHE: LazyLock<Cache<CacheKey, SessionKey>> = LazyLock::new(|| {
     // Untouched pages take no memory, whereas growth by doubling leaves freed blocks in the heap.
     cache.reserve(KEY_CACHE_CAPACITY);
     cache
-});
+}
 
 /// Identifies a derivation. It is collision resistant because a parent chooses the selector.
 #[derive(Clone, Copy, Eq, Hash, PartialEq)]
 pub(crate) struct CacheKey {
     /// Covers the top node's child keys and every other field of the selector that affects the key.
     digest: [u8; 32],
-    channel: Option<u32>,
+    /// `u32::MAX`, which is above every valid index, if the selector has no channel.
+    channel: u32,
 }
 
 impl CacheKey {
     pub(crate) fn new(group_key: &GroupKey, selector: &KeySelector) -> Self {
-        let channel = selector.channel;
+        let channel = selector.channel.unwrap_or(u32::MAX);
         if selector.taproot.is_none() && selector.counterparty.is_none() {
             return Self { digest: *group_key.list_hash(), channel };
         }
@@ -66,4 +69,19 @@ pub(crate) fn get_key(cache_key: &CacheKey) -> Option<SessionKey> {
 
 pub(crate) fn insert_key(cache_key: CacheKey, key: SessionKey) {
     CACHE.insert(cache_key, key);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cache_retains_120_000_channels() {
+        let cache = create_cache();
+        let cache_keys = (0..120_000).map(|channel| CacheKey { digest: [1; 32], channel });
+        cache_keys.clone().for_each(|cache_key| cache.insert(cache_key, ()));
+        let miss_count = cache_keys.filter(|cache_key| cache.get(cache_key).is_none()).count();
+        // The hash is randomized, so in rare runs one shard gets a few keys more than it holds.
+        assert!(miss_count < 500, "{miss_count} keys were evicted");
+    }
 }

@@ -68,7 +68,12 @@ impl InternalNonce {
 
     /// Returns the binding value `b` of a non-root node with this nonce and `key`.
     pub(crate) fn compute_group_binding(&self, key: &PublicKey) -> Scalar {
-        self.start_hash(&hash::GROUP_BINDING).chain(key.to_x_only_bytes()).finalize_scalar()
+        self.compute_x_only_binding(key.to_x_only_bytes())
+    }
+
+    /// [`Self::compute_group_binding`] from the key's x coordinate.
+    pub(crate) fn compute_x_only_binding(&self, x_only_key: [u8; 32]) -> Scalar {
+        self.start_hash(&hash::GROUP_BINDING).chain(x_only_key).finalize_scalar()
     }
 }
 

@@ -107,13 +107,14 @@ fn add_counterparty_nonces(sessions: &mut [Result<RootSession<'_>>]) {
     update_batch(
         sessions,
         |session| {
-            let Some((counterparty, funding_key)) =
-                session.counterparty.zip(session.key.funding_key())
+            let Some((counterparty, outer_level)) =
+                session.counterparty.zip(session.key.outer_level.as_deref())
             else {
                 return Ok(None);
             };
             session.nonce.check_finite()?;
-            let binding = session.nonce.compute_group_binding(&funding_key);
+            let binding =
+                session.nonce.compute_x_only_binding(outer_level.get_x_only_funding_key());
             session.lower_binding *= binding;
             Ok(Some((counterparty.nonce.points()[1], binding, session.nonce.0[1])))
         },

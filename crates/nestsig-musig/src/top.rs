@@ -216,9 +216,10 @@ impl TopSession {
             .zip(self.public_nonce)
             .ok_or(Error::MissingCounterparty)?;
         let values = self.get_outer_values(outer_level.coefficient);
-        let participant_term = values.compute_key_factor() * outer_level.funding.participant_term;
+        let participant_term = values.compute_key_factor() * outer_level.participant_term;
         let signature = PartialSignature(sum.0 + self.get_commitment_term() + participant_term);
-        Ok(PartialCheck { values, key: outer_level.funding.aggregate.key, nonce, signature })
+        let key = self.key.funding_key().ok_or(Error::MissingCounterparty)?;
+        Ok(PartialCheck { values, key, nonce, signature })
     }
 
     /// Returns the values of one signer of the outer 2-of-2.

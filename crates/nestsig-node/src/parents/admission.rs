@@ -6,7 +6,6 @@ use std::time::Instant;
 use bytes::Bytes;
 
 use super::failures::UnsealedFailure;
-use super::reserved::ReservationKey;
 use super::{ParentItem, Parents, Query, Request};
 use crate::enrollment::Enrollment;
 use crate::machine::LinkId;
@@ -98,7 +97,7 @@ impl<T> Parents<T> {
             }
             Sign(request) => self.admit_signing(now, link_id, request, is_overloaded),
             ParentRecord::Query { request_id, timeout, nonce_id } => {
-                let key = ReservationKey::new(link.parent_index, nonce_id);
+                let key = (link.parent_index, nonce_id);
                 let query = Query { deadline: now + timeout, link: link_id, request_id, key };
                 match self.get_queried_nonce(&query) {
                     None => self.send_nonce_state(now, query, NonceState::Lost),

@@ -5,7 +5,6 @@ use std::time::Instant;
 use rand::RngExt;
 
 use super::quota::Account;
-use super::reserved::ReservationKey;
 use super::{NonceTicket, ParentItem, Parents, Query, RefillCredit, RefillDemand};
 use crate::hash::hash_parts;
 use crate::machine::LinkId;
@@ -84,7 +83,7 @@ impl<T> Parents<T> {
                     &request.header.attempt_id,
                     nonce_id,
                 );
-                self.reserved.insert(ReservationKey::new(account.parent_index, nonce_id), value);
+                self.reserved.insert((account.parent_index, nonce_id), value);
             }
             _ => link.insert_pooled(now, nonce_id, value),
         }
@@ -142,21 +141,14 @@ impl<T> Parents<T> {
         let link = self.links.get_mut(&link)?;
         match link.pooled.remove(&id) {
             Some(nonce) => Some((link.get_account(false), nonce.value)),
-            None => Some((
-                link.get_account(true),
-                self.reserved.remove(&ReservationKey::new(link.parent_index, id))?,
-            )),
+            None => Some((link.get_account(true), self.reserved.remove(&(link.parent_index, id))?)),
         }
     }
 
     pub(super) fn cancel_reservation(&mut self, account: Account, attempt_id: AttemptId) {
-        let [first, last] = [[0; 16], [0xff; 16]].map(|suffix| {
-            ReservationKey::new(
-                account.parent_index,
-                derive_reserved_id(&self.reservation_id_key, &attempt_id, suffix),
-            )
-        });
-        for value in self.reserved.remove_range(first..=last) {
+        let [first, last] = [[0; 16], [0xff; 16]]
+            .map(|suffix| derive_reserved_id(&self.reservation_id_key, &attempt_id, suffix));
+        while let Some(value) = self.reserved.remove_first(account.parent_index, first..=last) {
             self.quotas.release(account);
             self.items.push_back(ParentItem::Released(value));
         }

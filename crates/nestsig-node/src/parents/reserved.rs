@@ -7,62 +7,57 @@ use slab::Slab;
 
 use crate::wire::NonceId;
 
-/// Identifies a reserved nonce. The keys of one parent are adjacent, in the order of their IDs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ReservationKey {
-    parent_index: u32,
-    nonce_id: NonceId,
-}
-
-impl ReservationKey {
-    pub fn new(parent_index: usize, nonce_id: NonceId) -> Self {
-        Self { parent_index: parent_index as u32, nonce_id }
-    }
-}
+/// A parent's index and the ID of a nonce reserved for it.
+pub(super) type ReservationKey = (usize, NonceId);
 
 /// An ordered map, which grows without a rehashing pause. Random keys leave a third of each B-tree
 /// node empty, so the values are stored densely outside the tree.
 pub(super) struct ReservedNonces<T> {
-    /// The nonce quota keeps the slab's indexes far below 2^32.
-    indexes: BTreeMap<ReservationKey, u32>,
+    /// One tree per parent. The nonce quota keeps the slab's indexes far below 2^32.
+    indexes: Vec<BTreeMap<NonceId, u32>>,
     values: Slab<T>,
 }
 
 impl<T> Default for ReservedNonces<T> {
     fn default() -> Self {
-        Self { indexes: BTreeMap::new(), values: Slab::new() }
+        Self { indexes: Vec::new(), values: Slab::new() }
     }
 }
 
 impl<T> ReservedNonces<T> {
     pub fn is_empty(&self) -> bool {
-        self.indexes.is_empty()
+        self.values.is_empty()
     }
 
-    pub fn get(&self, key: &ReservationKey) -> Option<&T> {
-        self.values.get(*self.indexes.get(key)? as usize)
+    pub fn get(&self, (parent_index, nonce_id): &ReservationKey) -> Option<&T> {
+        self.values.get(*self.indexes.get(*parent_index)?.get(nonce_id)? as usize)
     }
 
-    pub fn insert(&mut self, key: ReservationKey, value: T) {
-        if let Some(replaced_index) = self.indexes.insert(key, self.values.insert(value) as u32) {
+    pub fn insert(&mut self, (parent_index, nonce_id): ReservationKey, value: T) {
+        self.indexes.resize_with(self.indexes.len().max(parent_index + 1), BTreeMap::new);
+        let index = self.values.insert(value) as u32;
+        if let Some(replaced_index) = self.indexes[parent_index].insert(nonce_id, index) {
             self.values.remove(replaced_index as usize);
         }
     }
 
-    pub fn remove(&mut self, key: &ReservationKey) -> Option<T> {
-        self.values.try_remove(self.indexes.remove(key)? as usize)
+    pub fn remove(&mut self, (parent_index, nonce_id): &ReservationKey) -> Option<T> {
+        self.values.try_remove(self.indexes.get_mut(*parent_index)?.remove(nonce_id)? as usize)
     }
 
-    pub fn remove_range(
+    /// Removes the first nonce of the parent whose ID is in `nonce_ids`.
+    pub fn remove_first(
         &mut self,
-        keys: RangeInclusive<ReservationKey>,
-    ) -> impl Iterator<Item = T> {
-        let entries = self.indexes.extract_if(keys, |_, _| true);
-        entries.map(|(_, index)| self.values.remove(index as usize))
+        parent_index: usize,
+        nonce_ids: RangeInclusive<NonceId>,
+    ) -> Option<T> {
+        let (&nonce_id, _) = self.indexes.get(parent_index)?.range(nonce_ids).next()?;
+        self.remove(&(parent_index, nonce_id))
     }
 
     /// Drops all values, and returns the parent index of each.
     pub fn into_parent_indexes(self) -> impl Iterator<Item = usize> {
-        self.indexes.into_keys().map(|key| key.parent_index as usize)
+        let trees = self.indexes.into_iter().enumerate();
+        trees.flat_map(|(parent_index, tree)| std::iter::repeat_n(parent_index, tree.len()))
     }
 }
