@@ -39,6 +39,9 @@ No run reused a nonce or returned a wrong signature. Seeds refer to the code bef
 | 13 | Seed 33 | `nonce_lost` for a removed replica was not recorded and named nobody. | It is an ordinary recorded failure. |
 | 14 | Seed 16 | A wrong reply type in round 2 was blamed as `invalid_nonce`. | The round decides the reason. |
 | 15 | Seed 936 | A request with no time left made `advance` return an expired timeout. | Rounds start before timers fire. |
+| 16 | Seed 8813 | A replica's first reply ended a 1.8 s partition and became its median, which disabled hedging. | The first median and the hedge threshold are capped. |
+| 17 | Seed 897 | In the fix for 2, a query of a disconnected replica confirmed its cancellations. | Only a real reply does. |
+| 18 | Seed 6090 | The fix for 13 recorded `nonce_lost` for a nonce that another session had consumed. | The loss goes through the consumption record. |
 
 Reading the code found one more: a link that was down for a moment, as after a coordinator's restart,
 destroyed a reserved nonce. The request now waits up to 250 ms for the link.

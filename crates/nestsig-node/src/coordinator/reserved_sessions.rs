@@ -11,8 +11,9 @@ use super::intake::require_valid;
 use super::records::{Consumption, ConsumptionRecord, ReservationRecord};
 use super::results::check_owner;
 use super::sessions::SessionRequest;
-use crate::fanout::{ChildNonce, Fault};
+use crate::fanout::{ChildId, ChildNonce, Fault};
 use crate::report::Reason;
+use crate::wire::AttemptId;
 
 /// How long a repeat waits for the run that consumed its nonce, at most.
 const MAX_EARLIER_RUN_DELAY: Duration = Duration::from_millis(250);
@@ -30,7 +31,7 @@ impl Coordinator {
             move |coordinator, now, stored| match stored
                 .and_then(|stored| coordinator.check_reservation(&request, &nonce_id, stored))
             {
-                Ok(record) => coordinator.queue_reserved_attempt(now, &request, &record),
+                Ok(record) => coordinator.queue_reserved_attempt(request, nonce_id, &record),
                 Err(error) => coordinator.abandon_session(now, request.index, error),
             },
         );
@@ -38,24 +39,45 @@ impl Coordinator {
 
     fn queue_reserved_attempt(
         &mut self,
-        now: Instant,
-        request: &SessionRequest,
+        request: Arc<SessionRequest>,
+        nonce_id: String,
         record: &ReservationRecord,
     ) {
-        let nonces = self.restore_nonces(&request.tree, record);
         let Some(session) = self.sessions.get_undecided(request.index) else { return };
-        match nonces {
-            Ok(nonces) => {
-                session.reservation_attempt_id = Some(record.attempt_id);
-                self.queue_attempt(request.index, nonces);
-            }
+        session.reservation_attempt_id = Some(record.attempt_id);
+        match self.restore_nonces(&request.tree, record) {
+            Ok(nonces) => self.queue_attempt(request.index, nonces),
             Err(child_id) => {
-                let fault =
-                    Fault::new(Some(self.fanout.get_child_name(child_id)), Reason::NonceLost, true);
-                session.blame = Blame::from_fault(record.attempt_id, fault);
-                self.stop_attempts(now, request.index);
+                self.fail_without_replica(request, nonce_id, record.attempt_id, child_id)
             }
         }
+    }
+
+    /// Fails a session whose nonce is at a replica of `child_id` that is no longer configured. The
+    /// loss is recorded first, since the nonce may have been used before the replica was removed.
+    fn fail_without_replica(
+        &mut self,
+        request: Arc<SessionRequest>,
+        nonce_id: String,
+        attempt_id: AttemptId,
+        child_id: ChildId,
+    ) {
+        let child = self.fanout.get_child_name(child_id).clone();
+        let loss = ConsumptionRecord { consumption: Consumption::Lost(child.clone()), attempt_id };
+        self.store.insert_record(&nonce_id.clone(), &loss, move |coordinator, now, stored| {
+            if !matches!(stored, Ok(ConsumptionRecord { consumption: Consumption::Lost(_), .. })) {
+                let claim = create_claim(&request, attempt_id);
+                match stored.and_then(|stored| check_claim(&nonce_id, &claim, &stored)) {
+                    Ok(()) => coordinator.postpone_failure(&request),
+                    Err(error) => return coordinator.abandon_session(now, request.index, error),
+                }
+            }
+            if let Some(session) = coordinator.sessions.get_undecided(request.index) {
+                let fault = Fault::new(Some(&child), Reason::NonceLost, true);
+                session.blame = Blame::from_fault(attempt_id, fault);
+                coordinator.stop_attempts(now, request.index);
+            }
+        });
     }
 
     /// Sends `attempt` once the store has assigned the reservation to its session.
@@ -66,10 +88,7 @@ impl Coordinator {
         nonces: Vec<ChildNonce>,
     ) {
         let request = attempt.request.clone();
-        let claim = ConsumptionRecord {
-            consumption: Consumption::Session(request.call.session_id.as_str().into()),
-            attempt_id: attempt.header.attempt_id,
-        };
+        let claim = create_claim(&request, attempt.header.attempt_id);
         self.store.insert_record(
             &nonce_id.clone(),
             &claim.clone(),
@@ -167,4 +186,9 @@ fn check_claim(
         Consumption::Released | Consumption::Lost(_) => "released".into(),
     };
     Err(CallError::new(ErrorCode::Conflict, format!("nonce {nonce_id:?} was {usage}")))
+}
+
+fn create_claim(request: &SessionRequest, attempt_id: AttemptId) -> ConsumptionRecord {
+    let consumption = Consumption::Session(request.call.session_id.as_str().into());
+    ConsumptionRecord { consumption, attempt_id }
 }

@@ -148,3 +148,18 @@ fn fresh_session_is_completed_without_signers_and_then_erased() {
     simulation.execute_call(Call::EraseSession { session_id: call.session_id }).unwrap();
     assert_eq!(simulation.execute_call(completion).unwrap_err().code, ErrorCode::Erased);
 }
+
+#[test]
+fn removed_replica_loses_only_unused_reservations() {
+    let simulation = &mut start_simulation(create_spec());
+    let sign_with = |simulation: &mut Simulation, nonce_id| {
+        let call = simulation.create_counterparty_call("custody", CHANNEL, Some(nonce_id));
+        simulation.execute_call(Call::Sign(call))
+    };
+    reserve_nonce(simulation, "used");
+    reserve_nonce(simulation, "unused");
+    sign_with(simulation, "used").unwrap();
+    simulation.reconfigure_cluster(|spec| *spec = create_spec().with_replicas("desk", 0));
+    assert_eq!(sign_with(simulation, "used").unwrap_err().code, ErrorCode::Conflict);
+    assert_culprit(&sign_with(simulation, "unused"), ErrorCode::NonceLost, "desk", "nonce_lost");
+}
