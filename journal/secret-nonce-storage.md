@@ -16,7 +16,7 @@ an incarnation can end at any time. Generation is most of a signer's CPU time.
 - **Cancel needs no index.** A reserved nonce's ID starts with a keyed hash of its attempt ID, so a range query finds it.
 
 The `signer_throughput` example peaks at 115 MiB with 500,000 reservations and at 16 MiB without. A full cache of
-counterparty keys adds up to 64 MB to that.
+counterparty keys adds up to 64 MB to that. [nonce-reservations.md](nonce-reservations.md) has the later reductions.
 
 ## Scheduling
 
