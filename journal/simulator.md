@@ -60,6 +60,15 @@ fix these are 150 and 5,112. A burst of about 650 sessions after idling takes 8 
 - The fix for bug 11 closed the links of correct parents in 2 of 4,000 seeds. Its threshold was not
   the cause: those parents really held half the quota, because of bug 7.
 
+## Results
+
+Seeds 0 to 9999 first found bugs 16 to 18. At commit b228528 all of them pass: 3,671,494 answers and
+116,626 faults, among them 6,373 rollbacks and clones, in 49 CPU minutes (dev profile).
+
+The fuzz targets found no bug in the product. With AddressSanitizer, 120 s gave 2.4 million runs of
+`link_records`, 2.5 million of `stored_records`, 74,000 of `topology` and 33,000 of `failure_report`;
+240 s gave 10,000 of `machines`.
+
 ## Not fixed
 
 A coordinator or group that stops between reserving a nonce and recording or cancelling it leaves that
