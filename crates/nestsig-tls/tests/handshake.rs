@@ -40,6 +40,15 @@ async fn both_sides_authenticate_while_another_handshake_stalls() {
 }
 
 #[tokio::test]
+async fn key_exchange_uses_x25519() {
+    let credentials = TestAuthority::generate().issue_credentials("a");
+    let target = Target::for_node("a", &start_server(&credentials));
+    let stream = connect(&credentials, &target).await.unwrap();
+    let group = stream.get_ref().1.negotiated_key_exchange_group().unwrap();
+    assert_eq!(group.name(), rustls::NamedGroup::X25519);
+}
+
+#[tokio::test]
 async fn server_rejects_a_client_of_another_authority() {
     let authority = TestAuthority::generate();
     let address = start_server(&authority.issue_credentials("server"));

@@ -11,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use super::NewLink;
+use super::dial_limiter::DialLimiter;
 use crate::link::{Link, LinkError};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
@@ -23,6 +24,9 @@ const STABLE_LINK_DURATION: Duration = Duration::from_secs(1);
 /// Shorter outages, such as a peer that starts slightly later, are not logged.
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Shared by all nodes of the process.
+static DIAL_LIMITER: DialLimiter = DialLimiter::new();
 
 pub(super) struct Dialer {
     peer: PeerId,
@@ -94,13 +98,15 @@ impl Dialer {
 async fn dial_until_open(credentials: &Credentials, target: &Target) -> Link {
     let mut backoff = Duration::ZERO;
     let mut next_warning_time = Instant::now() + FIRST_WARNING_DELAY;
+    let mut is_unresponsive = false;
     loop {
         let start = Instant::now();
         let attempt = async { Link::open(nestsig_tls::connect(credentials, target).await?).await };
-        let error = match attempt.await {
+        let error = match DIAL_LIMITER.run_dial(is_unresponsive, attempt).await {
             Ok(link) => return link,
             Err(error) => error,
         };
+        is_unresponsive = matches!(error, LinkError::Tls(nestsig_tls::Error::HandshakeTimeout));
         if Instant::now() >= next_warning_time {
             next_warning_time = Instant::now() + WARNING_INTERVAL;
             tracing::warn!(%error, "cannot open a link");

@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod access;
+mod dial_limiter;
 mod dialer;
 mod schedule;
 
