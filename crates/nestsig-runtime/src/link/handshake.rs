@@ -8,13 +8,16 @@ use nestsig_tls::{ClientStream, ServerStream};
 use tonic::Status;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 
-use super::{Connection, Link, LinkError, Receiver};
+use super::{Connection, Link, LinkError, MAX_QUEUED_BYTES, Receiver};
 
 const METHOD_PATH: &str = "/nestsig.v1.Link/Open";
 /// Carries 50 MB/s over a round trip of 80 ms, since `h2` returns credit at half the window.
 const WINDOW_BYTES: u32 = 8 * 1024 * 1024;
 /// An ordinary frame fits in one HTTP/2 DATA frame, so that it needs no reassembly.
 const MAX_DATA_FRAME_BYTES: u32 = 2 * FRAME_SPLIT_BYTES as u32;
+/// `h2` charges up to 256 bytes for each small DATA frame that it buffers, and closes the connection
+/// beyond this budget. A node that resumes after a pause may read its peer's whole queue at once.
+const DATA_FRAME_BUDGET_BYTES: usize = MAX_QUEUED_BYTES;
 const MAX_HEADER_LIST_BYTES: u32 = 16 * 1024;
 
 impl Link {
@@ -25,6 +28,7 @@ impl Link {
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
             .max_frame_size(MAX_DATA_FRAME_BYTES)
+            .data_frame_budget(DATA_FRAME_BUDGET_BYTES)
             .max_header_list_size(MAX_HEADER_LIST_BYTES)
             .enable_push(false)
             .handshake(stream)
@@ -48,6 +52,7 @@ impl Link {
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
             .max_frame_size(MAX_DATA_FRAME_BYTES)
+            .data_frame_budget(DATA_FRAME_BUDGET_BYTES)
             .max_header_list_size(MAX_HEADER_LIST_BYTES)
             .max_concurrent_streams(1)
             .handshake(stream)

@@ -31,6 +31,29 @@ async fn frames_beyond_the_flow_control_window_arrive_in_order() {
     }
 }
 
+#[tokio::test]
+async fn backlog_of_small_frames_does_not_reset_the_link() {
+    const FRAME_COUNT: usize = 40_000;
+    let (parent, mut child, _) = start_linked_nodes(&TestAuthority::generate()).await;
+    // Earlier traffic makes the kernel enlarge the socket's receive buffer.
+    for _ in 0..8 {
+        let frame = vec![0; MAX_FRAME_BYTES].into();
+        parent.execute_actions([Action::SendOutbound { peer: PEER, frame }]);
+        assert_next_event!(child, Event::InboundFrame { .. });
+    }
+    let (resume_child, wait_for_resume) = std::sync::mpsc::channel::<()>();
+    child.handle.apply_update(Box::new(move |_, _| wait_for_resume.recv().unwrap()));
+    let send_frame = |_| Action::SendOutbound { peer: PEER, frame: "x".into() };
+    parent.execute_actions((0..FRAME_COUNT).map(send_frame));
+    // The second query runs in a later step than the one that writes the frames.
+    parent.count_open_links().await;
+    parent.count_open_links().await;
+    resume_child.send(()).unwrap();
+    for _ in 0..FRAME_COUNT {
+        assert_next_event!(child, Event::InboundFrame { .. });
+    }
+}
+
 /// Opens a link with tonic, sends one frame and keeps the request stream open.
 async fn open_tonic_link(credentials: &Credentials, child: &TestNode) -> Streaming<Frame> {
     let target = Target::for_node("child", &child.get_address());
