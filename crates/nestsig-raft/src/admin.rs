@@ -154,6 +154,26 @@ impl AdminClient {
         self.remove_member(old_id).await
     }
 
+    /// Waits until the member has applied every write that was acknowledged before this call.
+    pub async fn wait_until_current(&self, member_id: MemberId) -> Result<()> {
+        check_member_exists(&self.list_members().await?, member_id)?;
+        let barrier_log_id = self.execute_step(Operation::Barrier).await?.log_id;
+        let start_time = Instant::now();
+        loop {
+            let state = match self.peers.get_status(member_id).await {
+                Ok(status) if status.applied_log_id >= barrier_log_id => return Ok(()),
+                Ok(status) => status.phase.to_string(),
+                Err(error) => error.to_string(),
+            };
+            if start_time.elapsed() >= STEP_TIMEOUT {
+                return Err(ReplicationError::Unavailable(format!(
+                    "member {member_id} did not catch up within {STEP_TIMEOUT:?}: {state}"
+                )));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     async fn execute_step(&self, operation: Operation) -> Result<Outcome> {
         self.router.execute_operation(operation, STEP_TIMEOUT).await
     }

@@ -1,4 +1,5 @@
-//! A temporary PostgreSQL server.
+//! A temporary PostgreSQL server. Its functions panic on failure.
+#![expect(clippy::unwrap_used, reason = "test support")]
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -7,12 +8,12 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
-use nestsig_store::PostgresConfig;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, Uid, User};
 use tempfile::{TempDir, tempdir};
 
-use crate::support::wait_until;
+use super::wait_until;
+use crate::PostgresConfig;
 
 /// A server that listens on a Unix socket in its own directory, so tests share no port.
 pub struct PostgresServer {
@@ -54,12 +55,14 @@ impl PostgresServer {
         standby
     }
 
+    /// Creates and starts a server.
     pub async fn start_primary() -> Self {
         let mut server = Self::create_primary();
         server.start_process().await;
         server
     }
 
+    /// Starts the server and waits until it accepts connections.
     pub async fn start_process(&mut self) {
         assert!(self.try_start_process().await, "postgres exited during start-up");
     }
@@ -88,6 +91,7 @@ impl PostgresServer {
         }
     }
 
+    /// Returns the settings of a store on this server.
     pub fn get_config(&self) -> PostgresConfig {
         PostgresConfig::new(format!(
             "host={} port={} user=nestsig dbname=postgres",
@@ -96,6 +100,7 @@ impl PostgresServer {
         ))
     }
 
+    /// Returns the directory of the server's Unix socket.
     pub fn get_socket_directory(&self) -> &Path {
         self.directory.path()
     }
@@ -105,6 +110,7 @@ impl PostgresServer {
         self.run_program("psql", &["--no-psqlrc", "--no-align", "--tuples-only", "--command", sql])
     }
 
+    /// Appends `line` to `postgresql.conf`.
     pub fn append_setting(&self, line: &str) {
         self.append_to_file("postgresql.conf", line);
     }

@@ -5,7 +5,6 @@ mod backup;
 mod erasure;
 mod io_faults;
 mod postgres;
-mod postgres_server;
 mod recovery;
 mod rocks;
 mod support;

@@ -8,10 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nestsig_store::backup::{BackupError, create_backup, import_backup};
-use nestsig_store::testing::{generate_entry, run_conformance_suite};
+use nestsig_store::testing::{PostgresServer, generate_entry, run_conformance_suite};
 use nestsig_store::{Consistency, Entry, PostgresConfig, PostgresStore, RecordStore};
 
-use crate::postgres_server::PostgresServer;
 use crate::support::{
     assert_records_present, erase_record, insert_records, is_value_on_disk, open_store, wait_until,
 };

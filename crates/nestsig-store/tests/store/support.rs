@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use bytes::Bytes;
 use nestsig_store::testing::generate_entry;
+pub use nestsig_store::testing::wait_until;
 use nestsig_store::{Consistency, Entry, RecordStore, RocksConfig, RocksStore};
 
 pub fn open_store(directory: &Path) -> RocksStore {
@@ -33,14 +33,6 @@ pub async fn assert_records_present(store: &dyn RecordStore, indexes: Range<u64>
         let (keys, expected): (_, Vec<_>) =
             chunk.iter().cloned().map(|entry| (entry.key, Some(entry.value))).unzip();
         assert_eq!(store.get(keys, Consistency::Linearizable).await.unwrap(), expected);
-    }
-}
-
-pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while !condition() {
-        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
-        tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
 

@@ -229,6 +229,28 @@ async fn last_member_recovers_the_store() {
 }
 
 #[tokio::test]
+async fn online_backup_of_a_lagging_member_has_every_record() {
+    let cluster = start_coordinators(3).await;
+    cluster.kill_process(COORDINATOR, 2).await.unwrap();
+    let signed = sign_sessions(&cluster).await;
+    cluster.start_process(COORDINATOR, 2).unwrap();
+    let backup_path = cluster.directory().join("records.backup");
+    let arguments = format!("backup --output {}", backup_path.display());
+    run_store_command(&cluster, 2, &arguments).await.unwrap();
+
+    for replica in 0..3 {
+        cluster.kill_process(COORDINATOR, replica).await.unwrap();
+        fs::remove_dir_all(get_path(&cluster, replica, "store")).unwrap();
+    }
+    let mut restore = Command::new(BINARY);
+    restore.args(["store", "restore", "--input"]).arg(backup_path);
+    run_command(restore.arg("--directory").arg(get_path(&cluster, 0, "store"))).unwrap();
+    run_store_command(&cluster, 0, "init").await.unwrap();
+    (0..3).for_each(|replica| cluster.start_process(COORDINATOR, replica).unwrap());
+    check_repeats(&cluster, &[0, 1, 2], &signed).await;
+}
+
+#[tokio::test]
 async fn dev_up_grows_the_store_with_its_records() {
     let mut cluster = start_coordinators(1).await;
     let mut signed = Signed::new();

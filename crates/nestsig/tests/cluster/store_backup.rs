@@ -2,9 +2,15 @@
 
 use std::process::Command;
 
+use nestsig_config::{CoordinatorConfig, StoreConfig, files};
 use nestsig_harness::run_command;
+use nestsig_proto::v1::ErrorCode;
+use nestsig_store::testing::PostgresServer;
 
-use crate::support::{BINARY, SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster};
+use crate::support::{
+    BINARY, SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster, wait_until_signing,
+};
+use crate::workspace::Workspace;
 
 #[tokio::test]
 async fn restored_store_repeats_only_sessions_in_the_backup() {
@@ -38,4 +44,42 @@ async fn restored_store_repeats_only_sessions_in_the_backup() {
     assert_eq!(repeated_session.signature(), earlier_session.signature());
     let repeated_session = sign_and_verify(&client, &later_request).await;
     assert_ne!(repeated_session.signature(), later_session.signature());
+}
+
+#[tokio::test]
+async fn coordinator_migrates_to_postgres_and_survives_its_crash() {
+    let mut server = PostgresServer::start_primary().await;
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let client = cluster.connect_client().await.unwrap();
+    let requests = [build_request("main"), build_request("main")];
+    let migrated_session = sign_and_verify(&client, &requests[0]).await;
+
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    let data_directory = &cluster.get_process("coordinator", 0).unwrap().data_dir;
+    let [config_path, url_file] = ["config.toml", "url"].map(|name| data_directory.join(name));
+    files::create_secret_file(&url_file, server.get_config().url + "\r\n").unwrap();
+    let script = format!(
+        "cd {data_directory:?}
+        nestsig store backup --config config.toml --output records.backup
+        nestsig store restore --input records.backup --postgres-url-file url"
+    );
+    Workspace::new().run_script(".", &script).unwrap();
+    let mut config = CoordinatorConfig::load(&config_path).unwrap();
+    config.store =
+        StoreConfig::Postgres { url_file, ca_certificate: None, connection_count: Some(2) };
+    std::fs::write(config_path, files::encode_toml(&config).unwrap()).unwrap();
+    std::fs::remove_dir_all(data_directory.join("store")).unwrap();
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    let sessions = [migrated_session, sign_and_verify(&client, &requests[1]).await];
+
+    server.crash_process();
+    let unrecordable =
+        nestsig_client::SignRequest { timeout_ms: Some(500), ..build_request("main") };
+    let error = client.sign(unrecordable).await.unwrap_err();
+    assert!(matches!(error.code(), ErrorCode::Overloaded | ErrorCode::OutcomeUnknown), "{error}");
+    server.start_process().await;
+    wait_until_signing(&client, "main").await;
+    for (request, expected) in std::iter::zip(&requests, sessions) {
+        assert_eq!(sign_and_verify(&client, request).await, expected);
+    }
 }

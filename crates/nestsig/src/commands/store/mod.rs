@@ -4,10 +4,13 @@ mod replication;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use nestsig_config::files::read_secret_text;
+use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_store::backup::{create_backup, import_backup, restore_backup};
 use nestsig_store::{PostgresConfig, PostgresStore};
+
+use crate::replication::create_admin_client;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -26,10 +29,14 @@ enum StoreCommand {
 }
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("source").required(true))]
 struct BackupArguments {
-    /// The `store.directory` of a coordinator on this machine.
-    #[arg(long)]
-    directory: PathBuf,
+    /// The configuration of a coordinator on this machine. A replicated member must be running.
+    #[arg(long, value_name = "FILE", group = "source")]
+    config: Option<PathBuf>,
+    /// A store directory, read as it is. That of a replicated member may lack recent records.
+    #[arg(long, group = "source")]
+    directory: Option<PathBuf>,
     /// The backup file to create. It must not exist.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -61,9 +68,33 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn run_backup(arguments: &BackupArguments) -> Result<()> {
-    let record_count = create_backup(&arguments.directory, &arguments.output)?;
+    let directory = match &arguments.config {
+        Some(path) => wait_for_current_directory(&CoordinatorConfig::load(path)?)?,
+        None => arguments.directory.clone().context("--directory is missing")?,
+    };
+    if arguments.config.is_none() && nestsig_raft::is_replicated_store(&directory) {
+        eprintln!(
+            "warning: this replicated member may lack records; --config waits for all of them"
+        );
+    }
+    let record_count = create_backup(&directory, &arguments.output)?;
     println!("Wrote {record_count} records to {}.", arguments.output.display());
     Ok(())
+}
+
+/// Returns the store's directory once it holds every record that was acknowledged before the call.
+#[tokio::main(flavor = "current_thread")]
+async fn wait_for_current_directory(config: &CoordinatorConfig) -> Result<PathBuf> {
+    match &config.store {
+        StoreConfig::Embedded { directory, .. } => Ok(directory.clone()),
+        StoreConfig::Replicated { directory, member_id, .. } => {
+            create_admin_client(config)?.wait_until_current(*member_id).await?;
+            Ok(directory.clone())
+        }
+        StoreConfig::Postgres { .. } => {
+            bail!("store.kind is \"postgres\": use PostgreSQL's backup tools")
+        }
+    }
 }
 
 fn run_restore(arguments: RestoreArguments) -> Result<()> {
