@@ -43,6 +43,19 @@ class DevCluster:
         finally:
             os.kill(pid, signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def restart_process(self, name: str) -> Iterator[None]:
+        """Kill a process, and run its replacement for the duration of the context."""
+        process = next(process for process in self.processes if process["name"] == name)
+        os.kill(process["pid"], signal.SIGKILL)
+        while Path(f"/proc/{process['pid']}").exists():
+            time.sleep(0.01)
+        with subprocess.Popen(process["command"]) as replacement:
+            try:
+                yield
+            finally:
+                replacement.kill()
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:

@@ -29,9 +29,11 @@ from ._models import (
     TreeStatus,
 )
 from ._sync_client import Client
+from ._watcher import AsyncNonceWatcher, NonceWatcher
 
 __all__ = [
     "AsyncClient",
+    "AsyncNonceWatcher",
     "ChildStatus",
     "Client",
     "Cluster",
@@ -46,6 +48,7 @@ __all__ = [
     "NonceLostError",
     "NonceState",
     "NonceStatus",
+    "NonceWatcher",
     "NotFoundError",
     "OutcomeUnknownError",
     "OverloadedError",

@@ -18,11 +18,7 @@ def wrap_method(
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(method)
     def call_method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        # Without this check, a call after `close` or `fork` would wait forever.
-        if not client._thread.is_alive():
-            raise RuntimeError("the client is closed, or was created in another process")
-        coroutine = method(client._async_client, *args, **kwargs)
-        return asyncio.run_coroutine_threadsafe(coroutine, client._loop).result()
+        return client._run_call(method, client._async_client, *args, **kwargs)
 
     return call_method
 
@@ -51,6 +47,14 @@ class Client:
         if self._thread.is_alive():
             self._loop.call_soon_threadsafe(self._close_requested.set)
             self._thread.join()
+
+    def _run_call(
+        self, function: Callable[P, Coroutine[Any, Any, T]], /, *args: P.args, **kwargs: P.kwargs
+    ) -> T:
+        # Without this check, a call after `close` or `fork` would wait forever.
+        if not self._thread.is_alive():
+            raise RuntimeError("the client is closed, or was created in another process")
+        return asyncio.run_coroutine_threadsafe(function(*args, **kwargs), self._loop).result()
 
     def _run_loop(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
