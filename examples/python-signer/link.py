@@ -3,7 +3,7 @@
 import secrets
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from coincurve import PrivateKey
 
@@ -24,6 +24,7 @@ class Enrollment:
     levels: list[list[bytes]]
     audit_key: bytes
     allow_counterparty: bool
+    parent_dns_name: str | None = field(compare=False)
 
 
 @dataclass(frozen=True)
@@ -43,12 +44,14 @@ class Signer:
         self.reserved_by_parent: dict[str, dict[bytes, IssuedNonce]] = defaultdict(dict)
         self.enrollments: dict[bytes, Enrollment] = {}
         self.parent_keys: set[bytes] = set()
+        self.parents_by_tree_key: dict[bytes, set[str | None]] = defaultdict(set)
         for enrollment in enrollments:
             keys, _ = aggregate_path(enrollment.levels, secret_key.public_key)
             tree_key = keys[0].format()
             if self.enrollments.setdefault(tree_key, enrollment) != enrollment:
                 raise ValueError(f"two different enrollments have the tree key {tree_key.hex()}")
             self.parent_keys.add(keys[-2].format())
+            self.parents_by_tree_key[tree_key].add(enrollment.parent_dns_name)
 
 
 class Link:
@@ -56,6 +59,7 @@ class Link:
 
     def __init__(self, signer: Signer, parent_name: str) -> None:
         self.signer = signer
+        self.parent_name = parent_name
         self.reserved = signer.reserved_by_parent[parent_name]
         self.pooled: dict[bytes, IssuedNonce] = {}
         self.due_count = 0
@@ -100,8 +104,13 @@ class Link:
                     if nonce.attempt_id == attempt_id:
                         del self.reserved[nonce_id]
 
+    def find_enrollment(self, tree_key: bytes) -> Enrollment | None:
+        """Returns the enrollment for `tree_key`, if this link's parent may use it."""
+        parents = self.signer.parents_by_tree_key.get(tree_key, set())
+        return self.signer.enrollments[tree_key] if parents & {None, self.parent_name} else None
+
     def handle_commit(self, header: Header, *, is_reserved: bool) -> bytes:
-        enrollment = self.signer.enrollments.get(header.tree_key)
+        enrollment = self.find_enrollment(header.tree_key)
         if enrollment is None or (is_reserved and not enrollment.allow_counterparty):
             return self.encode_failure(header, Reason.REFUSED)
         table = self.reserved if is_reserved else self.pooled
@@ -123,7 +132,7 @@ class Link:
         nonce = self.remove_nonce(nonce_id)
         if nonce is None:
             return self.encode_failure(header, Reason.NONCE_LOST)
-        enrollment = self.signer.enrollments.get(header.tree_key)
+        enrollment = self.find_enrollment(header.tree_key)
         if (
             enrollment is None
             or (selector.counterparty and not enrollment.allow_counterparty)

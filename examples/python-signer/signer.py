@@ -27,6 +27,8 @@ def read_enrollments(path: Path) -> list[Enrollment]:
             [sorted(map(bytes.fromhex, level)) for level in entry["key_path"]],
             bytes.fromhex(entry["audit_public_key"]),
             entry.get("allow_counterparty", False),
+            # This example supports only parent names that are lower-case DNS labels.
+            f"{entry['parent']}.nestsig.internal" if "parent" in entry else None,
         )
         for entry in entries
     ]

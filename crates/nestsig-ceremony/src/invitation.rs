@@ -71,8 +71,9 @@ impl Invitation {
             self.parent,
             self.tree
         );
-        let Self { version, tree, audit_public_key, key_path, .. } = self.clone();
-        Ok(Enrollment { version, tree, key_path, audit_public_key, allow_counterparty })
+        let Self { version, tree, parent, audit_public_key, key_path } = self.clone();
+        let parent = Some(parent);
+        Ok(Enrollment { version, tree, parent, key_path, audit_public_key, allow_counterparty })
     }
 }
 

@@ -39,6 +39,7 @@ impl<'a> KeyCache<'a> {
         Ok(enrollment::Enrollment {
             tree_name: stored.tree.to_string(),
             key_path: KeyPath::from_groups(&Vec::from_iter(&groups), own_key)?,
+            parent_name: stored.parent.as_ref().map(|name| name.as_str().into()),
             audit_key: AuditPublicKey::from_bytes(&stored.audit_public_key.0)?,
             allow_counterparty: stored.allow_counterparty,
         })

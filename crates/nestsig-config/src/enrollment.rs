@@ -20,6 +20,9 @@ pub struct Enrollment {
     pub version: FormatVersion,
     /// The tree's name.
     pub tree: Name,
+    /// The only parent that may send requests for this tree. Any of `parents` may if it is absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent: Option<Name>,
     /// The sorted child keys of each ancestor, top node first. The last level has this node's key.
     pub key_path: Vec<Vec<HexBytes<33>>>,
     /// The X25519 key to which this node seals its failure reports.

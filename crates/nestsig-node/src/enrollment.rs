@@ -15,6 +15,8 @@ pub struct Enrollment {
     pub tree_name: String,
     /// The node's ancestors.
     pub key_path: KeyPath,
+    /// The parent that may send requests for the tree, or `None` for every authorized parent.
+    pub parent_name: Option<Arc<str>>,
     /// The key to which the node seals its findings.
     pub audit_key: AuditPublicKey,
     /// Whether the node reserves nonces for, and signs with, a BIP-327 counterparty.
@@ -31,26 +33,28 @@ pub struct EnrollmentConflict {
     field: &'static str,
 }
 
-/// A node's enrollments, at most one per tree key. Clones share their contents.
+/// A node's enrollments, with one key path per tree key. Clones share their contents.
 #[derive(Clone, Debug, Default)]
 pub struct Enrollments(Arc<Index>);
 
 #[derive(Debug, Default)]
 struct Index {
-    by_tree_key: FxHashMap<KeyBytes, Arc<Enrollment>>,
+    by_tree_key: FxHashMap<KeyBytes, Vec<Arc<Enrollment>>>,
     tree_keys_by_name: FxHashMap<String, KeyBytes>,
     parent_keys: FxHashSet<KeyBytes>,
 }
 
 impl Enrollments {
-    /// Indexes `enrollments`. Those that differ only in name are one tree, known by its first name.
+    /// Indexes `enrollments`. Those that differ only in names are one tree, known by its first name.
     pub fn new(enrollments: Vec<Enrollment>) -> Result<Self, EnrollmentConflict> {
         let mut index = Index::default();
         for enrollment in enrollments.into_iter().map(Arc::new) {
             let tree_key = enrollment.key_path.tree_key().to_bytes();
             index.parent_keys.insert(enrollment.key_path.parent_key().to_bytes());
             index.tree_keys_by_name.insert(enrollment.tree_name.clone(), tree_key);
-            let first = index.by_tree_key.entry(tree_key).or_insert_with(|| enrollment.clone());
+            let aliases = index.by_tree_key.entry(tree_key).or_default();
+            aliases.push(enrollment.clone());
+            let first = &aliases[0];
             let comparisons = [
                 ("key path", first.key_path == enrollment.key_path),
                 ("audit_key", first.audit_key == enrollment.audit_key),
@@ -66,12 +70,12 @@ impl Enrollments {
 
     /// Returns the enrollment for `tree_key`.
     pub fn get(&self, tree_key: &KeyBytes) -> Option<&Arc<Enrollment>> {
-        self.0.by_tree_key.get(tree_key)
+        self.0.by_tree_key.get(tree_key)?.first()
     }
 
     /// Returns each enrollment once.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Enrollment>> {
-        self.0.by_tree_key.values()
+        self.0.by_tree_key.values().filter_map(|aliases| aliases.first())
     }
 
     /// Returns whether the node is a direct child of `parent_key` in some tree.
@@ -86,6 +90,13 @@ impl Enrollments {
         has_counterparty: bool,
     ) -> Option<&Arc<Enrollment>> {
         self.get(tree_key).filter(|enrollment| enrollment.allow_counterparty || !has_counterparty)
+    }
+
+    /// Returns whether `parent_name` may send requests for `tree_key`. Otherwise a group whose
+    /// children also form another tree could sign for that tree, and nothing would be recorded.
+    pub(crate) fn allows_parent(&self, tree_key: &KeyBytes, parent_name: &str) -> bool {
+        let mut aliases = self.0.by_tree_key.get(tree_key).into_iter().flatten();
+        aliases.any(|alias| alias.parent_name.as_deref().is_none_or(|name| name == parent_name))
     }
 
     pub(crate) fn find_tree_key(&self, tree_name: &str) -> Option<KeyBytes> {

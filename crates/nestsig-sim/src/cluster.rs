@@ -210,6 +210,7 @@ impl Cluster {
             let ancestors: Vec<_> = std::iter::once(&top).chain(groups).collect();
             let auditor = path.iter().find(|node| self.spec.self_audited_groups.contains(*node));
             Some(Enrollment {
+                parent_name: None,
                 tree_name: tree.to_string(),
                 key_path: KeyPath::from_groups(&ancestors, self.keys[name])
                     .expect("the path is valid"),

@@ -81,7 +81,7 @@ impl<T> Parents<T> {
             Commit { header, is_reserved } => {
                 let account = link.get_account(is_reserved);
                 let is_full = is_overloaded || self.quotas.get_available(account) == 0;
-                match self.check_request(&header, is_reserved, is_full) {
+                match self.check_request(link_id, &header, is_reserved, is_full) {
                     Ok(_) if self.is_draining => {
                         self.refuse_request(link_id, header, Reason::NonceLost)
                     }
@@ -130,7 +130,7 @@ impl<T> Parents<T> {
         let checked = if account.is_reserved && !has_counterparty {
             Err(Reason::Refused)
         } else {
-            self.check_request(&header, has_counterparty, is_full)
+            self.check_request(link, &header, has_counterparty, is_full)
         };
         match checked {
             Ok(enrollment) => {
@@ -147,12 +147,16 @@ impl<T> Parents<T> {
 
     fn check_request(
         &self,
+        link: LinkId,
         header: &RequestHeader,
         has_counterparty: bool,
         is_full: bool,
     ) -> Result<Arc<Enrollment>, Reason> {
         let enrollment = self.enrollments.get_for_mode(&header.tree_key, has_counterparty);
-        let enrollment = enrollment.ok_or(Reason::Refused)?;
+        let is_tree_parent = (self.links.get(&link)).is_some_and(|link| {
+            self.enrollments.allows_parent(&header.tree_key, &link.parent_name)
+        });
+        let enrollment = enrollment.filter(|_| is_tree_parent).ok_or(Reason::Refused)?;
         if is_full { Err(Reason::QuotaExceeded) } else { Ok(enrollment.clone()) }
     }
 

@@ -94,6 +94,7 @@ fn encode_enrollment((tree, allow_counterparty): (&SyntheticTree, bool)) -> Resu
     Ok(Enrollment {
         version: FormatVersion,
         tree: enrollment.tree_name.parse()?,
+        parent: None,
         key_path: tree.iter_levels().map(encode_level).collect(),
         audit_public_key: HexBytes(enrollment.audit_key.to_bytes()),
         allow_counterparty,
