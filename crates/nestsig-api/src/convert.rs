@@ -203,8 +203,8 @@ fn convert_error(error: CallError) -> v1::Error {
     v1::Error { code: code.into(), message: error.message, culprits }
 }
 
-fn convert_culprit(Culprit { path, reason }: Culprit) -> v1::Culprit {
-    v1::Culprit { path, reason }
+fn convert_culprit(Culprit { path, reason, sealed_report }: Culprit) -> v1::Culprit {
+    v1::Culprit { path, reason, sealed_report }
 }
 
 fn convert_tree(tree: TreeStatus) -> v1::TreeStatus {

@@ -166,8 +166,11 @@ async fn unary_failure_is_aborted_and_carries_its_culprits() {
     let mut server = Server::start().await;
     let mut client = CoordinatorClient::new(server.create_channel());
     let session = tokio::spawn(async move { client.sign(build_request(vec![1])).await });
-    let culprit =
-        call::Culprit { path: vec!["pair".into(), "bob".into()], reason: "timeout".into() };
+    let culprit = call::Culprit {
+        path: vec!["pair".into(), "bob".into()],
+        reason: "timeout".into(),
+        sealed_report: None,
+    };
     let error =
         CallError { culprits: vec![culprit], ..CallError::new(call::ErrorCode::Failed, "late") };
     (server.receive_request().await.respond)(Err(error));

@@ -95,7 +95,7 @@ impl NodeDirectory {
         read_public_key(&self.get_key_file(protection))
     }
 
-    /// Generates the coordinator's audit key. Fails if it exists.
+    /// Generates a coordinator's or an auditor's audit key. Fails if it exists.
     pub fn generate_audit_key(&self) -> Result<()> {
         // Any 32 bytes are an X25519 secret key.
         let mut key = SecretBytes::default();
@@ -104,7 +104,7 @@ impl NodeDirectory {
         Ok(files::create_secret_file(&self.join(file_names::AUDIT_KEY), text.as_bytes())?)
     }
 
-    /// Returns the public half of the coordinator's audit key.
+    /// Returns the public half of the audit key.
     pub fn read_audit_public_key(&self) -> Result<HexBytes<32>> {
         read_audit_public_key(&self.join(file_names::AUDIT_KEY))
     }

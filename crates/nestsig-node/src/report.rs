@@ -20,6 +20,8 @@ use zeroize::Zeroizing;
 
 use crate::wire::{AttemptId, REPORT_BYTES, REPORT_SLOT_BYTES, Report};
 
+/// The reason given when a group sealed its finding to another auditor, or sent a garbled report.
+pub const UNDISCLOSED: &str = "undisclosed";
 const HPKE_INFO: &[u8] = b"nestsig/failure-report/v1";
 const ENCAPSULATED_KEY_BYTES: usize = 32;
 const MAX_NAME_BYTES: usize = 64;
@@ -198,8 +200,28 @@ pub fn open_report(
     attempt_id: &AttemptId,
     report: &Report,
 ) -> (Vec<String>, Option<Reason>) {
+    open_slots(audit_key, attempt_id, report.as_slice())
+}
+
+/// Returns what another auditor needs: the attempt ID, and the slots after the opened ones.
+pub fn export_sealed_slots(attempt_id: &AttemptId, slots: &[u8], opened_count: usize) -> Vec<u8> {
+    [attempt_id, slots.get(opened_count * REPORT_SLOT_BYTES..).unwrap_or_default()].concat()
+}
+
+/// Inverts [`export_sealed_slots`].
+pub fn parse_sealed_slots(bytes: &[u8]) -> Option<(&AttemptId, &[u8])> {
+    bytes.split_first_chunk().filter(|(_, slots)| slots.len().is_multiple_of(REPORT_SLOT_BYTES))
+}
+
+/// Like [`open_report`], for the remaining `slots` of a report. Without a reason, the path has one
+/// name per opened slot.
+pub fn open_slots(
+    audit_key: &AuditSecretKey,
+    attempt_id: &AttemptId,
+    slots: &[u8],
+) -> (Vec<String>, Option<Reason>) {
     let mut path = Vec::new();
-    let reason = report
+    let reason = slots
         .chunks_exact(REPORT_SLOT_BYTES)
         .map_while(|slot| open_slot(audit_key, attempt_id, slot))
         .find_map(|finding| {

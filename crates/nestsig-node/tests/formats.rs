@@ -168,8 +168,13 @@ fn witness_records_match_their_snapshots() {
 
 #[test]
 fn session_records_match_format_1() {
-    let culprits = vec![Culprit { path: vec!["g".into(), "s".into()], reason: "timeout".into() }];
-    let culprits_hex = "00000001 00000002 00000001 67 00000001 73 00000007 74696d656f7574";
+    let culprits = vec![Culprit {
+        path: vec!["g".into(), "s".into()],
+        reason: "timeout".into(),
+        sealed_report: Some(vec![0x99; 2].into()),
+    }];
+    let culprits_hex =
+        "00000001 00000002 00000001 67 00000001 73 00000007 74696d656f7574 00000002 99*2";
     let partial = PartialOutcome {
         public_nonce: [0x44; 66],
         partial_signature: [0x55; 32],

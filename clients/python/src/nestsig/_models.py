@@ -59,6 +59,8 @@ class Culprit:
 
     path: tuple[str, ...]
     reason: str
+    sealed_report: bytes | None = None
+    """With the reason "undisclosed": the input of `nestsig audit open`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,7 +105,7 @@ def parse_nonce_status(status: Message) -> NonceStatus:
 
 
 def parse_culprit(culprit: Message) -> Culprit:
-    return Culprit(tuple(culprit.path), culprit.reason)
+    return Culprit(tuple(culprit.path), culprit.reason, culprit.sealed_report or None)
 
 
 def parse_child_status(child: Message) -> ChildStatus:

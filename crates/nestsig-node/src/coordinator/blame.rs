@@ -6,11 +6,8 @@ use super::Coordinator;
 use super::call::Culprit;
 use crate::fanout::Fault;
 use crate::machine::{Action, start_batch_jobs};
-use crate::report::{AuditSecretKey, Reason, open_report};
+use crate::report::{AuditSecretKey, Reason, UNDISCLOSED, export_sealed_slots, open_report};
 use crate::wire::AttemptId;
-
-/// The reason given when a group sealed its finding to another auditor, or sent a garbled report.
-const UNDISCLOSED: &str = "undisclosed";
 
 /// How well a fault explains a session's failure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,8 +96,11 @@ fn open_fault(
         Some(report) => open_report(audit_key, attempt_id, report),
         None => (Vec::new(), fault.finding.reason),
     };
+    let sealed_report = (fault.report.as_ref().filter(|_| reason.is_none()))
+        .map(|report| export_sealed_slots(attempt_id, report.as_slice(), lower_path.len()).into());
     (reason != Some(Reason::DeadlineTooShort)).then(|| Culprit {
         path: std::iter::once(child.to_string()).chain(lower_path).collect(),
         reason: reason.map_or(UNDISCLOSED, Reason::as_str).into(),
+        sealed_report,
     })
 }

@@ -134,6 +134,8 @@ pub struct Culprit {
     pub path: Vec<String>,
     /// The reason's name in the API, such as `timeout`.
     pub reason: String,
+    /// With the reason `undisclosed`: the rest of the report, for the last node's own auditor.
+    pub sealed_report: Option<Bytes>,
 }
 
 /// The class of a call's error.
@@ -200,7 +202,7 @@ impl CallError {
                        pair of nonces";
         let reason = "invalid_counterparty_partial_signature".into();
         Self {
-            culprits: vec![Culprit { path: Vec::new(), reason }],
+            culprits: vec![Culprit { path: Vec::new(), reason, sealed_report: None }],
             ..Self::new(ErrorCode::InvalidRequest, message)
         }
     }

@@ -6,11 +6,14 @@ use bytes::{BufMut, Bytes, BytesMut};
 use nestsig_musig::{Contribution, PublicNonce};
 
 use super::call::{Culprit, Reservation};
-use crate::wire::{AttemptId, DecodeError, KeyBytes, NonceId, Reader, Record, put_bytes};
+use crate::wire::{
+    AttemptId, DecodeError, KeyBytes, NonceId, REPORT_BYTES, Reader, Record, put_bytes,
+};
 
 const FORMAT_VERSION: u8 = 1;
 /// Above the longest name, ID and reason.
 const MAX_TEXT_BYTES: usize = 255;
+const MAX_SEALED_REPORT_BYTES: usize = size_of::<AttemptId>() + REPORT_BYTES;
 
 /// A record type with its own key space.
 pub trait StoredRecord: Record + Send + 'static {
@@ -229,12 +232,15 @@ impl Record for Culprit {
     fn encode(&self, buffer: &mut BytesMut) {
         put_list(buffer, &self.path, |name, buffer| put_bytes(buffer, name.as_bytes()));
         put_bytes(buffer, self.reason.as_bytes());
+        put_bytes(buffer, self.sealed_report.as_deref().unwrap_or_default());
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(Self {
             path: reader.read_list(|reader| read_text(reader, "node name"))?,
             reason: read_text(reader, "reason")?,
+            sealed_report: Some(reader.read_bytes("sealed report", MAX_SEALED_REPORT_BYTES)?)
+                .filter(|bytes| !bytes.is_empty()),
         })
     }
 }

@@ -95,6 +95,7 @@ impl Coordinator {
         let culprit = self.starvation.get_diagnosis(child_id).cloned().unwrap_or_else(|| Culprit {
             path: vec![self.fanout.get_child_name(child_id).to_string()],
             reason: Reason::Timeout.as_str().into(),
+            sealed_report: None,
         });
         let deadline = request.context.round_deadline;
         if (deadline - now) * 4 < deadline - request.opened_at {

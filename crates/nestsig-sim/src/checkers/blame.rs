@@ -29,7 +29,7 @@ impl Simulation {
             !error.culprits.is_empty(),
             "promise 4: call {index} failed without a culprit: {error}"
         );
-        for Culprit { path, reason } in &error.culprits {
+        for Culprit { path, reason, .. } in &error.culprits {
             assert!(
                 self.cluster.paths[tree].values().any(|known| known == path),
                 "promise 4: call {index} blames {path:?}, which is not a path of tree {tree}"
@@ -73,10 +73,14 @@ impl Simulation {
                 self.check_success(index..index + 1);
                 continue;
             };
-            let expected = [Culprit { path: path.clone(), reason: reason.into() }];
+            let expected = [(path, reason)];
             let is_expected = match &entry.result {
                 Some(Ok(_)) => may_succeed,
-                Some(Err(error)) => error.code == ErrorCode::Failed && error.culprits == expected,
+                Some(Err(error)) => {
+                    let actual =
+                        error.culprits.iter().map(|culprit| (&culprit.path, &*culprit.reason));
+                    error.code == ErrorCode::Failed && actual.eq(expected)
+                }
                 None => false,
             };
             assert!(

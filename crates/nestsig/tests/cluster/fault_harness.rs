@@ -141,8 +141,11 @@ fn replace_answer(call: &Call, error_code: &str) -> Call {
 }
 
 fn build_failure(call: &Call, path: &str) -> Call {
-    let culprit =
-        Culprit { path: path.split('/').map(String::from).collect(), reason: "timeout".into() };
+    let culprit = Culprit {
+        path: path.split('/').map(String::from).collect(),
+        reason: "timeout".into(),
+        sealed_report: None,
+    };
     Call { culprits: vec![culprit], ..replace_answer(call, "failed") }
 }
 

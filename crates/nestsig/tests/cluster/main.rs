@@ -6,10 +6,12 @@ mod approver;
 mod captured_traffic;
 mod ceremony;
 mod client_commands;
+mod completions;
 mod conformance;
 mod counterparty;
 mod deployment_guide;
 mod dev_up;
+mod enrollment;
 mod store_backup;
 
 #[cfg(feature = "fault-injection")]

@@ -65,8 +65,11 @@ pub async fn sign_expecting_culprit(
 ) -> (SignRequest, Error) {
     let request = SignRequest { timeout_ms: Some(5000), ..build_request(tree) };
     let error = client.sign(request.clone()).await.unwrap_err();
-    let culprit =
-        Culprit { path: path.split('/').map(String::from).collect(), reason: reason.into() };
+    let culprit = Culprit {
+        path: path.split('/').map(String::from).collect(),
+        reason: reason.into(),
+        sealed_report: None,
+    };
     assert_eq!((error.code(), &error.culprits), (ErrorCode::Failed, &vec![culprit]), "{error}");
     (request, error)
 }

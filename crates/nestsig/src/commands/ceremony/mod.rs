@@ -1,5 +1,6 @@
 //! The commands of the key ceremony. `docs/deployment.md` shows them in order.
 
+mod audit;
 mod backup;
 mod ca;
 mod certificate;
@@ -26,6 +27,9 @@ pub(crate) enum Command {
     Tree(tree::Command),
     /// Review an invitation to a tree, and accept it for a signer or group.
     Enroll(enroll::Arguments),
+    /// Create a key for a subtree's own auditor, or open a failure report with it.
+    #[command(subcommand)]
+    Audit(audit::Command),
     /// Back up a signer, restore it, or provision a replica.
     #[command(subcommand)]
     Backup(backup::Command),
@@ -38,6 +42,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         Command::Certificate(command) => certificate::run(command),
         Command::Tree(command) => tree::run(command),
         Command::Enroll(arguments) => enroll::run(arguments),
+        Command::Audit(command) => audit::run(command),
         Command::Backup(command) => backup::run(command),
     }
 }

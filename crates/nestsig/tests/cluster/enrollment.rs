@@ -1,0 +1,108 @@
+//! What an enrollment decides on a running cluster: the parent and the auditor.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use nestsig_client::{Client, SignRequest};
+use nestsig_harness::{Cluster, Signal, wait_until};
+use nestsig_proto::v1::{Culprit, ErrorCode};
+
+use crate::support::{SMALL_TOPOLOGY, build_request, start_cluster, wait_until_signing};
+use crate::workspace::Workspace;
+
+fn get_directory(cluster: &Cluster, name: &str) -> PathBuf {
+    cluster.get_process(name, 0).unwrap().data_dir.clone()
+}
+
+fn replace_text(path: &Path, old_text: &str, new_text: &str) {
+    let text = fs::read_to_string(path).unwrap();
+    assert!(text.contains(old_text), "expected {old_text:?} in {text}");
+    fs::write(path, text.replacen(old_text, new_text, 1)).unwrap();
+}
+
+async fn reload_process(cluster: &Cluster, name: &str) {
+    cluster.send_signal(name, 0, Signal::SIGHUP).unwrap();
+    let has_reloaded =
+        async || cluster.read_log(name, 0).unwrap().contains("configuration reloaded");
+    wait_until("the process has reloaded", has_reloaded).await.unwrap();
+}
+
+async fn get_only_culprit(client: &Client, request: &SignRequest) -> Culprit {
+    let mut error = client.sign(request.clone()).await.unwrap_err();
+    assert_eq!((error.code(), error.culprits.len()), (ErrorCode::Failed, 1), "{error}");
+    error.culprits.remove(0)
+}
+
+#[tokio::test]
+async fn group_cannot_sign_for_another_tree_of_its_children() {
+    let topology = r#"
+        signers = ["alice", "bob", "carol"]
+        groups = { pair = ["bob", "carol"] }
+        trees = { main = ["alice", "pair"], other = ["bob", "carol"] }
+    "#;
+    let cluster = start_cluster(topology, &[]).await;
+    wait_until_signing(&cluster.connect_client().await.unwrap(), "other").await;
+
+    // The coordinator process takes the group's identity, which both signers accept as a parent.
+    let [coordinator, group] = ["coordinator", "pair"].map(|name| get_directory(&cluster, name));
+    let script = format!(
+        "nestsig certificate request --dir {group:?}
+        nestsig ca issue --dir {:?} --name pair --host 127.0.0.1 --request {group:?}/tls.csr --output tls.crt
+        cp tls.crt {group:?}/tls.key {coordinator:?}",
+        cluster.directory().join("ca")
+    );
+    Workspace::new().run_script(".", &script).unwrap();
+    replace_text(&coordinator.join("config.toml"), r#"name = "coordinator""#, r#"name = "pair""#);
+    cluster.restart_process("coordinator", 0).await.unwrap();
+
+    let client = cluster.connect_client().await.unwrap();
+    assert_eq!(get_only_culprit(&client, &build_request("other")).await.reason, "refused");
+}
+
+#[tokio::test]
+async fn only_the_own_auditor_learns_the_path_inside_a_group() {
+    let (cluster, workspace) = (start_cluster(SMALL_TOPOLOGY, &[]).await, Workspace::new());
+    let [coordinator, pair, bob, carol] =
+        ["coordinator", "pair", "bob", "carol"].map(|name| get_directory(&cluster, name));
+    let enrollment =
+        nestsig_config::read_enrollments(&pair.join("enrollments.jsonl")).unwrap().remove(0);
+    let invitation = nestsig_ceremony::Invitation::new(
+        enrollment.tree,
+        &enrollment.parent.unwrap(),
+        enrollment.audit_public_key,
+        enrollment.key_path.concat(),
+    );
+    let invitation_text = nestsig_config::files::encode_toml(&invitation).unwrap();
+    fs::write(workspace.join("main.toml"), invitation_text).unwrap();
+    let tree_key = hex::encode(invitation.compute_tree_key().unwrap().key().to_bytes());
+    let script = format!(
+        "nestsig audit create --dir auditor > auditor.hex
+        enroll='nestsig enroll --tree-key {tree_key} --invitation'
+        $enroll main.toml --dir {pair:?} --audit-key $(cat auditor.hex) --output pair.toml
+        $enroll pair.toml --dir {bob:?}
+        $enroll pair.toml --dir {carol:?}"
+    );
+    workspace.run_script(".", &script).unwrap();
+    replace_text(&carol.join("config.toml"), r#""allow-all""#, "'rules'\nfrozen = true");
+    for name in ["pair", "bob", "carol"] {
+        reload_process(&cluster, name).await;
+    }
+
+    let (client, request) = (cluster.connect_client().await.unwrap(), build_request("main"));
+    let culprit = get_only_culprit(&client, &request).await;
+    assert_eq!(culprit.to_string(), "pair: undisclosed");
+    assert_eq!(get_only_culprit(&client, &request).await, culprit, "the report is recorded");
+
+    let open =
+        format!("nestsig audit open --report {} --dir", hex::encode(culprit.sealed_report()));
+    let opened = workspace.run_script(".", &format!("{open} auditor")).unwrap();
+    assert_eq!(opened.trim(), r#"{"path":["carol"],"reason":"refused"}"#);
+    for (command, expected) in [
+        (format!("{open} {coordinator:?}"), "sealed to another key"),
+        ("nestsig audit open --dir auditor --report 00".into(), "got 1 bytes"),
+        ("nestsig audit create --dir auditor".into(), "audit.key: File exists"),
+    ] {
+        let actual = workspace.run_script(".", &format!("! {command} 2>&1")).unwrap();
+        assert!(actual.contains(expected), "{actual}");
+    }
+}
