@@ -191,11 +191,13 @@ impl<T: DeserializeOwned> FromRequest<Api> for Input<T> {
 
     async fn from_request(request: axum::extract::Request, api: &Api) -> Result<Self, HttpError> {
         let (mut parts, body) = request.into_parts();
+        let peer = parts.extensions.remove();
+        // Every node has a valid certificate, but only a client may make the server buffer a body.
+        api.find_client(peer.as_ref())?;
         let path_parameter = Option::<Path<String>>::from_request_parts(&mut parts, api)
             .await
             .map_err(|rejection| create_invalid_request_error(rejection.body_text()))?
             .map_or_else(String::new, |path| path.0);
-        let peer = parts.extensions.remove();
         let (method, uri) = (parts.method.clone(), parts.uri.clone());
         let body = read_body(axum::extract::Request::from_parts(parts, body)).await?;
         let parameters = if method == Method::PUT || method == Method::POST {

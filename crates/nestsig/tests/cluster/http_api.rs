@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use nestsig_harness::Cluster;
+use nestsig_tls::{CredentialFiles, Credentials};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -15,6 +16,15 @@ const GENERATOR: &str = "0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f28
 /// Sends `target`, such as `GET /v1/status`, without ALPN and without `Content-Type`.
 pub async fn send_request(cluster: &Cluster, target: &str, body: impl ToString) -> (u16, Value) {
     let credentials = cluster.file().client_tls.load_credentials().unwrap();
+    send_request_as(&credentials, cluster, target, body).await
+}
+
+async fn send_request_as(
+    credentials: &Credentials,
+    cluster: &Cluster,
+    target: &str,
+    body: impl ToString,
+) -> (u16, Value) {
     let mut config = Arc::unwrap_or_clone(credentials.get_client_config());
     config.alpn_protocols.clear();
     let address = cluster.file().coordinators[0].http_url.trim_start_matches("https://");
@@ -164,5 +174,18 @@ async fn bad_input_is_rejected_by_name_and_records_nothing() {
         ("GET /v1/sessions/a?timeout_ms=30000", "", (404, "not_found"), ""),
     ] {
         assert_error(send_request(&cluster, target, body).await, expected, expected_text);
+    }
+}
+
+#[tokio::test]
+async fn signer_certificate_is_rejected_before_the_body_is_parsed() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let directory = &cluster.get_process("alice", 0).unwrap().data_dir;
+    let [ca, certificate, key] = ["ca.crt", "tls.crt", "tls.key"].map(|name| directory.join(name));
+    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key }).unwrap();
+    for body in ["{", r#"{"nonces": []}"#] {
+        let response =
+            send_request_as(&credentials, &cluster, "POST /v1/nonce-batches/query", body).await;
+        assert_error(response, (403, "unauthorized"), "`alice`");
     }
 }
