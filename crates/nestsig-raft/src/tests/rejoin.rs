@@ -66,6 +66,27 @@ async fn empty_disk_loses_no_record() {
     check_stale_majority_waits(true).await;
 }
 
+/// Applied entries are not synced, and the commit index is not saved. A read is still current,
+/// because it waits for the first entry of the new term.
+#[tokio::test]
+async fn first_read_after_power_loss_on_all_members_is_current() {
+    let cluster = Cluster::create_running(3).await;
+    cluster.crash_all().await;
+    let old_images = [0, 1, 2].map(|member_id| (member_id, cluster.read_disk(member_id)));
+    cluster.start_all().await;
+    cluster.insert_records(0, 0..10).await;
+    cluster.crash_all().await;
+    for (member_id, mut image) in old_images {
+        let current_image = cluster.read_disk(member_id).into_iter();
+        image.retain(|path, _| !path.starts_with("raft-log"));
+        image.extend(current_image.filter(|(path, _)| path.starts_with("raft-log")));
+        cluster.write_disk(member_id, &image);
+    }
+    cluster.start_all().await;
+    cluster.check_records(0..10).await;
+    cluster.crash_all().await;
+}
+
 #[tokio::test]
 async fn old_disk_loses_records_without_the_guard() {
     let mut cluster = Cluster::create_running(3).await;

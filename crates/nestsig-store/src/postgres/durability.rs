@@ -6,7 +6,8 @@ use super::ConnectError;
 
 pub(super) const SELECT_SETTINGS: &str = "
     SELECT current_setting('fsync'), current_setting('synchronous_commit'),
-           current_setting('synchronous_standby_names') <> '', relpersistence = 'p'
+           current_setting('synchronous_standby_names') <> '', relpersistence = 'p',
+        current_setting('full_page_writes')::boolean
     FROM pg_class WHERE oid = 'nestsig_records'::regclass";
 
 /// The servers that have synced a commit when it is acknowledged.
@@ -25,6 +26,10 @@ pub(super) fn check_settings(row: &Row) -> Result<CommitScope, ConnectError> {
     let (has_standbys, is_table_logged): (bool, bool) = (row.try_get(2)?, row.try_get(3)?);
     if fsync != "on" {
         return create_error("fsync", fsync, "on");
+    }
+    // Without it, a page that a power loss tears can corrupt records that were synced long before.
+    if !row.try_get::<_, bool>(4)? {
+        return create_error("full_page_writes", "off", "on");
     }
     if !is_table_logged {
         return create_error("table nestsig_records", "UNLOGGED", "LOGGED");

@@ -98,7 +98,7 @@ async fn refuses_settings_that_acknowledge_unsynced_commits() {
 async fn fails_while_a_reload_has_disabled_syncs() {
     let server = PostgresServer::start_primary().await;
     let store = connect_minimal_store(server.get_config()).await;
-    for (index, name) in [(0, "fsync"), (1, "synchronous_commit")] {
+    for (index, name) in [(0, "fsync"), (1, "synchronous_commit"), (2, "full_page_writes")] {
         change_setting(&server, name, "off").await;
         let error = store.insert_if_absent(vec![generate_entry(index)]).await.unwrap_err();
         assert!(error.to_string().contains(&format!("{name} is off")), "{error}");
