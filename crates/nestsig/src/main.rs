@@ -8,6 +8,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// glibc's allocator reads cold neighboring chunks to merge them; see `journal/cpu-per-session.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A tree of cosigners that produces one BIP-340 signature.
 #[derive(Parser)]
 #[command(name = "nestsig", version)]
