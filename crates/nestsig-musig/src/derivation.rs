@@ -102,21 +102,20 @@ struct Derivation<'a> {
     key: SessionKey,
     /// `None` if `key` came from the cache and is complete.
     request: Option<(&'a GroupKey, &'a KeySelector)>,
-    cache_key: CacheKey,
 }
 
 /// Derives the key of each `(top node, selector)`, or reads it from the process-wide cache.
 pub fn derive_keys(requests: &[(&GroupKey, &KeySelector)]) -> Vec<Result<SessionKey>> {
-    let mut derivations: Vec<_> = requests
-        .iter()
-        .map(|&(group_key, selector)| {
+    let cache_keys: Vec<_> =
+        requests.iter().map(|(group_key, selector)| CacheKey::new(group_key, selector)).collect();
+    let mut derivations: Vec<_> = std::iter::zip(requests, key_cache::get_keys(&cache_keys))
+        .map(|(&(group_key, selector), cached_key)| {
             selector.validate()?;
-            let cache_key = CacheKey::new(group_key, selector);
-            if let Some(key) = key_cache::get_key(&cache_key) {
-                return Ok(Derivation { key, request: None, cache_key });
+            if let Some(key) = cached_key {
+                return Ok(Derivation { key, request: None });
             }
             let key = SessionKey { output: TweakedKey::new(group_key.key()), outer_level: None };
-            Ok(Derivation { key, request: Some((group_key, selector)), cache_key })
+            Ok(Derivation { key, request: Some((group_key, selector)) })
         })
         .collect();
 
@@ -138,11 +137,12 @@ pub fn derive_keys(requests: &[(&GroupKey, &KeySelector)]) -> Vec<Result<Session
         Some(Tweak::from_taproot(key, &selector.taproot?))
     });
 
-    for derivation in derivations.iter().flatten() {
-        if derivation.request.is_some() {
-            key_cache::insert_key(derivation.cache_key, derivation.key.clone());
-        }
-    }
+    key_cache::insert_keys(std::iter::zip(cache_keys, &derivations).filter_map(
+        |(cache_key, derivation)| {
+            let Derivation { key, request } = derivation.as_ref().ok()?;
+            request.map(|_| (cache_key, key.clone()))
+        },
+    ));
     derivations.into_iter().map(|derivation| Ok(derivation?.key)).collect()
 }
 

@@ -1,37 +1,21 @@
 //! A bounded, process-wide cache of derived keys, shared by all nodes that a process hosts.
+//!
+//! A lookup misses the processor's caches twice, in the index and in the entry. Lookups are
+//! therefore batched, one step at a time, so that the misses of different keys overlap.
 
-use std::sync::LazyLock;
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::sync::{LazyLock, PoisonError, RwLock};
 
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{DefaultHashBuilder, OptionsBuilder, UnitWeighter};
+use foldhash::quality::RandomState;
 
 use crate::{GroupKey, KeySelector, SessionKey, Taproot, hash};
 
 /// The most derived keys that a process caches. An evicted key is derived again on its next use.
 pub const KEY_CACHE_CAPACITY: usize = 122_880;
 
-/// The default grows with the core count. Few shards use less memory; see
-/// `journal/protocol-arithmetic.md`.
-const SHARD_COUNT: usize = 4;
-
-static CACHE: LazyLock<Cache<CacheKey, SessionKey>> = LazyLock::new(create_cache);
-
-fn create_cache<Value: Clone>() -> Cache<CacheKey, Value> {
-    let options = OptionsBuilder::new()
-        .shards(SHARD_COUNT)
-        .weight_capacity(KEY_CACHE_CAPACITY as u64)
-        .build()
-        .expect("weight_capacity is set");
-    let cache = Cache::with_options(
-        options,
-        UnitWeighter,
-        DefaultHashBuilder::default(),
-        DefaultLifecycle::default(),
-    );
-    // Untouched pages take no memory, whereas growth by doubling leaves freed blocks in the heap.
-    cache.reserve(KEY_CACHE_CAPACITY);
-    cache
-}
+static CACHE: LazyLock<RwLock<KeyCache<SessionKey, KEY_CACHE_CAPACITY>>> =
+    LazyLock::new(RwLock::default);
 
 /// Identifies a derivation. It is collision resistant because a parent chooses the selector.
 #[derive(Clone, Copy, Eq, Hash, PartialEq)]
@@ -63,25 +47,97 @@ impl CacheKey {
     }
 }
 
-pub(crate) fn get_key(cache_key: &CacheKey) -> Option<SessionKey> {
-    CACHE.get(cache_key)
+/// A ring buffer of entries, which evicts the oldest.
+struct KeyCache<V, const CAPACITY: usize> {
+    /// The index in `entries` for each fingerprint. Of two keys with one fingerprint, only the
+    /// later one is found.
+    indexes: HashMap<u64, u32, RandomState>,
+    entries: Vec<(CacheKey, V)>,
+    next_index: usize,
 }
 
-pub(crate) fn insert_key(cache_key: CacheKey, key: SessionKey) {
-    CACHE.insert(cache_key, key);
+impl<V, const CAPACITY: usize> Default for KeyCache<V, CAPACITY> {
+    fn default() -> Self {
+        // Untouched pages take no memory, whereas growth by doubling leaves freed blocks in the heap.
+        Self { indexes: HashMap::default(), entries: Vec::with_capacity(CAPACITY), next_index: 0 }
+    }
+}
+
+impl<V: Clone, const CAPACITY: usize> KeyCache<V, CAPACITY> {
+    fn compute_fingerprint(&self, cache_key: &CacheKey) -> u64 {
+        self.indexes.hasher().hash_one(cache_key)
+    }
+
+    fn get_values(&self, cache_keys: &[CacheKey]) -> Vec<Option<V>> {
+        let fingerprints: Vec<_> =
+            cache_keys.iter().map(|key| self.compute_fingerprint(key)).collect();
+        let mut entries: Vec<_> = fingerprints
+            .iter()
+            .map(|fingerprint| Some(&self.entries[*self.indexes.get(fingerprint)? as usize]))
+            .collect();
+        for (entry, cache_key) in entries.iter_mut().zip(cache_keys) {
+            entry.take_if(|(stored_key, _)| stored_key != cache_key);
+        }
+        entries.into_iter().map(|entry| entry.map(|(_, value)| value.clone())).collect()
+    }
+
+    fn insert_value(&mut self, cache_key: CacheKey, value: V) {
+        let index = self.next_index;
+        self.next_index = (index + 1) % CAPACITY;
+        if let Some(entry) = self.entries.get_mut(index) {
+            let (evicted_key, _) = std::mem::replace(entry, (cache_key, value));
+            let fingerprint = self.compute_fingerprint(&evicted_key);
+            if self.indexes.get(&fingerprint) == Some(&(index as u32)) {
+                self.indexes.remove(&fingerprint);
+            }
+        } else {
+            self.entries.push((cache_key, value));
+        }
+        self.indexes.insert(self.compute_fingerprint(&cache_key), index as u32);
+    }
+}
+
+pub(crate) fn get_keys(cache_keys: &[CacheKey]) -> Vec<Option<SessionKey>> {
+    CACHE.read().unwrap_or_else(PoisonError::into_inner).get_values(cache_keys)
+}
+
+pub(crate) fn insert_keys(entries: impl Iterator<Item = (CacheKey, SessionKey)>) {
+    let mut cache = CACHE.write().unwrap_or_else(PoisonError::into_inner);
+    entries.for_each(|(cache_key, key)| cache.insert_value(cache_key, key));
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn create_key(channel: u32) -> CacheKey {
+        CacheKey { digest: [0; 32], channel }
+    }
+
     #[test]
-    fn cache_retains_120_000_channels() {
-        let cache = create_cache();
-        let cache_keys = (0..120_000).map(|channel| CacheKey { digest: [1; 32], channel });
-        cache_keys.clone().for_each(|cache_key| cache.insert(cache_key, ()));
-        let miss_count = cache_keys.filter(|cache_key| cache.get(cache_key).is_none()).count();
-        // The hash is randomized, so in rare runs one shard gets a few keys more than it holds.
-        assert!(miss_count < 500, "{miss_count} keys were evicted");
+    fn eviction_keeps_a_later_entry_of_the_same_key() {
+        let mut cache = KeyCache::<u32, 3>::default();
+        for channel in [0, 1, 2, 1, 3] {
+            cache.insert_value(create_key(channel), channel);
+        }
+        let values = cache.get_values(&[0, 1, 2, 3].map(create_key));
+        assert_eq!(values, [None, Some(1), Some(2), Some(3)]);
+        assert_eq!((cache.indexes.len(), cache.entries.len()), (3, 3));
+    }
+
+    #[test]
+    fn cache_holds_120_000_channels_without_eviction() {
+        let mut cache = KeyCache::<(), KEY_CACHE_CAPACITY>::default();
+        let cache_keys: Vec<_> = (0..120_000).map(create_key).collect();
+        cache_keys.iter().for_each(|cache_key| cache.insert_value(*cache_key, ()));
+        assert_eq!(cache.get_values(&cache_keys).iter().flatten().count(), 120_000);
+    }
+
+    #[test]
+    fn fingerprint_collision_is_a_miss() {
+        let mut cache = KeyCache::<u32, 3>::default();
+        cache.insert_value(create_key(0), 0);
+        cache.indexes.insert(cache.compute_fingerprint(&create_key(1)), 0);
+        assert_eq!(cache.get_values(&[0, 1].map(create_key)), [Some(0), None]);
     }
 }
