@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
-
+use super::pooled::NonceTable;
 use super::quota::Account;
 use crate::outbox::Outbox;
 use crate::wire::{ChildRecord, Epoch, NonceId, NoticeKind};
@@ -46,8 +45,7 @@ pub(super) struct Link<T> {
     pub must_flush: bool,
     pub request_count: usize,
     pub refills: Refills,
-    /// The keys are this node's pseudorandom IDs, so a parent cannot cause hash collisions.
-    pub pooled: FxHashMap<NonceId, PooledNonce<T>>,
+    pub pooled: NonceTable<PooledNonce<T>>,
     /// The strongest notice since the latest pooled nonce.
     notice_kind: Option<NoticeKind>,
     expiry_check_at: Option<Instant>,
@@ -65,7 +63,7 @@ impl<T> Link<T> {
             must_flush: false,
             request_count: 0,
             refills: Refills::default(),
-            pooled: FxHashMap::default(),
+            pooled: NonceTable::new(),
             notice_kind: Some(NoticeKind::Lost),
             expiry_check_at: None,
             expiry_notice_at: None,
@@ -99,8 +97,8 @@ impl<T> Link<T> {
             return expired;
         }
         if let Some(notice_at) = self.expiry_notice_at.take() {
-            let removed = self.pooled.extract_if(|_, nonce| nonce.issued_at < notice_at);
-            expired.extend(removed.map(|(_, nonce)| nonce.value));
+            let removed = self.pooled.extract_if(|nonce| nonce.issued_at < notice_at);
+            expired.extend(removed.map(|nonce| nonce.value));
         }
         let oldest = self.pooled.values().map(|nonce| nonce.issued_at).min();
         self.expiry_check_at = oldest.map(|issued_at| issued_at + POOLED_NONCE_LIFETIME);

@@ -9,6 +9,7 @@ mod eviction;
 mod failures;
 mod link;
 mod nonces;
+mod pooled;
 mod quota;
 mod request;
 mod reserved;
@@ -218,9 +219,9 @@ impl<T> Parents<T> {
     }
 
     fn remove_link(&mut self, link: LinkId) {
-        if let Some(link) = self.links.remove(&link) {
+        if let Some(mut link) = self.links.remove(&link) {
             let account = link.get_account(false);
-            link.pooled.into_values().for_each(|nonce| self.release_nonce(account, nonce.value));
+            link.pooled.drain().for_each(|nonce| self.release_nonce(account, nonce.value));
         }
     }
 }

@@ -142,8 +142,9 @@ impl Signer {
         if self.witnesses.get_incarnation() != Some(incarnation) {
             nonces.clear();
         }
+        let mut nonces = nonces.into_iter();
         for ticket in tickets {
-            match (nonces.pop(), ticket) {
+            match (nonces.next(), ticket) {
                 (Some(GeneratedNonce { issued, public_nonce, digest }), ticket) => {
                     self.parents.issue_nonce(now, ticket, public_nonce, digest, issued);
                 }

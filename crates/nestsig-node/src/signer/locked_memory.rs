@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code, reason = "slots are carved out of one memory mapping")]
 
+use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 use std::ops::{Deref, DerefMut};
@@ -30,7 +31,8 @@ struct Mapping {
 /// The indexes that no [`Locked`] owns.
 struct FreeSlots {
     never_used: std::ops::Range<usize>,
-    returned: Vec<usize>,
+    /// Reused in order of return, which keeps consecutive nonces in adjacent slots.
+    returned: VecDeque<usize>,
 }
 
 /// A fixed number of slots for values of type `T`.
@@ -46,14 +48,15 @@ impl<T> LockedSlab<T> {
         let byte_count = slot_count.saturating_mul(size_of::<T>());
         let memory = map_locked_memory(byte_count)
             .map_err(|source| MemoryLockError { byte_count, source })?;
-        let free_slots = Mutex::new(FreeSlots { never_used: 0..slot_count, returned: Vec::new() });
+        let free_slots =
+            Mutex::new(FreeSlots { never_used: 0..slot_count, returned: VecDeque::new() });
         Ok(Self { mapping: Arc::new(Mapping { memory, free_slots }), slot_type: PhantomData })
     }
 
     /// Moves `value` into a slot, or drops it if none is free.
     pub fn insert(&self, value: T) -> Option<Locked<T>> {
         let mut free_slots = self.mapping.free_slots.lock().unwrap_or_else(PoisonError::into_inner);
-        let index = free_slots.returned.pop().or_else(|| free_slots.never_used.next())?;
+        let index = free_slots.returned.pop_front().or_else(|| free_slots.never_used.next())?;
         let locked = Locked::<T> { mapping: self.mapping.clone(), index, value_type: PhantomData };
         // SAFETY: the slot is in bounds and aligned, and nothing refers to it, since it was free.
         unsafe { locked.as_ptr().write(value) };
@@ -114,7 +117,7 @@ impl<T> Drop for Locked<T> {
                 .zeroize();
         }
         let mut free_slots = self.mapping.free_slots.lock().unwrap_or_else(PoisonError::into_inner);
-        free_slots.returned.push(self.index);
+        free_slots.returned.push_back(self.index);
     }
 }
 
