@@ -50,14 +50,19 @@ pub fn is_vector_backend_active() -> bool {
     false
 }
 
+/// Whether [`multiply_generator_secret`](crate::multiply_generator_secret) runs on AVX-512 IFMA.
+pub fn is_vector_nonce_generation_active() -> bool {
+    is_vector_backend_active() && VECTOR_NONCE_GENERATION.load(Ordering::Relaxed)
+}
+
 #[cfg(target_arch = "x86_64")]
-fn get_vector_backend() -> Option<VectorBackend> {
+pub(crate) fn get_vector_backend() -> Option<VectorBackend> {
     VectorBackend::detect().filter(|_| is_selected(Backend::Auto))
 }
 
 #[cfg(target_arch = "x86_64")]
 pub(crate) fn get_vector_backend_for_secrets() -> Option<VectorBackend> {
-    get_vector_backend().filter(|_| VECTOR_NONCE_GENERATION.load(Ordering::Relaxed))
+    get_vector_backend().filter(|_| is_vector_nonce_generation_active())
 }
 
 fn is_selected(backend: Backend) -> bool {

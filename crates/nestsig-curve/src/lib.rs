@@ -17,7 +17,10 @@ mod tables;
 mod vector;
 mod words;
 
-pub use backend::{Backend, is_vector_backend_active, set_backend, set_vector_nonce_generation};
+pub use backend::{
+    Backend, is_vector_backend_active, is_vector_nonce_generation_active, set_backend,
+    set_vector_nonce_generation,
+};
 pub use batch::{
     add_generator_multiples, add_point_multiples, compute_linear_combination,
     is_linear_combination_infinity, multiply_generator_secret, multiply_points, sum_point_lists,

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use nestsig_curve::is_vector_nonce_generation_active;
+
 use super::Signer;
 use super::locked_memory::run_and_zeroize_stack;
 use super::nonce::{GeneratedNonce, NonceSource, compute_public_nonces};
@@ -12,7 +14,9 @@ use crate::parents::{NonceTicket, Request};
 use crate::report::Reason;
 
 /// About 0.6 ms on libsecp256k1, which is how long a job can delay a signing request.
-const MAX_NONCES_PER_JOB: usize = 16;
+const NONCES_PER_JOB: usize = 16;
+/// Vector nonce generation takes less time than that for this many, and shares one inversion.
+const MAX_VECTOR_NONCES_PER_JOB: usize = 128;
 /// Non-urgent refills that do not fill a job are served at most this often, because a job and a
 /// batch of the vector back end each have a fixed cost.
 const PARTIAL_JOB_INTERVAL: Duration = Duration::from_millis(5);
@@ -57,12 +61,11 @@ impl Generation {
     }
 
     fn renew_refill_budget(&mut self, now: Instant, due_count: usize) {
-        let is_allowed = due_count >= MAX_NONCES_PER_JOB
+        let is_allowed = due_count >= NONCES_PER_JOB
             || self.partial_job_allowed_at.is_none_or(|time| time <= now);
         self.is_refill_postponed = due_count > 0 && !is_allowed;
         if due_count > 0 && is_allowed {
-            let remainder =
-                if due_count > MAX_NONCES_PER_JOB { due_count % MAX_NONCES_PER_JOB } else { 0 };
+            let remainder = if due_count > NONCES_PER_JOB { due_count % NONCES_PER_JOB } else { 0 };
             self.refill_budget = due_count - remainder;
             self.partial_job_allowed_at = Some(now + PARTIAL_JOB_INTERVAL);
         }
@@ -120,12 +123,17 @@ impl Signer {
         if *job_count <= *refill_budget / DUE_NONCES_PER_EXTRA_JOB {
             refill_count = refill_count.max(*refill_budget);
         }
+        let job_size = if is_vector_nonce_generation_active() {
+            MAX_VECTOR_NONCES_PER_JOB
+        } else {
+            NONCES_PER_JOB
+        };
         // Each kind gets half of a job, so a batch of reservations cannot empty the pools.
-        let commit_count = commits.len().min(MAX_NONCES_PER_JOB / 2);
+        let commit_count = commits.len().min(job_size / 2);
         let mut tickets =
-            self.parents.take_refill_tickets(refill_count.min(MAX_NONCES_PER_JOB - commit_count));
+            self.parents.take_refill_tickets(refill_count.min(job_size - commit_count));
         *refill_budget = refill_budget.saturating_sub(tickets.len());
-        let commit_count = commits.len().min(MAX_NONCES_PER_JOB - tickets.len());
+        let commit_count = commits.len().min(job_size - tickets.len());
         tickets.extend(commits.drain(..commit_count).map(NonceTicket::Commit));
         tickets
     }
