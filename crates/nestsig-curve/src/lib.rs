@@ -12,6 +12,7 @@ mod peer;
 mod point;
 mod portable;
 mod scalar;
+mod sha256;
 mod tables;
 #[cfg(target_arch = "x86_64")]
 mod vector;
@@ -29,4 +30,5 @@ pub use k256::Scalar;
 pub use library::ffi::{derive_public_key, verify_bip340, verify_bip340_with_point};
 pub use peer::measure_peer;
 pub use point::{Point, PointError};
-pub use scalar::{parse_scalar, reduce_scalar, serialize_scalar};
+pub use scalar::{parse_scalar, reduce_public_scalar, reduce_scalar, serialize_scalar};
+pub use sha256::BatchHasher;

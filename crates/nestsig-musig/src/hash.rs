@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use nestsig_curve::{Scalar, reduce_scalar};
+use nestsig_curve::{BatchHasher, Scalar, reduce_public_scalar, reduce_scalar};
 use sha2::{Digest, Sha256};
 
 pub(crate) static CHALLENGE: Tag = Tag::new("BIP0340/challenge");
@@ -25,23 +25,45 @@ pub(crate) static KEY_CACHE: Tag = Tag::new("nestsig/key-cache");
 pub(crate) struct Tag {
     name: &'static str,
     midstate: OnceLock<Sha256>,
+    batch_hasher: OnceLock<BatchHasher>,
 }
 
 impl Tag {
     const fn new(name: &'static str) -> Self {
-        Self { name, midstate: OnceLock::new() }
+        Self { name, midstate: OnceLock::new(), batch_hasher: OnceLock::new() }
     }
 
     /// Starts a hash in this domain with `data` as its first input.
     #[inline]
     pub(crate) fn chain(&self, data: impl AsRef<[u8]>) -> TaggedHash {
-        let midstate = self.midstate.get_or_init(|| {
-            let tag_hash = Sha256::digest(self.name);
-            Sha256::new().chain_update(tag_hash).chain_update(tag_hash)
-        });
+        let midstate = self.midstate.get_or_init(|| Sha256::new_with_prefix(self.compute_prefix()));
         let mut hash = TaggedHash(midstate.clone());
         hash.chain(data);
         hash
+    }
+
+    /// Hashes what `append_input` appends for each item. The inputs must be public.
+    pub(crate) fn hash_items<Item>(
+        &self,
+        items: &[Item],
+        append_input: impl Fn(&Item, &mut Vec<u8>),
+    ) -> Vec<[u8; 32]> {
+        let hasher = self.batch_hasher.get_or_init(|| BatchHasher::new(&self.compute_prefix()));
+        hasher.hash_items(items, append_input)
+    }
+
+    /// [`hash_items`](Self::hash_items), reduced modulo the group order.
+    pub(crate) fn hash_to_scalars<Item>(
+        &self,
+        items: &[Item],
+        append_input: impl Fn(&Item, &mut Vec<u8>),
+    ) -> Vec<Scalar> {
+        self.hash_items(items, append_input).iter().map(reduce_public_scalar).collect()
+    }
+
+    fn compute_prefix(&self) -> [u8; 64] {
+        let tag_hash = Sha256::digest(self.name);
+        tag_hash.concat(tag_hash).into()
     }
 }
 

@@ -3,7 +3,7 @@
 use nestsig_curve::Scalar;
 
 use crate::key_aggregation::sort_distinct_keys;
-use crate::nonce_aggregation::{LEVEL_NONCE_SIZE, compute_group_digest};
+use crate::nonce_aggregation::{LEVEL_NONCE_SIZE, NonceLevel};
 use crate::{Error, GroupKey, InternalNonce, PublicKey, Result, SessionKey, get_level_size};
 
 /// The most aggregating nodes above a signer, including the top node.
@@ -112,48 +112,99 @@ impl KeyPath {
         }
     }
 
-    /// Checks that `nonce_path` commits to `own_digest`, and returns the summed nonce and child
-    /// digests of its top level. Calls `visit_group` with the nonce and key of every other level.
-    pub(crate) fn verify_digests<'a>(
-        &self,
+    /// Parses `nonce_path`, checks that its last level lists `own_digest`, and returns its top level.
+    /// Appends the other levels to `groups`, lowest first. The path commits to `own_digest` only if
+    /// each of them also passes [`PathGroup::check_digest`].
+    pub(crate) fn parse_nonce_path<'a>(
+        &'a self,
         nonce_path: &'a [u8],
         own_digest: &[u8; 32],
-        mut visit_group: impl FnMut(&InternalNonce, &PublicKey),
-    ) -> Result<(InternalNonce, &'a [u8])> {
+        groups: &mut Vec<PathGroup<'a>>,
+    ) -> Result<PathLevel<'a>> {
         let (expected, actual) = (self.nonce_path_size(), nonce_path.len());
         if expected != actual {
             return Err(Error::NoncePathSize { expected, actual });
         }
-        let mut remaining = nonce_path;
-        let mut digest = *own_digest;
-        for (level_index, level) in self.levels.iter().enumerate().skip(1).rev() {
+        self.check_listed_digest(self.depth() - 1, nonce_path, own_digest)?;
+        let mut upper_path = nonce_path;
+        for (level_index, Level { child_count, .. }) in self.levels.iter().enumerate().skip(1).rev()
+        {
             let bytes;
-            (remaining, bytes) =
-                remaining.split_at(remaining.len() - get_level_size(level.child_count));
-            let (sum, child_digests) = level.parse_bytes(level_index, bytes, &digest)?;
-            sum.check_finite().map_err(|_| Error::InvalidPathNonce { level: level_index })?;
-            digest = compute_group_digest(&sum, [child_digests]);
-            visit_group(&sum, &level.key);
+            (upper_path, bytes) =
+                upper_path.split_at(upper_path.len() - get_level_size(*child_count));
+            let Some(level) =
+                PathLevel::parse_bytes(bytes).filter(|level| level.sum.check_finite().is_ok())
+            else {
+                return Err(Error::InvalidPathNonce { level: level_index });
+            };
+            groups.push(PathGroup { level, level_index, key_path: self, upper_path });
         }
-        self.levels[0].parse_bytes(0, remaining, &digest)
+        PathLevel::parse_bytes(upper_path).ok_or(Error::InvalidPathNonce { level: 0 })
+    }
+
+    /// Checks that `nonce_path`, which ends with `level`, lists `digest` for the child on the path.
+    fn check_listed_digest(
+        &self,
+        level: usize,
+        nonce_path: &[u8],
+        digest: &[u8; 32],
+    ) -> Result<()> {
+        let Level { child_count, child_index: index, .. } = self.levels[level];
+        let listed_digest = nonce_path.as_rchunks().1.iter().nth_back(child_count - 1 - index);
+        if listed_digest == Some(digest) {
+            Ok(())
+        } else {
+            Err(Error::DigestMismatch { level, index })
+        }
     }
 }
 
-impl Level {
-    /// Splits one encoded level, and checks that the child on the path has `digest`.
-    fn parse_bytes<'a>(
-        &self,
-        level: usize,
-        bytes: &'a [u8],
-        digest: &[u8; 32],
-    ) -> Result<(InternalNonce, &'a [u8])> {
-        let (sum, child_digests) = bytes
-            .split_first_chunk::<LEVEL_NONCE_SIZE>()
-            .and_then(|(sum, digests)| Some((InternalNonce::from_uncompressed(sum).ok()?, digests)))
-            .ok_or(Error::InvalidPathNonce { level })?;
-        if child_digests.as_chunks().0.get(self.child_index) != Some(digest) {
-            return Err(Error::DigestMismatch { level, index: self.child_index });
-        }
-        Ok((sum, child_digests))
+/// One level of a nonce path.
+pub(crate) struct PathLevel<'a> {
+    pub(crate) sum: InternalNonce,
+    child_digests: &'a [[u8; 32]],
+}
+
+impl<'a> PathLevel<'a> {
+    #[inline]
+    fn parse_bytes(bytes: &'a [u8]) -> Option<Self> {
+        let (sum, digests) = bytes.split_first_chunk::<LEVEL_NONCE_SIZE>()?;
+        Some(Self {
+            sum: InternalNonce::from_uncompressed(sum).ok()?,
+            child_digests: digests.as_chunks().0,
+        })
+    }
+}
+
+impl NonceLevel for &PathLevel<'_> {
+    fn append_hash_input(&self, input: &mut Vec<u8>) {
+        self.sum.append_bytes(input);
+        self.child_digests.iter().for_each(|digest| input.extend_from_slice(digest));
+    }
+}
+
+/// A level of a nonce path below the top node.
+pub(crate) struct PathGroup<'a> {
+    level: PathLevel<'a>,
+    level_index: usize,
+    key_path: &'a KeyPath,
+    /// The encoded levels above this one.
+    upper_path: &'a [u8],
+}
+
+impl PathGroup<'_> {
+    /// Checks that the level above lists `digest`, the hash of this level.
+    pub(crate) fn check_digest(&self, digest: &[u8; 32]) -> Result<()> {
+        self.key_path.check_listed_digest(self.level_index - 1, self.upper_path, digest)
+    }
+
+    pub(crate) fn get_nonce_and_key(&self) -> (&InternalNonce, [u8; 32]) {
+        (&self.level.sum, self.key_path.levels[self.level_index].key.to_x_only_bytes())
+    }
+}
+
+impl NonceLevel for PathGroup<'_> {
+    fn append_hash_input(&self, input: &mut Vec<u8>) {
+        (&self.level).append_hash_input(input);
     }
 }

@@ -2,8 +2,7 @@
 
 use nestsig_curve::{Point, PointError, Scalar};
 
-use crate::hash::{self, Tag, TaggedHash};
-use crate::{Error, PublicKey, Result};
+use crate::{Error, PublicKey, Result, hash};
 
 /// The nonce that a signer or a group gives to its parent: two points, neither at infinity.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -62,19 +61,33 @@ impl InternalNonce {
         if self.0.iter().any(Point::is_infinity) { Err(Error::InfiniteNonce) } else { Ok(()) }
     }
 
-    pub(crate) fn start_hash(&self, tag: &Tag) -> TaggedHash {
-        tag.chain(self.to_bytes())
+    /// Appends [`to_bytes`](Self::to_bytes) to the input of a hash.
+    #[inline]
+    pub(crate) fn append_bytes(&self, input: &mut Vec<u8>) {
+        for point in &self.0 {
+            let [prefix, x @ ..] = point.to_compressed();
+            input.push(prefix);
+            input.extend_from_slice(&x);
+        }
     }
 
-    /// Returns the binding value `b` of a non-root node with this nonce and `key`.
+    /// Runs [`compute_group_bindings`] for this nonce alone.
     pub(crate) fn compute_group_binding(&self, key: &PublicKey) -> Scalar {
         self.compute_x_only_binding(key.to_x_only_bytes())
     }
 
     /// [`Self::compute_group_binding`] from the key's x coordinate.
     pub(crate) fn compute_x_only_binding(&self, x_only_key: [u8; 32]) -> Scalar {
-        self.start_hash(&hash::GROUP_BINDING).chain(x_only_key).finalize_scalar()
+        compute_group_bindings(&[(self, x_only_key)])[0]
     }
+}
+
+/// Returns the binding value `b` of each non-root node, given its nonce and x-only key.
+pub(crate) fn compute_group_bindings(items: &[(&InternalNonce, [u8; 32])]) -> Vec<Scalar> {
+    hash::GROUP_BINDING.hash_to_scalars(items, |(nonce, key), input| {
+        nonce.append_bytes(input);
+        input.extend_from_slice(key);
+    })
 }
 
 /// A child's round 1 output, which has the same form for a signer and a group.

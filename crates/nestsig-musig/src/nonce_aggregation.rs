@@ -1,8 +1,11 @@
 //! Round 1 at an aggregating node, and the encoding of its level in a nonce path.
 
+use std::iter::zip;
+
 use nestsig_curve::{Scalar, multiply_points, sum_point_lists};
 
 use crate::batch::map_batch;
+use crate::nonce::compute_group_bindings;
 use crate::{Contribution, Error, GroupKey, InternalNonce, PublicNonce, Result, hash};
 
 /// The size in bytes of the summed nonce at the start of a level.
@@ -52,17 +55,19 @@ pub fn aggregate_contributions(
     group_key: &GroupKey,
     lists: &[&[Contribution]],
 ) -> Vec<Result<GroupNonce>> {
-    let sums = std::iter::zip(lists, sum_nonces(lists)).map(|(&children, sum)| {
+    let (key, sums) = (group_key.key().to_x_only_bytes(), sum_nonces(lists));
+    let bindings = compute_group_bindings(&sums.iter().map(|sum| (sum, key)).collect::<Vec<_>>());
+    let levels: Vec<_> = zip(&sums, lists.iter().copied()).collect();
+    let digests = compute_group_digests(&levels);
+    let items = zip(levels, zip(bindings, digests)).map(|((sum, children), (binding, digest))| {
         check_contribution_count(group_key, children)?;
-        Ok((children, sum, sum.compute_group_binding(&group_key.key())))
+        Ok((sum, binding, digest))
     });
     map_batch(
-        sums.collect(),
-        |&(_, sum, binding)| (sum, binding),
+        items.collect(),
+        |&(sum, binding, _)| (*sum, binding),
         compute_external_nonces,
-        |(children, internal, binding), nonce| {
-            let digest =
-                compute_group_digest(&internal, children.iter().map(|child| &child.digest));
+        |(&internal, binding, digest), nonce| {
             Ok(GroupNonce {
                 internal,
                 binding,
@@ -104,17 +109,25 @@ pub(crate) fn compute_external_nonces(
         .collect()
 }
 
-pub(crate) fn compute_group_digest(
-    sum: &InternalNonce,
-    child_digests: impl IntoIterator<Item: AsRef<[u8]>>,
-) -> [u8; 32] {
-    sum.start_hash(&hash::GROUP_DIGEST).chain_all(child_digests).finalize()
+/// A node's summed nonce and its children's digests.
+pub(crate) trait NonceLevel {
+    /// Appends `sum || child digests`, with compressed points.
+    fn append_hash_input(&self, input: &mut Vec<u8>);
 }
 
-/// Returns the path commitment `t` of a top node, whose nonce is `(sum.R1 + t*G, sum.R2)`.
-pub(crate) fn compute_path_commitment(
-    sum: &InternalNonce,
-    child_digests: impl IntoIterator<Item: AsRef<[u8]>>,
-) -> Scalar {
-    sum.start_hash(&hash::PATH_COMMITMENT).chain_all(child_digests).finalize_scalar()
+impl NonceLevel for (&InternalNonce, &[Contribution]) {
+    fn append_hash_input(&self, input: &mut Vec<u8>) {
+        let (sum, children) = self;
+        sum.append_bytes(input);
+        children.iter().for_each(|child| input.extend_from_slice(&child.digest));
+    }
+}
+
+pub(crate) fn compute_group_digests(levels: &[impl NonceLevel]) -> Vec<[u8; 32]> {
+    hash::GROUP_DIGEST.hash_items(levels, NonceLevel::append_hash_input)
+}
+
+/// Returns the path commitment `t` of each top node, whose nonce is `(sum.R1 + t*G, sum.R2)`.
+pub(crate) fn compute_path_commitments(levels: &[impl NonceLevel]) -> Vec<Scalar> {
+    hash::PATH_COMMITMENT.hash_to_scalars(levels, NonceLevel::append_hash_input)
 }

@@ -1,6 +1,8 @@
 //! From the top node's summed nonce to the final nonce and the challenge. Every participant and
 //! the top node run this same computation.
 
+use std::iter::zip;
+
 use nestsig_curve::{
     Point, Scalar, add_generator_multiples, add_point_multiples, serialize_scalar, sum_point_lists,
 };
@@ -140,23 +142,41 @@ fn set_nonce_point<const INDEX: usize>(session: &mut RootSession<'_>, point: Poi
 pub(crate) fn compute_challenges(sessions: &mut [Result<RootSession<'_>>]) {
     update_batch(
         sessions,
-        |RootSession { key, message, nonce, values, .. }| {
-            values.binding = nonce
-                .start_hash(&hash::ROOT_BINDING)
-                .chain(key.public_key().to_x_only_bytes())
-                .chain(message)
-                .finalize_scalar();
-            Ok(Some((nonce.0[0], values.binding, nonce.0[1])))
+        |session| {
+            Ok(Some((session.nonce, session.key.public_key().to_x_only_bytes(), session.message)))
         },
-        add_point_multiples,
-        |RootSession { key, message, values, .. }, point| {
-            values.final_nonce = if point.is_infinity() { Point::GENERATOR } else { point };
-            values.challenge = hash::CHALLENGE
-                .chain(values.final_nonce.to_x_only())
-                .chain(key.public_key().to_x_only_bytes())
-                .chain(message)
-                .finalize_scalar();
+        compute_root_values,
+        |session, values| {
+            session.values = values;
             Ok(())
         },
     );
+}
+
+/// Returns the values for each `(aggnonce, x(Q), message)`.
+fn compute_root_values(items: &[(InternalNonce, [u8; 32], &[u8])]) -> Vec<RootValues> {
+    let bindings = hash::ROOT_BINDING.hash_to_scalars(items, |(nonce, key, message), input| {
+        nonce.append_bytes(input);
+        input.extend_from_slice(key);
+        input.extend_from_slice(message);
+    });
+    let operands: Vec<_> = zip(items, &bindings)
+        .map(|((nonce, ..), binding)| (nonce.0[0], *binding, nonce.0[1]))
+        .collect();
+    let mut final_nonces = add_point_multiples(&operands);
+    for point in final_nonces.iter_mut().filter(|point| point.is_infinity()) {
+        *point = Point::GENERATOR;
+    }
+    let challenge_items: Vec<_> = zip(&final_nonces, items).collect();
+    let challenges = hash::CHALLENGE.hash_to_scalars(
+        &challenge_items,
+        |(final_nonce, (_, key, message)), input| {
+            input.extend_from_slice(&final_nonce.to_x_only());
+            input.extend_from_slice(key);
+            input.extend_from_slice(message);
+        },
+    );
+    zip(final_nonces, zip(bindings, challenges))
+        .map(|(final_nonce, (binding, challenge))| RootValues { binding, final_nonce, challenge })
+        .collect()
 }

@@ -1,14 +1,16 @@
 //! Round 2 at a signer or a group: admission of a request, and the values derived from it.
 
+use std::iter::zip;
+use std::ops::{Mul, Range};
+
 use nestsig_curve::{Scalar, serialize_scalar};
 
-use crate::nonce_aggregation::compute_path_commitment;
+use crate::key_path::{PathGroup, PathLevel};
+use crate::nonce::compute_group_bindings;
+use crate::nonce_aggregation::{compute_group_digests, compute_path_commitments};
 use crate::root::{RootSession, derive_root_values};
 use crate::tweak::negate_if;
-use crate::{
-    Error, GroupKey, GroupNonce, InternalNonce, KeyPath, KeySelector, PublicKey, Result,
-    derive_keys,
-};
+use crate::{Error, GroupKey, GroupNonce, KeyPath, KeySelector, Result, derive_keys};
 
 /// A round 2 request. `key_path` and `digest` are the participant's own; the other fields come
 /// from its parent and are untrusted.
@@ -89,39 +91,71 @@ impl SessionValues {
 /// It does no curve multiplication. [`derive_sessions`] accepts the same inputs, except with
 /// negligible probability, so honest children accept what a group forwards after this check.
 pub fn check_nonce_path(input: &SessionInput<'_>) -> Result<()> {
-    admit_input(input, |_, _| {}).map(drop)
+    admit_inputs(&[*input]).0.remove(0).map(drop)
 }
 
-fn admit_input<'a>(
-    input: &SessionInput<'a>,
-    visit_group: impl FnMut(&InternalNonce, &PublicKey),
-) -> Result<(InternalNonce, &'a [u8])> {
-    input.selector.validate()?;
-    let (sum, child_digests) =
-        input.key_path.verify_digests(input.nonce_path, input.digest, visit_group)?;
-    // With a counterparty the top node is not the root, so its nonce must be finite. `sum.R1` may
-    // be infinity, because the path commitment is added to it.
-    if input.selector.counterparty.is_some() && sum.0[1].is_infinity() {
-        return Err(Error::InvalidPathNonce { level: 0 });
+struct AdmittedPath<'a> {
+    top: PathLevel<'a>,
+    /// The indexes of its other levels among those of the batch.
+    group_indexes: Range<usize>,
+}
+
+/// Returns the result for each input, and the levels below the top node of all inputs.
+fn admit_inputs<'a>(
+    inputs: &[SessionInput<'a>],
+) -> (Vec<Result<AdmittedPath<'a>>>, Vec<PathGroup<'a>>) {
+    let mut groups =
+        Vec::with_capacity(inputs.iter().map(|input| input.key_path.depth() - 1).sum());
+    let mut paths: Vec<_> = inputs
+        .iter()
+        .map(|input| {
+            input.selector.validate()?;
+            let start = groups.len();
+            let top =
+                input.key_path.parse_nonce_path(input.nonce_path, input.digest, &mut groups)?;
+            // With a counterparty the top node is not the root, so its nonce must be finite.
+            // `sum.R1` may be infinity, because the path commitment is added to it.
+            if input.selector.counterparty.is_some() && top.sum.0[1].is_infinity() {
+                return Err(Error::InvalidPathNonce { level: 0 });
+            }
+            Ok(AdmittedPath { top, group_indexes: start..groups.len() })
+        })
+        .collect();
+    let digests = compute_group_digests(&groups);
+    for result in &mut paths {
+        if let Ok(path) = result
+            && let Err(error) = path
+                .group_indexes
+                .clone()
+                .try_for_each(|index| groups[index].check_digest(&digests[index]))
+        {
+            *result = Err(error);
+        }
     }
-    Ok((sum, child_digests))
+    (paths, groups)
 }
 
 /// Runs [`check_nonce_path`] on each input and derives the participant's values.
 pub fn derive_sessions(inputs: &[SessionInput<'_>]) -> Vec<Result<SessionValues>> {
     let key_requests: Vec<_> =
         inputs.iter().map(|input| (input.key_path.top(), input.selector)).collect();
-    let mut sessions: Vec<_> = std::iter::zip(inputs, derive_keys(&key_requests))
-        .map(|(input, key)| {
-            let mut binding = Scalar::ONE;
-            let (sum, child_digests) =
-                admit_input(input, |sum, key| binding *= sum.compute_group_binding(key))?;
-            let commitment = compute_path_commitment(&sum, [child_digests]);
-            RootSession::new(key?, input.selector, input.message, sum, commitment, binding)
+    let (paths, groups) = admit_inputs(inputs);
+    let bindings = compute_group_bindings(
+        &groups.iter().map(PathGroup::get_nonce_and_key).collect::<Vec<_>>(),
+    );
+    let tops: Vec<_> = paths.iter().flatten().map(|path| &path.top).collect();
+    let mut commitments = compute_path_commitments(&tops).into_iter();
+    let mut sessions: Vec<_> = zip(zip(inputs, paths), derive_keys(&key_requests))
+        .map(|((input, path), key)| {
+            let AdmittedPath { top, group_indexes } = path?;
+            let commitment = commitments.next().expect("each admitted path has a commitment");
+            let binding =
+                bindings[group_indexes].iter().copied().reduce(Mul::mul).unwrap_or(Scalar::ONE);
+            RootSession::new(key?, input.selector, input.message, top.sum, commitment, binding)
         })
         .collect();
     derive_root_values(&mut sessions);
-    std::iter::zip(inputs, sessions)
+    zip(inputs, sessions)
         .map(|(input, session)| {
             let RootSession { key, lower_binding, values, .. } = session?;
             Ok(values.get_participant_values(

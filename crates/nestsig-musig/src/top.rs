@@ -9,7 +9,7 @@ use crate::derivation::sort_key_pair;
 use crate::funding::derive_funding_keys;
 use crate::key_aggregation::KeyCoefficients;
 use crate::nonce_aggregation::{
-    check_contribution_count, compute_external_nonces, compute_path_commitment, encode_level,
+    check_contribution_count, compute_external_nonces, compute_path_commitments, encode_level,
     sum_nonces,
 };
 use crate::root::{RootSession, RootValues, derive_root_values};
@@ -53,18 +53,20 @@ pub struct TopSession {
 
 /// Starts round 2 for each input. The inputs may belong to different trees.
 pub fn begin_top_sessions(inputs: &[TopInput<'_>]) -> Vec<Result<TopSession>> {
-    let sums = sum_nonces(&inputs.iter().map(|input| input.contributions).collect::<Vec<_>>());
+    let sums = commit_to_contributions(
+        &inputs.iter().map(|input| input.contributions).collect::<Vec<_>>(),
+    );
     let mut roots: Vec<_> = zip(inputs, &sums)
-        .map(|(input, sum)| {
-            let commitment = commit_to_contributions(input.group_key, sum, input.contributions)?;
+        .map(|(input, &(sum, commitment))| {
+            check_contributions(input.group_key, input.contributions)?;
             let key = input.key.clone();
-            RootSession::new(key, input.selector, input.message, *sum, commitment, Scalar::ONE)
+            RootSession::new(key, input.selector, input.message, sum, commitment, Scalar::ONE)
         })
         .collect();
     derive_root_values(&mut roots);
 
     let mut sessions: Vec<_> = zip(zip(inputs, &sums), roots)
-        .map(|((input, sum), root)| Ok(TopSession::new(input, sum, root?)))
+        .map(|((input, (sum, _)), root)| Ok(TopSession::new(input, sum, root?)))
         .collect();
     update_batch(
         &mut sessions,
@@ -87,14 +89,17 @@ fn subtract_nonces(items: &[(InternalNonce, PublicNonce)]) -> Vec<Result<PublicN
     sum_point_lists(&operands).as_chunks().0.iter().copied().map(PublicNonce::from_points).collect()
 }
 
-fn commit_to_contributions(
-    group_key: &GroupKey,
-    sum: &InternalNonce,
-    contributions: &[Contribution],
-) -> Result<Scalar> {
+/// Returns the summed nonce and the path commitment of each list.
+fn commit_to_contributions(lists: &[&[Contribution]]) -> Vec<(InternalNonce, Scalar)> {
+    let sums = sum_nonces(lists);
+    let commitments =
+        compute_path_commitments(&zip(&sums, lists.iter().copied()).collect::<Vec<_>>());
+    zip(sums, commitments).collect()
+}
+
+fn check_contributions(group_key: &GroupKey, contributions: &[Contribution]) -> Result<()> {
     group_key.check_top_node()?;
-    check_contribution_count(group_key, contributions)?;
-    Ok(compute_path_commitment(sum, contributions.iter().map(|child| &child.digest)))
+    check_contribution_count(group_key, contributions)
 }
 
 /// Returns the funding key and the public nonce that a counterparty sees for each
@@ -104,15 +109,12 @@ pub fn compute_funding_nonces(
 ) -> Vec<Result<(PublicKey, PublicNonce)>> {
     let (channels, lists): (Vec<_>, Vec<_>) =
         items.iter().map(|&(group_key, channel, list)| ((group_key, channel), list)).unzip();
-    let sums = zip(items, zip(derive_funding_keys(&channels), sum_nonces(&lists))).map(
-        |(&(group_key, _, contributions), (funding, sum))| {
-            Ok((
-                funding?.aggregate.key,
-                sum,
-                commit_to_contributions(group_key, &sum, contributions)?,
-            ))
-        },
-    );
+    let sums = zip(items, zip(derive_funding_keys(&channels), commit_to_contributions(&lists)))
+        .map(|(&(group_key, _, contributions), (funding, (sum, commitment)))| {
+            let key = funding?.aggregate.key;
+            check_contributions(group_key, contributions)?;
+            Ok((key, sum, commitment))
+        });
     let committed_nonces = map_batch(
         sums.collect(),
         |&(_, sum, commitment)| (sum.0[0], commitment),

@@ -8,12 +8,14 @@
 mod field;
 mod lanes;
 mod secret;
+mod sha256;
 #[cfg(test)]
 mod tests;
 
 use self::field::VectorField;
 use crate::algorithms::instantiate_operations;
 use crate::backend::Operations;
+use crate::sha256::{Block, MESSAGES_PER_VECTOR, State};
 use crate::{Point, Scalar};
 
 /// Proof that the processor supports AVX-512 F, DQ and IFMA.
@@ -30,6 +32,16 @@ impl VectorBackend {
 
     pub(crate) fn get_operations(self) -> Operations {
         instantiate_operations::<VectorField, _>()
+    }
+
+    pub(crate) fn compress_messages(
+        self,
+        initial_state: &State,
+        messages: &[&[Block]; MESSAGES_PER_VECTOR],
+        digests: &mut [[u8; 32]],
+    ) {
+        // SAFETY: `self` proves that the target features are available.
+        unsafe { sha256::compress_messages(initial_state, messages, digests) }
     }
 
     pub(crate) fn multiply_generator_secret(self, scalars: &[Scalar]) -> Vec<Point> {

@@ -1,0 +1,116 @@
+//! SHA-256 of many short public messages.
+
+use sha2::block_api::compress256;
+
+/// The number of messages that the vector back end hashes at once.
+pub(crate) const MESSAGES_PER_VECTOR: usize = 16;
+/// Fewer messages are faster one at a time, on the processor's SHA instructions.
+#[cfg(target_arch = "x86_64")]
+const MIN_VECTOR_MESSAGES: usize = 6;
+
+const INITIAL_STATE: State = [
+    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
+];
+
+pub(crate) type State = [u32; 8];
+pub(crate) type Block = [u8; BLOCK_SIZE];
+const BLOCK_SIZE: usize = 64;
+
+/// Hashes messages that start with the same 64 bytes, such as a BIP-340 tag. It zeroizes nothing.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchHasher(State);
+
+impl BatchHasher {
+    /// Absorbs the common `prefix`.
+    pub fn new(prefix: &Block) -> Self {
+        let mut state = INITIAL_STATE;
+        compress256(&mut state, &[*prefix]);
+        Self(state)
+    }
+
+    /// Returns, for each item, the hash of the prefix and the bytes that `append_message` appends.
+    pub fn hash_items<Item>(
+        &self,
+        items: &[Item],
+        append_message: impl Fn(&Item, &mut Vec<u8>),
+    ) -> Vec<[u8; 32]> {
+        let mut digests = vec![[0; 32]; items.len()];
+        let mut buffer = Vec::with_capacity(items.len().min(MESSAGES_PER_VECTOR) * 4 * BLOCK_SIZE);
+        for (items, digests) in
+            items.chunks(MESSAGES_PER_VECTOR).zip(digests.chunks_mut(MESSAGES_PER_VECTOR))
+        {
+            buffer.clear();
+            let mut ranges = [const { 0..0 }; MESSAGES_PER_VECTOR];
+            for (item, range) in items.iter().zip(&mut ranges) {
+                let start = buffer.len();
+                append_message(item, &mut buffer);
+                append_padding(&mut buffer, start);
+                *range = start..buffer.len();
+            }
+            self.compress_messages(&ranges.map(|range| buffer[range].as_chunks().0), digests);
+        }
+        digests
+    }
+
+    fn compress_messages(
+        &self,
+        messages: &[&[Block]; MESSAGES_PER_VECTOR],
+        digests: &mut [[u8; 32]],
+    ) {
+        #[cfg(target_arch = "x86_64")]
+        if digests.len() >= MIN_VECTOR_MESSAGES
+            && let Some(vector) = crate::backend::get_vector_backend()
+        {
+            return vector.compress_messages(&self.0, messages, digests);
+        }
+        for (blocks, digest) in messages.iter().zip(digests) {
+            let mut state = self.0;
+            compress256(&mut state, blocks);
+            digest.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
+        }
+    }
+}
+
+/// Pads the message at `buffer[start..]` as in FIPS 180-4 section 5.1.1.
+#[inline]
+fn append_padding(buffer: &mut Vec<u8>, start: usize) {
+    let bit_count = 8 * (BLOCK_SIZE + buffer.len() - start) as u64;
+    let length_offset = (buffer.len() + 9).next_multiple_of(BLOCK_SIZE) - 8;
+    buffer.push(0x80);
+    // A constant size compiles to stores, and a variable one to a call.
+    buffer.extend_from_slice(&[0; BLOCK_SIZE]);
+    buffer.truncate(length_offset);
+    buffer.extend_from_slice(&bit_count.to_be_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use sha2::{Digest, Sha256};
+
+    use super::*;
+
+    #[test]
+    fn digests_match_sha2_for_mixed_lengths_and_every_lane_count() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let prefix: Block = rng.random();
+        let lengths = (0..331).map(|index| index * 97 % 331).chain([4096, 0, 1, 2, 3, 4]);
+        let messages: Vec<Vec<u8>> =
+            lengths.map(|length| (0..length).map(|_| rng.random()).collect()).collect();
+        let expected: Vec<[u8; 32]> = messages
+            .iter()
+            .map(|message| Sha256::new_with_prefix(prefix).chain_update(message).finalize().into())
+            .collect();
+        let hasher = BatchHasher::new(&prefix);
+        for batch_size in 1..=40 {
+            let actual: Vec<_> = messages
+                .chunks(batch_size)
+                .flat_map(|batch| {
+                    hasher.hash_items(batch, |message, buffer| buffer.extend(message))
+                })
+                .collect();
+            assert_eq!(actual, expected, "batch_size {batch_size}");
+        }
+    }
+}
