@@ -16,7 +16,7 @@ pub(super) enum Weight {
     Transient,
     /// The session spent its time waiting for this subtree's nonces.
     Starvation,
-    /// An attempt with ample time ended with it.
+    /// An attempt with ample time ended with it, or it used up most of the session's time.
     Decisive,
 }
 

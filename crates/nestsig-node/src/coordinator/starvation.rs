@@ -4,6 +4,7 @@
 //! waiting sessions, so an outage costs no attempts and a bounded number of sealed reports.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::attempts::MIN_ATTEMPT_TIMEOUT;
@@ -11,7 +12,7 @@ use super::blame::{Blame, Evidence, Weight};
 use super::call::Culprit;
 use super::sessions::SessionIndex;
 use super::{Coordinator, Round};
-use crate::fanout::{ChildId, ChildNonce, Fault, MIN_BLAME_TIMEOUT, RoundHeader};
+use crate::fanout::{ChildId, ChildNonce, Fault, MIN_BLAME_TIMEOUT, RoundHeader, was_stalled};
 use crate::report::Reason;
 
 /// The pause before the first probe and between probes.
@@ -21,6 +22,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(15);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(600);
 /// A diagnosed child that supplies nothing for this long is unavailable rather than busy.
 const OUTAGE_THRESHOLD: Duration = Duration::from_millis(200);
+const MAX_CAUSES: usize = 16;
 
 /// A session's position in a child's queue.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +37,12 @@ pub(super) struct Probe {
     started_at: Instant,
 }
 
+/// A period in which every failed probe named the same culprit.
+struct Cause {
+    culprit: Culprit,
+    period: Range<Instant>,
+}
+
 struct Queue {
     /// May contain sessions that have left.
     sessions: VecDeque<SessionIndex>,
@@ -43,7 +51,32 @@ struct Queue {
     /// `None` while a probe is in flight.
     probe_at: Option<Instant>,
     diagnosis: Option<Culprit>,
+    /// Recent diagnoses, oldest first. Sessions still expire while the queue drains after an outage.
+    causes: VecDeque<Cause>,
     is_outage: bool,
+}
+
+impl Queue {
+    fn set_diagnosis(&mut self, diagnosis: Option<Culprit>, period: Range<Instant>) {
+        match (&diagnosis, self.causes.back_mut()) {
+            (None, _) => {}
+            (Some(_), Some(cause)) if diagnosis == self.diagnosis => cause.period.end = period.end,
+            (Some(culprit), _) => {
+                if self.causes.len() == MAX_CAUSES {
+                    self.causes.pop_front();
+                }
+                self.causes.push_back(Cause { culprit: culprit.clone(), period });
+            }
+        }
+        self.diagnosis = diagnosis;
+    }
+
+    /// Returns the culprit that accounts for most of the time after `since`.
+    fn find_main_cause(&self, since: Instant) -> Option<&Culprit> {
+        let causes = self.causes.iter().filter(|cause| cause.period.end > since);
+        let longest = causes.max_by_key(|cause| cause.period.end - cause.period.start.max(since));
+        longest.map(|cause| &cause.culprit).or(self.diagnosis.as_ref())
+    }
 }
 
 #[derive(Default)]
@@ -75,6 +108,7 @@ impl Coordinator {
             supplied_at: now,
             probe_at: Some(now + PROBE_INTERVAL),
             diagnosis: None,
+            causes: VecDeque::new(),
             is_outage: false,
         });
         queue.sessions.push_back(index);
@@ -89,18 +123,26 @@ impl Coordinator {
         let Some(Starved { child_id, since }) = session.starved.take() else { return };
         let request = &session.request;
         request.tree.child_ids.iter().for_each(|id| *self.fanout.get_backlog_mut(*id) -= 1);
-        if now - since < MIN_BLAME_TIMEOUT {
+        let deadline = request.context.round_deadline;
+        if now - since < MIN_BLAME_TIMEOUT || was_stalled(now, deadline) {
             return;
         }
-        let culprit = self.starvation.get_diagnosis(child_id).cloned().unwrap_or_else(|| Culprit {
+        let cause = self.starvation.0.get(&child_id).and_then(|queue| queue.find_main_cause(since));
+        let timeout = deadline - request.opened_at;
+        let weight = if cause.is_some() && (now - since) * 2 > timeout {
+            // Whichever child misses the remaining time is not the one responsible.
+            Weight::Decisive
+        } else if (deadline - now) * 4 < timeout {
+            Weight::Starvation
+        } else {
+            return;
+        };
+        let culprit = cause.cloned().unwrap_or_else(|| Culprit {
             path: vec![self.fanout.get_child_name(child_id).to_string()],
             reason: Reason::Timeout.as_str().into(),
             sealed_report: None,
         });
-        let deadline = request.context.round_deadline;
-        if (deadline - now) * 4 < deadline - request.opened_at {
-            session.blame.add_evidence(Weight::Starvation, Evidence::Opened(vec![culprit]));
-        }
+        session.blame.add_evidence(weight, Evidence::Opened(vec![culprit]));
     }
 
     pub(super) fn resume_starved_sessions(&mut self, now: Instant) {
@@ -190,7 +232,7 @@ impl Coordinator {
     ) {
         let Some(queue) = self.starvation.0.get_mut(&probe.child_id) else { return };
         queue.probe_at = Some(now + PROBE_INTERVAL);
-        queue.diagnosis.clone_from(&diagnosis);
+        queue.set_diagnosis(diagnosis.clone(), probe.started_at..now);
         let Some(culprit) =
             diagnosis.filter(|_| !is_retryable && queue.supplied_at < probe.started_at)
         else {

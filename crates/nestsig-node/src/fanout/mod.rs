@@ -16,7 +16,9 @@ use nestsig_musig::{Contribution, GroupKey, PublicKey};
 use rustc_hash::FxHashMap;
 
 use self::replica::Replica;
-pub(crate) use self::rounds::{Fault, MIN_BLAME_TIMEOUT, Outcome, RoundHeader, Signed};
+pub(crate) use self::rounds::{
+    Fault, MIN_BLAME_TIMEOUT, Outcome, RoundHeader, Signed, was_stalled,
+};
 use crate::ConfigError;
 use crate::estimators::RateEstimate;
 use crate::machine::{Action, PeerId, StateMachine};

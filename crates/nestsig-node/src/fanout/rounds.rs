@@ -21,6 +21,8 @@ use crate::wire::{
 pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
 /// A child's deadline is earlier than its parent's by a tenth of the remaining time, up to this.
 const MAX_LEVEL_MARGIN: Duration = Duration::from_millis(40);
+/// Not below any node's margin, so a later failure would miss its parent's or client's deadline.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(150);
 
 /// A child that serves no refill for this long is blamed even if it answers probes.
 const MAX_REFILL_DELAY: Duration = Duration::from_millis(500);
@@ -310,13 +312,14 @@ impl<T> Fanout<T> {
             });
             // A signing round has the session's deadline, so no time is left for another attempt.
             let is_retryable = !matches!(round.kind, RoundKind::Sign { .. });
-            let fault =
-                match culprit.filter(|_| round.deadline >= round.started_at + MIN_BLAME_TIMEOUT) {
-                    Some(peer) => {
-                        Fault::new(Some(self.get_peer_name(peer)), Reason::Timeout, is_retryable)
-                    }
-                    None => Fault::new(None, Reason::DeadlineTooShort, is_retryable),
-                };
+            let can_blame = round.deadline >= round.started_at + MIN_BLAME_TIMEOUT
+                && !was_stalled(now, round.deadline);
+            let fault = match culprit.filter(|_| can_blame) {
+                Some(peer) => {
+                    Fault::new(Some(self.get_peer_name(peer)), Reason::Timeout, is_retryable)
+                }
+                None => Fault::new(None, Reason::DeadlineTooShort, is_retryable),
+            };
             self.finish_round(now, request_id, Some(fault));
         }
     }
@@ -429,6 +432,12 @@ impl<T> Fanout<T> {
         let is_retryable = replicas.any(|(health, _)| health != Health::Quarantined);
         Fault::new(Some(self.get_peer_name(peer)), reason, is_retryable)
     }
+}
+
+/// Returns whether this node noticed `deadline` so late that it must have been stalled itself. The
+/// missing replies may then be unread in its sockets, so it cannot blame a child.
+pub(crate) fn was_stalled(now: Instant, deadline: Instant) -> bool {
+    now > deadline + MAX_TIMER_DELAY
 }
 
 /// Keeps a margin, so that the node nearest to a silent child times out first.

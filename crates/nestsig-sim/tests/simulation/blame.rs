@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, MIN_TIMEOUT};
+use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, MIN_TIMEOUT};
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Misbehavior, WITNESS};
 
 use crate::support::*;
@@ -36,6 +36,45 @@ fn sessions_wait_for_a_quick_restart() {
         let calls = first_index..run_sessions(simulation, "custody", 50, 1000).end;
         simulation.clear_faults(name, 0);
         simulation.check_success(calls);
+    }
+}
+
+#[test]
+fn leaf_that_returns_too_late_is_still_the_culprit() {
+    for fault in [Fault::Crash, Fault::Pause] {
+        let simulation = &mut start_simulation(create_spec());
+        simulation.inject_fault("team-1", 0, fault);
+        // More sessions than one refill serves, so some expire while the queue drains.
+        let calls = simulation.run_load(5000, Duration::from_millis(600), |simulation| {
+            let call = Call::Sign(simulation.create_sign_call("custody"));
+            simulation.submit_call(call, Duration::from_millis(500));
+        });
+        simulation.clear_faults("team-1", 0);
+        let mut entries = simulation.wait_for_calls(calls);
+        entries.retain(|entry| matches!(entry.result, Some(Err(_))));
+        assert_all_failed(&entries, LEAF_PATH, "timeout");
+    }
+}
+
+/// A process that resumes sees its expired timers before the replies in its sockets.
+#[test]
+fn paused_coordinator_blames_no_child() {
+    let simulation = &mut start_simulation(create_spec());
+    let calls = run_sessions(simulation, "custody", 4000, 50);
+    for name in [COORDINATOR, "desk"] {
+        simulation.inject_fault(name, 0, Fault::Pause);
+    }
+    for (name, delay_ms) in [(COORDINATOR, 2500), ("desk", 1)] {
+        simulation.run_for(Duration::from_millis(delay_ms));
+        simulation.clear_faults(name, 0);
+    }
+    simulation.run_for(Duration::from_millis(100));
+    let mut entries = simulation.wait_for_calls(calls);
+    entries.retain(|entry| matches!(entry.result, Some(Err(_))));
+    assert!(!entries.is_empty());
+    for entry in entries {
+        let index = simulation.submit_call(entry.call, DEFAULT_TIMEOUT).unwrap();
+        simulation.check_success(index..index + 1);
     }
 }
 
