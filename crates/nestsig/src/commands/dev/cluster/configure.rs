@@ -76,10 +76,12 @@ impl ConfigBuilder<'_> {
     }
 
     fn build_signer(&self) -> SignerConfig {
-        // Consecutive processes, and so the replicas of one signer, get different pairs of witnesses.
+        // Consecutive processes, and so the replicas of one signer, get disjoint pairs of witnesses.
+        // The failure of a shared one would stall all replicas until their failover.
         let witnesses = &self.membership.witnesses;
-        let witnesses = [0, 1]
-            .map(|offset| witnesses[(self.node.process_index + offset) % witnesses.len()].clone());
+        let witnesses = [0, 1].map(|offset| {
+            witnesses[(2 * self.node.process_index + offset) % witnesses.len()].clone()
+        });
         SignerConfig {
             parents: self.get_parents(),
             vector_nonce_generation: self.options.vector_nonce_generation,

@@ -21,7 +21,8 @@ pub(crate) struct ClusterOptions {
     /// The number of coordinators. More than one means a replicated store.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = build_count_parser(1, 9))]
     pub coordinators: usize,
-    /// The number of witnesses that the signers share [default: one per 10 signer processes, 2 to 8]
+    /// The number of witnesses that the signers share [default: one per 10 signer processes, 2 to 8,
+    /// and at least 4 with signer replicas]
     #[arg(long, value_name = "N", value_parser = build_count_parser(2, 1024))]
     pub witnesses: Option<usize>,
     /// Enroll every signer for sessions with a BIP-327 counterparty.

@@ -90,7 +90,10 @@ impl Plan {
         let signers: Vec<_> = topology.signers.iter().cloned().collect();
         let groups: Vec<_> = topology.groups.iter().map(|(name, _)| name.clone()).collect();
         let witness_count = options.witnesses.unwrap_or_else(|| {
-            (signers.len() * options.signer_replicas).div_ceil(SIGNERS_PER_WITNESS).clamp(2, 8)
+            let min_count = if options.signer_replicas > 1 { 4 } else { 2 };
+            (signers.len() * options.signer_replicas)
+                .div_ceil(SIGNERS_PER_WITNESS)
+                .clamp(min_count, 8)
         });
         let witnesses = (1..=witness_count)
             .map(|number| choose_unused_name(topology, format!("witness-{number}")))
