@@ -13,7 +13,7 @@ use nestsig_runtime::fault::{CAPTURE_DIRECTORY_VARIABLE, CaptureKind, CaptureRea
 use tempfile::TempDir;
 
 use crate::support::{
-    BINARY, DEEP_PATH, DEEP_TOPOLOGY, build_request, sign_and_verify, sign_expecting_culprit,
+    BINARY, DEEP_PATH, DEEP_TOPOLOGY, assert_culprit, build_request, sign_and_verify,
     wait_until_signing,
 };
 
@@ -57,8 +57,9 @@ async fn bad_partial_signature_is_pinned_to_its_leaf_without_extra_requests() {
     let (captures, cluster) = start_capturing(&["--hedging", "off"]).await;
     let client = cluster.connect_client().await.unwrap();
     cluster.inject_fault("deep", 0, "corrupt --probability 1").await.unwrap();
-    let (failed_request, failure) =
-        sign_expecting_culprit(&client, "main", DEEP_PATH, "invalid_partial_signature").await;
+    let failed_request = build_request("main");
+    let failure = client.sign(failed_request.clone()).await.unwrap_err();
+    assert_culprit(&failure, DEEP_PATH, "invalid_partial_signature");
 
     // Links keep their order, so the leaves have now seen every request of the failed session.
     sign_and_verify(&client, &build_request("other")).await;

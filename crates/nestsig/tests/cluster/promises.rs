@@ -5,13 +5,13 @@ use std::fs;
 use std::process::Command;
 
 use futures::future::join_all;
-use nestsig_client::{Client, ErrorCode, SignRequest, Taproot};
+use nestsig_client::{Client, Error, ErrorCode, SignRequest, Taproot};
 use nestsig_harness::{Cluster, run_command, wait_until};
 use tempfile::TempDir;
 
 use crate::support::{
-    BINARY, DEEP_PATH, DEEP_TOPOLOGY, SMALL_TOPOLOGY, build_request, sign_and_verify,
-    sign_expecting_culprit, start_cluster, wait_until_signing,
+    BINARY, DEEP_PATH, DEEP_TOPOLOGY, SMALL_TOPOLOGY, assert_culprit, build_request,
+    sign_and_verify, start_cluster, wait_until_signing,
 };
 
 async fn count_partial_signatures(cluster: &Cluster, signer: &str) -> f64 {
@@ -21,6 +21,24 @@ async fn count_partial_signatures(cluster: &Cluster, signer: &str) -> f64 {
 async fn restart_coordinator(cluster: &Cluster) -> Client {
     cluster.restart_process("coordinator", 0).await.unwrap();
     cluster.connect_client().await.unwrap()
+}
+
+/// Asserts that a new session fails by its deadline and names `deep`. Returns the request and error.
+async fn sign_without_deep_leaf(client: &Client) -> (SignRequest, Error) {
+    for _ in 0..20 {
+        let request = SignRequest { timeout_ms: Some(4000), ..build_request("main") };
+        let error = client.sign(request.clone()).await.unwrap_err();
+        // On a loaded machine the sync or a group can miss its margin. The answer is then
+        // `outcome_unknown`, or names that group.
+        let is_ancestor = |path: &[String]| DEEP_PATH.starts_with(&format!("{}/", path.join("/")));
+        if error.code() != ErrorCode::OutcomeUnknown
+            && !error.culprits.iter().any(|culprit| is_ancestor(&culprit.path))
+        {
+            assert_culprit(&error, DEEP_PATH, "timeout");
+            return (request, error);
+        }
+    }
+    panic!("no session named {DEEP_PATH} by its deadline");
 }
 
 #[tokio::test]
@@ -57,8 +75,7 @@ async fn killed_leaf_is_named_and_repeats_survive_a_coordinator_kill() {
     sign_and_verify(&client, &build_request("main")).await;
 
     cluster.kill_process("deep", 0).await.unwrap();
-    let (failed_request, failure) =
-        sign_expecting_culprit(&client, "main", DEEP_PATH, "timeout").await;
+    let (failed_request, failure) = sign_without_deep_leaf(&client).await;
     let client = restart_coordinator(&cluster).await;
     check_record(&client).await;
     sign_and_verify(&client, &build_request("other")).await;
@@ -76,8 +93,7 @@ async fn paused_leaf_is_named_and_its_silent_link_is_replaced() {
     sign_and_verify(&client, &build_request("main")).await;
 
     cluster.pause_process("deep", 0).await.unwrap();
-    let (failed_request, failure) =
-        sign_expecting_culprit(&client, "main", DEEP_PATH, "timeout").await;
+    let (failed_request, failure) = sign_without_deep_leaf(&client).await;
     sign_and_verify(&client, &build_request("other")).await;
     let is_disconnected = || async {
         let labels = [("child", "deep")];

@@ -55,21 +55,12 @@ pub async fn wait_until_signing(client: &Client, tree: &str) {
     wait_until("signing resumes", is_signing).await.unwrap();
 }
 
-/// Asserts that a new session fails with one culprit, and returns its request and error. An answer
-/// after the deadline fails the assertion, because the client reports it as `outcome_unknown`.
-pub async fn sign_expecting_culprit(
-    client: &Client,
-    tree: &str,
-    path: &str,
-    reason: &str,
-) -> (SignRequest, Error) {
-    let request = SignRequest { timeout_ms: Some(5000), ..build_request(tree) };
-    let error = client.sign(request.clone()).await.unwrap_err();
+/// Asserts that `error` is a recorded failure with one culprit.
+pub fn assert_culprit(error: &Error, path: &str, reason: &str) {
     let culprit = Culprit {
         path: path.split('/').map(String::from).collect(),
         reason: reason.into(),
         sealed_report: None,
     };
     assert_eq!((error.code(), &error.culprits), (ErrorCode::Failed, &vec![culprit]), "{error}");
-    (request, error)
 }
