@@ -202,7 +202,10 @@ impl Coordinator {
 
     fn apply_verdict(&mut self, now: Instant, completion: Completion, verdict: Verdict) {
         match verdict {
-            Ok(outcome) => self.accept_result(now, completion.attempt.request.index, outcome),
+            Ok(outcome) => {
+                self.intake.attempt_latency.record_sample(now - completion.attempt.started_at);
+                self.accept_result(now, completion.attempt.request.index, outcome);
+            }
             Err(peers) => {
                 let fault = self.fanout.blame_invalid_peers(now, &peers);
                 self.fail_attempt(now, &completion.attempt, fault);

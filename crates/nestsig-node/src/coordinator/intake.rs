@@ -14,16 +14,19 @@ use super::call::{
 };
 use super::pending_calls::CallContext;
 use super::sessions::NewSession;
-use crate::estimators::RateEstimate;
+use crate::estimators::{LatencyEstimate, RateEstimate};
 use crate::machine::{Action, start_batch_jobs};
 use crate::wire::{MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES};
 
 /// The default of [`CoordinatorConfig::max_batch_delay`](super::CoordinatorConfig).
-pub const DEFAULT_MAX_BATCH_DELAY: Duration = Duration::from_millis(8);
+pub const DEFAULT_MAX_BATCH_DELAY: Duration = Duration::from_millis(12);
 /// The interval between batches up to [`BASE_RATE`]. A call after a longer pause does not wait.
 const BASE_INTERVAL: Duration = Duration::from_millis(2);
 /// Calls per second above which the interval grows, trading latency for capacity.
 const BASE_RATE: f64 = 5000.0;
+/// The interval is at least the median attempt latency divided by this. Where nodes queue for the
+/// processor, larger batches save more time than they wait.
+const LATENCY_DIVISOR: u32 = 2;
 const MAX_PENDING_CALLS: usize = 131_072;
 const MAX_ID_LENGTH: usize = 128;
 
@@ -37,6 +40,8 @@ pub(super) struct Intake {
     pub(super) max_batch_delay: Duration,
     queue: Vec<QueuedCall>,
     rate: RateEstimate,
+    /// The duration of successful attempts.
+    pub(super) attempt_latency: LatencyEstimate,
     next_batch_at: Option<Instant>,
 }
 
@@ -46,6 +51,7 @@ impl Intake {
             max_batch_delay,
             queue: Vec::new(),
             rate: RateEstimate::default(),
+            attempt_latency: LatencyEstimate::default(),
             next_batch_at: None,
         }
     }
@@ -56,7 +62,8 @@ impl Intake {
 
     pub(super) fn compute_batch_interval(&self, now: Instant) -> Duration {
         let load = (self.rate.get_rate(now) / BASE_RATE).max(1.0);
-        BASE_INTERVAL.mul_f64(load * load).min(self.max_batch_delay)
+        let latency_share = self.attempt_latency.get_median() / LATENCY_DIVISOR;
+        BASE_INTERVAL.mul_f64(load * load).max(latency_share).min(self.max_batch_delay)
     }
 }
 

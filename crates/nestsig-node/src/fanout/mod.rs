@@ -77,6 +77,8 @@ struct Child {
     /// The number of nonces that the owner is waiting for.
     backlog: usize,
     virtual_time: f64,
+    /// The replica that was last asked for nonces, and how many it has been asked for in a row.
+    turn: Option<(PeerId, usize)>,
 }
 
 /// A change of the links that the driver must execute.
@@ -225,6 +227,7 @@ impl<T> Fanout<T> {
             demand: RateEstimate::default(),
             backlog: 0,
             virtual_time: 0.0,
+            turn: None,
         });
         ChildId(self.children.len() - 1)
     }

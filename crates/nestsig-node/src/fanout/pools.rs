@@ -21,6 +21,9 @@ const MAX_BACKLOG: usize = 1024;
 const POOL_HORIZON: Duration = Duration::from_millis(50);
 /// A signer holds the nonces of the pools at every level above it.
 const MAX_POOL_HORIZON: Duration = Duration::from_millis(400);
+/// A batch whose nonces come from two replicas splits in two, and again at each level below. Long
+/// runs of one replica's nonces keep most batches whole.
+const MIN_TURN_LENGTH: usize = 128;
 /// Unused nonces count against quotas that other parents share, so idle pools shrink.
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -152,7 +155,7 @@ impl<T> Fanout<T> {
     }
 
     /// Chooses the replica to ask for `count` nonces, by stride scheduling with shares inversely
-    /// proportional to latency. A whole refill goes to one replica, which keeps batches large.
+    /// proportional to latency. A replica keeps its turn for [`MIN_TURN_LENGTH`] nonces.
     pub(super) fn select_replica(
         &mut self,
         now: Instant,
@@ -169,13 +172,18 @@ impl<T> Fanout<T> {
             .filter(|(_, replica)| replica.get_health(now) == health);
         let min_latency =
             candidates.clone().map(|(_, replica)| replica.latency.get_median()).min()?;
-        let (peer, _) =
+        let ongoing_turn = child.turn.filter(|(current, length)| {
+            *length < MIN_TURN_LENGTH && candidates.clone().any(|(peer, _)| peer == *current)
+        });
+        let (next_peer, next) =
             candidates.min_by(|(_, a), (_, b)| a.virtual_time.total_cmp(&b.virtual_time))?;
+        child.virtual_time = child.virtual_time.max(next.virtual_time);
+        let (peer, length) = ongoing_turn.unwrap_or((next_peer, 0));
+        child.turn = Some((peer, length + count));
         let replica = &mut self.replicas[peer.0 as usize];
         let stride =
             replica.latency.get_median().div_duration_f64(min_latency).min(MAX_LATENCY_RATIO);
-        child.virtual_time = child.virtual_time.max(replica.virtual_time);
-        replica.virtual_time = child.virtual_time + stride * count as f64;
+        replica.virtual_time = replica.virtual_time.max(child.virtual_time) + stride * count as f64;
         Some(peer)
     }
 
