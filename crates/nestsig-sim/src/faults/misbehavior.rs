@@ -89,7 +89,7 @@ impl Simulation {
         let Some(misbehavior) = self.processes[id].faults.misbehavior else { return frame };
         let rewritten = match (misbehavior, socket) {
             (Misbehavior::MalformedFrames, _) => match self.rng.random_range(0..8) {
-                0 => frame.slice(..self.rng.random_range(0..frame.len())),
+                0 => frame.slice(..self.rng.random_range(0..frame.len().max(1))),
                 1 => [&frame[..], &[0xff]].concat().into(),
                 _ => return frame,
             },
