@@ -115,7 +115,9 @@ impl Record {
     fn apply_call(&mut self, call: &Call) -> Result<()> {
         let error_code = call.error_code.as_deref();
         // A rejected call started nothing, so it explains no later answer.
-        if matches!(error_code, Some("overloaded" | "invalid_request" | "unauthorized")) {
+        if matches!(error_code, Some("overloaded" | "unauthorized"))
+            || error_code == Some("invalid_request") && call.kind != CallKind::Erase
+        {
             return Ok(());
         }
         let request = (call.kind == CallKind::Sign).then(|| {
@@ -154,7 +156,8 @@ impl Record {
             (Some("erased"), _) | (None, Some(true)) => {
                 self.erased_ms = self.erased_ms.min(call.get_end_ms())
             }
-            (None, Some(false)) => self.is_failed = true,
+            // Only a failed session has no result to erase.
+            (Some("invalid_request"), _) => self.is_failed = true,
             _ => self.apply_outcome(call)?,
         }
         self.recorded_ms = self.recorded_ms.min(call.get_end_ms());
@@ -182,6 +185,7 @@ impl Record {
         let outcome = compute_fingerprint((result, &call.error_code, &call.culprits));
         ensure!(*self.outcome.get_or_insert(outcome) == outcome, "the ID had another outcome");
         ensure!(call.start_ms <= self.erased_ms, "the result was erased at {} ms", self.erased_ms);
+        ensure!(!self.is_failed || call.error_code.is_some(), "the session had no result to erase");
         self.is_failed |= call.error_code.is_some();
         Ok(())
     }

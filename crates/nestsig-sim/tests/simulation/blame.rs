@@ -44,15 +44,13 @@ fn leaf_that_returns_too_late_is_still_the_culprit() {
     for fault in [Fault::Crash, Fault::Pause] {
         let simulation = &mut start_simulation(create_spec());
         simulation.inject_fault("team-1", 0, fault);
-        // More sessions than one refill serves, so some expire while the queue drains.
-        let calls = simulation.run_load(5000, Duration::from_millis(600), |simulation| {
-            let call = Call::Sign(simulation.create_sign_call("custody"));
-            simulation.submit_call(call, Duration::from_millis(500));
-        });
+        simulation.run_for(Duration::from_secs(5));
+        let calls = run_sessions(simulation, "custody", 400, 50);
+        simulation.run_for(Duration::from_millis(1200));
+        // Another subtree misses the remaining time, as it can while the backlog drains.
+        simulation.inject_fault("ops-1", 0, Fault::Pause);
         simulation.clear_faults("team-1", 0);
-        let mut entries = simulation.wait_for_calls(calls);
-        entries.retain(|entry| matches!(entry.result, Some(Err(_))));
-        assert_all_failed(&entries, LEAF_PATH, "timeout");
+        assert_all_failed(&simulation.wait_for_calls(calls), LEAF_PATH, "timeout");
     }
 }
 
