@@ -82,8 +82,8 @@ pub(crate) struct Network {
     closing_links: TaskTracker,
     last_link_id: LinkId,
     schedule: Arc<Schedule>,
-    /// Empty between calls, and kept for its capacity.
-    scheduled_keys: Vec<LinkKey>,
+    /// The links to poll next, oldest first.
+    scheduled_keys: VecDeque<LinkKey>,
     keepalive: Interval,
     events: VecDeque<Event>,
     sent: Traffic,
@@ -117,7 +117,7 @@ impl Network {
             closing_links: TaskTracker::new(),
             last_link_id: LinkId(0),
             schedule: Arc::default(),
-            scheduled_keys: Vec::new(),
+            scheduled_keys: VecDeque::new(),
             keepalive,
             events: VecDeque::new(),
             sent: Traffic::default(),
@@ -136,14 +136,21 @@ impl Network {
         }
         self.schedule.register_driver(context.waker());
         self.poll_scheduled_links();
+        if !self.scheduled_keys.is_empty() {
+            context.waker().wake_by_ref();
+        }
         if self.events.is_empty() { Poll::Pending } else { Poll::Ready(()) }
     }
 
     /// Writes the queued frames to the sockets, and reads from the sockets that have data.
+    ///
+    /// Tokio allows a task 128 socket operations before it must yield. The remaining links keep
+    /// their order: polling them now would do nothing but reorder them, and some would starve.
     pub(crate) fn poll_scheduled_links(&mut self) {
-        let mut keys = std::mem::take(&mut self.scheduled_keys);
-        self.schedule.take_keys(&mut keys);
-        for key in keys.drain(..) {
+        self.schedule.take_keys(&mut self.scheduled_keys);
+        while tokio::task::coop::has_budget_remaining()
+            && let Some(key) = self.scheduled_keys.pop_front()
+        {
             let Some(OpenLink { link, waker, .. }) = self.links.get_mut(&key) else { continue };
             let result = link.transfer_frames(&waker.begin_poll(), |frame| {
                 self.received.count_frame(&frame);
@@ -156,7 +163,6 @@ impl Network {
                 self.remove_link(key, &error);
             }
         }
-        self.scheduled_keys = keys;
     }
 
     pub(crate) fn pop_event(&mut self) -> Option<Event> {

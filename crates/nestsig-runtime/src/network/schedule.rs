@@ -1,5 +1,6 @@
 //! Tracks which links need polling, so that a step costs nothing for idle links.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::task::{Wake, Waker};
@@ -21,8 +22,8 @@ impl Schedule {
     }
 
     /// Moves the scheduled keys to `keys`.
-    pub(super) fn take_keys(&self, keys: &mut Vec<LinkKey>) {
-        keys.append(&mut self.keys.lock().unwrap_or_else(PoisonError::into_inner));
+    pub(super) fn take_keys(&self, keys: &mut VecDeque<LinkKey>) {
+        keys.extend(self.keys.lock().unwrap_or_else(PoisonError::into_inner).drain(..));
     }
 }
 

@@ -1,7 +1,7 @@
 //! Opening, using and losing links.
 
 use bytes::Bytes;
-use nestsig_node::machine::{Action, Event};
+use nestsig_node::machine::{Action, Event, PeerId};
 use nestsig_node::wire::MAX_FRAME_BYTES;
 use nestsig_proto::v1::Frame;
 use nestsig_proto::v1::link_client::LinkClient;
@@ -52,6 +52,32 @@ async fn backlog_of_small_frames_does_not_reset_the_link() {
     for _ in 0..FRAME_COUNT {
         assert_next_event!(child, Event::InboundFrame { .. });
     }
+}
+
+#[tokio::test]
+async fn every_link_is_served_beyond_the_dial_limit_and_the_task_budget() {
+    let authority = TestAuthority::generate();
+    let [mut parent, mut child] = ["parent", "child"].map(|name| TestNode::start(&authority, name));
+    let (peers, address) = ((0..160).map(PeerId), child.get_address());
+    parent.execute_actions(peers.clone().map(|peer| Action::Connect {
+        peer,
+        name: "child".into(),
+        address: address.as_str().into(),
+    }));
+    let mut silent_links = Vec::new();
+    for _ in peers.clone() {
+        assert_next_event!(parent, Event::OutboundOpened { .. });
+        silent_links.push(child.accept_link().await);
+    }
+    parent.execute_actions(
+        peers.clone().map(|peer| Action::SendOutbound { peer, frame: "x".into() }),
+    );
+    for _ in peers {
+        let event = child.receive_event().await;
+        let Event::InboundFrame { link, .. } = event else { panic!("unexpected {event:?}") };
+        silent_links.retain(|other| *other != link);
+    }
+    assert_eq!(silent_links, []);
 }
 
 /// Opens a link with tonic, sends one frame and keeps the request stream open.
