@@ -1,0 +1,58 @@
+# Review of library assumptions, authorization and the public contract
+
+A model that wrote none of the code read it against the sources of its libraries and against the
+protocol, then used a running cluster with curl and the command line. It is not an external audit.
+
+## Defects found and fixed
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| Any authorized parent could name any enrolled tree. | With `pair = [b, c]` and a second tree `[b, c]`, the group's TLS key alone obtained a valid signature of the second tree, outside the real coordinator and its records. | An enrollment names its `parent`, and others are refused. |
+| A rustls 0.23.49 server ranks key exchange groups itself. | With X25519 listed first, the handshake still used P-384. | P-384 is not offered. |
+| Tokio allows a task 128 socket operations per poll, and one task polls all links of a node. | See the next section. | Links wait in a FIFO queue. |
+| h2 charges each buffered DATA frame under 256 bytes to a budget of half the window. | 40,000 small frames to a paused node closed the link, at 15% of its queue limit. The test first passed, because a new socket's receive buffer is too small to hold them. | The budget equals the queue limit. |
+| The backup of a replicated member held only what that member had applied. | Read in the code; the manual left the check to the operator. | `store backup --config` waits for a barrier entry. |
+| PostgreSQL was accepted with `full_page_writes = off`. | Its manual compares the risk to `fsync = off`. | Refused, even on a file system that cannot tear pages. |
+| Reports sealed to a group's own auditor were discarded. | No command could create the key or read a report. | The recorded culprit has a `sealed_report` for `nestsig audit open`. Logging it instead would be neither durable nor tied to a session. |
+| HTTP bodies were parsed before authorization. | A signer's certificate got 200 for an empty batch and 400 for bad JSON. | The identity is checked first. |
+| `scripts/check-install` failed. | It packaged an example crate that has a path dependency. | It skips unpublished crates. |
+
+## A coordinator with 3,000 children
+
+`dev up` with 3,000 groups and 10,000 trees, in the dev profile, on 16 cores shared with other work.
+
+| Build | Load average | Ready after | Links that the coordinator lost |
+|---|---|---|---|
+| X25519, 64 concurrent dials | 65 | 21 s | 1,493 |
+| | 151 | not within 100 s | 22,222 |
+| | 221 | not within 45 s | 7,243 |
+| Also FIFO polling | 178 | 32 s | 0 |
+| | 213 | 27 s | 2 |
+
+Handshakes were the first guess, but once they were cheap and bounded, 99% of the losses were
+keepalive timeouts. Polls beyond the budget returned nothing and scheduled their links again in
+another order, so some links were not served for 3 s, and each reconnection added work. The dial
+limit was not measured by itself. Disabling the budget was rejected, because a peer that never stops
+sending could then occupy the thread.
+
+## Checked without a finding
+
+| Subject | Checked |
+|---|---|
+| Secret nonces | Each rule against the signer, the witness and `parents`: removal before any check, the inputs of the batch digest, compare-and-swap, replayed replies, and jobs that outlive their incarnation. |
+| Identities | Links, witnesses, the store and the approver compare the certificate's name with a list. Witnesses are pinned. The CA takes only the public key from a request, and a signer's certificate has no host. |
+| Logs | At `NESTSIG_LOG=trace`, no log held the audit key, an age identity or a PEM key. |
+| RocksDB 11.8 | Recovery and checkpoints flush, and the live log is not tracked in the manifest, as the watermark assumes. |
+| openraft 0.10.2 | The storage contract. It warns of stale reads if neither applied entries nor the commit index are synced, as here. A restarted leader starts a new term, so reads wait for its first entry; a test now reverts all three record databases. |
+| tokio-postgres 0.7.19 | A statement returns only at `ReadyForQuery`, after its commit. A read-only standby is rejected. |
+| tonic 0.14, hpke 0.15 | The panic on malformed status details is filtered. Short ciphertexts and small-order keys are errors. |
+| BIPs 327, 328, 340, 341 | `NonceGen`, `KeyAgg`, tweaks, infinity and the xpub, read without the BIPs' text at hand; the vector tests are the stronger evidence. A signer does not verify its own partial signature, which BIP-327 recommends against computation faults. |
+| Public contract | About 45 HTTP requests, every topology error, restarts of one process and of the same directory, `bench` and `dev fault`. The dashboard's and alerts' metrics exist, and `systemd-analyze verify` accepts the units. |
+| Previously untested | A panic aborts a build that unwinds, Bash completes commands, and a coordinator migrates to PostgreSQL and survives its crash. |
+
+## Left as it is
+
+- TOML files may start with a byte order mark. In JSON and PEM files it is an error that names the
+  file, but not the mark.
+- Any holder of a certificate can occupy API connections, up to the listener's limit.
+- Completions for shells other than Bash are generated, but were not loaded into those shells.
