@@ -46,7 +46,7 @@ sending could then occupy the thread.
 | openraft 0.10.2 | The storage contract. It warns of stale reads if neither applied entries nor the commit index are synced, as here. A restarted leader starts a new term, so reads wait for its first entry; a test now reverts all three record databases. |
 | tokio-postgres 0.7.19 | A statement returns only at `ReadyForQuery`, after its commit. A read-only standby is rejected. |
 | tonic 0.14, hpke 0.15 | The panic on malformed status details is filtered. Short ciphertexts and small-order keys are errors. |
-| BIPs 327, 328, 340, 341 | `NonceGen`, `KeyAgg`, tweaks, infinity and the xpub, read without the BIPs' text at hand; the vector tests are the stronger evidence. A signer does not verify its own partial signature, which BIP-327 recommends against computation faults. |
+| BIPs 327, 328, 340, 341 | `NonceGen`, `KeyAgg`, tweaks, infinity and the xpub, against the text of BIPs 327 and 328 and BIP-341's tweak function. BIP-340 verification is libsecp256k1's. A signer does not verify its own partial signature, which BIP-327 recommends against computation faults. |
 | Public contract | About 45 HTTP requests, every topology error, restarts of one process and of the same directory, `bench` and `dev fault`. The dashboard's and alerts' metrics exist, and `systemd-analyze verify` accepts the units. |
 | Previously untested | A panic aborts a build that unwinds, Bash completes commands, and a coordinator migrates to PostgreSQL and survives its crash. |
 
