@@ -18,8 +18,9 @@ const LOAD_WINDOW: Duration = Duration::from_millis(20);
 const OFFLOAD_START_LOAD: f64 = 0.7;
 /// Jobs return to the I/O thread below this fraction of a core.
 const OFFLOAD_STOP_LOAD: f64 = 0.6;
-/// Jobs that waited this long behind inline jobs go to workers. It covers a burst after idling.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1);
+/// Jobs that waited behind inline jobs for this long, plus the node's CPU time in the last window,
+/// go to workers. That covers a burst after idling, and keeps the batches of a steady load inline.
+const IDLE_QUEUE_DELAY: Duration = Duration::from_millis(1);
 /// A node may use this many workers, plus two for each core that it used in the last window. The
 /// limit grows quickly where cores are free, and stays low where processes compete for them.
 const MIN_WORKER_LIMIT: usize = 2;
@@ -36,6 +37,7 @@ pub(crate) struct JobScheduler<M: StateMachine> {
     handle: Handle<M>,
     queue: VecDeque<(Instant, Job<M>)>,
     is_offloading: bool,
+    max_queue_delay: Duration,
     window_start: Instant,
     window_start_cpu_time: Duration,
     worker_queue: Arc<Mutex<WorkerQueue<M>>>,
@@ -51,6 +53,7 @@ impl<M: StateMachine> JobScheduler<M> {
             handle,
             queue: VecDeque::new(),
             is_offloading: false,
+            max_queue_delay: IDLE_QUEUE_DELAY,
             window_start: Instant::now(),
             // The constructor runs on another thread. This value makes the first window idle.
             window_start_cpu_time: Duration::MAX,
@@ -74,7 +77,7 @@ impl<M: StateMachine> JobScheduler<M> {
         let queue_delay = now - self.queue.front()?.0;
         self.measure_load(now);
         if let Some(runtime) = self.workers.get_runtime()
-            && (self.is_offloading || queue_delay > MAX_QUEUE_DELAY)
+            && (self.is_offloading || queue_delay > self.max_queue_delay)
         {
             self.offloaded_count += self.queue.len() as u64;
             let mut shared = lock_queue(&self.worker_queue);
@@ -105,6 +108,7 @@ impl<M: StateMachine> JobScheduler<M> {
         let threshold = if self.is_offloading { OFFLOAD_STOP_LOAD } else { OFFLOAD_START_LOAD };
         let load = busy_time.div_duration_f64(elapsed);
         self.is_offloading = load > threshold;
+        self.max_queue_delay = IDLE_QUEUE_DELAY + LOAD_WINDOW.mul_f64(load);
         self.worker_limit = MIN_WORKER_LIMIT + (2.0 * load) as usize;
         (self.window_start, self.window_start_cpu_time) = (now, cpu_time);
     }

@@ -17,8 +17,10 @@ use crate::parents::Request;
 use crate::report::Reason;
 use crate::wire::SigningContext;
 
-/// The vector back end gains little from larger batches.
-const MAX_SIGNATURES_PER_JOB: usize = 64;
+/// About 1 ms. Each job costs a round trip to the witness and a frame to the parent.
+const MAX_SIGNATURES_PER_JOB: usize = 128;
+/// A job of a multiple of this size leaves no lane of the vector back end idle.
+const JOB_SIZE_STEP: usize = 16;
 
 /// A signing request with the nonce that it consumes.
 pub(super) struct SigningTask {
@@ -87,7 +89,8 @@ impl Signer {
         let job_count = self.approved_tasks.len().div_ceil(MAX_SIGNATURES_PER_JOB);
         let mut remaining_tasks = self.approved_tasks.drain(..);
         for remaining_job_count in (1..=job_count).rev() {
-            let task_count = remaining_tasks.len().div_ceil(remaining_job_count);
+            let task_count =
+                remaining_tasks.len().div_ceil(remaining_job_count).next_multiple_of(JOB_SIZE_STEP);
             let tasks = remaining_tasks.by_ref().take(task_count).collect();
             let secret_key = self.secret_key.clone();
             actions.push(Action::RunJob(create_job(
