@@ -16,16 +16,19 @@ pub(crate) type State = [u32; 8];
 pub(crate) type Block = [u8; BLOCK_SIZE];
 const BLOCK_SIZE: usize = 64;
 
-/// Hashes messages that start with the same 64 bytes, such as a BIP-340 tag. It zeroizes nothing.
+/// Hashes messages that start with the same blocks, such as a BIP-340 tag. It zeroizes nothing.
 #[derive(Clone, Copy, Debug)]
-pub struct BatchHasher(State);
+pub struct BatchHasher {
+    state: State,
+    prefix_size: usize,
+}
 
 impl BatchHasher {
     /// Absorbs the common `prefix`.
-    pub fn new(prefix: &Block) -> Self {
+    pub fn new(prefix: &[Block]) -> Self {
         let mut state = INITIAL_STATE;
-        compress256(&mut state, &[*prefix]);
-        Self(state)
+        compress256(&mut state, prefix);
+        Self { state, prefix_size: size_of_val(prefix) }
     }
 
     /// Returns, for each item, the hash of the prefix and the bytes that `append_message` appends.
@@ -35,7 +38,7 @@ impl BatchHasher {
         append_message: impl Fn(&Item, &mut Vec<u8>),
     ) -> Vec<[u8; 32]> {
         let mut digests = vec![[0; 32]; items.len()];
-        let mut buffer = Vec::with_capacity(items.len().min(MESSAGES_PER_VECTOR) * 4 * BLOCK_SIZE);
+        let mut buffer = Vec::with_capacity(items.len().min(MESSAGES_PER_VECTOR) * 5 * BLOCK_SIZE);
         for (items, digests) in
             items.chunks(MESSAGES_PER_VECTOR).zip(digests.chunks_mut(MESSAGES_PER_VECTOR))
         {
@@ -44,7 +47,8 @@ impl BatchHasher {
             for (item, range) in items.iter().zip(&mut ranges) {
                 let start = buffer.len();
                 append_message(item, &mut buffer);
-                append_padding(&mut buffer, start);
+                let message_size = self.prefix_size + buffer.len() - start;
+                append_padding(&mut buffer, message_size);
                 *range = start..buffer.len();
             }
             self.compress_messages(&ranges.map(|range| buffer[range].as_chunks().0), digests);
@@ -61,20 +65,20 @@ impl BatchHasher {
         if digests.len() >= MIN_VECTOR_MESSAGES
             && let Some(vector) = crate::backend::get_vector_backend()
         {
-            return vector.compress_messages(&self.0, messages, digests);
+            return vector.compress_messages(&self.state, messages, digests);
         }
         for (blocks, digest) in messages.iter().zip(digests) {
-            let mut state = self.0;
+            let mut state = self.state;
             compress256(&mut state, blocks);
             digest.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
         }
     }
 }
 
-/// Pads the message at `buffer[start..]` as in FIPS 180-4 section 5.1.1.
+/// Pads the message at the end of `buffer` as in FIPS 180-4 section 5.1.1.
 #[inline]
-fn append_padding(buffer: &mut Vec<u8>, start: usize) {
-    let bit_count = 8 * (BLOCK_SIZE + buffer.len() - start) as u64;
+fn append_padding(buffer: &mut Vec<u8>, message_size: usize) {
+    let bit_count = 8 * message_size as u64;
     let length_offset = (buffer.len() + 9).next_multiple_of(BLOCK_SIZE) - 8;
     buffer.push(0x80);
     // A constant size compiles to stores, and a variable one to a call.
@@ -102,7 +106,7 @@ mod tests {
             .iter()
             .map(|message| Sha256::new_with_prefix(prefix).chain_update(message).finalize().into())
             .collect();
-        let hasher = BatchHasher::new(&prefix);
+        let hasher = BatchHasher::new(&[prefix]);
         for batch_size in 1..=40 {
             let actual: Vec<_> = messages
                 .chunks(batch_size)

@@ -48,7 +48,7 @@ impl Tag {
         items: &[Item],
         append_input: impl Fn(&Item, &mut Vec<u8>),
     ) -> Vec<[u8; 32]> {
-        let hasher = self.batch_hasher.get_or_init(|| BatchHasher::new(&self.compute_prefix()));
+        let hasher = self.batch_hasher.get_or_init(|| BatchHasher::new(&[self.compute_prefix()]));
         hasher.hash_items(items, append_input)
     }
 

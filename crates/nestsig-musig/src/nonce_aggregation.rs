@@ -1,5 +1,6 @@
 //! Round 1 at an aggregating node, and the encoding of its level in a nonce path.
 
+use std::borrow::Borrow;
 use std::iter::zip;
 
 use nestsig_curve::{Scalar, multiply_points, sum_point_lists};
@@ -30,6 +31,11 @@ impl GroupNonce {
         self.contribution
     }
 
+    /// The group digest.
+    pub fn digest(&self) -> &[u8; 32] {
+        &self.contribution.digest
+    }
+
     /// The sum of the children's nonces.
     pub fn internal_nonce(&self) -> InternalNonce {
         self.internal
@@ -37,23 +43,27 @@ impl GroupNonce {
 
     /// Appends this group's level to the nonce path `out`. `children` are the contributions that
     /// this nonce was aggregated from.
-    pub fn encode_level(&self, children: &[Contribution], out: &mut Vec<u8>) {
+    pub fn encode_level(&self, children: &[impl Borrow<Contribution>], out: &mut Vec<u8>) {
         encode_level(&self.internal, children, out);
     }
 }
 
-pub(crate) fn encode_level(sum: &InternalNonce, children: &[Contribution], out: &mut Vec<u8>) {
+pub(crate) fn encode_level(
+    sum: &InternalNonce,
+    children: &[impl Borrow<Contribution>],
+    out: &mut Vec<u8>,
+) {
     out.reserve(get_level_size(children.len()));
     out.extend_from_slice(&sum.to_uncompressed());
     for child in children {
-        out.extend_from_slice(&child.digest);
+        out.extend_from_slice(&child.borrow().digest);
     }
 }
 
 /// Aggregates each list, which has one contribution per child in [`GroupKey::child_keys`] order.
 pub fn aggregate_contributions(
     group_key: &GroupKey,
-    lists: &[&[Contribution]],
+    lists: &[&[impl Borrow<Contribution>]],
 ) -> Vec<Result<GroupNonce>> {
     let (key, sums) = (group_key.key().to_x_only_bytes(), sum_nonces(lists));
     let bindings = compute_group_bindings(&sums.iter().map(|sum| (sum, key)).collect::<Vec<_>>());
@@ -79,20 +89,20 @@ pub fn aggregate_contributions(
 
 pub(crate) fn check_contribution_count(
     group_key: &GroupKey,
-    children: &[Contribution],
+    children: &[impl Borrow<Contribution>],
 ) -> Result<()> {
     let (expected, actual) = (group_key.child_keys().len(), children.len());
     if expected == actual { Ok(()) } else { Err(Error::ContributionCount { expected, actual }) }
 }
 
 /// Runs BIP-327 `NonceAgg` on each list.
-pub(crate) fn sum_nonces(lists: &[&[Contribution]]) -> Vec<InternalNonce> {
+pub(crate) fn sum_nonces(lists: &[&[impl Borrow<Contribution>]]) -> Vec<InternalNonce> {
     let mut points = Vec::with_capacity(lists.iter().map(|children| 2 * children.len()).sum());
     let mut ranges = Vec::with_capacity(2 * lists.len());
     for children in lists {
         for point_index in 0..2 {
             ranges.push(points.len()..points.len() + children.len());
-            points.extend(children.iter().map(|child| child.nonce.points()[point_index]));
+            points.extend(children.iter().map(|child| child.borrow().nonce.points()[point_index]));
         }
     }
     let point_lists: Vec<_> = ranges.into_iter().map(|range| &points[range]).collect();
@@ -115,11 +125,11 @@ pub(crate) trait NonceLevel {
     fn append_hash_input(&self, input: &mut Vec<u8>);
 }
 
-impl NonceLevel for (&InternalNonce, &[Contribution]) {
+impl<C: Borrow<Contribution>> NonceLevel for (&InternalNonce, &[C]) {
     fn append_hash_input(&self, input: &mut Vec<u8>) {
         let (sum, children) = self;
         sum.append_bytes(input);
-        children.iter().for_each(|child| input.extend_from_slice(&child.digest));
+        children.iter().for_each(|child| input.extend_from_slice(&child.borrow().digest));
     }
 }
 

@@ -8,6 +8,7 @@ mod replica;
 mod reserved;
 mod rounds;
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
@@ -48,6 +49,12 @@ pub(crate) struct ChildNonce {
     generation: Option<u64>,
     pub(crate) id: NonceId,
     pub(crate) contribution: Contribution,
+}
+
+impl Borrow<Contribution> for ChildNonce {
+    fn borrow(&self) -> &Contribution {
+        &self.contribution
+    }
 }
 
 /// Returns the contribution of each of `nonces`.

@@ -5,7 +5,7 @@ use std::time::Instant;
 use nestsig_musig::{GroupNonce, aggregate_contributions};
 
 use super::Group;
-use crate::fanout::{ChildNonce, collect_contributions};
+use crate::fanout::ChildNonce;
 use crate::machine::{Action, start_batch_jobs};
 use crate::parents::NonceTicket;
 
@@ -40,9 +40,8 @@ impl Group {
     pub(super) fn start_aggregation_jobs(&mut self, actions: &mut Vec<Action<Self>>) {
         let key = self.key.clone();
         let compute = move |batch: &[PendingAggregate]| {
-            let lists: Vec<_> =
-                batch.iter().map(|item| collect_contributions(&item.children)).collect();
-            aggregate_contributions(&key, &lists.iter().map(Vec::as_slice).collect::<Vec<_>>())
+            let lists: Vec<_> = batch.iter().map(|item| item.children.as_slice()).collect();
+            aggregate_contributions(&key, &lists)
         };
         start_batch_jobs(&mut self.pending_aggregates, actions, compute, Self::issue_aggregate);
     }

@@ -97,7 +97,7 @@ impl Group {
         match item {
             ParentItem::Commit(request) => self.start_commit(now, request),
             ParentItem::Sign { request, context, nonce } => {
-                self.start_signing(now, request, context, *nonce)
+                self.start_signing(now, request, context, nonce)
             }
             ParentItem::Query(query) => match self.parents.get_queried_nonce(&query) {
                 Some(aggregate) => self.fanout.start_query(

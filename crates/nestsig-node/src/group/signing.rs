@@ -3,13 +3,13 @@
 use std::time::Instant;
 
 use nestsig_musig::{
-    Contribution, GroupKey, GroupNonce, PartialCheck, PartialSignature, SessionInput,
-    check_nonce_path, derive_sessions, get_level_size, verify_partial_signatures,
+    GroupKey, PartialCheck, PartialSignature, SessionInput, check_nonce_path, derive_sessions,
+    get_level_size, verify_partial_signatures,
 };
 
 use super::aggregation::Aggregate;
 use super::{Group, Round, create_round_header};
-use crate::fanout::{Signed, collect_contributions};
+use crate::fanout::Signed;
 use crate::machine::{Action, PeerId, start_batch_jobs};
 use crate::parents::Request;
 use crate::report::Reason;
@@ -18,9 +18,9 @@ use crate::wire::SigningContext;
 /// A parent's signing request that was forwarded to the children.
 pub(super) struct SigningRound {
     pub(super) request: Request,
-    context: SigningContext,
-    nonce: GroupNonce,
-    contribution: Contribution,
+    context: Box<SigningContext>,
+    /// Without its `children`, which the fan-out holds.
+    aggregate: Box<Aggregate>,
 }
 
 impl SigningRound {
@@ -30,7 +30,7 @@ impl SigningRound {
             selector: &self.context.selector,
             message: &self.context.message,
             nonce_path: &self.context.nonce_path,
-            digest: &self.contribution.digest,
+            digest: self.aggregate.nonce.digest(),
         }
     }
 }
@@ -49,13 +49,12 @@ impl Group {
         &mut self,
         now: Instant,
         request: Request,
-        context: SigningContext,
-        aggregate: Aggregate,
+        context: Box<SigningContext>,
+        mut aggregate: Box<Aggregate>,
     ) {
-        let Aggregate { nonce, children } = aggregate;
+        let children = std::mem::take(&mut aggregate.children);
         let header = create_round_header(&request);
-        let round =
-            Box::new(SigningRound { request, context, contribution: nonce.contribution(), nonce });
+        let round = Box::new(SigningRound { request, context, aggregate });
         if check_nonce_path(&round.get_session_input()).is_err() {
             self.fanout.return_nonces(now, children);
             return self.parents.reject_request(round.request, Reason::InvalidContext);
@@ -63,8 +62,13 @@ impl Group {
         let mut nonce_path =
             Vec::with_capacity(round.context.nonce_path.len() + get_level_size(children.len()));
         nonce_path.extend_from_slice(&round.context.nonce_path);
-        round.nonce.encode_level(&collect_contributions(&children), &mut nonce_path);
-        let context = SigningContext { nonce_path: nonce_path.into(), ..round.context.clone() };
+        round.aggregate.nonce.encode_level(&children, &mut nonce_path);
+        let context = SigningContext {
+            selector: round.context.selector,
+            message: round.context.message.clone(),
+            policy_data: round.context.policy_data.clone(),
+            nonce_path: nonce_path.into(),
+        };
         self.fanout.start_signing(now, header, children, context, Round::Sign(round));
     }
 
@@ -94,7 +98,8 @@ fn verify_sums(key: &GroupKey, batch: &[PendingSignature]) -> Vec<Verdict> {
         .zip(batch)
         .enumerate())
     .filter_map(|(index, (values, item))| {
-        let (nonce, signature) = (item.round.contribution.nonce, item.signed.sum_signatures());
+        let (nonce, signature) =
+            (item.round.aggregate.nonce.contribution().nonce, item.signed.sum_signatures());
         Some((index, PartialCheck { values: values.ok()?, key: key.key(), nonce, signature }))
     })
     .unzip();
@@ -103,7 +108,8 @@ fn verify_sums(key: &GroupKey, batch: &[PendingSignature]) -> Vec<Verdict> {
         indexes.into_iter().zip(&checks).zip(verify_partial_signatures(&checks))
     {
         let PendingSignature { round, signed } = &batch[index];
-        let get_child_values = |child_index| check.values.descend(key, &round.nonce, child_index);
+        let get_child_values =
+            |child_index| check.values.descend(key, &round.aggregate.nonce, child_index);
         verdicts[index] = if is_valid {
             Ok(check.signature)
         } else {

@@ -136,7 +136,11 @@ impl<T> Parents<T> {
             Ok(enrollment) => {
                 let deadline = now + header.timeout;
                 let request = Request { header, deadline, enrollment, link, account };
-                self.items.push_back(ParentItem::Sign { request, context, nonce });
+                self.items.push_back(ParentItem::Sign {
+                    request,
+                    context: Box::new(context),
+                    nonce,
+                });
             }
             Err(reason) => {
                 self.release_nonce(account, nonce);

@@ -20,7 +20,7 @@ pub enum ParentItem<T> {
     /// Answer with `issue_nonce(NonceTicket::Commit(request))` or `send_failure`.
     Commit(Request),
     /// Answer with `send_partial_signature` or `send_failure`. `nonce` has left the table.
-    Sign { request: Request, context: SigningContext, nonce: T },
+    Sign { request: Request, context: Box<SigningContext>, nonce: T },
     /// Answer with `send_nonce_state`.
     Query(Query),
     /// No parent can use this nonce any more.

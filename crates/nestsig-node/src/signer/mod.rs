@@ -16,7 +16,7 @@ mod policy;
 mod signing;
 mod witnesses;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -67,7 +67,7 @@ pub struct Signer {
     generation: Generation,
     policy: PolicyEngine,
     // The nonces in these three queues and in `parents` belong to the current incarnation.
-    received_tasks: Vec<SigningTask>,
+    received_tasks: VecDeque<SigningTask>,
     pending_approvals: PendingApprovals,
     approved_tasks: Vec<SigningTask>,
     signing_job_count: usize,
@@ -95,7 +95,7 @@ impl Signer {
                 parents: Parents::new(name.clone(), key, enrollments, limits, *seed),
                 witnesses: Witnesses::new(witnesses),
                 name,
-                received_tasks: Vec::new(),
+                received_tasks: VecDeque::new(),
                 pending_approvals: PendingApprovals::default(),
                 approved_tasks: Vec::new(),
                 signing_job_count: 0,
@@ -134,7 +134,7 @@ impl Signer {
                 ParentItem::Commit(request) => self.generation.queue_commit(request),
                 ParentItem::Sign { request, context, nonce } => {
                     self.signing_request_count += 1;
-                    self.received_tasks.push(SigningTask { request, context, nonce });
+                    self.received_tasks.push_back(SigningTask { request, context, nonce });
                 }
                 ParentItem::Query(query) => {
                     let is_live = self.witnesses.is_ready();
@@ -183,7 +183,7 @@ impl Signer {
     }
 
     fn apply_policy(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
-        for task in std::mem::take(&mut self.received_tasks) {
+        while let Some(task) = self.received_tasks.pop_front() {
             let (tree_key, selector) = (&task.request.header.tree_key, &task.context.selector);
             // A reload may have removed the enrollment since the request was admitted.
             let has_counterparty = selector.counterparty.is_some();

@@ -1,7 +1,7 @@
 //! Round 1: secret nonces and their generation.
 
+use nestsig_curve::BatchHasher;
 use nestsig_musig::{NonceInput, SecretKey, SecretNonce, generate_nonces};
-use sha2::{Digest, Sha256};
 
 use super::locked_memory::{Locked, LockedSlab, MemoryLockError};
 use crate::hash::hash_parts;
@@ -83,13 +83,20 @@ pub(super) fn compute_public_nonces(
     let inputs: Vec<_> = std::iter::zip(&nonces, &extra_inputs)
         .map(|(nonce, extra_in)| NonceInput { secret_nonce: &nonce.secret, extra_in })
         .collect();
-    std::iter::zip(generate_nonces(secret_key, &inputs), nonces)
-        .filter_map(|(contribution, nonce)| {
-            let contribution = contribution.ok()?;
-            let public_nonce = contribution.nonce.to_uncompressed();
-            let public_nonce_hash = Sha256::digest(public_nonce).into();
-            let issued = IssuedNonce { nonce, public_nonce_hash };
-            Some(GeneratedNonce { issued, public_nonce, digest: contribution.digest })
-        })
-        .collect()
+    let contributions = generate_nonces(secret_key, &inputs);
+    let hashes = BatchHasher::new(&[]).hash_items(&contributions, |contribution, input| {
+        if let Ok(contribution) = contribution {
+            input.extend_from_slice(&contribution.nonce.to_uncompressed());
+        }
+    });
+    let mut generated = Vec::with_capacity(nonces.len());
+    for ((contribution, nonce), public_nonce_hash) in contributions.iter().zip(nonces).zip(hashes) {
+        let Ok(contribution) = contribution else { continue };
+        generated.push(GeneratedNonce {
+            issued: IssuedNonce { nonce, public_nonce_hash },
+            public_nonce: contribution.nonce.to_uncompressed(),
+            digest: contribution.digest,
+        });
+    }
+    generated
 }

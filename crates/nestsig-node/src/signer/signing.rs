@@ -25,7 +25,7 @@ const JOB_SIZE_STEP: usize = 16;
 /// A signing request with the nonce that it consumes.
 pub(super) struct SigningTask {
     pub request: Request,
-    pub context: SigningContext,
+    pub context: Box<SigningContext>,
     pub nonce: IssuedNonce,
 }
 
