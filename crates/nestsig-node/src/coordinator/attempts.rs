@@ -16,11 +16,8 @@ use super::sessions::{Phase, SessionIndex, SessionRequest};
 use super::{Coordinator, Round};
 use crate::fanout::{ChildNonce, Fault, RoundHeader, Signed, collect_contributions};
 use crate::machine::{Action, Metric, PeerId, start_batch_jobs};
-use crate::report::Reason;
-use crate::wire::{DIAGNOSIS_FLAG, SigningContext};
+use crate::wire::SigningContext;
 
-/// Groups verify every attempt for this long after an invalid signature.
-const DIAGNOSIS_DURATION: Duration = Duration::from_secs(5);
 /// Hedges and retries together.
 const MAX_ATTEMPTS: usize = 32;
 /// Later attempts run one at a time. One lost nonce fails every attempt in flight, so hedges would
@@ -57,7 +54,6 @@ pub(super) struct Attempts {
     completions: Vec<Completion>,
     attempt_count: u64,
     hedge_count: u64,
-    diagnosis_ends_at: Option<Instant>,
 }
 
 impl Attempts {
@@ -196,12 +192,7 @@ impl Coordinator {
             Ok(top) => top,
             Err(error) => return self.abandon_session(now, request.index, error),
         };
-        let mut header = self.create_round_header(&request.tree, request.context.round_deadline);
-        header.attempt_id[0] &= !DIAGNOSIS_FLAG;
-        // A reserved nonce allows no second attempt.
-        if request.call.nonce_id.is_some() || self.attempts.diagnosis_ends_at > Some(now) {
-            header.attempt_id[0] |= DIAGNOSIS_FLAG;
-        }
+        let header = self.create_round_header(&request.tree, request.context.round_deadline);
         let attempt = Box::new(Attempt { request, header, top, started_at: now });
         match attempt.request.call.nonce_id.clone() {
             Some(nonce_id) => self.consume_reservation(nonce_id, attempt, nonces),
@@ -214,12 +205,6 @@ impl Coordinator {
             Ok(outcome) => {
                 self.intake.attempt_latency.record_sample(now - completion.attempt.started_at);
                 self.accept_result(now, completion.attempt.request.index, outcome);
-            }
-            // A wrong sum that no group verified does not show that its sender is faulty.
-            Err(_) if completion.attempt.header.attempt_id[0] & DIAGNOSIS_FLAG == 0 => {
-                self.attempts.diagnosis_ends_at = Some(now + DIAGNOSIS_DURATION);
-                let fault = Fault::new(None, Reason::InvalidPartialSignature, true);
-                self.fail_attempt(now, &completion.attempt, fault);
             }
             Err(peers) => {
                 let fault = self.fanout.blame_invalid_peers(now, &peers);

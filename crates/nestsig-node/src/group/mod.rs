@@ -17,7 +17,7 @@ use crate::fanout::{
 };
 use crate::machine::{Action, Event, Metric, StateMachine};
 use crate::parents::{NonceTicket, ParentItem, ParentLimits, Parents, Query, Request};
-use crate::wire::{DIAGNOSIS_FLAG, NonceState};
+use crate::wire::NonceState;
 
 /// The configuration of one group.
 #[derive(Clone, Debug)]
@@ -120,15 +120,6 @@ impl Group {
             (Round::Commit(request), Outcome::Committed(children)) => {
                 self.pending_aggregates
                     .push(PendingAggregate { ticket: NonceTicket::Commit(request), children });
-            }
-            (Round::Sign(round), Outcome::Signed(signed))
-                if round.request.header.attempt_id[0] & DIAGNOSIS_FLAG == 0 =>
-            {
-                self.parents.send_partial_signature(
-                    now,
-                    round.request,
-                    signed.sum_signatures().to_bytes(),
-                );
             }
             (Round::Sign(round), Outcome::Signed(signed)) => {
                 self.pending_signatures.push(PendingSignature { round, signed });

@@ -29,8 +29,6 @@ pub const REPORT_BYTES: usize = nestsig_musig::MAX_DEPTH * REPORT_SLOT_BYTES;
 pub type NonceId = [u8; 16];
 /// Names one attempt at every level of the tree. Failure reports are bound to it.
 pub type AttemptId = [u8; 16];
-/// Groups verify their sums only in an attempt whose ID has this bit set in its first byte.
-pub const DIAGNOSIS_FLAG: u8 = 1;
 /// A random value that a node replaces whenever it may have lost reserved nonces.
 pub type Epoch = [u8; 16];
 /// A compressed public key that is only compared, so it needs no decompression.
