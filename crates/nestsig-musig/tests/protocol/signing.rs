@@ -138,7 +138,11 @@ fn empty_batches_give_empty_results() {
     let secret_key = generate_secret_key(&mut create_rng(4));
     assert!(generate_nonces(&secret_key, &[]).is_empty());
     assert!(
-        aggregate_contributions(&GroupKey::new([secret_key.public_key()]).unwrap(), &[]).is_empty()
+        aggregate_contributions(
+            &GroupKey::new([secret_key.public_key()]).unwrap(),
+            &[] as &[&[nestsig_musig::Contribution]]
+        )
+        .is_empty()
     );
     assert!(compute_funding_nonces(&[]).is_empty());
     assert!(derive_sessions(&[]).is_empty());
