@@ -3,4 +3,5 @@
 
 pub mod check;
 pub mod history;
+pub mod lookup;
 pub mod run;

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use nestsig_faults::check::{CheckOptions, check_files};
+use nestsig_faults::lookup::{LookupOptions, look_up_sessions};
 use nestsig_faults::run::{RunOptions, run_cluster};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -16,12 +17,17 @@ enum Command {
     Run(RunOptions),
     /// Check the history and capture files of another deployment.
     Check(CheckOptions),
+    /// Look up every session of a history again, and write the answers as a history for `check`.
+    LookUp(LookupOptions),
 }
 
 #[tokio::main(worker_threads = 3)]
 async fn main() -> Result<ExitCode> {
     let report = match Command::parse() {
         Command::Check(options) => check_files(&options)?,
+        Command::LookUp(options) => {
+            return look_up_sessions(&options).await.map(|()| ExitCode::SUCCESS);
+        }
         Command::Run(options) => {
             let (stop, mut termination) =
                 (CancellationToken::new(), signal(SignalKind::terminate())?);

@@ -15,6 +15,7 @@ use anyhow::{Context, Result};
 use nestsig_harness::Cluster;
 pub use options::RunOptions;
 use tokio_util::sync::CancellationToken;
+pub(crate) use transport::{build_request, record_answer};
 
 use crate::check::{Check, Report, Topology};
 use crate::history::Fault;

@@ -59,32 +59,36 @@ impl Transport {
             call.coordinator.map_or(&self.failover_client, |index| &self.direct_clients[index]);
         let answer = client.execute_call(build_request(&call, self.run.options.timeout_ms)).await;
         call.latency_ms = ((self.run.get_elapsed_ms() - call.start_ms) * 1000.0).ceil() / 1000.0;
-        let convert_bytes = |bytes: Bytes| Hex(bytes.into());
-        match answer {
-            Ok(Response::Session(session)) => {
-                call.public_key = Some(convert_bytes(session.public_key));
-                call.signature = session.signature.map(convert_bytes);
-                call.public_nonce = session.public_nonce.map(convert_bytes);
-                call.partial_signature = session.partial_signature.map(convert_bytes);
-            }
-            Ok(Response::Reservation(reservation)) => {
-                call.public_nonce = Some(convert_bytes(reservation.public_nonce))
-            }
-            Ok(Response::Erasure(erasure)) => call.erased = Some(erasure.erased),
-            // The checker reports a success without a result.
-            Ok(_) => {}
-            Err(error) => {
-                call.error_code = Some(error.code().to_string());
-                (call.error_message, call.culprits) = (Some(error.message), error.culprits);
-            }
-        }
+        record_answer(&mut call, answer);
         // The receiver ends early only with an error, which the run returns.
         let _ = self.history.send(call.clone());
         call
     }
 }
 
-fn build_request(call: &Call, timeout_ms: u32) -> Request {
+pub(crate) fn record_answer(call: &mut Call, answer: Result<Response, nestsig_client::Error>) {
+    let convert_bytes = |bytes: Bytes| Hex(bytes.into());
+    match answer {
+        Ok(Response::Session(session)) => {
+            call.public_key = Some(convert_bytes(session.public_key));
+            call.signature = session.signature.map(convert_bytes);
+            call.public_nonce = session.public_nonce.map(convert_bytes);
+            call.partial_signature = session.partial_signature.map(convert_bytes);
+        }
+        Ok(Response::Reservation(reservation)) => {
+            call.public_nonce = Some(convert_bytes(reservation.public_nonce))
+        }
+        Ok(Response::Erasure(erasure)) => call.erased = Some(erasure.erased),
+        // The checker reports a success without a result.
+        Ok(_) => {}
+        Err(error) => {
+            call.error_code = Some(error.code().to_string());
+            (call.error_message, call.culprits) = (Some(error.message), error.culprits);
+        }
+    }
+}
+
+pub(crate) fn build_request(call: &Call, timeout_ms: u32) -> Request {
     let Call { session_id, tree, channel, taproot, nonce_id, .. } = call.clone();
     let convert_field =
         |field: &Option<Hex>| field.as_ref().map(|bytes| Bytes::from(bytes.0.clone()));

@@ -5,9 +5,10 @@ use std::path::Path;
 
 use bytes::BytesMut;
 use clap::Parser;
-use nestsig_client::{ClusterFile, Culprit, Role};
+use nestsig_client::{ClusterFile, Culprit, Role, SignRequest};
 use nestsig_faults::check::{CallChecker, Check, CheckOptions, Report, Topology, check_files};
 use nestsig_faults::history::{Call, CallKind, Fault, Hex, read_records};
+use nestsig_faults::lookup::{LookupOptions, look_up_sessions};
 use nestsig_faults::run::{RunOptions, run_cluster};
 use nestsig_harness::{Signal, wait_until};
 use nestsig_node::wire::{ChildRecord, Record, decode_frame};
@@ -17,7 +18,7 @@ use nix::unistd::Pid;
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 
-use crate::support::{BINARY, SMALL_TOPOLOGY};
+use crate::support::{BINARY, SMALL_TOPOLOGY, start_cluster};
 
 /// Long enough that a loaded machine misses no deadline.
 const TIMEOUT_MS: u32 = 60_000;
@@ -95,6 +96,49 @@ async fn each_check_catches_a_planted_violation() {
     plant_inconsistent_answers(&history);
     plant_unexplained_failures(&history);
     plant_capture_violations(&options);
+}
+
+#[tokio::test]
+async fn lookups_reveal_an_answer_without_a_record() {
+    let (cluster, directory) = (start_cluster(SMALL_TOPOLOGY, &[]).await, TempDir::new().unwrap());
+    let [topology, history, output] =
+        ["topology.toml", "history.jsonl", "lookups.jsonl"].map(|name| directory.path().join(name));
+    let request = SignRequest {
+        session_id: "recorded".into(),
+        tree: "main".into(),
+        timeout_ms: Some(TIMEOUT_MS),
+        ..SignRequest::default()
+    };
+    let session = cluster.connect_client().await.unwrap().sign(request).await.unwrap();
+    let lines = ["recorded", "lost"].map(|session_id| {
+        let call = Call {
+            session_id: session_id.into(),
+            start_ms: 1e9,
+            tree: "main".into(),
+            message: Some(Hex::default()),
+            public_key: Some(Hex(session.public_key.to_vec())),
+            signature: session.signature.as_ref().map(|bytes| Hex(bytes.to_vec())),
+            ..Call::default()
+        };
+        serde_json::to_string(&call).unwrap()
+    });
+    fs::write(&history, lines.join("\n")).unwrap();
+    fs::write(&topology, SMALL_TOPOLOGY).unwrap();
+
+    let lookup = LookupOptions { cluster: cluster.get_cluster_path(), history, output };
+    look_up_sessions(&lookup).await.unwrap();
+    let report = check_files(&CheckOptions {
+        cluster: lookup.cluster,
+        topology,
+        history: vec![lookup.history, lookup.output],
+        capture_dir: Vec::new(),
+        require_signed: true,
+        timeout_ms: TIMEOUT_MS,
+    })
+    .unwrap();
+    assert_eq!([report.call_counts["lookup ok"], report.call_counts["lookup not_found"]], [1, 1]);
+    assert_eq!(report.violations[&Check::Durability].count, 1);
+    assert_eq!(get_violated_checks(report), [Check::Durability]);
 }
 
 struct History {
