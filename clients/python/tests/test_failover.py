@@ -39,7 +39,7 @@ class MockCluster:
                         return
                     case "paused":
                         await asyncio.Event().wait()
-                    case "no_store":
+                    case "no_store" | "cut_off":
                         continue
                     case "slow":
                         # Heartbeats are 40 ms apart, so these outlast the silence timeout.
@@ -53,7 +53,9 @@ class MockCluster:
                 replies = [{"tag": call.tag, **response}]
                 yield ReplyBatch(replies=replies, draining=behavior == "draining")
 
-    async def execute_calls(self, coordinator_count: int, call_count: int) -> list[str]:
+    async def execute_calls(
+        self, coordinator_count: int, call_count: int, timeout_ms: int = TIMEOUT_MS
+    ) -> list[str]:
         """Return "signed" or the error code of each call."""
         server = grpc.aio.server()
         handler: grpc.RpcMethodHandler[Message, Message] = grpc.stream_stream_rpc_method_handler(
@@ -76,7 +78,7 @@ class MockCluster:
             for _ in range(call_count):
                 await asyncio.sleep(TICK_INTERVAL_S)
                 try:
-                    await dispatcher.submit_call("sign", {"timeout_ms": TIMEOUT_MS})
+                    await dispatcher.submit_call("sign", {"timeout_ms": timeout_ms})
                     results.append("signed")
                 except nestsig.NestsigError as error:
                     results.append(error.code)
@@ -115,6 +117,13 @@ def test_paused_coordinator_gets_no_further_calls() -> None:
     cluster = MockCluster(["paused", "healthy"])
     assert asyncio.run(cluster.execute_calls(2, 10)) == ["signed"] * 10
     assert len(cluster.timeouts_ms) == 11
+
+
+def test_overdue_session_is_repeated_once() -> None:
+    cluster = MockCluster(["cut_off", "healthy"])
+    assert asyncio.run(cluster.execute_calls(3, 1, timeout_ms=10_000)) == ["signed"]
+    assert len(cluster.timeouts_ms) == 2
+    assert cluster.timeouts_ms[1] <= 5_000
 
 
 def test_general_overload_stops_repeats(monkeypatch: pytest.MonkeyPatch) -> None:

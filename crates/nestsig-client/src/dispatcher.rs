@@ -1,9 +1,9 @@
 //! Routes calls to coordinators and fails over, without I/O or a clock.
 //!
-//! A call is repeated only on evidence against a *coordinator*: its connection closed, it stopped
+//! A call is repeated on evidence against a *coordinator*: its connection closed, it stopped
 //! answering heartbeats, it lost its store, or it answered `overloaded` or `outcome_unknown`. A
-//! call that is merely slow, for example because a leaf is down, is never repeated, since that
-//! would multiply the load on every signer.
+//! coordinator that is cut off from a subtree gives no such evidence, so a session is also repeated
+//! once after half of its timeout. See `journal/client-failover.md`.
 
 use std::time::{Duration, Instant};
 
@@ -21,7 +21,7 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(20);
 const BACKOFF: Duration = Duration::from_millis(100);
 /// A coordinator answers by the deadline, so its answer may arrive slightly after it.
 const DEADLINE_GRACE: Duration = Duration::from_millis(500);
-/// The interval between scans for calls past their deadline.
+/// The interval between scans for overdue and expired calls.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) type Callback = Box<dyn FnOnce(Result<Response, Error>) + Send>;
@@ -30,6 +30,8 @@ struct PendingCall {
     request: Request,
     callback: Callback,
     deadline: Instant,
+    /// When an unanswered session also goes to a second coordinator.
+    repeat_at: Option<Instant>,
     /// The coordinators that owe a reply.
     sent_to: u32,
     /// The coordinators that answered `overloaded` or `outcome_unknown`. They are not asked again.
@@ -116,11 +118,12 @@ impl Dispatcher {
     pub(crate) fn submit_call(&mut self, mut request: Request, callback: Callback, now: Instant) {
         let tag = self.next_tag;
         self.next_tag += 1;
-        let deadline = now + get_timeout(&mut request);
+        let timeout = get_timeout(&mut request);
         let call = PendingCall {
+            repeat_at: uses_fresh_nonces(&request).then_some(now + timeout / 2),
             request,
             callback,
-            deadline,
+            deadline: now + timeout,
             sent_to: 0,
             declined_by: 0,
             unknown_outcome: None,
@@ -193,6 +196,7 @@ impl Dispatcher {
         if now >= self.next_expiry_scan {
             self.next_expiry_scan = now + EXPIRY_INTERVAL;
             self.expire_calls(now);
+            self.repeat_overdue_sessions(now);
         }
     }
 
@@ -262,6 +266,17 @@ impl Dispatcher {
         }
     }
 
+    fn repeat_overdue_sessions(&mut self, now: Instant) {
+        let mut tags = Vec::new();
+        for (tag, call) in &mut self.calls {
+            tags.extend(call.repeat_at.take_if(|repeat_at| *repeat_at <= now).map(|_| *tag));
+        }
+        tags.sort_unstable();
+        for tag in tags {
+            self.resend_call(tag, Health::Healthy, now);
+        }
+    }
+
     /// Sends a call with its remaining time, and returns whether that was possible.
     fn resend_call(&mut self, tag: u64, worst_health: Health, now: Instant) -> bool {
         let index =
@@ -317,6 +332,15 @@ impl Dispatcher {
 fn enqueue_call(coordinators: &mut [Coordinator], index: usize, tag: u64, call: &mut PendingCall) {
     call.sent_to |= 1 << index;
     coordinators[index].outbox.push(Call { tag, request: Some(call.request.clone()) });
+}
+
+/// Returns whether `request` is a session that two coordinators can run at the same time.
+fn uses_fresh_nonces(request: &Request) -> bool {
+    match request {
+        Request::Sign(_) => true,
+        Request::SignWithCounterparty(request) => request.nonce_id.is_none(),
+        _ => false,
+    }
 }
 
 fn find_timeout_field(request: &mut Request) -> Option<&mut Option<u32>> {

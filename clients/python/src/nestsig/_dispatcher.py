@@ -1,12 +1,13 @@
-"""Routes calls to coordinators, and repeats a call only on evidence against its coordinator.
+"""Routes calls to coordinators, and repeats a call on evidence against its coordinator.
 
-A call that is merely slow, for example because a leaf is down, is never repeated. That would
-multiply the load on every signer.
+A coordinator that is cut off from a subtree gives no such evidence, so a session is also repeated
+once after half of its timeout.
 """
 
 import asyncio
 import enum
 import itertools
+import math
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -75,6 +76,8 @@ class Call:
     declined_by: set[Coordinator] = field(default_factory=set)
     # Set once a coordinator may have started the call. A later rejection then proves nothing.
     unknown_outcome: NestsigError | None = None
+    # When an unanswered session also goes to a second coordinator.
+    repeat_at: float = math.inf
 
     def encode_batch(self) -> bytes:
         calls = [{"tag": self.tag, self.method: self.fields}]
@@ -117,6 +120,9 @@ class Dispatcher:
         timeout_ms = fields.get("timeout_ms", DEFAULT_TIMEOUT_MS) + fields.get("wait_ms", 0)
         deadline = time.monotonic() + timeout_ms / 1000
         call = Call(next(self._tags), method, fields, deadline, self._loop.create_future())
+        # Two coordinators would race for a reserved nonce.
+        if method in ("sign", "sign_with_counterparty") and fields.get("nonce_id") is None:
+            call.repeat_at = deadline - timeout_ms / 1000 / 2
         encoded_batch = call.encode_batch()
         # The coordinator would close the stream, which the other calls share.
         if (size := len(encoded_batch)) > MAX_BATCH_BYTES:
@@ -155,6 +161,13 @@ class Dispatcher:
         for call in self._calls.values():
             if not any(coordinator.can_make_progress for coordinator in call.sent_to):
                 self._resend_call(call, Health.OVERLOADED if call.sent_to else Health.SILENT)
+
+    def _repeat_overdue_sessions(self) -> None:
+        now = time.monotonic()
+        for call in self._calls.values():
+            if now >= call.repeat_at:
+                call.repeat_at = math.inf
+                self._resend_call(call, Health.HEALTHY)
 
     def _finish_call(self, call: Call, result: Message | NestsigError) -> None:
         del self._calls[call.tag]
@@ -221,6 +234,7 @@ class Dispatcher:
                     if coordinator.is_connected:
                         self._check_silence(coordinator)
             self._expire_calls()
+            self._repeat_overdue_sessions()
             if not self._calls:
                 self._has_calls.clear()
 

@@ -3,7 +3,7 @@ use std::sync::mpsc;
 use nestsig_proto::v1::Reply;
 
 use super::*;
-use crate::{Session, SignRequest};
+use crate::{CounterpartySignRequest, Session, SignRequest};
 
 /// A dispatcher in virtual time, whose coordinators answer heartbeats unless paused.
 struct Scenario {
@@ -43,11 +43,20 @@ impl Scenario {
     }
 
     fn submit_call(&mut self) -> Outcome {
+        self.submit_request(Request::Sign(SignRequest::default()))
+    }
+
+    fn submit_reserved_session(&mut self) -> Outcome {
+        let request = CounterpartySignRequest { nonce_id: Some("a".into()), ..Default::default() };
+        self.submit_request(Request::SignWithCounterparty(request))
+    }
+
+    fn submit_request(&mut self, request: Request) -> Outcome {
         let (sender, receiver) = mpsc::channel();
         let callback: Callback = Box::new(move |result| {
             let _ = sender.send(result.map(drop).map_err(|error| error.code()));
         });
-        self.dispatcher.submit_call(Request::Sign(SignRequest::default()), callback, self.now);
+        self.dispatcher.submit_call(request, callback, self.now);
         self.flush_outboxes();
         receiver
     }
@@ -112,16 +121,27 @@ fn paused_coordinator_is_avoided_until_it_answers() {
 }
 
 #[test]
-fn slow_sessions_are_not_repeated() {
+fn slow_sessions_are_not_repeated_before_half_of_their_timeout() {
     let mut scenario = Scenario::new(3);
-    for _ in 0..90 {
+    for _ in 0..50 {
         // A tick and a submission share one flush, so the call must not displace the heartbeat.
         scenario.now += TICK_INTERVAL;
         scenario.dispatcher.handle_tick(scenario.now);
         scenario.submit_call();
     }
     scenario.deliver_reply(0, 0, Err(ErrorCode::Failed));
-    assert_eq!(scenario.sent.len(), 90);
+    assert_eq!(scenario.sent.len(), 50);
+}
+
+#[test]
+fn overdue_session_is_repeated_once_unless_its_nonce_is_reserved() {
+    let mut scenario = Scenario::new(3);
+    let outcome = scenario.submit_call();
+    scenario.submit_reserved_session();
+    scenario.advance_time(1800);
+    assert_eq!(scenario.sent, [(0, 0, None), (1, 1, None), (2, 0, Some(980))]);
+    scenario.deliver_reply(2, 0, Ok(()));
+    assert_eq!(outcome.try_recv(), Ok(Ok(())));
 }
 
 #[test]
@@ -151,7 +171,7 @@ fn rejection_after_a_lost_call_is_an_unknown_outcome() {
 #[test]
 fn unknown_outcome_is_repeated_only_with_the_minimum_timeout() {
     let mut scenario = Scenario::new(3);
-    let outcome = scenario.submit_call();
+    let outcome = scenario.submit_reserved_session();
     scenario.advance_time(1900);
     scenario.deliver_reply(0, 0, Err(ErrorCode::OutcomeUnknown));
     scenario.advance_time(20);
