@@ -71,6 +71,8 @@ pub(super) struct Replica {
     pub(super) virtual_time: f64,
     /// When the replica counts as slow unless it replies to some request.
     pub(super) reply_due_at: Option<Instant>,
+    /// Whether a signing request was sent after the last reply that cleared `reply_due_at`.
+    pub(super) is_signature_due: bool,
     /// When the replica counts as slow unless it sends a pooled nonce.
     pub(super) nonce_due_at: Option<Instant>,
     /// Whether its nonces were withdrawn because `reply_due_at` passed.
@@ -93,6 +95,7 @@ impl Replica {
             latency: LatencyEstimate::default(),
             virtual_time: 0.0,
             reply_due_at: None,
+            is_signature_due: false,
             nonce_due_at: None,
             is_withdrawn: false,
             quarantine: None,
@@ -126,6 +129,7 @@ impl Replica {
     /// Sends a record that has a reply.
     pub(super) fn send_request(&mut self, now: Instant, request: &ParentRecord) {
         self.outbox.push(now, request);
+        self.is_signature_due |= matches!(request, ParentRecord::Sign(_));
         if self.reply_due_at.is_none() {
             self.reply_due_at = Some(now + self.get_stall_threshold());
         }
@@ -152,6 +156,7 @@ impl Replica {
 
     pub(super) fn record_reply(&mut self) {
         self.reply_due_at = None;
+        self.is_signature_due = false;
         self.is_withdrawn = false;
     }
 

@@ -247,7 +247,10 @@ impl<T> Fanout<T> {
             self.quarantine_replica(now, peer, reason);
         }
         let replica = &mut self.replicas[peer.0 as usize];
-        replica.record_reply();
+        // A signer that waits for its witness or approver still answers commits and queries.
+        if !(replica.is_signature_due && matches!(reply, Reply::Nonce(_) | Reply::State(_))) {
+            replica.record_reply();
+        }
         // A query gets a substitute reply for a disconnected replica, which confirms nothing.
         if replica.is_connected() {
             replica.cancellations.confirm_before(request_id);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use nestsig_node::coordinator::HedgingPolicy;
-use nestsig_node::coordinator::call::{Call, ErrorCode};
-use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, WITNESS};
+use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
+use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Misbehavior, WITNESS};
 
 use crate::support::*;
 
@@ -44,6 +44,34 @@ fn hedge_avoids_a_paused_replica_below_three_groups() {
         );
         assert!(simulation.read_metric(COORDINATOR, "attempts_total") * 10 < calls.len() * 11);
     }
+}
+
+/// A signer that waits for its witness behaves like this.
+#[test]
+fn hedge_avoids_a_replica_that_answers_queries_but_does_not_sign() {
+    let simulation = &mut start_simulation(create_spec().with_replicas("team-1", 2));
+    for index in 0..100 {
+        let nonce_id = format!("nonce-{index}");
+        simulation
+            .execute_call(Call::ReserveNonce { nonce_id, tree: "custody".into(), channel: 0 })
+            .unwrap();
+    }
+    run_successful_sessions(simulation, "custody", 1000, 100);
+    simulation.inject_fault("team-1", 0, Fault::Dishonest(Misbehavior::WithheldSignatures));
+    let earlier_attempt_count = simulation.read_metric(COORDINATOR, "attempts_total");
+    let mut session_count = 0;
+    let calls = simulation.run_load(1000, Duration::from_millis(1000), |simulation| {
+        session_count += 1;
+        let query = Call::GetNonce { nonce_id: format!("nonce-{}", session_count % 100) };
+        for call in [query, Call::Sign(simulation.create_sign_call("custody"))] {
+            simulation.submit_call(call, DEFAULT_TIMEOUT);
+        }
+    });
+    simulation.check_success(calls);
+    let attempt_count =
+        simulation.read_metric(COORDINATOR, "attempts_total") - earlier_attempt_count;
+    // Only the sessions of about one stall threshold need a hedge.
+    assert!(attempt_count < session_count + 20, "{attempt_count} of {session_count}");
 }
 
 #[test]
