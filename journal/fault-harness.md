@@ -1,0 +1,72 @@
+# The fault harness and the independent promise check
+
+The simulator has no sockets, signals, disks or limit on CPU. This check ran real processes, and was
+written by a model that had written none of the service.
+
+## Design
+
+- **Streaming.** An hour at 4,000 sessions/s on 15 nodes is an estimated 200 GB of captures. The checker
+  follows the files and punches holes behind itself. Rotation inside the service would have added code
+  to it, and sampling would have made the nonce check meaningless.
+- **Promise 2 without a global map.** "No nonce is issued twice" needs 8 bytes per nonce. "Only the first
+  request that names a nonce is signed" needs only the live nonces of one process. Together they imply
+  that no nonce signs twice.
+- **Promise 3 without a search.** The record is write-once, so two times per ID (first known recorded,
+  first known erased) and a few fingerprints replace a linearizability search.
+- **One fault at a time without replicas.** With overlapping faults, nearly any culprit is excused.
+
+## Promises against the record
+
+The main run had replicas, 2,000 sessions/s, 1,010,666 sessions, 2,448,494 calls, 11.3 million partial
+signatures of leaves, and 359 faults, of which 30 hit the leader and 16 were old or empty disks. It ran on
+12 virtual cores of a machine with a load average of 75 to 190, with fixes 1 to 3 below and without fix 4.
+
+| Promise | Result |
+|---|---|
+| 1: signatures verify, also partial and completed ones | No violation |
+| 2: no nonce reuse, also between two sessions that race for a reservation | No violation |
+| 3: repeats return the same outcome; conflicts; linearizable `not_found` and erasure; rejections record nothing; old and empty disks lose nothing | No violation |
+| 5: one size per record type | No violation |
+| No crash, and recovery after each fault | No violation |
+| 4: a failure arrives by its deadline and names the faulty node | **2,050 late, 5,210 naming a node without an injected fault** |
+| With replicas no session fails or is late | **37,253 of 908,884 main-job sessions were not signed in time** |
+
+The last two rows are not a pass. 89% of those sessions were in the first two minutes, while the load
+average rose to 170 and even the client's own timers fired up to 5 s late. Most later episodes began with
+a fault of a witness. Three of the nine intervals had none. With more headroom, replicated runs of 59,858
+sessions with 78 faults (1,000/s, before the fixes) and of 50,015 with 130 faults (500/s, after all fixes)
+signed every main-job session in time. Each had one reserved-nonce failure that named the faulty
+leaf's ancestor. A repeat of the main run after fix 4 got a third of a core and was abandoned.
+
+Not checked here: authorization, policies, backups, PostgreSQL, partitions, power loss, when erased bytes
+leave the disk, and latency targets.
+
+## Findings
+
+1. **The wrong culprit after a late return.** A killed leaf returned while sessions were waiting for it.
+   Those that expired while the queue drained were recorded against its top-level ancestor, because a
+   successful probe had cleared the diagnosis, or against a healthy subtree that got the last 100 ms. A
+   queue now keeps its recent diagnoses, and a wait of more than half of the session's time is decisive.
+   The simulator missed this because its queues drain at once.
+2. **A paused node blamed its children.** It saw expired timers before the replies in its sockets. A
+   deadline that is noticed more than 150 ms late now blames nobody, so the ID can be repeated.
+3. **Replicas shared a witness.** In `dev up` both replicas of a signer had the same two witnesses. With
+   any reserved nonce a signer waits 750 ms before it fails over, and every episode above 700 ms in one
+   run overlapped a fault of a witness. Replicas now get disjoint witnesses. Its own gain was not measured.
+4. **Queries hid a stalled signer.** A signer that waits for its witness still answers commits and
+   queries, and each answer reset its parent's stall timer. In the simulator, one second of that cost
+   39 hedges, and costs 4 now. The first guess, that reservations alone do this, did not reproduce there.
+5. Erasing a failed session is an `invalid_request`, and a coordinator failover loses the reserved nonces
+   of sessions in progress. Neither was documented. The checker first took the second for wrong blame,
+   and now accepts `nonce_lost` during a coordinator's fault.
+
+## Open
+
+Without replicas, on the loaded machine, wrong or shortened paths were 1,250 of about 26,000 failures
+before fix 1 (2,000 sessions/s) and 48 of about 6,900 after it (300 sessions/s). The rates differ, so that
+is not the fix's gain. Two causes remain, and the checker still reports both:
+
+- A node that is descheduled for longer than its 40 ms margin is named instead of the leaf below it. A
+  coordinator that misses its 150 ms margin answers `outcome_unknown` or late.
+- Calls that a client held during an outage of the only coordinator arrive together with little time
+  left, and the slowest healthy subtree is blamed for the timeout.
