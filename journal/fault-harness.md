@@ -29,11 +29,11 @@ signatures of leaves, and 359 faults, of which 30 hit the leader and 16 were old
 | 5: one size per record type | No violation |
 | No crash, and recovery after each fault | No violation |
 | 4: a failure arrives by its deadline and names the faulty node | **2,050 late, 5,210 naming a node without an injected fault** |
-| With replicas no session fails or is late | **37,253 of 908,884 main-job sessions were not signed in time** |
+| With replicas no session fails or is late | **37,253 of 916,884 main-job sessions were not signed in time** |
 
 The last two rows are not a pass. 89% of those sessions were in the first two minutes, while the load
 average rose to 170 and even the client's own timers fired up to 5 s late. Most later episodes began with
-a fault of a witness. Three of the nine intervals had none. With more headroom, replicated runs of 59,858
+a fault of a witness. Four of the nine intervals had none. With more headroom, replicated runs of 59,858
 sessions with 78 faults (1,000/s, before the fixes) and of 50,015 with 130 faults (500/s, after all fixes)
 signed every main-job session in time. Each had one reserved-nonce failure that named the faulty
 leaf's ancestor. A repeat of the main run after fix 4 got a third of a core and was abandoned.
