@@ -19,8 +19,6 @@ use crate::wire::{
 
 /// A child that had less time than this is not blamed for missing the deadline.
 pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
-/// A child's deadline is earlier than its parent's by a tenth of the remaining time, up to this.
-const MAX_LEVEL_MARGIN: Duration = Duration::from_millis(40);
 /// Not below any node's margin, so a later failure would miss its parent's or client's deadline.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(150);
 
@@ -149,8 +147,10 @@ impl<T> Fanout<T> {
                 break;
             }
         }
-        let request =
-            ParentRecord::Commit { header: self.allocate_header(now, header), is_reserved };
+        let request = ParentRecord::Commit {
+            header: self.allocate_header(now, header, replies.iter().map(|(peer, _)| *peer)),
+            is_reserved,
+        };
         let is_finished = fault.is_some() || replies.iter().all(|(_, reply)| reply.is_some());
         for (peer, _) in replies.iter().filter(|(_, reply)| reply.is_none() && !is_finished) {
             self.get_replica_mut(*peer).send_request(now, &request);
@@ -180,8 +180,11 @@ impl<T> Fanout<T> {
             self.return_nonces(now, nonces);
             return self.finished_rounds.push_back((state, Outcome::Failed(fault)));
         }
-        let request =
-            SignRequest { header: self.allocate_header(now, header), nonce_id: [0; 16], context };
+        let request = SignRequest {
+            header: self.allocate_header(now, header, nonces.iter().map(|nonce| nonce.peer)),
+            nonce_id: [0; 16],
+            context,
+        };
         let mut record = ParentRecord::Sign(request);
         for nonce in &nonces {
             if let ParentRecord::Sign(request) = &mut record {
@@ -206,7 +209,9 @@ impl<T> Fanout<T> {
         state: T,
     ) {
         self.last_request_id += 1;
-        let (request_id, timeout) = (self.last_request_id, compute_child_timeout(now, deadline));
+        let peers = nonces.iter().map(|nonce| nonce.peer);
+        let (request_id, timeout) =
+            (self.last_request_id, self.compute_child_timeout(now, deadline, peers));
         let replies = nonces.iter().map(|nonce| (nonce.peer, None)).collect();
         self.insert_round(now, deadline, replies, RoundKind::Query, state);
         for nonce in nonces {
@@ -327,11 +332,16 @@ impl<T> Fanout<T> {
         }
     }
 
-    fn allocate_header(&mut self, now: Instant, header: RoundHeader) -> RequestHeader {
+    fn allocate_header(
+        &mut self,
+        now: Instant,
+        header: RoundHeader,
+        peers: impl Iterator<Item = PeerId>,
+    ) -> RequestHeader {
         self.last_request_id += 1;
         RequestHeader {
             request_id: self.last_request_id,
-            timeout: compute_child_timeout(now, header.deadline),
+            timeout: self.compute_child_timeout(now, header.deadline, peers),
             attempt_id: header.attempt_id,
             tree_key: header.tree_key,
         }
@@ -441,10 +451,4 @@ impl<T> Fanout<T> {
 /// missing replies may then be unread in its sockets, so it cannot blame a child.
 pub(crate) fn was_stalled(now: Instant, deadline: Instant) -> bool {
     now > deadline + MAX_TIMER_DELAY
-}
-
-/// Keeps a margin, so that the node nearest to a silent child times out first.
-fn compute_child_timeout(now: Instant, deadline: Instant) -> Duration {
-    let remaining = deadline.saturating_duration_since(now);
-    remaining - (remaining / 10).min(MAX_LEVEL_MARGIN)
 }
