@@ -92,7 +92,9 @@ unflagged attempts, it wastes attempts and is never named. Groups keep verifying
   each of two cache lines, and two thirds were on workers, which read frames that another core had
   received. A group's second check of its path is only 50 of the 430 points parsed per session.
 - Huge pages saved at most 5% (1.17, 1.18, 1.15 against 1.23, 1.16, 1.18 ms) and grew a signer from 53
-  to 94 MB. They are off. Without them, mimalloc adds about 9 MB to a signer and 20 MB to other roles.
+  to 94 MB. They are off. Without them, mimalloc adds about 9 MB to a signer and 20 MB to a group
+  or coordinator. With 490,000 reservations and a nearly empty key cache, a signer peaked at 100 MB
+  instead of 95 MB.
 - Halving `POOL_HORIZON` changed nothing: 1.51, 1.26, 1.32 against 1.47, 1.28, 1.34 ms.
 
 ## Distance left
