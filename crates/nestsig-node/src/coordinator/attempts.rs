@@ -25,6 +25,8 @@ const MAX_ATTEMPTS: usize = 32;
 const MAX_HEDGED_ATTEMPTS: usize = 16;
 /// With less time than this, the deepest level could not blame a silent child.
 pub(super) const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(50);
+/// About 1.5 ms. libsecp256k1 verifies one signature at a time, so a larger job only adds latency.
+const MAX_VERIFICATIONS_PER_JOB: usize = 32;
 
 /// An attempt whose session values are yet to be computed.
 struct NewAttempt {
@@ -175,12 +177,11 @@ impl Coordinator {
             compute_top_sessions,
             Self::begin_round,
         );
-        start_batch_jobs(
-            &mut self.attempts.completions,
-            actions,
-            verify_completions,
-            Self::apply_verdict,
-        );
+        let mut completions = self.attempts.completions.drain(..);
+        while completions.len() > 0 {
+            let mut batch = completions.by_ref().take(MAX_VERIFICATIONS_PER_JOB).collect();
+            start_batch_jobs(&mut batch, actions, verify_completions, Self::apply_verdict);
+        }
     }
 
     fn begin_round(&mut self, now: Instant, new: NewAttempt, top: Result<TopSession, CallError>) {
