@@ -86,6 +86,7 @@ impl Coordinator {
         if intake.queue.is_empty() || intake.next_batch_at.is_some_and(|due_at| now < due_at) {
             return;
         }
+        self.warm_up.record_batch(now, intake.queue.len());
         intake.rate.record_events(now, intake.queue.len());
         intake.next_batch_at = Some(now + intake.compute_batch_interval(now));
         let mut new_sessions = Vec::with_capacity(intake.queue.len());

@@ -19,6 +19,7 @@ mod starvation;
 mod status;
 mod store_queue;
 mod trees;
+mod warm_up;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -79,7 +80,7 @@ pub struct Coordinator {
     committed_reservations: Vec<reservations::Committed>,
     store: store_queue::StoreQueue,
     delayed_updates: BTreeMap<Instant, Vec<Update<Self>>>,
-    started_at: Option<Instant>,
+    warm_up: warm_up::WarmUp,
     advanced_at: Option<Instant>,
     has_started_up: bool,
     is_store_ready: bool,
@@ -106,7 +107,7 @@ impl Coordinator {
             committed_reservations: Vec::new(),
             store: store_queue::StoreQueue::default(),
             delayed_updates: BTreeMap::new(),
-            started_at: None,
+            warm_up: warm_up::WarmUp::default(),
             advanced_at: None,
             has_started_up: false,
             is_store_ready: true,
@@ -196,7 +197,7 @@ impl StateMachine for Coordinator {
     fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
         self.advanced_at = Some(now);
         self.has_started_up = self.has_started_up
-            || now >= *self.started_at.get_or_insert(now) + STARTUP_GRACE_PERIOD
+            || self.warm_up.measure_uptime(now) >= STARTUP_GRACE_PERIOD
             || self.fanout.is_supplied(now, self.trees.get_child_ids());
 
         self.apply_delayed_updates(now);

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 
 use super::call::{Answer, CallError, Caller, Culprit, ErrorCode, Responder};
-use crate::fanout::MIN_BLAME_TIMEOUT;
+use crate::fanout::{MIN_BLAME_TIMEOUT, scale_margin};
 use crate::machine::Metric;
 use crate::timers::Timers;
 
-/// The tree gets a call's timeout less a fifth, up to this, which is left for recording.
-const MAX_RECORDING_MARGIN: Duration = Duration::from_millis(150);
+/// The time left for recording is this, after [`scale_margin`], and at most a fifth of the timeout.
+const RECORDING_MARGIN: Duration = Duration::from_millis(150);
 
 /// Identifies a pending call. Answering a call twice has no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,7 +73,7 @@ impl PendingCalls {
         CallContext {
             id,
             caller,
-            round_deadline: deadline - (timeout / 5).min(MAX_RECORDING_MARGIN),
+            round_deadline: deadline - (timeout / 5).min(scale_margin(RECORDING_MARGIN, timeout)),
         }
     }
 

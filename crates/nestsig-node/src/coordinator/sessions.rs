@@ -19,6 +19,7 @@ use super::records::{SessionOutcome, SessionRecord};
 use super::trees::Tree;
 use crate::hash::hash_parts;
 use crate::machine::Metric;
+use crate::report::Reason;
 use crate::timers::Timers;
 use crate::wire::AttemptId;
 
@@ -190,13 +191,19 @@ impl Coordinator {
             return;
         }
         let blame = std::mem::take(&mut session.blame);
+        let has_reservation = session.request.call.nonce_id.is_some();
         // A reserved nonce allows one attempt, so a fault that another attempt could fix loses it.
-        let is_nonce_lost = session.request.call.nonce_id.is_some() && blame.is_retryable();
+        let is_nonce_lost = has_reservation && blame.is_retryable();
         if let Some(attempt_id) = session.reservation_attempt_id {
             self.fanout.cancel_reservation(now, &session.request.tree.child_ids, attempt_id);
         }
         self.decide_session(now, index);
-        self.find_culprits(blame, move |coordinator, _, culprits| {
+        // A repeat cannot save a session whose reserved nonce is cancelled.
+        let ignores_timeouts = !has_reservation && self.warm_up.is_in_progress(now);
+        self.find_culprits(blame, move |coordinator, _, mut culprits| {
+            if ignores_timeouts {
+                culprits.retain(|culprit| culprit.reason != Reason::Timeout.as_str());
+            }
             // A recorded failure is final, so it must name the responsible subtree.
             if culprits.is_empty() {
                 return coordinator.close_session(index, Err(create_lateness_error()), true);

@@ -124,7 +124,7 @@ impl Coordinator {
         let request = &session.request;
         request.tree.child_ids.iter().for_each(|id| *self.fanout.get_backlog_mut(*id) -= 1);
         let deadline = request.context.round_deadline;
-        if now - since < MIN_BLAME_TIMEOUT || was_stalled(now, deadline) {
+        if now - since < MIN_BLAME_TIMEOUT || was_stalled(now, request.opened_at, deadline) {
             return;
         }
         let cause = self.starvation.0.get(&child_id).and_then(|queue| queue.find_main_cause(since));

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use sha2::{Digest, Sha256};
 
 use super::replica::Health;
-use super::{ChildId, ChildNonce, Fanout};
+use super::{ChildId, ChildNonce, Fanout, scale_margin};
 use crate::machine::{Metric, PeerId};
 use crate::report::Reason;
 use crate::wire::{Epoch, NoticeKind};
@@ -106,7 +106,8 @@ impl<T> Fanout<T> {
     ) -> Duration {
         let remaining = deadline.saturating_duration_since(now);
         let latency = peers.map(|peer| self.get_replica(peer).latency.get_median()).max();
-        remaining - (BASE_LEVEL_MARGIN + latency.unwrap_or_default()).min(remaining / 10)
+        let margin = scale_margin(BASE_LEVEL_MARGIN, remaining) + latency.unwrap_or_default();
+        remaining - margin.min(remaining / 10)
     }
 
     /// Returns the health of the best replica of `child_id`.

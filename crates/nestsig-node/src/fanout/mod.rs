@@ -16,9 +16,10 @@ use std::time::Instant;
 use nestsig_musig::{Contribution, GroupKey, PublicKey};
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::pools::MIN_POOL_SIZE;
 use self::replica::Replica;
 pub(crate) use self::rounds::{
-    Fault, MIN_BLAME_TIMEOUT, Outcome, RoundHeader, Signed, was_stalled,
+    Fault, MIN_BLAME_TIMEOUT, Outcome, RoundHeader, Signed, scale_margin, was_stalled,
 };
 use crate::ConfigError;
 use crate::estimators::RateEstimate;

@@ -11,7 +11,7 @@ use crate::machine::PeerId;
 use crate::wire::{NonceId, NoticeKind, ParentRecord};
 
 /// The size of an idle pool.
-const MIN_POOL_SIZE: usize = 16;
+pub(crate) const MIN_POOL_SIZE: usize = 16;
 const MAX_POOL_SIZE: usize = 8192;
 /// The most nonces requested beyond the pool's size for work that is waiting. The limit keeps a
 /// child's return after an outage from starting a refill storm.

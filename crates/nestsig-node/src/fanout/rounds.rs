@@ -19,6 +19,8 @@ use crate::wire::{
 
 /// A child that had less time than this is not blamed for missing the deadline.
 pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
+/// Margins grow in proportion to timeouts above this.
+const MARGIN_BASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Not below any node's margin, so a later failure would miss its parent's or client's deadline.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(150);
 
@@ -321,7 +323,7 @@ impl<T> Fanout<T> {
             // A signing round has the session's deadline, so no time is left for another attempt.
             let is_retryable = !matches!(round.kind, RoundKind::Sign { .. });
             let can_blame = round.deadline >= round.started_at + MIN_BLAME_TIMEOUT
-                && !was_stalled(now, round.deadline);
+                && !was_stalled(now, round.started_at, round.deadline);
             let fault = match culprit.filter(|_| can_blame) {
                 Some(peer) => {
                     Fault::new(Some(self.get_peer_name(peer)), Reason::Timeout, is_retryable)
@@ -449,6 +451,14 @@ impl<T> Fanout<T> {
 
 /// Returns whether this node noticed `deadline` so late that it must have been stalled itself. The
 /// missing replies may then be unread in its sockets, so it cannot blame a child.
-pub(crate) fn was_stalled(now: Instant, deadline: Instant) -> bool {
-    now > deadline + MAX_TIMER_DELAY
+pub(crate) fn was_stalled(now: Instant, started_at: Instant, deadline: Instant) -> bool {
+    now > deadline + scale_margin(MAX_TIMER_DELAY, deadline - started_at)
+}
+
+/// Enlarges `margin` for a long `timeout`, so that a client can allow for slow links and disks.
+pub(crate) fn scale_margin(margin: Duration, timeout: Duration) -> Duration {
+    if timeout <= MARGIN_BASE_TIMEOUT {
+        return margin;
+    }
+    margin.mul_f64(timeout.div_duration_f64(MARGIN_BASE_TIMEOUT))
 }

@@ -25,20 +25,11 @@ async fn restart_coordinator(cluster: &Cluster) -> Client {
 
 /// Asserts that a new session fails by its deadline and names `deep`. Returns the request and error.
 async fn sign_without_deep_leaf(client: &Client) -> (SignRequest, Error) {
-    for _ in 0..20 {
-        let request = SignRequest { timeout_ms: Some(4000), ..build_request("main") };
-        let error = client.sign(request.clone()).await.unwrap_err();
-        // On a loaded machine the sync or a group can miss its margin. The answer is then
-        // `outcome_unknown`, or names that group.
-        let is_ancestor = |path: &[String]| DEEP_PATH.starts_with(&format!("{}/", path.join("/")));
-        if error.code() != ErrorCode::OutcomeUnknown
-            && !error.culprits.iter().any(|culprit| is_ancestor(&culprit.path))
-        {
-            assert_culprit(&error, DEEP_PATH, "timeout");
-            return (request, error);
-        }
-    }
-    panic!("no session named {DEEP_PATH} by its deadline");
+    // This timeout leaves 750 ms for recording and about 180 ms per level.
+    let request = SignRequest { timeout_ms: Some(10_000), ..build_request("main") };
+    let error = client.sign(request.clone()).await.unwrap_err();
+    assert_culprit(&error, DEEP_PATH, "timeout");
+    (request, error)
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, MIN_TIMEOUT};
+use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode, MIN_TIMEOUT};
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Misbehavior, WITNESS};
 
 use crate::support::*;
@@ -74,6 +74,37 @@ fn paused_coordinator_blames_no_child() {
         let index = simulation.submit_call(entry.call, DEFAULT_TIMEOUT).unwrap();
         simulation.check_success(index..index + 1);
     }
+}
+
+#[test]
+fn restarted_coordinator_blames_no_child_for_held_calls() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.clear_faults(COORDINATOR, 0);
+    simulation.run_for(Duration::from_millis(300));
+    // Simulated jobs use no capacity, so this delay stands for the queuing that the burst causes.
+    simulation.inject_fault(COORDINATOR, 0, Fault::SlowNetwork(MIN_TIMEOUT));
+    let calls = [(); 64].map(|()| Call::Sign(simulation.create_sign_call("custody")));
+    let indexes = calls.clone().map(|call| simulation.submit_call(call, MIN_TIMEOUT).unwrap());
+    for index in indexes {
+        let error = simulation.wait_for_result(index).unwrap_err();
+        assert_eq!((error.code, error.culprits), (ErrorCode::OutcomeUnknown, Vec::new()));
+    }
+    simulation.clear_faults(COORDINATOR, 0);
+    for call in calls {
+        simulation.execute_call(call).unwrap();
+    }
+}
+
+#[test]
+fn long_timeout_names_a_silent_leaf_behind_a_slow_link() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.inject_fault("team", 0, Fault::SlowNetwork(Duration::from_millis(100)));
+    simulation.inject_fault("team-1", 0, Fault::Dishonest(Misbehavior::WithheldSignatures));
+    let call = Call::Sign(simulation.create_sign_call("custody"));
+    let index = simulation.submit_call(call, Duration::from_secs(10)).unwrap();
+    assert_culprit(&simulation.wait_for_result(index), ErrorCode::Failed, LEAF_PATH, "timeout");
 }
 
 #[test]
