@@ -141,6 +141,12 @@ impl Cluster {
         groups.find(|(group, _)| group.as_str() == name).map_or(&[], |(_, children)| children)
     }
 
+    /// Returns whether `ancestor` is above `node` in any tree.
+    pub fn is_ancestor(&self, ancestor: &str, node: &str) -> bool {
+        let mut names = self.paths.values().filter_map(|paths| paths.get(node)).flatten();
+        ancestor != node && names.any(|name| name == ancestor)
+    }
+
     pub fn derive_secret_key(&self, name: &str) -> SecretKey {
         let bytes = compute_tagged_hash("signer key", &[&self.seed.to_be_bytes(), name.as_bytes()]);
         SecretKey::from_bytes(&bytes).expect("a hash is a valid scalar")

@@ -24,7 +24,7 @@ impl Expectations<'_> {
     pub(super) fn check_blame(&self, call: &Call, start_ms: f64) -> Result<()> {
         ensure!(!call.culprits.is_empty(), "the failure has no culprit");
         // A restart at any time after the reservation loses a reserved nonce.
-        let start_ms =
+        let earliest_ms =
             if call.nonce_id.is_some() { start_ms - 2.0 * self.timeout_ms } else { start_ms };
         for culprit in &call.culprits {
             let name = culprit.path.last().context("an honest counterparty is blamed")?;
@@ -36,9 +36,9 @@ impl Expectations<'_> {
                 // A reserved nonce depends on the witness of its incarnation.
                 Role::Witness => self.topology.signers.contains(name),
                 // After a failover, the repeat finds the nonce used by the interrupted run.
-                Role::Coordinator => culprit.reason == "nonce_lost",
+                Role::Coordinator => culprit.reason == "nonce_lost" && start_ms <= fault.end_ms,
             };
-            ensure!(self.may_have_fault(start_ms, call, is_cause), "{name} had no fault");
+            ensure!(self.may_have_fault(earliest_ms, call, is_cause), "{name} had no fault");
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use nestsig_node::coordinator::call::{CallError, Culprit, ErrorCode};
+use nestsig_node::coordinator::call::{Call, CallError, Culprit, ErrorCode};
 
 use crate::{COORDINATOR, CallIndex, Simulation};
 
@@ -29,15 +29,19 @@ impl Simulation {
             !error.culprits.is_empty(),
             "promise 4: call {index} failed without a culprit: {error}"
         );
+        let has_reservation =
+            matches!(&self.calls[index].call, Call::Sign(call) if call.nonce_id.is_some());
         for Culprit { path, reason, .. } in &error.culprits {
             assert!(
                 self.cluster.paths[tree].values().any(|known| known == path),
                 "promise 4: call {index} blames {path:?}, which is not a path of tree {tree}"
             );
-            // A copy of a signer can hold another nonce under an ID that the original issued.
+            // A copy of a signer can hold another nonce under an ID that the original issued. Only
+            // a reserved nonce outlives its link, and so can be requested from the copy.
+            let is_mismatch = has_reservation && reason == "invalid_context";
             let is_faulty = |node: &str| {
                 self.checkers.dishonest_nodes.contains(node)
-                    || reason == "invalid_context" && self.checkers.copied_signers.contains(node)
+                    || is_mismatch && self.checkers.copied_signers.contains(node)
             };
             let mut nodes = path.iter().map(String::as_str).chain([COORDINATOR]);
             assert!(

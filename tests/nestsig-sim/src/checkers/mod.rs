@@ -15,7 +15,6 @@ use nestsig_node::coordinator::call::{Answer, CallError};
 use nestsig_node::machine::LinkId;
 
 pub(crate) use self::nonces::IssuedNonces;
-use crate::cluster::Role;
 use crate::process::ProcessId;
 use crate::{CallIndex, Simulation};
 
@@ -25,8 +24,8 @@ pub(crate) struct Checkers {
     pub dishonest_nodes: BTreeSet<String>,
     /// The signers whose memory has been rolled back or cloned.
     pub copied_signers: BTreeSet<String>,
-    /// Whether a parent has requested unlimited nonces, for which groups below it evict a link.
-    pub has_abandoned_nonces: bool,
+    /// The nodes that a parent asked for unlimited nonces, for which groups below evict a link.
+    pub exhausted_nodes: BTreeSet<String>,
     /// Whether a fault may have destroyed the only knowledge of an unrecorded reservation.
     pub may_lose_cancellations: bool,
     nonces: nonces::NonceHistory,
@@ -37,8 +36,8 @@ impl Simulation {
     /// Checks a frame that the signer or group `id` produced for a parent.
     pub(crate) fn check_child_frame(&mut self, id: ProcessId, link: LinkId, frame: &Bytes) {
         let process = &self.processes[id];
-        let may_forward_padding =
-            process.role == Role::Group && !self.checkers.dishonest_nodes.is_empty();
+        let may_forward_padding = (self.checkers.dishonest_nodes.iter())
+            .any(|node| self.cluster.is_ancestor(&process.name, node));
         uniformity::check_record_sizes(&process.address, frame, may_forward_padding);
         self.check_nonce_use(id, link, frame);
     }

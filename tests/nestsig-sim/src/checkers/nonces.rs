@@ -1,6 +1,6 @@
 //! Promise 2: no node releases two partial signatures under one nonce.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use bytes::Bytes;
 use nestsig_node::machine::{Event, LinkId};
@@ -13,12 +13,18 @@ use crate::process::ProcessId;
 
 type PublicNonce = [u8; 128];
 
+/// The signing requests under one request ID, which a dishonest parent may reuse.
+#[derive(Default)]
+struct SigningRequests {
+    nonce_ids: BTreeSet<NonceId>,
+    signature_count: usize,
+}
+
 /// What the traffic of one process shows about its nonces. A rollback also rolls this back.
 #[derive(Default)]
 pub(crate) struct IssuedNonces {
     unused: HashMap<NonceId, PublicNonce>,
-    /// `None` if a parent used the request ID for two nonces, so that a reply is ambiguous.
-    signing_requests: HashMap<(LinkId, u64), Option<NonceId>>,
+    signing_requests: HashMap<(LinkId, u64), SigningRequests>,
     /// The attempt of each request for a reserved nonce.
     pub(super) reservation_attempts: Vec<AttemptId>,
 }
@@ -30,7 +36,7 @@ impl IssuedNonces {
             match record {
                 ParentRecord::Sign(request) => {
                     let entry = self.signing_requests.entry((*link, request.header.request_id));
-                    entry.or_insert(Some(request.nonce_id)).take_if(|id| *id != request.nonce_id);
+                    entry.or_default().nonce_ids.insert(request.nonce_id);
                 }
                 ParentRecord::Commit { header, is_reserved: true } => {
                     self.reservation_attempts.push(header.attempt_id)
@@ -70,10 +76,18 @@ impl Simulation {
                     );
                 }
                 ChildRecord::PartialSignature { request_id, signature } => {
-                    let nonce = match issued.signing_requests.get(&(link, request_id)) {
-                        Some(Some(nonce_id)) => issued.unused.remove(nonce_id),
-                        Some(None) => continue,
-                        None => None,
+                    let nonce = match issued.signing_requests.get_mut(&(link, request_id)) {
+                        Some(SigningRequests { nonce_ids, signature_count })
+                            if *signature_count < nonce_ids.len() =>
+                        {
+                            *signature_count += 1;
+                            // The reply does not show which nonce it used, so only the count is checked.
+                            if nonce_ids.len() > 1 {
+                                continue;
+                            }
+                            nonce_ids.first().and_then(|nonce_id| issued.unused.remove(nonce_id))
+                        }
+                        _ => None,
                     };
                     let Some(nonce) = nonce else {
                         panic!(

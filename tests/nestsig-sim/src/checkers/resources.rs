@@ -7,6 +7,7 @@ use nestsig_node::coordinator::call::Call;
 use nestsig_node::coordinator::records::ReservationRecord;
 use rand::RngExt;
 
+use crate::cluster::Role;
 use crate::driver::{Input, Socket};
 use crate::process::ProcessId;
 use crate::{COORDINATOR, Simulation};
@@ -27,13 +28,14 @@ impl Simulation {
         if self.rng.random_ratio(1, 4) {
             let outputs = self.apply_input(id, now, Input::Advance);
             let new_timeout = self.get_next_timeout(id);
-            // The result of a job is followed by an `advance`, which sets any missing timer.
+            // A signer leaves the timer of a partial refill to the `advance` after its running job.
             let is_scheduled = new_timeout.unwrap_or(Duration::MAX)
                 >= timeout.unwrap_or(Duration::MAX)
-                || self.processes[id]
-                    .driver
-                    .as_ref()
-                    .is_some_and(|driver| driver.has_running_job());
+                || self.processes[id].role == Role::Signer
+                    && self.processes[id]
+                        .driver
+                        .as_ref()
+                        .is_some_and(|driver| driver.has_running_job());
             assert!(
                 outputs.is_empty() && is_scheduled,
                 "scheduling: a second advance of {} at {now:?} moved its timeout from {timeout:?} to \
@@ -45,7 +47,9 @@ impl Simulation {
 
     pub(crate) fn check_link_rejection(&mut self, id: ProcessId, socket: Socket, reason: &str) {
         let is_eviction = reason.contains("has no nonce for another parent");
-        let is_justified = is_eviction && self.checkers.has_abandoned_nonces
+        let is_below_exhausted_node = (self.checkers.exhausted_nodes.iter())
+            .any(|node| self.cluster.is_ancestor(node, &self.processes[id].name));
+        let is_justified = is_eviction && is_below_exhausted_node
             || self.get_connection(id, socket).is_none_or(|connection| connection.is_corrupted);
         assert!(
             is_justified,

@@ -2,6 +2,9 @@
 
 /// The encoded size of the child record types 1 to 6, stated independently of the encoder.
 const RECORD_SIZES: [usize; 6] = [50, 185, 41, 10, 922, 18];
+const FAILURE_TYPE: u8 = 5;
+/// A failure's header and first slot. The later slots may be a child's.
+const OWN_FAILURE_BYTES: usize = 10 + 114;
 /// No field but a request ID has a structure, so a longer run of one byte is visible padding.
 const MAX_EQUAL_BYTES: usize = 16;
 
@@ -17,8 +20,10 @@ pub(super) fn check_record_sizes(address: &str, mut frame: &[u8], may_forward_pa
                 frame.len()
             );
         };
+        let is_forwarded = may_forward_padding && record_type == FAILURE_TYPE;
+        let own_bytes = if is_forwarded { &record[..OWN_FAILURE_BYTES] } else { record };
         assert!(
-            may_forward_padding || record.chunk_by(u8::eq).all(|run| run.len() <= MAX_EQUAL_BYTES),
+            own_bytes.chunk_by(u8::eq).all(|run| run.len() <= MAX_EQUAL_BYTES),
             "promise 5: {address} sent visible padding in record type {record_type}"
         );
         frame = remainder;

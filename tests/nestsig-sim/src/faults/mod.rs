@@ -214,7 +214,7 @@ impl Simulation {
             ParentRecord::Hello { parent_keys },
             ParentRecord::Refill { count: u32::MAX, is_urgent: true },
         ];
-        self.checkers.has_abandoned_nonces = true;
+        self.checkers.exhausted_nodes.insert(self.processes[id].name.clone());
         let connection_id = self.allocate_connection_id();
         let socket = self.accept_connection(connection_id, id, "abandoning-parent");
         self.mark_corrupted(id, socket);
