@@ -4,8 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
-use axum::http::Extensions;
-use nestsig_config::{CallKind, ClientConfig};
+use nestsig_config::ClientConfig;
 use nestsig_node::coordinator::call::{Caller, Request as CoordinatorRequest};
 use nestsig_proto::limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS};
 use nestsig_proto::v1::call::Request;
@@ -91,12 +90,6 @@ impl Api {
 
     pub(crate) fn is_store_ready(&self) -> bool {
         self.0.is_store_ready.load(Ordering::Acquire)
-    }
-
-    /// Checks that the client behind a request with `extensions` may make calls of `kind`.
-    pub fn authorize(&self, extensions: &Extensions, kind: CallKind) -> Result<(), tonic::Status> {
-        self.find_client(extensions.get())?.authorize_call(kind)?;
-        Ok(())
     }
 
     pub(crate) fn find_client(&self, peer: Option<&Identity>) -> Result<Arc<Client>, Error> {

@@ -5,14 +5,14 @@ use std::iter::zip;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::channel::mpsc;
 use nestsig_musig::{Contribution, KeySelector, PublicNonce, verify_partial_signatures};
 use nestsig_node::report::{Reason, open_report};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticSession, SyntheticTree};
 use nestsig_node::wire::{
-    ChildRecord, Failure, KeyBytes, NonceId, NonceState, ParentRecord, Record, RequestHeader,
-    SignRequest, decode_frame,
+    ChildRecord, Failure, KeyBytes, NonceId, NonceState, ParentRecord, RequestHeader, SignRequest,
+    decode_frame, encode_frame,
 };
 use nestsig_proto::v1::Frame;
 use nestsig_proto::v1::link_client::LinkClient;
@@ -49,12 +49,6 @@ pub struct ChildLink {
     request_count: u64,
 }
 
-fn encode_frame(records: impl IntoIterator<Item = ParentRecord>) -> Frame {
-    let mut buffer = BytesMut::new();
-    records.into_iter().for_each(|record| record.encode(&mut buffer));
-    Frame { records: buffer.freeze() }
-}
-
 /// Returns the record's name in error messages and the request that it answers.
 fn describe_record(record: &ChildRecord) -> (&'static str, Option<u64>) {
     match *record {
@@ -82,7 +76,8 @@ impl ChildLink {
             create_channel(&device.parent_credentials, device.target.clone(), create_endpoint());
         let (sender, frames) = mpsc::unbounded();
         // A server may delay its response headers until it has read the hello.
-        sender.unbounded_send(encode_frame([ParentRecord::Hello { parent_keys }]))?;
+        let records = encode_frame([ParentRecord::Hello { parent_keys }]);
+        sender.unbounded_send(Frame { records })?;
         let response =
             timeout(REPLY_TIMEOUT, LinkClient::new(remove_status_details(channel)).open(frames))
                 .await??;
@@ -103,7 +98,7 @@ impl ChildLink {
 
     /// Sends `records` in one frame. If the link has closed, the next receiving call says why.
     pub fn send_records(&self, records: impl IntoIterator<Item = ParentRecord>) {
-        self.send_frame(encode_frame(records).records);
+        self.send_frame(encode_frame(records));
     }
 
     /// Sends arbitrary bytes as a frame.

@@ -29,13 +29,8 @@ struct Arguments {
     /// A directory to create for the members. It is deleted after a successful run.
     #[arg(long)]
     directory: PathBuf,
-    /// Records per second.
-    #[arg(long, value_parser = value_parser!(u64).range(1..))]
-    rate: u64,
-    #[arg(long, default_value_t = 16, value_parser = value_parser!(u64).range(1..))]
-    batch_size: u64,
-    #[arg(long, default_value_t = 20)]
-    duration_s: u64,
+    #[command(flatten)]
+    load: BenchmarkOptions,
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u64).range(3..=9))]
     member_count: u64,
     /// The member that this process runs. Member 0 is the first leader.
@@ -125,9 +120,8 @@ async fn measure_store(arguments: &Arguments) -> Result<()> {
     let admin = AdminClient::new(arguments.build_config(0).members, &credentials);
     let initial_term = get_term(&wait_until_ready(&admin).await);
 
-    let duration = Duration::from_secs(arguments.duration_s);
-    let Arguments { rate: records_per_second, batch_size, .. } = *arguments;
-    let options = BenchmarkOptions { records_per_second, batch_size, duration };
+    let options = arguments.load;
+    let duration = Duration::from_secs(options.duration_s);
     let benchmark = tokio::spawn(run_benchmark(store.clone(), options));
     if let Some(fault) = arguments.fault {
         tokio::time::sleep(duration / 2).await;

@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Buf;
-use clap::{Parser, Subcommand, value_parser};
+use clap::{Parser, Subcommand};
 use futures::{StreamExt, TryStreamExt};
 use nestsig_store::testing::{BenchmarkOptions, generate_entry, run_benchmark};
 use nestsig_store::{
@@ -28,15 +28,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Send open-loop load: a local read and an insert for each new record.
-    Load {
-        /// Records per second.
-        #[arg(long, value_parser = value_parser!(u64).range(1..))]
-        rate: u64,
-        #[arg(long, default_value_t = 16, value_parser = value_parser!(u64).range(1..))]
-        batch_size: u64,
-        #[arg(long, default_value_t = 20)]
-        duration_s: u64,
-    },
+    Load(BenchmarkOptions),
     /// Insert the first RECORD_COUNT records of a fixed sequence at the highest rate.
     Fill {
         record_count: u64,
@@ -62,9 +54,7 @@ async fn main() -> Result<()> {
     println!("start-up: {:.0?}", start_time.elapsed());
 
     match arguments.command {
-        Command::Load { rate, batch_size, duration_s } => {
-            let duration = Duration::from_secs(duration_s);
-            let options = BenchmarkOptions { records_per_second: rate, batch_size, duration };
+        Command::Load(options) => {
             println!("{}", run_benchmark(Arc::clone(&store), options).await);
         }
         Command::Fill { record_count, sorted } => fill_store(&*store, record_count, sorted).await?,

@@ -8,7 +8,7 @@ use nestsig_node::coordinator::records::{
     SessionOutcome, SessionRecord, decode_record, encode_record,
 };
 use nestsig_node::wire::{
-    ChildRecord, ParentRecord, REPORT_BYTES, REPORT_SLOT_BYTES, decode_frame,
+    ChildRecord, ParentRecord, REPORT_BYTES, REPORT_SLOT_BYTES, decode_frame, encode_frame,
 };
 use nestsig_node::witness::{WitnessReply, WitnessRequest, compute_next_head};
 use rand::RngExt;
@@ -16,7 +16,7 @@ use rand::RngExt;
 use crate::Simulation;
 use crate::cluster::Role;
 use crate::driver::{Output, Socket};
-use crate::faults::{encode_frame, rewrite_frame};
+use crate::faults::rewrite_frame;
 use crate::process::ProcessId;
 
 /// A defect that the simulator adds to the system under test.

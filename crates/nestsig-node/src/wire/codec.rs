@@ -25,6 +25,13 @@ pub trait Record: Sized {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError>;
 }
 
+/// Concatenates the encodings of `records` into one frame, without a size limit.
+pub fn encode_frame<R: Record>(records: impl IntoIterator<Item = R>) -> Bytes {
+    let mut buffer = BytesMut::new();
+    records.into_iter().for_each(|record| record.encode(&mut buffer));
+    buffer.freeze()
+}
+
 /// Iterates over the records of `frame`, ending after the first error.
 pub fn decode_frame<R: Record>(frame: Bytes) -> impl Iterator<Item = Result<R, DecodeError>> {
     let mut reader = Reader::new(frame);

@@ -9,7 +9,7 @@ mod parent;
 
 pub use child::{ChildRecord, Failure, NonceState, NoticeKind};
 pub(crate) use codec::put_bytes;
-pub use codec::{DecodeError, Reader, Record, decode_frame};
+pub use codec::{DecodeError, Reader, Record, decode_frame, encode_frame};
 pub use parent::{ParentRecord, RequestHeader, SignRequest, SigningContext};
 
 /// A sender starts a new frame once the current one has this many bytes.

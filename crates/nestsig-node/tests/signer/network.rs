@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use nestsig_musig::{
     Contribution, KeySelector, PublicNonce, SecretKey, Taproot, verify_partial_signatures,
 };
@@ -14,8 +14,8 @@ use nestsig_node::report::{Reason, open_report};
 use nestsig_node::signer::{ApprovalRequest, Policy, Signer, SignerSettings, WitnessAddress};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticSession, SyntheticTree};
 use nestsig_node::wire::{
-    ChildRecord, NonceId, NonceState, ParentRecord, Record, RequestHeader, SignRequest,
-    decode_frame,
+    ChildRecord, NonceId, NonceState, ParentRecord, RequestHeader, SignRequest, decode_frame,
+    encode_frame,
 };
 use nestsig_node::witness::Witness;
 
@@ -27,12 +27,6 @@ pub const LIMITS: ParentLimits = ParentLimits {
     max_reserved_nonces: 16,
     max_requests_per_link: 100,
 };
-
-pub fn encode_frame<R: Record>(records: &[R]) -> Bytes {
-    let mut buffer = BytesMut::new();
-    records.iter().for_each(|record| record.encode(&mut buffer));
-    buffer.freeze()
-}
 
 pub fn create_counterparty_selector() -> KeySelector {
     let counterparty = Some(SyntheticTree::create_counterparty().unwrap());
@@ -153,7 +147,10 @@ impl Network {
     }
 
     pub fn send_records(&mut self, records: &[ParentRecord]) {
-        self.deliver_event(Event::InboundFrame { link: self.link, frame: encode_frame(records) });
+        self.deliver_event(Event::InboundFrame {
+            link: self.link,
+            frame: encode_frame(records.to_vec()),
+        });
     }
 
     pub fn connect_witness(&mut self, index: usize) {

@@ -4,7 +4,7 @@ use nestsig_node::machine::{Event, LinkId, StateMachine};
 use nestsig_node::outbox::MAX_DEFERRAL;
 use nestsig_node::parents::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
 use nestsig_node::report::Reason;
-use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, ParentRecord};
+use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, ParentRecord, encode_frame};
 
 use crate::network::*;
 
@@ -21,11 +21,8 @@ fn get_notices(network: &Network) -> Vec<NoticeKind> {
 #[test]
 fn protocol_violation_closes_the_link_and_names_both_nodes() {
     let cases = [
-        (
-            encode_frame(&[ParentRecord::Hello { parent_keys: vec![[2; 33]] }]),
-            "membership mismatch",
-        ),
-        (encode_frame(&[ParentRecord::Refill { count: 1, is_urgent: true }]), "expected a hello"),
+        (encode_frame([ParentRecord::Hello { parent_keys: vec![[2; 33]] }]), "membership mismatch"),
+        (encode_frame([ParentRecord::Refill { count: 1, is_urgent: true }]), "expected a hello"),
         (vec![200].into(), "unknown parent record type 200"),
     ];
     for (frame, expected) in cases {

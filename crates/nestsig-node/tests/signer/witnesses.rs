@@ -3,7 +3,7 @@ use std::time::Duration;
 use nestsig_node::machine::{Event, LinkId, StateMachine};
 use nestsig_node::report::Reason;
 use nestsig_node::signer::{ACKNOWLEDGEMENT_TIMEOUT, MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT};
-use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind};
+use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, encode_frame};
 use nestsig_node::witness::{MAX_INCARNATIONS_PER_SIGNER, Witness, WitnessRequest};
 
 use crate::network::*;
@@ -129,7 +129,7 @@ fn witness_evicts_an_idle_incarnation_only_if_its_link_is_closed() {
         }
         let (witness, link, now) =
             (&mut network.witnesses[0].machine, LinkId(1000), network.now + MILLISECOND);
-        let frame = encode_frame(&[WitnessRequest::Register; 2 * MAX_INCARNATIONS_PER_SIGNER]);
+        let frame = encode_frame([WitnessRequest::Register; 2 * MAX_INCARNATIONS_PER_SIGNER]);
         witness.handle_event(now, Event::InboundOpened { link, peer_name: "leaf".into() });
         witness.handle_event(now, Event::InboundFrame { link, frame });
         witness.advance(now, &mut Vec::new());

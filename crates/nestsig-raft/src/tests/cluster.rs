@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use nestsig_store::testing::generate_entry;
+use nestsig_store::testing::{generate_entry, read_files, wait_for_value, wait_until};
 use nestsig_store::{Consistency, RecordStore, RocksConfig};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -20,8 +20,6 @@ use crate::{
 };
 
 pub(super) const ELECTION_TIMEOUT: Duration = Duration::from_millis(300);
-/// Only a failing test waits this long.
-pub(super) const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
 const CLIENT_ID: MemberId = 1000;
 
 pub(super) type Stores = Arc<Mutex<BTreeMap<MemberId, Arc<ReplicatedStore>>>>;
@@ -171,9 +169,11 @@ impl Cluster {
     }
 
     pub(super) fn read_disk(&self, member_id: MemberId) -> DiskImage {
-        let mut image = DiskImage::new();
-        read_files(&self.get_config(member_id).database.directory, Path::new(""), &mut image);
-        image
+        let directory = self.get_config(member_id).database.directory;
+        let files = read_files(&directory).into_iter();
+        files
+            .map(|(path, content)| (path.strip_prefix(&directory).unwrap().into(), content))
+            .collect()
     }
 
     /// Replaces the disk of a stopped member. An empty image gives an empty disk.
@@ -187,34 +187,4 @@ impl Cluster {
             std::fs::write(path, content).unwrap();
         }
     }
-}
-
-/// Skips files that a running member deletes meanwhile.
-fn read_files(root: &Path, relative_directory: &Path, image: &mut DiskImage) {
-    for entry in std::fs::read_dir(root.join(relative_directory)).unwrap().flatten() {
-        let relative_path = relative_directory.join(entry.file_name());
-        if entry.path().is_dir() {
-            read_files(root, &relative_path, image);
-        } else if let Ok(content) = std::fs::read(entry.path()) {
-            image.insert(relative_path, content);
-        }
-    }
-}
-
-pub(super) async fn wait_for_value<T>(
-    description: &str,
-    mut get_value: impl AsyncFnMut() -> Option<T>,
-) -> T {
-    let start_time = Instant::now();
-    loop {
-        if let Some(value) = get_value().await {
-            return value;
-        }
-        assert!(start_time.elapsed() < WAIT_TIMEOUT, "timeout while waiting for: {description}");
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
-}
-
-pub(super) async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
-    wait_for_value(description, async || condition().await.then_some(())).await;
 }

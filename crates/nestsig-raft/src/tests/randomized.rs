@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use nestsig_store::testing::{wait_for_value, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore};
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -15,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 
-use super::cluster::{Cluster, DiskImage, ELECTION_TIMEOUT, Stores, wait_for_value, wait_until};
+use super::cluster::{Cluster, DiskImage, ELECTION_TIMEOUT, Stores};
 use crate::{MemberId, ReplicatedStore};
 
 const FAULT_COUNT: usize = 14;

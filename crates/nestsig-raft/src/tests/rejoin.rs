@@ -1,12 +1,12 @@
 //! Restarts with current, old and empty disks.
 
-use nestsig_store::testing::generate_entry;
+use nestsig_store::testing::{generate_entry, wait_for_value, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore, RocksStore};
 use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteRequest};
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::{EntryPayload, LogIdOptionExt};
 
-use super::cluster::{Cluster, DiskImage, ELECTION_TIMEOUT, wait_for_value, wait_until};
+use super::cluster::{Cluster, DiskImage, ELECTION_TIMEOUT};
 use crate::network::message::{Request, Response};
 use crate::storage::Storage;
 use crate::types::{LogEntry, LogId, Vote};

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use nestsig_store::testing::{generate_entry, run_conformance_suite};
+use nestsig_store::testing::{
+    generate_entry, is_on_disk, run_conformance_suite, wait_for_value, wait_until,
+};
 use nestsig_store::{Entry, RecordStore};
 
-use super::cluster::{Cluster, wait_for_value, wait_until};
-use crate::{MemberId, initialize_store};
+use super::cluster::Cluster;
+use crate::initialize_store;
 
 #[tokio::test]
 async fn leader_and_follower_pass_the_conformance_suite() {
@@ -66,14 +68,6 @@ async fn member_rejoins_by_itself_after_raft_stops() {
     cluster.crash_all().await;
 }
 
-fn is_on_disk(cluster: &Cluster, member_id: MemberId, value: &[u8]) -> bool {
-    // A log block boundary can split a value, but not both halves of it.
-    let files = cluster.read_disk(member_id);
-    value.chunks(value.len() / 2).any(|half| {
-        files.values().any(|content| content.windows(half.len()).any(|window| window == half))
-    })
-}
-
 #[tokio::test]
 async fn erased_value_leaves_every_log_and_a_snapshot_carries_its_tombstone() {
     let mut cluster = Cluster::new(3, 0);
@@ -84,7 +78,7 @@ async fn erased_value_leaves_every_log_and_a_snapshot_carries_its_tombstone() {
     cluster.check_records(0..10).await;
     cluster.crash_members(&[2]).await;
     let Entry { key, value } = generate_entry(0);
-    assert!(is_on_disk(&cluster, 2, &value));
+    assert!(is_on_disk(&cluster.get_config(2).database.directory, &value));
 
     let store = cluster.get_store(0);
     let erase = async || store.erase(vec![Entry::new(key.clone(), "tombstone")]).await.ok();
@@ -103,7 +97,8 @@ async fn erased_value_leaves_every_log_and_a_snapshot_carries_its_tombstone() {
     let values = cluster.get_replica(2).unwrap().read_local(vec![key]).await.unwrap();
     assert_eq!(values, [Some("tombstone".into())]);
     wait_until("the value is on no disk", async || {
-        (0..3).all(|member_id| !is_on_disk(&cluster, member_id, &value))
+        (0..3)
+            .all(|member_id| !is_on_disk(&cluster.get_config(member_id).database.directory, &value))
     })
     .await;
     cluster.crash_all().await;

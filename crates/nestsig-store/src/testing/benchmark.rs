@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use clap::value_parser;
 use hdrhistogram::Histogram;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
@@ -17,14 +18,17 @@ use crate::{Consistency, RecordStore};
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The offered load.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug, clap::Args)]
 pub struct BenchmarkOptions {
     /// New records per second.
+    #[arg(long = "rate", value_parser = value_parser!(u64).range(1..))]
     pub records_per_second: u64,
-    /// Records in one call. Must be positive.
+    /// Records in one call.
+    #[arg(long, default_value_t = 16, value_parser = value_parser!(u64).range(1..))]
     pub batch_size: u64,
     /// Duration of the load.
-    pub duration: Duration,
+    #[arg(long, default_value_t = 20)]
+    pub duration_s: u64,
 }
 
 /// The result of [`run_benchmark`].
@@ -137,7 +141,7 @@ fn send_batches(
     let first_index = rand::random_range(1 << 62..1 << 63);
     let mut next_index = first_index;
     let mut intended_send_time = Instant::now();
-    let end_time = intended_send_time + options.duration;
+    let end_time = intended_send_time + Duration::from_secs(options.duration_s);
     while intended_send_time < end_time {
         std::thread::sleep(intended_send_time - Instant::now());
         let indexes = next_index..next_index + options.batch_size;

@@ -73,7 +73,7 @@ impl PostgresServer {
         let process = self.create_command("postgres").arg("-k").arg(self.directory.path()).spawn();
         let process = self.process.insert(process.unwrap());
         let mut is_ready = false;
-        wait_until("postgres has started", || {
+        wait_until("postgres has started", async || {
             is_ready = readiness_check.output().unwrap().status.success();
             is_ready || process.try_wait().unwrap().is_some()
         })

@@ -31,7 +31,8 @@ async fn online_backup_holds_a_prefix_of_concurrent_inserts() {
     assert!(record_count >= 10_000);
     assert_eq!(backup_file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     let checkpoints = source.join("checkpoints");
-    wait_until("the checkpoint is deleted", || checkpoints.read_dir().unwrap().count() == 0).await;
+    wait_until("the checkpoint is deleted", async || checkpoints.read_dir().unwrap().count() == 0)
+        .await;
 
     assert_eq!(restore_backup(&backup_file, &destination).unwrap(), record_count);
     let restored_store = open_store(&destination);

@@ -33,7 +33,7 @@ async fn purges_values_from_last_level_first_level_and_log() {
             erase_record(&store, index).await;
         }
         for index in indexes {
-            wait_until("the value is purged", || !is_value_on_disk(directory, index)).await;
+            wait_until("the value is purged", async || !is_value_on_disk(directory, index)).await;
             assert_eq!(get_record(&store, index).await.unwrap(), "tombstone");
             assert_records_present(&store, index + 1..index + 99).await;
         }
@@ -49,5 +49,5 @@ async fn pending_purge_survives_restart() {
     assert!(is_value_on_disk(directory, 0));
 
     let _store = open_with_purge_delay(directory, Duration::ZERO);
-    wait_until("the value is purged", || !is_value_on_disk(directory, 0)).await;
+    wait_until("the value is purged", async || !is_value_on_disk(directory, 0)).await;
 }

@@ -77,7 +77,7 @@ async fn write_is_invisible_until_synced_and_queued_writes_share_one_sync() {
     let mut inserts: Vec<_> =
         (0..100).map(|index| Box::pin(insert_records(&store, index..index + 1))).collect();
     assert!(futures::poll!(&mut inserts[0]).is_pending());
-    wait_until("the record is in the log", || is_value_on_disk(&directory, 0)).await;
+    wait_until("the record is in the log", async || is_value_on_disk(&directory, 0)).await;
     assert_eq!(get_record(&store, 0).await, None);
     inserts.push(Box::pin(insert_records(&store, 0..1)));
     for insert in &mut inserts {
@@ -111,7 +111,7 @@ async fn failed_sync_never_yields_success() {
     assert_eq!(store.get_metrics().failed_sync_count, 1);
 
     drop(fault);
-    wait_until("the store is ready", || store.is_ready()).await;
+    wait_until("the store is ready", async || store.is_ready()).await;
     let values = store.insert_if_absent(vec![Entry::new(entry.key, "retry")]).await.unwrap();
     drop(store);
     let store = open_store(&directory);
@@ -138,7 +138,7 @@ async fn full_disk_serves_reads_and_recovers_when_freed() {
     }
 
     drop(fault);
-    wait_until("the store is ready", || store.is_ready()).await;
+    wait_until("the store is ready", async || store.is_ready()).await;
     insert_records(&store, 10..20).await;
     drop(store);
     assert_records_present(&open_store(&directory), 0..20).await;

@@ -27,8 +27,10 @@ async fn assert_connect_fails(config: PostgresConfig, expected_message: &str) {
 async fn change_setting(server: &PostgresServer, name: &str, value: &str) {
     server.append_setting(&format!("{name} = '{value}'"));
     server.execute_sql("SELECT pg_reload_conf()");
-    wait_until("the setting is loaded", || server.execute_sql(&format!("SHOW {name}")) == value)
-        .await;
+    wait_until("the setting is loaded", async || {
+        server.execute_sql(&format!("SHOW {name}")) == value
+    })
+    .await;
 }
 
 /// With one connection per pool, `is_ready` after an outage implies that no stale one remains.
@@ -105,11 +107,12 @@ async fn fails_while_a_reload_has_disabled_syncs() {
         assert_connect_fails(server.get_config(), &format!("{name} is off")).await;
         let count_query = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'nestsig' \
                            AND backend_start < pg_conf_load_time()";
-        wait_until("the store has disconnected", || server.execute_sql(count_query) == "0").await;
+        wait_until("the store has disconnected", async || server.execute_sql(count_query) == "0")
+            .await;
         assert_store_unavailable(&store).await;
 
         change_setting(&server, name, "on").await;
-        wait_until("the store is ready", || store.is_ready()).await;
+        wait_until("the store is ready", async || store.is_ready()).await;
         insert_records(&store, index..index + 1).await;
     }
 }
@@ -131,7 +134,7 @@ async fn reconnects_after_server_crash() {
     assert_store_unavailable(&store).await;
 
     server.start_process().await;
-    wait_until("the store is ready", || store.is_ready()).await;
+    wait_until("the store is ready", async || store.is_ready()).await;
     insert_records(&store, 100..200).await;
     assert_records_present(&store, 0..200).await;
 }
@@ -143,7 +146,8 @@ async fn fails_over_to_promoted_synchronous_standby() {
     standby.start_process().await;
     change_setting(&primary, "synchronous_standby_names", "*").await;
     let state_query = "SELECT sync_state FROM pg_stat_replication";
-    wait_until("the standby is synchronous", || primary.execute_sql(state_query) == "sync").await;
+    wait_until("the standby is synchronous", async || primary.execute_sql(state_query) == "sync")
+        .await;
     let mut config = primary.get_config();
     config.url += &format!(" host={}", standby.get_socket_directory().display());
     let store = connect_minimal_store(config).await;
@@ -153,7 +157,7 @@ async fn fails_over_to_promoted_synchronous_standby() {
     assert_store_unavailable(&store).await;
 
     standby.execute_sql("SELECT pg_promote()");
-    wait_until("the store is ready", || store.is_ready()).await;
+    wait_until("the store is ready", async || store.is_ready()).await;
     insert_records(&store, 100..200).await;
     assert_records_present(&store, 0..200).await;
 }
@@ -170,12 +174,12 @@ async fn record_that_standby_lacks_is_neither_acknowledged_nor_read() {
     server.start_process().await;
     let store = connect_store(&server).await;
     let cancel_wait =
-        || wait_until("a commit waits", || server.execute_sql(CANCEL_STANDBY_WAIT) == "t");
+        || wait_until("a commit waits", async || server.execute_sql(CANCEL_STANDBY_WAIT) == "t");
 
     let (result, ()) = tokio::join!(store.insert_if_absent(vec![generate_entry(0)]), cancel_wait());
     assert!(result.is_err());
     let count_query = "SELECT count(*) FROM nestsig_records";
-    wait_until("the row is visible", || server.execute_sql(count_query) == "1").await;
+    wait_until("the row is visible", async || server.execute_sql(count_query) == "1").await;
 
     let keys = vec![generate_entry(0).key];
     let (result, ()) = tokio::join!(store.get(keys, Consistency::Local), cancel_wait());

@@ -1,13 +1,11 @@
 //! Helpers that the store tests share.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::path::Path;
 
 use bytes::Bytes;
-use nestsig_store::testing::generate_entry;
-pub use nestsig_store::testing::wait_until;
+use nestsig_store::testing::{generate_entry, is_on_disk};
+pub use nestsig_store::testing::{read_files, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore, RocksConfig, RocksStore};
 
 pub fn open_store(directory: &Path) -> RocksStore {
@@ -36,29 +34,7 @@ pub async fn assert_records_present(store: &dyn RecordStore, indexes: Range<u64>
     }
 }
 
-/// Returns the content of each file in `directory`. Retries if a file is deleted during the scan.
-pub fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    loop {
-        let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-        let files = paths.filter(|path| !path.is_dir());
-        match files
-            .map(|path| fs::read(&path).map(|content| (path, content)))
-            .collect::<io::Result<_>>()
-        {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => return result.unwrap(),
-        }
-    }
-}
-
 /// Returns whether a file in `directory` holds the value of record `index`.
 pub fn is_value_on_disk(directory: &Path, index: u64) -> bool {
-    // A log block header may split the value, but only one of its halves.
-    let value = generate_entry(index).value;
-    let (first_half, second_half) = value.split_at(value.len() / 2);
-    read_files(directory).values().any(|content| {
-        content
-            .windows(first_half.len())
-            .any(|window| window == first_half || window == second_half)
-    })
+    is_on_disk(directory, &generate_entry(index).value)
 }

@@ -1,23 +1,19 @@
 //! What an enrollment decides on a running cluster: the parent and the auditor.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use nestsig_client::{Client, SignRequest};
 use nestsig_harness::{Cluster, Signal, wait_until};
 use nestsig_proto::v1::{Culprit, ErrorCode};
 
-use crate::support::{SMALL_TOPOLOGY, build_request, start_cluster, wait_until_signing};
+use crate::support::{
+    SMALL_TOPOLOGY, build_request, replace_text, start_cluster, wait_until_signing,
+};
 use crate::workspace::Workspace;
 
 fn get_directory(cluster: &Cluster, name: &str) -> PathBuf {
     cluster.get_process(name, 0).unwrap().data_dir.clone()
-}
-
-fn replace_text(path: &Path, old_text: &str, new_text: &str) {
-    let text = fs::read_to_string(path).unwrap();
-    assert!(text.contains(old_text), "expected {old_text:?} in {text}");
-    fs::write(path, text.replacen(old_text, new_text, 1)).unwrap();
 }
 
 async fn reload_process(cluster: &Cluster, name: &str) {

@@ -1,5 +1,7 @@
 //! Helpers that several topics share.
 
+use std::fs;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use nestsig_client::{Client, Culprit, Error, ErrorCode, Session, SignRequest};
@@ -63,4 +65,11 @@ pub fn assert_culprit(error: &Error, path: &str, reason: &str) {
         sealed_report: None,
     };
     assert_eq!((error.code(), &error.culprits), (ErrorCode::Failed, &vec![culprit]), "{error}");
+}
+
+/// Replaces the first `old_text` in the file at `path`, which must contain it.
+pub fn replace_text(path: &Path, old_text: &str, new_text: &str) {
+    let text = fs::read_to_string(path).unwrap();
+    assert!(text.contains(old_text), "expected {old_text:?} in {text}");
+    fs::write(path, text.replacen(old_text, new_text, 1)).unwrap();
 }

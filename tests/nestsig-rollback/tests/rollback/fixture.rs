@@ -4,6 +4,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 
 use nestsig_conformance::{ChildLink, Device, IssuedNonce, PreparedRequest};
+use nestsig_harness::wait_until;
 use nestsig_musig::KeySelector;
 use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_tls::testing::TestAuthority;
@@ -13,9 +14,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, ChildStdout, Command};
 use tokio::sync::Mutex;
 
+use crate::TIMEOUT;
 use crate::proxy::{ProxyState, start_proxy};
 use crate::witness::TestWitness;
-use crate::{TIMEOUT, wait_until};
 
 pub struct Fixture {
     pub authority: TestAuthority,
@@ -83,7 +84,9 @@ impl Fixture {
         let proxy = self.proxy.clone().lock_owned().await;
         let connection_index = proxy.connections.len() - 1;
         let connection = &proxy.connections[connection_index];
-        wait_until(async || connection.is_delivered()).await;
+        wait_until("the ciphertext is delivered", async || connection.is_delivered())
+            .await
+            .unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         self.send_command(&format!("snapshot {}", listener.local_addr().unwrap())).await;
         let line = self.read_line().await;

@@ -6,8 +6,9 @@ mod fixture;
 mod proxy;
 mod witness;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use nestsig_harness::wait_until;
 use nestsig_node::wire::NonceState;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -16,14 +17,6 @@ use crate::fixture::Fixture;
 use crate::witness::TestWitness;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
-
-async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !condition().await {
-        assert!(Instant::now() < deadline, "the condition was false for {TIMEOUT:?}");
-        tokio::time::sleep(Duration::from_millis(2)).await;
-    }
-}
 
 /// Reads TLS records until one is large enough for an extension. HTTP/2 control frames are smaller.
 async fn wait_for_extension(socket: &mut TcpStream) {
@@ -152,7 +145,9 @@ async fn impostor_with_the_witness_name_and_ca_gets_no_request() {
     let connection_count = fixture.proxy.lock().await.connections.len();
 
     let mut copy = snapshot.restore_disconnected().await;
-    wait_until(async || fixture.proxy.lock().await.connections.len() >= connection_count + 3).await;
+    let has_redialed =
+        async || fixture.proxy.lock().await.connections.len() >= connection_count + 3;
+    wait_until("the signer has redialed three times", has_redialed).await.unwrap();
     assert_eq!(copy.link.query_nonce(unused).await.unwrap(), NonceState::Unknown);
     let request = copy.start_signing(used);
     fixture.proxy.lock().await.upstream_address = fixture.witness.get_address();

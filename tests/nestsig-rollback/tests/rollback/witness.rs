@@ -4,12 +4,11 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Instant;
 
+use nestsig_harness::wait_until;
 use nestsig_node::machine::{Action, Event, Metric, StateMachine};
 use nestsig_node::witness::Witness;
 use nestsig_runtime::{AccessPolicy, Handle, IoThread, NodeOptions, WorkerPool};
 use nestsig_tls::{CredentialFiles, Credentials};
-
-use crate::wait_until;
 
 struct GatedWitness {
     witness: Witness,
@@ -103,6 +102,7 @@ impl TestWitness {
 
     pub async fn wait_for_held_request(&self) {
         let has_request = |machine: &mut GatedWitness, _| machine.events.iter().any(is_frame);
-        wait_until(async || self.handle.call_machine(has_request).await.unwrap()).await;
+        let is_held = async || self.handle.call_machine(has_request).await.unwrap();
+        wait_until("the witness holds a request", is_held).await.unwrap();
     }
 }

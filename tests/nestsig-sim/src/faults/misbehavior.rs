@@ -1,9 +1,10 @@
 //! Dishonest parents and children, played by rewriting the frames of an honest machine.
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use nestsig_musig::Taproot;
 use nestsig_node::wire::{
     ChildRecord, Failure, NonceState, NoticeKind, ParentRecord, Record, SignRequest, decode_frame,
+    encode_frame,
 };
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -65,12 +66,6 @@ impl Misbehavior {
             _ => role.is_child(),
         }
     }
-}
-
-pub(crate) fn encode_frame<R: Record>(records: impl IntoIterator<Item = R>) -> Bytes {
-    let mut buffer = BytesMut::new();
-    records.into_iter().for_each(|record| record.encode(&mut buffer));
-    buffer.freeze()
 }
 
 /// Replaces each record of `frame` with the records that `rewrite` returns for it.

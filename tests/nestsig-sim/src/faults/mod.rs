@@ -7,12 +7,12 @@ mod rollback;
 use std::time::Duration;
 
 use nestsig_node::signer::{Policy, Rules, SignerSettings};
-use nestsig_node::wire::ParentRecord;
+use nestsig_node::wire::{ParentRecord, encode_frame};
 use rand::seq::IndexedRandom;
 
 pub use self::frame_edit::FrameEdit;
 pub use self::misbehavior::Misbehavior;
-pub(crate) use self::misbehavior::{encode_frame, rewrite_frame};
+pub(crate) use self::misbehavior::rewrite_frame;
 use crate::Simulation;
 use crate::cluster::{Role, format_address};
 use crate::driver::{Input, NodeConfig, Socket};

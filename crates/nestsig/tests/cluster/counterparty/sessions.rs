@@ -1,28 +1,14 @@
 //! Enrollment, a wrong part from the counterparty, and erasure.
 
-use std::fs;
-use std::path::Path;
-
 use nestsig_client::{CounterpartySignRequest, ErrorCode, NonceState};
 use nestsig_harness::wait_until;
+use nestsig_store::testing;
 
 use super::fixture::{
     Channel, TREE, assert_error, connect_client, get_nonce_state, start_channel_cluster,
     wait_for_reserved_count,
 };
-use crate::support::{SMALL_TOPOLOGY, start_cluster, wait_until_signing};
-
-fn replace_text(path: &Path, old_text: &str, new_text: &str) {
-    let text = fs::read_to_string(path).unwrap();
-    assert!(text.contains(old_text), "{text}");
-    fs::write(path, text.replace(old_text, new_text)).unwrap();
-}
-
-fn contains_bytes(directory: &Path, bytes: &[u8]) -> bool {
-    let entries = fs::read_dir(directory).unwrap().flatten();
-    let mut files = entries.filter_map(|entry| fs::read(entry.path()).ok());
-    files.any(|file| file.windows(bytes.len()).any(|window| window == bytes))
-}
+use crate::support::{SMALL_TOPOLOGY, replace_text, start_cluster, wait_until_signing};
 
 #[tokio::test]
 async fn mode_is_off_by_default() {
@@ -122,7 +108,7 @@ async fn erased_result_leaves_the_disk_and_is_never_signed_again() {
         let session = channel.complete_session(&client, exchange).await;
         scalars.extend([session.signature()[32..].to_vec(), session.partial_signature().to_vec()]);
     }
-    let is_on_disk = |scalar: &Vec<u8>| contains_bytes(&store_directory, scalar);
+    let is_on_disk = |scalar: &Vec<u8>| testing::is_on_disk(&store_directory, scalar);
     assert!(scalars.iter().all(is_on_disk));
     for exchange in &exchanges {
         client.erase_session(&exchange.request.session_id).await.unwrap();
