@@ -1,5 +1,5 @@
 //! The gRPC server and the Rust client over real TLS, with the test acting as the coordinator.
-#![allow(clippy::unwrap_used, reason = "helpers of tests panic like the tests themselves")]
+#![allow(clippy::unwrap_used, reason = "test support code panics on failure")]
 
 use futures::future::join_all;
 use nestsig_api::{Api, MAX_PENDING_CALL_COUNT};

@@ -32,7 +32,7 @@ struct PendingCall {
     deadline: Instant,
     /// When an unanswered session also goes to a second coordinator.
     repeat_at: Option<Instant>,
-    /// The coordinators that owe a reply.
+    /// The coordinators whose reply is pending.
     sent_to: u32,
     /// The coordinators that answered `overloaded` or `outcome_unknown`. They are not asked again.
     declined_by: u32,

@@ -34,7 +34,7 @@ pub const CHECKS: &[Check] = list_checks! {
     "refuses an altered nonce path and consumes the nonce" => check_path_commitment,
     "refuses an out-of-range channel" => check_channel_range,
     "answers for an unknown tree with dummy slots" => check_unknown_tree,
-    "forgets a released nonce" => check_release,
+    "erases a released nonce" => check_release,
     "refuses a counterparty unless enrolled for one" => check_counterparty_opt_in,
 };
 

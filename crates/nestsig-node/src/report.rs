@@ -20,7 +20,7 @@ use zeroize::Zeroizing;
 
 use crate::wire::{AttemptId, REPORT_BYTES, REPORT_SLOT_BYTES, Report};
 
-/// The reason given when a group sealed its finding to another auditor, or sent a garbled report.
+/// The reason given when a group sealed its finding to another auditor, or sent a malformed report.
 pub const UNDISCLOSED: &str = "undisclosed";
 const HPKE_INFO: &[u8] = b"nestsig/failure-report/v1";
 const ENCAPSULATED_KEY_BYTES: usize = 32;

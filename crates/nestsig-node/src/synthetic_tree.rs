@@ -1,4 +1,4 @@
-//! Plays every ancestor of one node, so that the node can be tested without a cluster.
+//! Emulates every ancestor of one node, so that the node can be tested without a cluster.
 
 use std::iter::zip;
 

@@ -3,7 +3,7 @@
 /// A failed store operation.
 ///
 /// After a failed write the outcome is unknown: each entry may be durable, may become durable
-/// later, or may be lost. Repeating the call settles it.
+/// later, or may be lost. Repeating the call resolves it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
     /// The request exceeds a documented limit. Nothing was written.

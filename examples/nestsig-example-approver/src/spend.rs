@@ -1,4 +1,4 @@
-//! Finds out what a signature on a message would spend.
+//! Determines what a signature on a message would spend.
 
 use anyhow::{Context, Result};
 use bitcoin::amount::CheckedSum;

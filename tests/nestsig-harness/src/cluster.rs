@@ -1,23 +1,21 @@
 //! A `nestsig dev up` cluster in a temporary directory.
 
 use std::collections::HashMap;
-use std::ffi::{OsStr, OsString};
-use std::fs::{self, File};
+use std::ffi::OsStr;
+use std::fs::{self};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result, ensure};
 use nestsig_client::{Client, ClusterFile, Process};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
+use crate::process::{DevUp, Environment, get_log_path, is_stopped, send_signal, spawn_with_log};
 use crate::{fetch_text, run_command, sum_metric, wait_until};
 
 const LOG_TAIL_LINE_COUNT: usize = 8;
-
-type Environment = Vec<(String, OsString)>;
 
 /// A running cluster. Dropping it ends every process and deletes its directory; during a panic it
 /// first prints the end of each log.
@@ -192,8 +190,9 @@ impl Cluster {
     pub async fn wait_until_ready(&self, name: &str, replica: usize) -> Result<()> {
         let process = self.get_process(name, replica)?;
         let url = process.metrics_url.replace("/metrics", "/ready");
-        let is_settled = || async { self.has_ended(process.pid) || fetch_text(&url).await.is_ok() };
-        wait_until(&format!("replica {replica} of `{name}` is ready"), is_settled).await?;
+        let is_startup_over =
+            || async { self.has_ended(process.pid) || fetch_text(&url).await.is_ok() };
+        wait_until(&format!("replica {replica} of `{name}` is ready"), is_startup_over).await?;
         ensure!(
             !self.has_ended(process.pid),
             "`{name}` has ended:\n{}",
@@ -256,74 +255,4 @@ impl Drop for Cluster {
         }
         self.kill_cluster();
     }
-}
-
-/// The `dev up` process, which is terminated when dropped.
-struct DevUp(Child);
-
-impl DevUp {
-    async fn start(
-        binary: &Path,
-        directory: &Path,
-        topology: &str,
-        arguments: &[&str],
-        environment: &Environment,
-    ) -> Result<(Self, ClusterFile)> {
-        let [topology_path, cluster_path, log_path] =
-            ["topology.toml", "cluster.json", "dev-up.log"].map(|name| directory.join(name));
-        fs::write(&topology_path, topology)?;
-        // A killed `dev up` leaves its cluster file behind.
-        let _ = fs::remove_file(&cluster_path);
-        let mut command = Command::new(binary);
-        command
-            .args(["dev", "up", "--topology"])
-            .arg(topology_path)
-            .arg("--data-dir")
-            .arg(directory)
-            .envs(environment.clone());
-        let mut dev_up = Self(spawn_with_log(command.args(arguments), &log_path)?);
-        let is_settled = || std::future::ready(cluster_path.exists() || !dev_up.is_running());
-        wait_until("`dev up` has written cluster.json", is_settled).await?;
-        ensure!(dev_up.is_running(), "`dev up` has ended:\n{}", fs::read_to_string(log_path)?);
-        Ok((dev_up, ClusterFile::load(cluster_path)?))
-    }
-
-    fn is_running(&mut self) -> bool {
-        matches!(self.0.try_wait(), Ok(None))
-    }
-
-    fn stop(&mut self, signal: Signal) {
-        if self.is_running() && send_signal(self.0.id(), signal).is_ok() {
-            let _ = self.0.wait();
-        }
-    }
-}
-
-impl Drop for DevUp {
-    fn drop(&mut self) {
-        self.stop(Signal::SIGTERM);
-    }
-}
-
-fn get_log_path(process: &Process) -> PathBuf {
-    process.data_dir.join("process.log")
-}
-
-fn spawn_with_log(command: &mut Command, log_path: &Path) -> Result<Child> {
-    let log = File::options().create(true).append(true).open(log_path)?;
-    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-    command.spawn().with_context(|| format!("cannot run {command:?}"))
-}
-
-fn send_signal(pid: u32, signal: Signal) -> Result<()> {
-    kill(Pid::from_raw(pid.try_into()?), signal)
-        .with_context(|| format!("cannot send {signal} to process {pid}"))
-}
-
-fn is_stopped(pid: u32) -> bool {
-    let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    threads.all(|thread| {
-        fs::read_to_string(thread.path().join("status"))
-            .is_ok_and(|status| status.contains("State:\tT"))
-    })
 }

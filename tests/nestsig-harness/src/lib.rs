@@ -1,7 +1,8 @@
-//! Runs a cluster of real processes for tests, and disturbs it.
+//! Runs a cluster of real processes for tests, and injects faults into it.
 
 mod cluster;
 mod metrics;
+mod process;
 
 use std::process::Command;
 use std::time::Duration;

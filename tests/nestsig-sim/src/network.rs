@@ -40,7 +40,7 @@ enum Segment {
 
 #[derive(Default)]
 struct Endpoint {
-    /// `None` once closed, or if the simulator itself plays this side.
+    /// `None` once closed, or if the simulator itself emulates this side.
     owner: Option<(ProcessId, Socket)>,
     last_arrival_at: Duration,
     /// Segments that a partition delays.

@@ -1,4 +1,4 @@
-//! A model of the record store that behaves as badly as the `RecordStore` contract allows.
+//! A model of the record store with every fault that the `RecordStore` contract allows.
 //!
 //! With one coordinator it stands for the embedded store, and with several for the replicated one.
 //! Consensus itself is not modelled: `nestsig-raft` has its own seeded test.

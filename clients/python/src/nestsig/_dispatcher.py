@@ -71,7 +71,7 @@ class Call:
     fields: dict[str, Any]
     deadline: float
     result: asyncio.Future[Message]
-    # The coordinators that owe a reply, and those that declined and are not asked again.
+    # The coordinators whose reply is pending, and those that declined and are not asked again.
     sent_to: set[Coordinator] = field(default_factory=set)
     declined_by: set[Coordinator] = field(default_factory=set)
     # Set once a coordinator may have started the call. A later rejection then proves nothing.

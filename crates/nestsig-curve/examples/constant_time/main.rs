@@ -1,5 +1,5 @@
 //! Checks that nonce generation does not depend on the secret scalars, and that each check detects
-//! a planted leak. Exits with a failure status if any verdict is not the expected one.
+//! a planted leak. Exits with a failure status if any result is not the expected one.
 //!
 //! Usage: `cargo run --release -p nestsig-curve --example constant_time [SAMPLE_COUNT]`
 

@@ -45,8 +45,8 @@ pub fn check_traces(name: &str, operation: Operation, expects_leak: bool) -> Res
             _ => step_count += 1,
         }
     };
-    let verdict = if has_leak { "differ after" } else { "are equal for all" };
-    println!("{name}: traces {verdict} {step_count} instructions");
+    let comparison = if has_leak { "differ after" } else { "are equal for all" };
+    println!("{name}: traces {comparison} {step_count} instructions");
     ensure!(has_leak == expects_leak, "{name}: trace leak is {has_leak}, expected {expects_leak}");
     Ok(())
 }

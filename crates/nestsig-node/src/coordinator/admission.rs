@@ -76,7 +76,7 @@ impl Limiter {
             (Some(now), 0, Duration::ZERO);
     }
 
-    /// Returns whether the limit is reached. A quiet period ends an overload and restores the limit.
+    /// Returns whether the limit is reached. An idle period ends an overload and restores the limit.
     fn is_full(&mut self, now: Instant) -> bool {
         if self.count_permits() == 0
             && self.full_at.is_none_or(|full_at| full_at + 2 * WINDOW < now)
@@ -98,7 +98,7 @@ impl Limiter {
 #[derive(Debug)]
 pub(super) struct Admission {
     /// Calls from acceptance until the tree has answered. Sessions that wait for an unavailable
-    /// subtree give up their permits, so they do not block other trees.
+    /// subtree release their permits, so they do not block other trees.
     pub(super) signing: Limiter,
     /// Outcomes on their way to the store.
     pub(super) recording: Limiter,

@@ -48,7 +48,7 @@ struct Completion {
 }
 
 /// A verified outcome, or the replicas that sent wrong partial signatures.
-type Verdict = Result<SessionOutcome, Vec<PeerId>>;
+type VerificationResult = Result<SessionOutcome, Vec<PeerId>>;
 
 #[derive(Default)]
 pub(super) struct Attempts {
@@ -180,7 +180,7 @@ impl Coordinator {
         let mut completions = self.attempts.completions.drain(..);
         while completions.len() > 0 {
             let mut batch = completions.by_ref().take(MAX_VERIFICATIONS_PER_JOB).collect();
-            start_batch_jobs(&mut batch, actions, verify_completions, Self::apply_verdict);
+            start_batch_jobs(&mut batch, actions, verify_completions, Self::handle_verification);
         }
     }
 
@@ -201,8 +201,13 @@ impl Coordinator {
         }
     }
 
-    fn apply_verdict(&mut self, now: Instant, completion: Completion, verdict: Verdict) {
-        match verdict {
+    fn handle_verification(
+        &mut self,
+        now: Instant,
+        completion: Completion,
+        result: VerificationResult,
+    ) {
+        match result {
             Ok(outcome) => {
                 self.intake.attempt_latency.record_sample(now - completion.attempt.started_at);
                 self.accept_result(now, completion.attempt.request.index, outcome);
@@ -237,7 +242,7 @@ fn compute_top_sessions(batch: &[NewAttempt]) -> Vec<Result<TopSession, CallErro
     begin_top_sessions(&inputs).into_iter().zip(batch).map(check_counterparty).collect()
 }
 
-fn verify_completions(batch: &[Completion]) -> Vec<Verdict> {
+fn verify_completions(batch: &[Completion]) -> Vec<VerificationResult> {
     let has_counterparty =
         |completion: &Completion| completion.attempt.request.call.selector.counterparty.is_some();
     let counterparty_sums: Vec<_> =

@@ -29,7 +29,7 @@ pub(super) struct CallContext {
 
 impl CallContext {
     /// Fails if the store left too little time to ask the tree. Recording a failure instead would
-    /// burn the ID without a culprit.
+    /// consume the ID without a culprit.
     pub(super) fn check_remaining_time(&self, now: Instant) -> Result<(), CallError> {
         (now + MIN_BLAME_TIMEOUT <= self.round_deadline)
             .then_some(())

@@ -14,7 +14,7 @@ use crate::wire::{NonceId, NoticeKind, ParentRecord};
 pub(crate) const MIN_POOL_SIZE: usize = 16;
 const MAX_POOL_SIZE: usize = 8192;
 /// The most nonces requested beyond the pool's size for work that is waiting. The limit keeps a
-/// child's return after an outage from starting a refill storm.
+/// child's return after an outage from causing a burst of refills.
 const MAX_BACKLOG: usize = 1024;
 /// A pool covers demand for this long, plus two round trips to the child. Queuing is left out of
 /// them: it would enlarge the pools exactly when the signers have no time to fill them.

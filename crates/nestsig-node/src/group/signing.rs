@@ -42,7 +42,7 @@ pub(super) struct PendingSignature {
 }
 
 /// The verified sum, or the replicas that sent wrong partial signatures.
-type Verdict = Result<PartialSignature, Vec<PeerId>>;
+type VerificationResult = Result<PartialSignature, Vec<PeerId>>;
 
 impl Group {
     pub(super) fn start_signing(
@@ -75,12 +75,17 @@ impl Group {
     pub(super) fn start_verification_jobs(&mut self, actions: &mut Vec<Action<Self>>) {
         let key = self.key.clone();
         let compute = move |batch: &[PendingSignature]| verify_sums(&key, batch);
-        start_batch_jobs(&mut self.pending_signatures, actions, compute, Self::send_verdict);
+        start_batch_jobs(&mut self.pending_signatures, actions, compute, Self::handle_verification);
     }
 
-    fn send_verdict(&mut self, now: Instant, pending: PendingSignature, verdict: Verdict) {
+    fn handle_verification(
+        &mut self,
+        now: Instant,
+        pending: PendingSignature,
+        result: VerificationResult,
+    ) {
         let request = pending.round.request;
-        match verdict {
+        match result {
             Ok(sum) => self.parents.send_partial_signature(now, request, sum.to_bytes()),
             Err(peers) => {
                 let fault = self.fanout.blame_invalid_peers(now, &peers);
@@ -91,7 +96,7 @@ impl Group {
 }
 
 /// Verifies all sums at once, and each child only where a sum is wrong.
-fn verify_sums(key: &GroupKey, batch: &[PendingSignature]) -> Vec<Verdict> {
+fn verify_sums(key: &GroupKey, batch: &[PendingSignature]) -> Vec<VerificationResult> {
     let inputs: Vec<_> = batch.iter().map(|item| item.round.get_session_input()).collect();
     let (indexes, checks): (Vec<_>, Vec<_>) = (derive_sessions(&inputs)
         .into_iter()

@@ -80,7 +80,7 @@ struct Incarnation {
 }
 
 impl Incarnation {
-    /// Returns from when another witness may take over, if this one owes an answer.
+    /// Returns from when another witness may take over, if this one has an unanswered request.
     fn get_failover_time(&self, has_reserved_nonces: bool) -> Option<Instant> {
         let (reply_timeout, reconnect_timeout) = if has_reserved_nonces {
             (MAX_FAILOVER_TIMEOUT, MAX_FAILOVER_TIMEOUT)

@@ -1,7 +1,7 @@
 //! The records that a parent and a child exchange. A frame is a concatenation of records.
 //!
 //! Layouts are fixed and big-endian. Protobuf's variable-length integers would make the size of a
-//! child's record depend on its values, which promise 5 forbids.
+//! child's record depend on its values, which promise 5 (`docs/security.md`) forbids.
 
 mod child;
 mod codec;

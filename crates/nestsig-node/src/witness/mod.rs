@@ -20,7 +20,7 @@ use crate::machine::{Action, Event, LinkId, Metric, StateMachine};
 use crate::outbox::Outbox;
 use crate::wire::decode_frame;
 
-/// Incarnations kept per signer name, over all of its replicas. Forgetting one is always safe: its
+/// Incarnations kept per signer name, over all of its replicas. Evicting one is always safe: its
 /// signer erases its nonces and registers again.
 pub const MAX_INCARNATIONS_PER_SIGNER: usize = 256;
 

@@ -10,7 +10,7 @@ use crate::network::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
-/// Returns a signer whose witness owes an acknowledgement, the request's ID and an unused nonce.
+/// Returns a signer that awaits an acknowledgement, the request's ID and an unused nonce.
 fn start_with_paused_witness(is_reserved: bool) -> (Network, u64, Nonce) {
     let mut network = Network::start();
     let (used, unused) = (network.commit_nonce(false), network.commit_nonce(is_reserved));
@@ -44,7 +44,7 @@ fn paused_witness_is_replaced_later_if_reserved_nonces_exist() {
         );
         assert_eq!(network.sign_with_nonce(unused, create_counterparty_selector()), NONCE_LOST);
 
-        // The late acknowledgement neither releases the old batch nor disturbs the new chain.
+        // The late acknowledgement neither releases the old batch nor changes the new chain.
         network.witnesses[0].is_paused = false;
         assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
         assert_eq!(network.get_reply(request_id), Some(NONCE_LOST));

@@ -1,5 +1,5 @@
 //! Tests of the record stores through their public interface.
-#![expect(clippy::unwrap_used, reason = "test helpers panic on failure")]
+#![expect(clippy::unwrap_used, reason = "test support code panics on failure")]
 
 mod backup;
 mod erasure;

@@ -1,4 +1,4 @@
-//! Helpers that the store tests share.
+//! Functions that the store tests share.
 
 use std::ops::Range;
 use std::path::Path;

@@ -16,7 +16,7 @@ use nestsig_store::{
 };
 use nestsig_tls::Credentials;
 
-use crate::replication::{build_replication_config, build_rocks_config};
+use crate::store_settings::{build_replication_config, build_rocks_config};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 

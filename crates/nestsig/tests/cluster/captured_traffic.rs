@@ -1,4 +1,4 @@
-//! Promises 2 and 5, and the cost of a bad partial signature, on what signers and groups sent.
+//! Promises 2 and 5, and the cost of a corrupt partial signature, on what signers and groups sent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -52,7 +52,7 @@ fn read_record_formats(captures: &TempDir, name: &str) -> BTreeSet<(u8, usize)> 
 }
 
 #[tokio::test]
-async fn bad_partial_signature_is_pinned_to_its_leaf_without_extra_requests() {
+async fn corrupt_partial_signature_is_attributed_to_its_leaf_without_extra_requests() {
     // A hedge, which a busy machine can trigger, would be an extra request with another cause.
     let (captures, cluster) = start_capturing(&["--hedging", "off"]).await;
     let client = cluster.connect_client().await.unwrap();

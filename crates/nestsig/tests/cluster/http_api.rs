@@ -99,7 +99,7 @@ async fn session_is_signed_repeated_read_and_erased() {
 }
 
 #[tokio::test]
-async fn bad_input_is_rejected_by_name_and_records_nothing() {
+async fn invalid_input_is_rejected_by_name_and_records_nothing() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &["--allow-counterparty"]).await;
     let invalid = (400, "invalid_request");
     let request = json!({"tree": "main", "message": ""});

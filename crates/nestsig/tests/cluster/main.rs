@@ -1,5 +1,5 @@
 //! Tests on real processes, one module per topic.
-#![allow(clippy::unwrap_used, reason = "helpers of tests panic like the tests themselves")]
+#![allow(clippy::unwrap_used, reason = "test support code panics on failure")]
 
 mod approver;
 #[cfg(feature = "fault-injection")]

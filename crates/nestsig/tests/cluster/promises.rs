@@ -98,7 +98,7 @@ async fn paused_leaf_is_named_and_its_silent_link_is_replaced() {
 }
 
 #[tokio::test]
-async fn session_does_not_half_complete_when_the_root_dies_after_half_the_leaves_signed() {
+async fn session_does_not_half_complete_when_the_root_crashes_after_half_the_leaves_signed() {
     let topology = r#"
         signers = ["a", "b", "c", "d"]
         groups = { first = ["a", "b"], second = ["c", "d"] }

@@ -1,4 +1,4 @@
-//! Helpers that several topics share.
+//! Functions that several topics share.
 
 use std::fs;
 use std::path::Path;

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 use crate::support::BINARY;
 
-/// Its background processes end when it is dropped or the test process dies.
+/// Its background processes end when it is dropped or the test process is killed.
 pub struct Workspace {
     /// Leads the scripts' own process group, and kills that group when its standard input closes.
     group_leader: Child,

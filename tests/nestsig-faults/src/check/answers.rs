@@ -45,9 +45,9 @@ impl Expectations<'_> {
 
     /// Checks the latency of a failure.
     pub(super) fn check_deadline(&self, call: &Call) -> Result<()> {
-        let is_excused = self.faults.is_some() && self.may_lack_coordinator(call);
+        let is_explained = self.faults.is_some() && self.may_lack_coordinator(call);
         ensure!(
-            call.latency_ms <= self.timeout_ms || is_excused,
+            call.latency_ms <= self.timeout_ms || is_explained,
             "the timeout is {} ms",
             self.timeout_ms
         );

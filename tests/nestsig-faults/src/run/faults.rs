@@ -48,7 +48,7 @@ pub(super) async fn inject_faults(run: &Run, cluster: &Cluster) -> Result<Vec<Er
     let node_names = Vec::from_iter(run.topology.signers.iter().chain(&run.topology.groups));
     let mut process_lists = vec![Vec::new(); NODE_SCHEDULE_COUNT + 2];
     for process in &cluster.file().processes {
-        // Without replicas, concurrent faults would excuse almost every failure.
+        // Without replicas, concurrent faults would explain almost every failure.
         let schedule_index = match node_names.iter().position(|name| **name == process.name) {
             _ if !run.options.replicas => 0,
             Some(node_index) => 2 + node_index % NODE_SCHEDULE_COUNT,

@@ -1,4 +1,4 @@
-//! Checks that no node spins, forgets work, rejects a correct peer or keeps state that nobody needs.
+//! Checks that no node busy-loops, drops work, rejects a correct peer or leaks state.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -58,7 +58,7 @@ impl Simulation {
         );
     }
 
-    /// Lets a cluster without faults and load settle. It must then do nothing, and hold nothing but
+    /// Drains a cluster without faults and load. It must then do nothing, and hold nothing but
     /// its idle pools. Every reservation must have been released or consumed.
     pub fn check_quiescence(&mut self) {
         self.run_for(Duration::from_secs(20));

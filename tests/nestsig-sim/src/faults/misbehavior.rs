@@ -1,4 +1,4 @@
-//! Dishonest parents and children, played by rewriting the frames of an honest machine.
+//! Dishonest parents and children, emulated by rewriting the frames of an honest machine.
 
 use bytes::Bytes;
 use nestsig_musig::Taproot;

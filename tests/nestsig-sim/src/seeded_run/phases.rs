@@ -13,7 +13,7 @@ use crate::cluster::Role;
 use crate::{COORDINATOR, CallIndex, Fault, Misbehavior, Simulation, StoreFault};
 
 /// Exceeds the keepalive timeout, the longest quarantine and the longest drain.
-const SETTLING_TIME: Duration = Duration::from_secs(6);
+const DRAIN_DURATION: Duration = Duration::from_secs(6);
 
 /// What a fault of one process does to the sessions that depend on that process.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,12 +69,12 @@ impl Simulation {
                 break (name, replica, fault, impact);
             }
         };
-        let has_spare = self.cluster.spec.count_replicas(&name) > 1;
+        let has_other_replica = self.cluster.spec.count_replicas(&name) > 1;
         let is_masked = match impact {
             Impact::None => true,
-            Impact::Failure(_) => has_spare,
+            Impact::Failure(_) => has_other_replica,
             Impact::Stall => {
-                has_spare
+                has_other_replica
                     && (self.cluster.spec.hedging != HedgingPolicy::Off
                         || self.cluster.roles[&name] == Role::Witness)
             }
@@ -101,10 +101,15 @@ impl Simulation {
                 )
             );
             self.check_exact_culprit(earlier_calls, &name, reason, true);
-            self.check_exact_culprit(later_calls, &name, reason, has_spare || has_valid_pool);
+            self.check_exact_culprit(
+                later_calls,
+                &name,
+                reason,
+                has_other_replica || has_valid_pool,
+            );
         }
         self.clear_faults(&name, replica);
-        self.run_for(SETTLING_TIME);
+        self.run_for(DRAIN_DURATION);
     }
 
     /// Runs every type of call under a random subset of the faults, several at a time.
@@ -142,13 +147,13 @@ impl Simulation {
         self.run_load(compute_rate(150, duration), duration, Self::submit_random_call);
     }
 
-    /// Checks that signing resumes, that every ID can be settled, and that nothing is left over.
+    /// Checks that signing resumes, that every ID can be resolved, and that nothing is left over.
     pub(super) fn run_recovery(&mut self) {
         self.set_store_fault(None);
         for (name, replica) in self.list_replicas() {
             self.clear_faults(&name, replica);
         }
-        self.run_for(SETTLING_TIME);
+        self.run_for(DRAIN_DURATION);
         let history = self.wait_for_calls(0..self.calls.len());
         self.wait_until_ready();
         let calls = self.run_sessions(15);
@@ -166,20 +171,20 @@ impl Simulation {
                 _ => {}
             }
         }
-        self.settle_calls(repeats.into_values());
-        self.settle_calls(releases.into_values());
+        self.resolve_calls(repeats.into_values());
+        self.resolve_calls(releases.into_values());
         self.check_quiescence();
     }
 
-    fn settle_calls(&mut self, calls: impl Iterator<Item = Call>) {
+    fn resolve_calls(&mut self, calls: impl Iterator<Item = Call>) {
         let indexes: Vec<_> =
             calls.filter_map(|call| self.submit_call(call, DEFAULT_TIMEOUT)).collect();
         for index in indexes {
             if let Err(error) = self.wait_for_result(index) {
-                let is_settled =
+                let is_resolved =
                     !matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::Overloaded);
                 assert!(
-                    is_settled,
+                    is_resolved,
                     "availability: call {index} returned {error} after all faults ended"
                 );
             }

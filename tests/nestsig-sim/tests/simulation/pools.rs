@@ -8,7 +8,7 @@ use nestsig_sim::{COORDINATOR, Fault, Misbehavior};
 use crate::support::*;
 
 #[test]
-fn restart_leaves_no_stale_nonces_and_causes_no_refill_storm() {
+fn restart_leaves_no_stale_nonces_and_causes_no_refill_burst() {
     let simulation = &mut start_simulation(create_spec());
     simulation.run_for(Duration::from_secs(1));
     let read_counts = |simulation: &nestsig_sim::Simulation| {

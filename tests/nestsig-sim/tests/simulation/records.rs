@@ -8,7 +8,7 @@ use nestsig_sim::{COORDINATOR, Fault, StoreFault};
 use crate::support::*;
 
 #[test]
-fn session_is_repeatable_after_the_root_dies_halfway() {
+fn session_is_repeatable_after_the_root_crashes_halfway() {
     let simulation = &mut start_simulation(create_spec());
     let call = simulation.create_sign_call("custody");
     simulation.inject_fault("desk", 0, Fault::Pause);
@@ -29,7 +29,7 @@ fn session_is_repeatable_after_the_root_dies_halfway() {
 }
 
 #[test]
-fn failed_write_yields_an_unknown_outcome_that_a_repeat_settles() {
+fn failed_write_yields_an_unknown_outcome_that_a_repeat_resolves() {
     let simulation = &mut start_simulation(create_spec());
     for fault in [StoreFault::FullDisk, StoreFault::FailedSyncs, StoreFault::LostAcknowledgements] {
         let call = Call::Sign(simulation.create_sign_call("custody"));

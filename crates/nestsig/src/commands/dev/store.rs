@@ -8,7 +8,7 @@ use nestsig_config::{CoordinatorConfig, files};
 use nestsig_raft::{initialize_store, is_replicated_store};
 
 use super::cluster::Plan;
-use crate::replication::{build_replication_config, create_admin_client};
+use crate::store_settings::{build_replication_config, create_admin_client};
 
 /// Returns the configuration of each coordinator, or none if the store is embedded.
 fn load_member_configs(plan: &Plan) -> Result<Vec<CoordinatorConfig>> {

@@ -10,7 +10,7 @@ use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_store::backup::{create_backup, import_backup, restore_backup};
 use nestsig_store::{PostgresConfig, PostgresStore};
 
-use crate::replication::create_admin_client;
+use crate::store_settings::create_admin_client;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use nestsig_config::{Address, CoordinatorConfig};
 use nestsig_raft::{AdminClient, MemberId, MemberReport, initialize_store, recover_store};
 
-use crate::replication::{build_replication_config, create_admin_client};
+use crate::store_settings::{build_replication_config, create_admin_client};
 
 #[derive(clap::Subcommand)]
 pub(super) enum Command {

@@ -1,0 +1,115 @@
+//! Short runs of `nestsig-faults`.
+
+mod planted_violations;
+
+use std::fs;
+use std::path::Path;
+
+use clap::Parser;
+use nestsig_client::{ClusterFile, Role, SignRequest};
+use nestsig_faults::check::{Check, CheckOptions, Report, check_files};
+use nestsig_faults::history::{Call, Hex};
+use nestsig_faults::lookup::{LookupOptions, look_up_sessions};
+use nestsig_faults::run::{RunOptions, run_cluster};
+use nestsig_harness::{Signal, wait_until};
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
+use tempfile::TempDir;
+use tokio_util::sync::CancellationToken;
+
+use crate::support::{BINARY, SMALL_TOPOLOGY, start_cluster};
+
+/// Long enough that a loaded machine misses no deadline.
+const TIMEOUT_MS: u32 = 60_000;
+const WITH_FAULTS: &str = "--rate 50 --duration-s 10 --fault-interval-ms 300 --max-fault-ms 1000";
+const WITHOUT_FAULTS: &str = "--fault-interval-ms 3600000";
+
+async fn run_harness(directory: &Path, arguments: &str, stop: CancellationToken) -> Report {
+    let paths = ["topology.toml", "run"].map(|name| directory.join(name).display().to_string());
+    fs::write(&paths[0], SMALL_TOPOLOGY).unwrap();
+    let command = ["run", "--binary", BINARY, "--topology", &paths[0], "--output-dir", &paths[1]];
+    let options = RunOptions::parse_from(command.into_iter().chain(arguments.split(' ')));
+    run_cluster(RunOptions { timeout_ms: TIMEOUT_MS, ..options }, stop).await.unwrap()
+}
+
+fn get_violated_checks(report: Report) -> Vec<Check> {
+    report.violations.into_keys().collect()
+}
+
+async fn check_run_with_faults(arguments: &str) {
+    let report =
+        run_harness(TempDir::new().unwrap().path(), arguments, CancellationToken::new()).await;
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    assert!(report.signed_counts["main"] > 100 && !report.fault_counts.is_empty(), "{report:#?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_with_replicas_violates_no_promise() {
+    check_run_with_faults(&format!("{WITH_FAULTS} --replicas")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_without_replicas_violates_no_promise() {
+    check_run_with_faults(WITH_FAULTS).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn crash_outside_the_schedule_is_a_violation() {
+    let (directory, stop) = (TempDir::new().unwrap(), CancellationToken::new());
+    let kill_witness = async {
+        let has_started = || async { directory.path().join("run/faults.jsonl").exists() };
+        wait_until("the run starts", has_started).await.unwrap();
+        let processes =
+            ClusterFile::load(directory.path().join("run/cluster.json")).unwrap().processes;
+        let pid = processes.iter().find(|process| process.role == Role::Witness).unwrap().pid;
+        kill(Pid::from_raw(pid as i32), Signal::SIGKILL).unwrap();
+        stop.cancel();
+    };
+    let arguments = format!("{WITHOUT_FAULTS} --rate 1 --duration-s 600");
+    let (report, ()) =
+        tokio::join!(run_harness(directory.path(), &arguments, stop.clone()), kill_witness);
+    assert_eq!(get_violated_checks(report), [Check::Recovery]);
+}
+
+#[tokio::test]
+async fn lookups_reveal_an_answer_without_a_record() {
+    let (cluster, directory) = (start_cluster(SMALL_TOPOLOGY, &[]).await, TempDir::new().unwrap());
+    let [topology, history, output] =
+        ["topology.toml", "history.jsonl", "lookups.jsonl"].map(|name| directory.path().join(name));
+    let request = SignRequest {
+        session_id: "recorded".into(),
+        tree: "main".into(),
+        timeout_ms: Some(TIMEOUT_MS),
+        ..SignRequest::default()
+    };
+    let session = cluster.connect_client().await.unwrap().sign(request).await.unwrap();
+    let lines = ["recorded", "lost"].map(|session_id| {
+        let call = Call {
+            session_id: session_id.into(),
+            start_ms: 1e9,
+            tree: "main".into(),
+            message: Some(Hex::default()),
+            public_key: Some(Hex(session.public_key.to_vec())),
+            signature: session.signature.as_ref().map(|bytes| Hex(bytes.to_vec())),
+            ..Call::default()
+        };
+        serde_json::to_string(&call).unwrap()
+    });
+    fs::write(&history, lines.join("\n")).unwrap();
+    fs::write(&topology, SMALL_TOPOLOGY).unwrap();
+
+    let lookup = LookupOptions { cluster: cluster.get_cluster_path(), history, output };
+    look_up_sessions(&lookup).await.unwrap();
+    let report = check_files(&CheckOptions {
+        cluster: lookup.cluster,
+        topology,
+        history: vec![lookup.history, lookup.output],
+        capture_dir: Vec::new(),
+        require_signed: true,
+        timeout_ms: TIMEOUT_MS,
+    })
+    .unwrap();
+    assert_eq!([report.call_counts["lookup ok"], report.call_counts["lookup not_found"]], [1, 1]);
+    assert_eq!(report.violations[&Check::Durability].count, 1);
+    assert_eq!(get_violated_checks(report), [Check::Durability]);
+}
