@@ -13,7 +13,7 @@ use crate::{Descriptor, WitnessDescriptor, file_names};
 pub const STORE_DIRECTORY: &str = "store";
 
 /// Returns the TLS files of a node directory.
-pub fn build_tls_files() -> TlsFiles {
+pub(crate) fn build_tls_files() -> TlsFiles {
     TlsFiles {
         ca: file_names::CA_CERTIFICATE.into(),
         certificate: file_names::TLS_CERTIFICATE.into(),

@@ -30,7 +30,7 @@ pub mod file_names {
     /// The private key of the node's certificate.
     pub const TLS_KEY: &str = "tls.key";
     /// The key that replaces `tls.key` when its certificate is installed.
-    pub const NEXT_TLS_KEY: &str = "tls.next.key";
+    pub(crate) const NEXT_TLS_KEY: &str = "tls.next.key";
     /// A client's cluster file.
     pub const CLUSTER: &str = "cluster.json";
     /// The latest certificate signing request.

@@ -71,7 +71,10 @@ impl ChildLink {
     }
 
     /// Opens a link whose hello has `parent_keys`, and checks the key in the device's hello.
-    pub async fn open_as_parent(device: &Device, parent_keys: Vec<KeyBytes>) -> Result<Self> {
+    pub(crate) async fn open_as_parent(
+        device: &Device,
+        parent_keys: Vec<KeyBytes>,
+    ) -> Result<Self> {
         let channel =
             create_channel(&device.parent_credentials, device.target.clone(), create_endpoint());
         let (sender, frames) = mpsc::unbounded();
@@ -102,12 +105,12 @@ impl ChildLink {
     }
 
     /// Sends arbitrary bytes as a frame.
-    pub fn send_frame(&self, records: Bytes) {
+    pub(crate) fn send_frame(&self, records: Bytes) {
         let _ = self.sender.unbounded_send(Frame { records });
     }
 
     /// Returns the next record that answers `request_id`, or with `None` the next hello or notice.
-    pub async fn receive_record(&mut self, request_id: Option<u64>) -> Result<ChildRecord> {
+    pub(crate) async fn receive_record(&mut self, request_id: Option<u64>) -> Result<ChildRecord> {
         let deadline = Instant::now() + REPLY_TIMEOUT;
         loop {
             let index = self
@@ -264,7 +267,7 @@ impl ChildLink {
     }
 
     /// Sends `request`, and fails unless it is answered with a report of `reason`.
-    pub async fn expect_refusal(
+    pub(crate) async fn expect_refusal(
         &mut self,
         request: &PreparedRequest,
         reason: Reason,

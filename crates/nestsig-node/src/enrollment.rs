@@ -79,7 +79,7 @@ impl Enrollments {
     }
 
     /// Returns whether the node is a direct child of `parent_key` in some tree.
-    pub fn has_parent(&self, parent_key: &KeyBytes) -> bool {
+    pub(crate) fn has_parent(&self, parent_key: &KeyBytes) -> bool {
         self.0.parent_keys.contains(parent_key)
     }
 

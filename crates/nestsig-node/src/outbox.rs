@@ -11,7 +11,7 @@ pub const MAX_DEFERRAL: Duration = Duration::from_millis(10);
 
 /// Records waiting to be sent on one link.
 #[derive(Debug, Default)]
-pub struct Outbox {
+pub(crate) struct Outbox {
     full_frames: Vec<Bytes>,
     buffer: BytesMut,
     flush_at: Option<Instant>,
@@ -19,23 +19,23 @@ pub struct Outbox {
 
 impl Outbox {
     /// Queues `record` for the next flush.
-    pub fn push(&mut self, now: Instant, record: &impl Record) {
+    pub(crate) fn push(&mut self, now: Instant, record: &impl Record) {
         self.append_record(now, record);
     }
 
     /// Queues `record` to share a frame with a later one, since a frame costs a system call and a
     /// wake-up on each side. It waits at most [`MAX_DEFERRAL`].
-    pub fn push_deferred(&mut self, now: Instant, record: &impl Record) {
+    pub(crate) fn push_deferred(&mut self, now: Instant, record: &impl Record) {
         self.append_record(now + MAX_DEFERRAL, record);
     }
 
     /// Returns when the queued records are due.
-    pub fn get_next_timeout(&self) -> Option<Instant> {
+    pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
         self.flush_at
     }
 
     /// Passes all queued records to `send_frame`, in order, if any of them is due.
-    pub fn flush(&mut self, now: Instant, mut send_frame: impl FnMut(Bytes)) {
+    pub(crate) fn flush(&mut self, now: Instant, mut send_frame: impl FnMut(Bytes)) {
         if self.flush_at.take_if(|flush_at| *flush_at <= now).is_some() {
             self.full_frames.drain(..).for_each(&mut send_frame);
             send_frame(self.buffer.split().freeze());

@@ -110,7 +110,7 @@ impl Reason {
     ];
 
     /// Returns the reason whose discriminant is `code`.
-    pub fn from_code(code: u8) -> Option<Self> {
+    pub(crate) fn from_code(code: u8) -> Option<Self> {
         Self::ALL.into_iter().find(|reason| *reason as u8 == code)
     }
 

@@ -17,12 +17,12 @@ pub(crate) struct DailyLimit {
 }
 
 impl DailyLimit {
-    pub fn new(limit: Amount) -> Self {
+    pub(crate) fn new(limit: Amount) -> Self {
         Self { limit, spends: Vec::new() }
     }
 
     /// Counts a transaction once, however many inputs and attempts ask for it.
-    pub fn record_spend(&mut self, now: Instant, spend: Spend) -> Result<()> {
+    pub(crate) fn record_spend(&mut self, now: Instant, spend: Spend) -> Result<()> {
         self.spends.retain(|(approved_at, _)| now - *approved_at < WINDOW);
         if self.spends.iter().any(|(_, recorded)| *recorded == spend) {
             return Ok(());

@@ -16,8 +16,8 @@ pub(crate) struct Spend {
 /// Checks that `message` is the BIP-341 `SIGHASH_DEFAULT` key path sighash of an input of the PSBT
 /// in `policy_data`.
 ///
-/// That sighash covers every output and the amount and script of every input. If the PSBT lies
-/// about any of them, the signature is therefore invalid on the chain.
+/// That sighash covers every output and the amount and script of every input. If the PSBT
+/// misstates any of them, the signature is therefore invalid on the chain.
 pub(crate) fn verify_spend(message: &[u8], policy_data: &[u8]) -> Result<Spend> {
     let psbt = Psbt::deserialize(policy_data).context("policy_data is not a binary PSBT")?;
     let transaction = &psbt.unsigned_tx;

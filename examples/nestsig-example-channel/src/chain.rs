@@ -28,7 +28,7 @@ pub(crate) struct Spend {
 }
 
 impl Spend {
-    pub fn new(utxo: &Utxo, outputs: Vec<TxOut>) -> Self {
+    pub(crate) fn new(utxo: &Utxo, outputs: Vec<TxOut>) -> Self {
         let transaction = Transaction {
             version: Version::TWO,
             lock_time: LockTime::ZERO,
@@ -39,7 +39,7 @@ impl Spend {
     }
 
     /// Returns the BIP-341 signature hash for the key path, or for the leaf `script`.
-    pub fn compute_sighash(&self, script: Option<&Script>) -> Result<[u8; 32]> {
+    pub(crate) fn compute_sighash(&self, script: Option<&Script>) -> Result<[u8; 32]> {
         const NO_CODE_SEPARATOR: u32 = u32::MAX;
         let sighash = SighashCache::new(&self.transaction).taproot_signature_hash(
             0,
@@ -51,7 +51,7 @@ impl Spend {
         Ok(sighash.to_byte_array())
     }
 
-    pub fn find_output(&self, script: &Script) -> Result<Utxo> {
+    pub(crate) fn find_output(&self, script: &Script) -> Result<Utxo> {
         let (index, output) = std::iter::zip(0.., &self.transaction.output)
             .find(|(_, output)| output.script_pubkey == *script)
             .ok_or_else(|| anyhow!("the transaction has no output with the script {script}"))?;
@@ -96,7 +96,7 @@ pub(crate) struct Chain {
 impl Chain {
     /// Checks that the interpreter accepts `spend` with `witness`, whose first element is a
     /// signature, and that it rejects a changed signature and a changed amount.
-    pub fn verify_spend(&self, spend: &Spend, mut witness: Vec<Vec<u8>>) -> Result<Txid> {
+    pub(crate) fn verify_spend(&self, spend: &Spend, mut witness: Vec<Vec<u8>>) -> Result<Txid> {
         let txid = spend.transaction.compute_txid();
         spend.run_interpreter(&witness)?;
 
@@ -113,7 +113,7 @@ impl Chain {
         Ok(txid)
     }
 
-    pub fn get_verified_count(&self) -> usize {
+    pub(crate) fn get_verified_count(&self) -> usize {
         self.verified_count.get()
     }
 }

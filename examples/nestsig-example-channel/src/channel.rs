@@ -36,7 +36,7 @@ pub(crate) struct Channel<'a> {
 
 impl<'a> Channel<'a> {
     /// Funds the channel from an output of the tree's own BIP-86 key.
-    pub async fn open(client: Client, chain: &'a Chain, channel_index: u32) -> Result<Self> {
+    pub(crate) async fn open(client: Client, chain: &'a Chain, channel_index: u32) -> Result<Self> {
         // open_channel and accept_channel
         let funding_key = client.get_funding_key(TREE, channel_index).await?.funding_key;
         let counterparty = Counterparty::generate(&funding_key, None)?;
@@ -85,7 +85,7 @@ impl<'a> Channel<'a> {
     }
 
     /// Moves `amount` to the counterparty and replaces both commitments.
-    pub async fn send_payment(&mut self, amount: Amount) -> Result<()> {
+    pub(crate) async fn send_payment(&mut self, amount: Amount) -> Result<()> {
         self.commitment_number += 1;
         self.counterparty_amount += amount;
         self.sign_remote_commitment().await?;
@@ -93,7 +93,7 @@ impl<'a> Channel<'a> {
     }
 
     /// Publishes our current commitment with its recorded signature, and sweeps our output.
-    pub async fn force_close(self) -> Result<()> {
+    pub(crate) async fn force_close(self) -> Result<()> {
         let commitment = self.local_commitment.expect("`open` signs the first commitment");
         let witness = vec![self.node.get_local_commitment().await?.signature().into()];
         let txid =

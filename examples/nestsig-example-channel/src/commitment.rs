@@ -28,7 +28,7 @@ pub(crate) struct Commitment {
 }
 
 impl Commitment {
-    pub fn build_transaction(&self, funding: &Utxo) -> Result<Spend> {
+    pub(crate) fn build_transaction(&self, funding: &Utxo) -> Result<Spend> {
         let anchor_script = Builder::new().push_int(16).push_opcode(OP_CSV).into_script();
         let remote_script = build_delay_script(&self.remote_key, 1);
         let mut outputs = [
@@ -51,7 +51,7 @@ impl Commitment {
     }
 
     /// Returns the transaction that moves `to_local` to `output` after the delay, and its witness.
-    pub fn build_sweep(
+    pub(crate) fn build_sweep(
         &self,
         funding: &Utxo,
         delayed_keypair: &Keypair,

@@ -21,24 +21,24 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(client: Client, channel: u32, counterparty_key: [u8; 33]) -> Self {
+    pub(crate) fn new(client: Client, channel: u32, counterparty_key: [u8; 33]) -> Self {
         let (nonce_id, commitment_session_id) = Default::default();
         Self { client, channel, counterparty_key, id_count: 0, nonce_id, commitment_session_id }
     }
 
     /// Returns a `next_local_nonce`, with which the counterparty signs our next commitment.
-    pub async fn reserve_nonce(&mut self) -> Result<Bytes, Error> {
+    pub(crate) async fn reserve_nonce(&mut self) -> Result<Bytes, Error> {
         self.nonce_id = self.allocate_id();
         Ok(self.client.reserve_nonce(&self.nonce_id, TREE, self.channel).await?.public_nonce)
     }
 
     /// Frees the signers' quota of a `next_local_nonce` that the counterparty will not use.
-    pub async fn release_nonce(&self) -> Result<(), Error> {
+    pub(crate) async fn release_nonce(&self) -> Result<(), Error> {
         self.client.release_nonce(&self.nonce_id).await.map(drop)
     }
 
     /// Signs the counterparty's commitment with a fresh nonce, for `partial_signature_with_nonce`.
-    pub async fn sign_remote_commitment(
+    pub(crate) async fn sign_remote_commitment(
         &mut self,
         sighash: [u8; 32],
         counterparty_nonce: [u8; 66],
@@ -49,7 +49,7 @@ impl Node {
 
     /// Completes and records the signature of our own commitment with the reserved nonce, then
     /// erases that of the previous commitment. Only after this may the previous one be revoked.
-    pub async fn accept_local_commitment(
+    pub(crate) async fn accept_local_commitment(
         &mut self,
         sighash: [u8; 32],
         counterparty_part: &SignedPart,
@@ -70,7 +70,7 @@ impl Node {
     }
 
     /// Reads the signature of our current commitment from the record store. It needs no signer.
-    pub async fn get_local_commitment(&self) -> Result<Session, Error> {
+    pub(crate) async fn get_local_commitment(&self) -> Result<Session, Error> {
         self.client.get_session(&self.commitment_session_id).await
     }
 

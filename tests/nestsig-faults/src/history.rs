@@ -79,7 +79,7 @@ pub struct Call {
 
 impl Call {
     /// Returns the time of the answer, from the start of the run.
-    pub fn get_end_ms(&self) -> f64 {
+    pub(crate) fn get_end_ms(&self) -> f64 {
         self.start_ms + self.latency_ms
     }
 }

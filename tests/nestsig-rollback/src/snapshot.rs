@@ -36,7 +36,7 @@ type Descriptor = (RawFd, ObjectKind);
 /// The original prints the copy's listening address and the number of bytes from the witness that
 /// it has not yet read. The copy connects to `restore_address` and waits for one byte. It then
 /// continues with that connection as its link to `witness_address`, and with its other links closed.
-pub fn fork_process(witness_address: SocketAddr, restore_address: SocketAddr) -> Result<()> {
+pub(crate) fn fork_process(witness_address: SocketAddr, restore_address: SocketAddr) -> Result<()> {
     let descriptors = list_descriptors(witness_address)?;
     let witness_socket = duplicate_socket(find_descriptor(&descriptors, ObjectKind::WitnessLink)?)?;
     let unread_byte_count = witness_socket.peek(&mut vec![0; 1 << 16]).unwrap_or(0);

@@ -79,7 +79,7 @@ pub(crate) enum Role {
 }
 
 impl Role {
-    pub fn is_child(self) -> bool {
+    pub(crate) fn is_child(self) -> bool {
         matches!(self, Self::Signer | Self::Group)
     }
 }
@@ -99,7 +99,7 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(spec: ClusterSpec, seed: u64) -> Self {
+    pub(crate) fn new(spec: ClusterSpec, seed: u64) -> Self {
         let topology = spec.topology.clone();
         let mut cluster = Self {
             spec,
@@ -129,30 +129,30 @@ impl Cluster {
     }
 
     /// Returns the name and replica index of every process.
-    pub fn list_replicas(&self) -> Vec<(String, usize)> {
+    pub(crate) fn list_replicas(&self) -> Vec<(String, usize)> {
         let list =
             |name: &String| vec![name.clone(); self.spec.count_replicas(name)].into_iter().zip(0..);
         self.roles.keys().flat_map(list).collect()
     }
 
     /// Returns the children of the group `name`, or none for a signer.
-    pub fn get_children(&self, name: &str) -> &[Name] {
+    pub(crate) fn get_children(&self, name: &str) -> &[Name] {
         let mut groups = self.spec.topology.groups.iter();
         groups.find(|(group, _)| group.as_str() == name).map_or(&[], |(_, children)| children)
     }
 
     /// Returns whether `ancestor` is above `node` in any tree.
-    pub fn is_ancestor(&self, ancestor: &str, node: &str) -> bool {
+    pub(crate) fn is_ancestor(&self, ancestor: &str, node: &str) -> bool {
         let mut names = self.paths.values().filter_map(|paths| paths.get(node)).flatten();
         ancestor != node && names.any(|name| name == ancestor)
     }
 
-    pub fn derive_secret_key(&self, name: &str) -> SecretKey {
+    pub(crate) fn derive_secret_key(&self, name: &str) -> SecretKey {
         let bytes = compute_tagged_hash("signer key", &[&self.seed.to_be_bytes(), name.as_bytes()]);
         SecretKey::from_bytes(&bytes).expect("a hash is a valid scalar")
     }
 
-    pub fn create_config(&self, name: &str) -> NodeConfig {
+    pub(crate) fn create_config(&self, name: &str) -> NodeConfig {
         match self.roles[name] {
             Role::Witness => NodeConfig::Witness,
             Role::Signer => NodeConfig::Signer(self.create_signer_settings(name)),
@@ -180,7 +180,7 @@ impl Cluster {
         }
     }
 
-    pub fn create_signer_settings(&self, name: &str) -> SignerSettings {
+    pub(crate) fn create_signer_settings(&self, name: &str) -> SignerSettings {
         let witnesses = (self.list_addresses(WITNESS).into_iter())
             .map(|address| WitnessAddress { name: WITNESS.into(), address: address.into() });
         SignerSettings {
@@ -208,7 +208,7 @@ impl Cluster {
         configs.collect()
     }
 
-    pub fn create_enrollments(&self, name: &str) -> Enrollments {
+    pub(crate) fn create_enrollments(&self, name: &str) -> Enrollments {
         let enrollments = self.spec.topology.trees.iter().filter_map(|(tree, children)| {
             let path = self.paths[tree.as_str()].get(name)?;
             let top = self.aggregate_keys(children);

@@ -47,7 +47,7 @@ pub(crate) struct Process {
 
 impl Process {
     /// See [`Simulation::read_metric`].
-    pub fn read_metric(&self, metric: &str) -> usize {
+    pub(crate) fn read_metric(&self, metric: &str) -> usize {
         let (name, label) = metric.split_once(':').unwrap_or((metric, ""));
         (self.driver.iter().flat_map(|driver| driver.collect_metrics()))
             .filter(|sample| sample.name == name)

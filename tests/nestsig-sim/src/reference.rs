@@ -19,7 +19,7 @@ pub(crate) fn compute_tagged_hash(tag: &str, parts: &[&[u8]]) -> [u8; 32] {
 pub(crate) struct ReferenceTree(Vec<PublicKey>);
 
 impl ReferenceTree {
-    pub fn new(cluster: &Cluster, children: &[Name]) -> Self {
+    pub(crate) fn new(cluster: &Cluster, children: &[Name]) -> Self {
         let derive_key = |name: &Name| match cluster.get_children(name.as_str()) {
             [] => create_keypair(*cluster.derive_secret_key(name.as_str()).to_bytes()).public_key(),
             children => aggregate_keys(&Self::new(cluster, children).0).agg_pk_full(),
@@ -29,7 +29,7 @@ impl ReferenceTree {
         Self(keys)
     }
 
-    pub fn derive_funding_key(&self, channel: u32) -> PublicKey {
+    pub(crate) fn derive_funding_key(&self, channel: u32) -> PublicKey {
         let keys: Vec<_> = self.0.iter().flat_map(PublicKey::serialize).collect();
         let secret =
             compute_tagged_hash("nestsig/channel-participant", &[&keys, &channel.to_be_bytes()]);
@@ -37,7 +37,7 @@ impl ReferenceTree {
             .agg_pk_full()
     }
 
-    pub fn derive_root_key(&self, selector: &KeySelector) -> musig::KeyAggCache {
+    pub(crate) fn derive_root_key(&self, selector: &KeySelector) -> musig::KeyAggCache {
         let mut cache = match selector.counterparty.zip(selector.channel) {
             Some((counterparty, channel)) => {
                 let key = PublicKey::from_byte_array_compressed(counterparty.key.to_bytes());
@@ -67,14 +67,18 @@ impl ReferenceTree {
     }
 
     /// Returns the partial signature of the counterparty that [`create_counterparty`] made for `call`.
-    pub fn sign_as_counterparty(&self, call: &SignCall, tree_nonce: &[u8; 66]) -> PartialSignature {
+    pub(crate) fn sign_as_counterparty(
+        &self,
+        call: &SignCall,
+        tree_nonce: &[u8; 66],
+    ) -> PartialSignature {
         let (keypair, secret_nonce, _) = derive_counterparty_secrets(&call.session_id);
         let (cache, session) = self.create_session(call, tree_nonce);
         let signature = session.partial_sign(secret_nonce, &keypair, &cache).serialize();
         PartialSignature::from_bytes(&signature).expect("the scalar is reduced")
     }
 
-    pub fn verify_partial_signature(
+    pub(crate) fn verify_partial_signature(
         &self,
         call: &SignCall,
         nonce: &[u8; 66],

@@ -132,7 +132,7 @@ impl Simulation {
     }
 
     /// Runs until every process reports that it is ready.
-    pub fn wait_until_ready(&mut self) {
+    pub(crate) fn wait_until_ready(&mut self) {
         let find_unready = |simulation: &Self| {
             let mut processes = simulation.processes.iter();
             processes.position(|process| {

@@ -54,12 +54,12 @@ pub(crate) struct StoreModel {
 
 impl StoreModel {
     /// Returns the record of `id` that was durable at `time`.
-    pub fn read_record<R: StoredRecord>(&self, id: &str, time: Duration) -> Option<R> {
+    pub(crate) fn read_record<R: StoredRecord>(&self, id: &str, time: Duration) -> Option<R> {
         self.list_versions(id, time).pop()
     }
 
     /// Returns each record of `id` that became durable by `time`, oldest first.
-    pub fn list_versions<R: StoredRecord>(&self, id: &str, time: Duration) -> Vec<R> {
+    pub(crate) fn list_versions<R: StoredRecord>(&self, id: &str, time: Duration) -> Vec<R> {
         (self.versions.get(&encode_key::<R>(id)).into_iter().flatten())
             .filter(|(durable_at, _)| *durable_at <= time)
             .map(|(_, value)| {

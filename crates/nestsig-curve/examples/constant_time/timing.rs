@@ -10,13 +10,13 @@ use rand_chacha::ChaCha8Rng;
 use crate::{Operation, Secrets};
 
 /// A larger |t| counts as a leak.
-pub const LEAK_THRESHOLD: f64 = 5.0;
+pub(crate) const LEAK_THRESHOLD: f64 = 5.0;
 
 /// Whether the input was the fixed one, and the running time in nanoseconds.
 type Sample = (bool, f64);
 
 /// Returns the largest |t| between the two classes of inputs, which run in random order.
-pub fn measure_leak(operation: Operation, sample_count: usize) -> f64 {
+pub(crate) fn measure_leak(operation: Operation, sample_count: usize) -> f64 {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let generate_input = |_| match rng.random() {
         true => (true, [Scalar::ONE; _]),

@@ -18,13 +18,13 @@ use nix::unistd::{ForkResult, Pid, fork};
 use crate::{Operation, Secrets};
 
 /// A leak through the cache only, which the timing test cannot see.
-pub fn read_at_secret_index(secrets: &Secrets) {
+pub(crate) fn read_at_secret_index(secrets: &Secrets) {
     let table = std::hint::black_box(&[0_u8; 256]);
     std::hint::black_box(table[usize::from(serialize_scalar(&secrets[0])[0])]);
 }
 
 /// Fails unless the traces differ exactly when `expects_leak` is set.
-pub fn check_traces(name: &str, operation: Operation, expects_leak: bool) -> Result<()> {
+pub(crate) fn check_traces(name: &str, operation: Operation, expects_leak: bool) -> Result<()> {
     // Every step switches between processes, which is much faster on one CPU.
     let mut cpu_set = CpuSet::new();
     cpu_set.set(sched_getcpu()?)?;

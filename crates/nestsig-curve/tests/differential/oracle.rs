@@ -12,7 +12,7 @@ fn parse_reference(raw: &[u8; 64]) -> Reference {
 }
 
 /// Returns the sum of `k*Q` as libsecp256k1 computes it.
-pub fn compute_expected(terms: &[(Scalar, Point)]) -> Point {
+pub(crate) fn compute_expected(terms: &[(Scalar, Point)]) -> Point {
     let multiply_term = |(scalar, base): &(Scalar, Point)| {
         let factor = secp256k1::Scalar::from_be_bytes(serialize_scalar(scalar)).ok()?;
         parse_reference(&base.to_raw())?.mul_tweak(&factor).ok()
@@ -25,14 +25,14 @@ pub fn compute_expected(terms: &[(Scalar, Point)]) -> Point {
 }
 
 /// Checks that `Point::from_raw` accepts exactly infinity and what libsecp256k1 accepts.
-pub fn check_parsing(raw: &[u8; 64]) {
+pub(crate) fn check_parsing(raw: &[u8; 64]) {
     let expected = parse_reference(raw).map(|key| key.serialize());
     let expected = expected.or((*raw == [0; 64]).then_some([0; 33]));
     assert_eq!(Point::from_raw(raw).ok().map(|point| point.to_compressed()), expected, "{raw:x?}");
 }
 
 /// Checks every batch function of the active back end on `(P, k, Q)` items.
-pub fn check_batch(items: &[(Point, Scalar, Point)]) {
+pub(crate) fn check_batch(items: &[(Point, Scalar, Point)]) {
     const ONE: Scalar = Scalar::ONE;
     const G: Point = Point::GENERATOR;
     type GetTerms = fn(Point, Scalar, Point) -> Vec<(Scalar, Point)>;

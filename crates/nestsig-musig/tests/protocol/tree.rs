@@ -7,26 +7,26 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sha2::{Digest, Sha256};
 
-pub const EXTRA_IN: [u8; 32] = [7; 32];
+pub(crate) const EXTRA_IN: [u8; 32] = [7; 32];
 
-pub fn create_rng(seed: u64) -> ChaCha8Rng {
+pub(crate) fn create_rng(seed: u64) -> ChaCha8Rng {
     ChaCha8Rng::seed_from_u64(seed)
 }
 
-pub fn generate_secret_key(rng: &mut ChaCha8Rng) -> SecretKey {
+pub(crate) fn generate_secret_key(rng: &mut ChaCha8Rng) -> SecretKey {
     SecretKey::from_bytes(&rng.random()).unwrap()
 }
 
-pub fn generate_key(rng: &mut ChaCha8Rng) -> PublicKey {
+pub(crate) fn generate_key(rng: &mut ChaCha8Rng) -> PublicKey {
     generate_secret_key(rng).public_key()
 }
 
-pub fn create_nonce(points: [PublicKey; 2]) -> PublicNonce {
+pub(crate) fn create_nonce(points: [PublicKey; 2]) -> PublicNonce {
     PublicNonce::from_bytes(points.map(|point| point.to_bytes()).as_flattened().try_into().unwrap())
         .unwrap()
 }
 
-pub fn generate_counterparty(rng: &mut ChaCha8Rng) -> Counterparty {
+pub(crate) fn generate_counterparty(rng: &mut ChaCha8Rng) -> Counterparty {
     Counterparty {
         key: generate_key(rng),
         nonce: create_nonce([generate_key(rng), generate_key(rng)]),
@@ -34,7 +34,7 @@ pub fn generate_counterparty(rng: &mut ChaCha8Rng) -> Counterparty {
 }
 
 /// Returns a selector without a counterparty.
-pub fn generate_selector(rng: &mut ChaCha8Rng) -> KeySelector {
+pub(crate) fn generate_selector(rng: &mut ChaCha8Rng) -> KeySelector {
     let channels = [None, Some(0), Some(MAX_CHANNEL), Some(rng.random_range(0..MAX_CHANNEL))];
     let taproot_modes = [None, Some(Taproot::Bip86), Some(Taproot::MerkleRoot(rng.random()))];
     KeySelector {
@@ -44,7 +44,10 @@ pub fn generate_selector(rng: &mut ChaCha8Rng) -> KeySelector {
     }
 }
 
-pub fn create_counterparty_selector(channel: u32, counterparty: Counterparty) -> KeySelector {
+pub(crate) fn create_counterparty_selector(
+    channel: u32,
+    counterparty: Counterparty,
+) -> KeySelector {
     KeySelector {
         channel: Some(channel),
         taproot: Some(Taproot::Bip86),
@@ -53,52 +56,52 @@ pub fn create_counterparty_selector(channel: u32, counterparty: Counterparty) ->
 }
 
 /// Negates each point of `nonce` whose flag is set.
-pub fn negate_points(nonce: PublicNonce, flags: [bool; 2]) -> PublicNonce {
+pub(crate) fn negate_points(nonce: PublicNonce, flags: [bool; 2]) -> PublicNonce {
     let mut bytes = nonce.to_bytes();
     bytes[0] ^= u8::from(flags[0]);
     bytes[33] ^= u8::from(flags[1]);
     PublicNonce::from_bytes(&bytes).unwrap()
 }
 
-pub fn has_odd_y(key: PublicKey) -> bool {
+pub(crate) fn has_odd_y(key: PublicKey) -> bool {
     key.to_bytes()[0] == 3
 }
 
-pub fn compute_tagged_hash(tag: &str, parts: &[&[u8]]) -> [u8; 32] {
+pub(crate) fn compute_tagged_hash(tag: &str, parts: &[&[u8]]) -> [u8; 32] {
     let tag_hash = Sha256::digest(tag);
     Sha256::digest([&tag_hash[..], &tag_hash, &parts.concat()].concat()).into()
 }
 
-pub enum Node {
+pub(crate) enum Node {
     Signer(SecretKey),
     Group(Group),
 }
 
-pub struct Group {
+pub(crate) struct Group {
     pub key: GroupKey,
     pub children: Vec<Node>,
 }
 
 /// One node's state between the rounds. Tests sign with it repeatedly, so it is not a `SecretNonce`.
-pub enum NonceState {
+pub(crate) enum NonceState {
     Signer([u8; 32]),
     Group(Box<GroupNonce>, ChildNonces),
 }
 
-pub struct ChildNonces {
+pub(crate) struct ChildNonces {
     pub contributions: Vec<Contribution>,
     pub states: Vec<NonceState>,
 }
 
 /// The round 2 request and reply of one node below the top node.
-pub struct Exchange {
+pub(crate) struct Exchange {
     pub key_path: KeyPath,
     pub nonce_path: Vec<u8>,
     pub digest: [u8; 32],
     pub check: PartialCheck,
 }
 
-pub struct Transcript {
+pub(crate) struct Transcript {
     pub selector: KeySelector,
     pub message: Vec<u8>,
     pub top: TopSession,
@@ -108,7 +111,7 @@ pub struct Transcript {
 }
 
 impl Transcript {
-    pub fn get_input<'a>(&'a self, exchange: &'a Exchange) -> SessionInput<'a> {
+    pub(crate) fn get_input<'a>(&'a self, exchange: &'a Exchange) -> SessionInput<'a> {
         SessionInput {
             key_path: &exchange.key_path,
             selector: &self.selector,
@@ -118,11 +121,11 @@ impl Transcript {
         }
     }
 
-    pub fn get_deepest_exchange(&self) -> &Exchange {
+    pub(crate) fn get_deepest_exchange(&self) -> &Exchange {
         self.exchanges.iter().max_by_key(|exchange| exchange.key_path.depth()).unwrap()
     }
 
-    pub fn has_odd_final_nonce(&self) -> bool {
+    pub(crate) fn has_odd_final_nonce(&self) -> bool {
         self.top.final_nonce()[63] & 1 == 1
     }
 }
@@ -137,13 +140,13 @@ impl Node {
 }
 
 impl Group {
-    pub fn new(mut children: Vec<Node>) -> Self {
+    pub(crate) fn new(mut children: Vec<Node>) -> Self {
         children.sort_by_key(Node::get_key);
         Self { key: GroupKey::new(children.iter().map(Node::get_key)).unwrap(), children }
     }
 
     /// Returns a top node whose deepest signer has exactly `depth` ancestors.
-    pub fn generate(rng: &mut ChaCha8Rng, depth: usize) -> Self {
+    pub(crate) fn generate(rng: &mut ChaCha8Rng, depth: usize) -> Self {
         Self::generate_subtree(rng, depth, 2)
     }
 
@@ -158,7 +161,10 @@ impl Group {
         Self::new(children.collect())
     }
 
-    pub fn run_round_one(&self, draw_secret: &mut dyn FnMut(PublicKey) -> [u8; 32]) -> ChildNonces {
+    pub(crate) fn run_round_one(
+        &self,
+        draw_secret: &mut dyn FnMut(PublicKey) -> [u8; 32],
+    ) -> ChildNonces {
         let outputs = self.children.iter().map(|child| match child {
             Node::Signer(secret_key) => {
                 let secret = draw_secret(secret_key.public_key());
@@ -177,7 +183,7 @@ impl Group {
         ChildNonces { contributions, states }
     }
 
-    pub fn begin_session(
+    pub(crate) fn begin_session(
         &self,
         contributions: &[Contribution],
         selector: &KeySelector,
@@ -194,7 +200,7 @@ impl Group {
         .remove(0)
     }
 
-    pub fn run_round_two(
+    pub(crate) fn run_round_two(
         &self,
         nonces: &ChildNonces,
         selector: KeySelector,
@@ -214,7 +220,7 @@ impl Group {
         transcript
     }
 
-    pub fn run_session(
+    pub(crate) fn run_session(
         &self,
         rng: &mut ChaCha8Rng,
         selector: KeySelector,

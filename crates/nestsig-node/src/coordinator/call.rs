@@ -15,7 +15,7 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A shorter timeout leaves no time to attribute a failure.
 pub const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 /// The longest timeout.
-pub const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A client's request. Each variant names the [`Answer`] that it gets.
 #[derive(Clone, Debug)]

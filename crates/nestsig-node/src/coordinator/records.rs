@@ -76,7 +76,7 @@ pub enum SessionOutcome {
 
 impl SessionOutcome {
     /// Returns whether it holds a signature or a partial signature.
-    pub fn has_result(&self) -> bool {
+    pub(crate) fn has_result(&self) -> bool {
         matches!(self, Self::Signed(_) | Self::PartiallySigned(_))
     }
 }

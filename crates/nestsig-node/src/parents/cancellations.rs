@@ -16,7 +16,7 @@ pub(super) struct RecentCancellations {
 }
 
 impl RecentCancellations {
-    pub fn insert(&mut self, parent_index: usize, attempt_id: AttemptId) {
+    pub(super) fn insert(&mut self, parent_index: usize, attempt_id: AttemptId) {
         if self.keys.insert((parent_index, attempt_id)) {
             self.insertion_order.push_back((parent_index, attempt_id));
         }
@@ -25,7 +25,7 @@ impl RecentCancellations {
         }
     }
 
-    pub fn contains(&self, parent_index: usize, attempt_id: AttemptId) -> bool {
+    pub(super) fn contains(&self, parent_index: usize, attempt_id: AttemptId) -> bool {
         self.keys.contains(&(parent_index, attempt_id))
     }
 }

@@ -7,7 +7,7 @@ impl<T> Parents<T> {
     ///
     /// A group calls it when it cannot obtain a pooled nonce for `request`. Its own quota keeps a
     /// share for each parent, but one parent can use up the group's share at a child.
-    pub fn evict_largest_pool(&mut self, request: &Request) {
+    pub(crate) fn evict_largest_pool(&mut self, request: &Request) {
         let limit = self.quotas.limits.max_pooled_nonces / 2;
         let mut links = self.links.iter();
         if let Some((&link_id, link)) =

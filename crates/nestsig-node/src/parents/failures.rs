@@ -26,7 +26,7 @@ pub(super) struct UnsealedFailure {
 }
 
 impl UnsealedFailure {
-    pub fn from_reason(
+    pub(crate) fn from_reason(
         link: LinkId,
         header: RequestHeader,
         enrollment: Option<Arc<Enrollment>>,
@@ -59,7 +59,7 @@ pub(super) struct Failures {
 }
 
 impl Failures {
-    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+    pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         metrics.extend(self.counts.iter().map(|(reason, &count)| {
             Metric::new("request_failures_total", "Failures sent to parents", count as f64)
                 .with_label("reason", reason.map_or("forwarded", Reason::as_str))
@@ -69,7 +69,7 @@ impl Failures {
 
 impl<T> Parents<T> {
     /// Answers `request` with a report of `finding`, followed by the child's report `inner`.
-    pub fn send_failure(
+    pub(crate) fn send_failure(
         &mut self,
         request: Request,
         is_retryable: bool,
@@ -90,7 +90,7 @@ impl<T> Parents<T> {
     }
 
     /// Answers `request` with a finding about this node. A lost nonce and a timeout are retryable.
-    pub fn reject_request(&mut self, request: Request, reason: Reason) {
+    pub(crate) fn reject_request(&mut self, request: Request, reason: Reason) {
         let Request { link, header, enrollment, account, .. } = request;
         self.quotas.release(account);
         self.queue_failure(UnsealedFailure::from_reason(link, header, Some(enrollment), reason));

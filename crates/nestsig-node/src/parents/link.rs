@@ -30,7 +30,7 @@ pub(super) struct Refills {
 }
 
 impl Refills {
-    pub fn count_credits(&self, is_urgent: bool) -> usize {
+    pub(crate) fn count_credits(&self, is_urgent: bool) -> usize {
         if is_urgent { self.urgent_count } else { self.due_count }.saturating_sub(self.taken_count)
     }
 }
@@ -54,7 +54,7 @@ pub(super) struct Link<T> {
 }
 
 impl<T> Link<T> {
-    pub fn new(parent_name: Arc<str>, parent_index: usize) -> Self {
+    pub(super) fn new(parent_name: Arc<str>, parent_index: usize) -> Self {
         Self {
             parent_name,
             parent_index,
@@ -70,18 +70,18 @@ impl<T> Link<T> {
         }
     }
 
-    pub fn get_account(&self, is_reserved: bool) -> Account {
+    pub(crate) fn get_account(&self, is_reserved: bool) -> Account {
         Account { parent_index: self.parent_index, is_reserved }
     }
 
-    pub fn insert_pooled(&mut self, now: Instant, nonce_id: NonceId, value: T) {
+    pub(crate) fn insert_pooled(&mut self, now: Instant, nonce_id: NonceId, value: T) {
         self.pooled.insert(nonce_id, PooledNonce { value, issued_at: now });
         self.notice_kind = None;
         self.expiry_check_at.get_or_insert(now + POOLED_NONCE_LIFETIME);
     }
 
     /// Sends a notice unless it tells the parent nothing new.
-    pub fn send_notice(&mut self, now: Instant, epoch: Epoch, kind: NoticeKind) {
+    pub(crate) fn send_notice(&mut self, now: Instant, epoch: Epoch, kind: NoticeKind) {
         let Some(announced_epoch) = &mut self.announced_epoch else { return };
         if std::mem::replace(announced_epoch, epoch) != epoch || self.notice_kind < Some(kind) {
             self.outbox.push(now, &ChildRecord::Notice { epoch, kind });
@@ -91,7 +91,7 @@ impl<T> Link<T> {
 
     /// Sends a notice when the oldest nonce reaches its lifetime, and removes the nonces that
     /// preceded it after the grace period.
-    pub fn expire_nonces(&mut self, now: Instant, epoch: Epoch) -> Vec<T> {
+    pub(crate) fn expire_nonces(&mut self, now: Instant, epoch: Epoch) -> Vec<T> {
         let mut expired = Vec::new();
         if self.expiry_check_at.is_none_or(|check_at| now < check_at) {
             return expired;
@@ -110,7 +110,7 @@ impl<T> Link<T> {
         expired
     }
 
-    pub fn get_next_timeout(&self) -> Option<Instant> {
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
         self.outbox.get_next_timeout().into_iter().chain(self.expiry_check_at).min()
     }
 }

@@ -37,7 +37,7 @@ use crate::wire::{ChildRecord, Epoch, KeyBytes, NonceState, NoticeKind};
 
 /// The links from a node's parents and the nonces issued on them. `T` is what the node keeps per
 /// nonce.
-pub struct Parents<T> {
+pub(crate) struct Parents<T> {
     name: Arc<str>,
     key: KeyBytes,
     enrollments: Enrollments,
@@ -59,7 +59,7 @@ pub struct Parents<T> {
 
 impl<T> Parents<T> {
     /// Creates the parent-facing side of the node `name`, whose key at its parents is `key`.
-    pub fn new(
+    pub(crate) fn new(
         name: Arc<str>,
         key: KeyBytes,
         enrollments: Enrollments,
@@ -87,25 +87,25 @@ impl<T> Parents<T> {
     }
 
     /// Replaces the enrollments and [`ParentLimits::parent_count`] for later requests.
-    pub fn reload(&mut self, enrollments: Enrollments, parent_count: usize) {
+    pub(crate) fn reload(&mut self, enrollments: Enrollments, parent_count: usize) {
         self.enrollments = enrollments;
         self.quotas.limits.parent_count = parent_count;
     }
 
     /// Returns the current enrollments.
-    pub fn enrollments(&self) -> &Enrollments {
+    pub(crate) fn enrollments(&self) -> &Enrollments {
         &self.enrollments
     }
 
     /// Makes all later nonce IDs and epochs depend on `entropy`. No reserved nonce may exist.
-    pub fn mix_entropy(&mut self, entropy: &[u8; 32]) {
+    pub(crate) fn mix_entropy(&mut self, entropy: &[u8; 32]) {
         let state: [u8; 32] = self.rng.random();
         self.rng = ChaCha20Rng::from_seed(hash_parts("nestsig/parents-reseed", &[&state, entropy]));
         self.reservation_id_key = self.rng.random();
     }
 
     /// Consumes an inbound event. Outbound events are ignored.
-    pub fn handle_event(&mut self, now: Instant, event: Event) {
+    pub(crate) fn handle_event(&mut self, now: Instant, event: Event) {
         match event {
             Event::InboundOpened { link, peer_name } => {
                 let parent_index = self.quotas.register_parent(&peer_name);
@@ -118,12 +118,17 @@ impl<T> Parents<T> {
     }
 
     /// Returns the next item. The node takes all of them in every `advance`.
-    pub fn pop_item(&mut self) -> Option<ParentItem<T>> {
+    pub(crate) fn pop_item(&mut self) -> Option<ParentItem<T>> {
         self.items.pop_front()
     }
 
     /// Answers a signing request.
-    pub fn send_partial_signature(&mut self, now: Instant, request: Request, signature: [u8; 32]) {
+    pub(crate) fn send_partial_signature(
+        &mut self,
+        now: Instant,
+        request: Request,
+        signature: [u8; 32],
+    ) {
         self.quotas.release(request.account);
         let request_id = request.header.request_id;
         self.send_reply(
@@ -134,14 +139,14 @@ impl<T> Parents<T> {
     }
 
     /// Answers a query.
-    pub fn send_nonce_state(&mut self, now: Instant, query: Query, state: NonceState) {
+    pub(crate) fn send_nonce_state(&mut self, now: Instant, query: Query, state: NonceState) {
         let reply = ChildRecord::NonceState { request_id: query.request_id, state };
         self.send_reply(now, query.link, &reply);
     }
 
     /// Tells the parents to release the pooled nonces that they hold. With `has_new_epoch` they
     /// also learn that reserved nonces may be lost.
-    pub fn send_notice(&mut self, now: Instant, kind: NoticeKind, has_new_epoch: bool) {
+    pub(crate) fn send_notice(&mut self, now: Instant, kind: NoticeKind, has_new_epoch: bool) {
         if has_new_epoch {
             self.epoch = self.rng.random();
         }
@@ -150,7 +155,7 @@ impl<T> Parents<T> {
     }
 
     /// Stops issuing nonces and tells the parents. Issued nonces can still sign.
-    pub fn begin_draining(&mut self, now: Instant) {
+    pub(crate) fn begin_draining(&mut self, now: Instant) {
         self.is_draining = true;
         self.send_notice(now, NoticeKind::Draining, false);
     }
@@ -159,7 +164,7 @@ impl<T> Parents<T> {
     /// after queuing its replies. `get_parents` finds `self` in the node when a job finishes.
     ///
     /// Expiry can queue [`ParentItem::Released`] items, which may wait for the next `advance`.
-    pub fn advance<M: StateMachine>(
+    pub(crate) fn advance<M: StateMachine>(
         &mut self,
         now: Instant,
         actions: &mut Vec<Action<M>>,
@@ -183,13 +188,13 @@ impl<T> Parents<T> {
     }
 
     /// Returns when [`advance`](Self::advance) must run next.
-    pub fn get_next_timeout(&self) -> Option<Instant> {
+    pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
         self.links.values().filter_map(Link::get_next_timeout).min()
     }
 
     /// Returns whether every request is answered and sent. While draining, the parents must also
     /// have used or released every pooled nonce, since a request for one may be in transit.
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.links.values().all(|link| {
             link.request_count == 0
                 && link.outbox.get_next_timeout().is_none()
@@ -198,7 +203,7 @@ impl<T> Parents<T> {
     }
 
     /// Appends the metrics that a signer and a group share.
-    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+    pub(crate) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         let request_count: usize = self.links.values().map(|link| link.request_count).sum();
         metrics.extend([
             Metric::new("parent_links", "Open links from parents", self.links.len() as f64),

@@ -18,7 +18,7 @@ const RESERVATION_PREFIX_BYTES: usize = 10;
 impl<T> Parents<T> {
     /// Returns an upper bound on the tickets that [`take_refill_tickets`](Self::take_refill_tickets)
     /// can return now. A count is 0 only if it can return none.
-    pub fn get_refill_demand(&self) -> RefillDemand {
+    pub(crate) fn get_refill_demand(&self) -> RefillDemand {
         let mut demand = RefillDemand::default();
         for link in self.links.values().filter(|link| link.refills.count_credits(false) > 0) {
             let available = self.quotas.get_available(link.get_account(false));
@@ -30,7 +30,7 @@ impl<T> Parents<T> {
 
     /// Takes up to `max_count` refill tickets: urgent ones first, and starting at another link in
     /// each call. Each must be passed to `issue_nonce` or `cancel_ticket`.
-    pub fn take_refill_tickets(&mut self, max_count: usize) -> Vec<NonceTicket> {
+    pub(crate) fn take_refill_tickets(&mut self, max_count: usize) -> Vec<NonceTicket> {
         let max_count = if self.is_draining { 0 } else { max_count };
         let mut tickets = Vec::new();
         let cursor = self.last_refilled;
@@ -53,7 +53,7 @@ impl<T> Parents<T> {
 
     /// Sends a contribution under a new ID and stores `value` for it. If the link has closed, the
     /// request is cancelled or the node is draining, `value` comes back as [`ParentItem::Released`].
-    pub fn issue_nonce(
+    pub(crate) fn issue_nonce(
         &mut self,
         now: Instant,
         ticket: NonceTicket,
@@ -102,7 +102,7 @@ impl<T> Parents<T> {
     }
 
     /// Returns an unused ticket. A refill is due again, and a commit request fails as retryable.
-    pub fn cancel_ticket(&mut self, ticket: NonceTicket) {
+    pub(crate) fn cancel_ticket(&mut self, ticket: NonceTicket) {
         match ticket {
             NonceTicket::Commit(request) => self.reject_request(request, Reason::NonceLost),
             NonceTicket::Refill(credit) => {
@@ -115,17 +115,17 @@ impl<T> Parents<T> {
     }
 
     /// Returns the reserved nonce that `query` names, if the node still holds it.
-    pub fn get_queried_nonce(&self, query: &Query) -> Option<&T> {
+    pub(crate) fn get_queried_nonce(&self, query: &Query) -> Option<&T> {
         self.reserved.get(&query.key)
     }
 
     /// Returns whether the table holds a reserved nonce.
-    pub fn has_reserved_nonces(&self) -> bool {
+    pub(crate) fn has_reserved_nonces(&self) -> bool {
         !self.reserved.is_empty()
     }
 
     /// Drops every issued nonce and announces a new epoch.
-    pub fn erase_nonces(&mut self, now: Instant) {
+    pub(crate) fn erase_nonces(&mut self, now: Instant) {
         for link in self.links.values_mut() {
             let account = link.get_account(false);
             link.pooled.drain().for_each(|_| self.quotas.release(account));

@@ -17,23 +17,23 @@ pub(super) struct NonceTable<V> {
 }
 
 impl<V> NonceTable<V> {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self { queue: VecDeque::new(), skipped: FxHashMap::default() }
     }
 
-    pub fn len(&self) -> usize {
+    pub(super) fn len(&self) -> usize {
         self.queue.len() + self.skipped.len()
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
-    pub fn insert(&mut self, id: NonceId, value: V) {
+    pub(super) fn insert(&mut self, id: NonceId, value: V) {
         self.queue.push_back((id, value));
     }
 
-    pub fn remove(&mut self, id: &NonceId) -> Option<V> {
+    pub(super) fn remove(&mut self, id: &NonceId) -> Option<V> {
         if let Some(value) = self.skipped.remove(id) {
             return Some(value);
         }
@@ -46,17 +46,17 @@ impl<V> NonceTable<V> {
         }
     }
 
-    pub fn values(&self) -> impl Iterator<Item = &V> {
+    pub(super) fn values(&self) -> impl Iterator<Item = &V> {
         self.skipped.values().chain(self.queue.iter().map(|(_, value)| value))
     }
 
     /// Removes the values that match `predicate` as the iterator advances.
-    pub fn extract_if(&mut self, predicate: impl Fn(&V) -> bool) -> impl Iterator<Item = V> {
+    pub(super) fn extract_if(&mut self, predicate: impl Fn(&V) -> bool) -> impl Iterator<Item = V> {
         self.skipped.extend(self.queue.drain(..));
         self.skipped.extract_if(move |_, value| predicate(value)).map(|(_, value)| value)
     }
 
-    pub fn drain(&mut self) -> impl Iterator<Item = V> {
+    pub(super) fn drain(&mut self) -> impl Iterator<Item = V> {
         self.skipped.drain().chain(self.queue.drain(..)).map(|(_, value)| value)
     }
 }

@@ -46,24 +46,24 @@ pub(super) struct Quotas {
 }
 
 impl Quotas {
-    pub fn new(limits: ParentLimits) -> Self {
+    pub(super) fn new(limits: ParentLimits) -> Self {
         Self { limits, total: Usage::default(), parents: Vec::new() }
     }
 
     /// Returns the index that all links and replicas of the parent `name` share.
-    pub fn register_parent(&mut self, name: &Arc<str>) -> usize {
+    pub(crate) fn register_parent(&mut self, name: &Arc<str>) -> usize {
         self.parents.iter().position(|(known, _)| known == name).unwrap_or_else(|| {
             self.parents.push((name.clone(), Usage::default()));
             self.parents.len() - 1
         })
     }
 
-    pub fn get_total(&self, is_reserved: bool) -> usize {
+    pub(crate) fn get_total(&self, is_reserved: bool) -> usize {
         self.total[usize::from(is_reserved)]
     }
 
     /// Returns how many more nonces `account` may hold.
-    pub fn get_available(&self, account: Account) -> usize {
+    pub(super) fn get_available(&self, account: Account) -> usize {
         let ParentLimits { max_pooled_nonces, max_reserved_nonces, .. } = self.limits;
         let quota = if account.is_reserved { max_reserved_nonces } else { max_pooled_nonces };
         let parent_count = self.limits.parent_count.max(1);
@@ -75,12 +75,12 @@ impl Quotas {
     }
 
     /// Counts one nonce. The caller has checked [`get_available`](Self::get_available).
-    pub fn acquire(&mut self, account: Account) {
+    pub(super) fn acquire(&mut self, account: Account) {
         self.total[usize::from(account.is_reserved)] += 1;
         self.parents[account.parent_index].1[usize::from(account.is_reserved)] += 1;
     }
 
-    pub fn release(&mut self, account: Account) {
+    pub(super) fn release(&mut self, account: Account) {
         self.total[usize::from(account.is_reserved)] -= 1;
         self.parents[account.parent_index].1[usize::from(account.is_reserved)] -= 1;
     }

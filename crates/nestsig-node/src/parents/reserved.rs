@@ -25,15 +25,15 @@ impl<T> Default for ReservedNonces<T> {
 }
 
 impl<T> ReservedNonces<T> {
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.values.is_empty()
     }
 
-    pub fn get(&self, (parent_index, nonce_id): &ReservationKey) -> Option<&T> {
+    pub(super) fn get(&self, (parent_index, nonce_id): &ReservationKey) -> Option<&T> {
         self.values.get(*self.indexes.get(*parent_index)?.get(nonce_id)? as usize)
     }
 
-    pub fn insert(&mut self, (parent_index, nonce_id): ReservationKey, value: T) {
+    pub(super) fn insert(&mut self, (parent_index, nonce_id): ReservationKey, value: T) {
         self.indexes.resize_with(self.indexes.len().max(parent_index + 1), BTreeMap::new);
         let index = self.values.insert(value) as u32;
         if let Some(replaced_index) = self.indexes[parent_index].insert(nonce_id, index) {
@@ -41,12 +41,12 @@ impl<T> ReservedNonces<T> {
         }
     }
 
-    pub fn remove(&mut self, (parent_index, nonce_id): &ReservationKey) -> Option<T> {
+    pub(super) fn remove(&mut self, (parent_index, nonce_id): &ReservationKey) -> Option<T> {
         self.values.try_remove(self.indexes.get_mut(*parent_index)?.remove(nonce_id)? as usize)
     }
 
     /// Removes the first nonce of the parent whose ID is in `nonce_ids`.
-    pub fn remove_first(
+    pub(crate) fn remove_first(
         &mut self,
         parent_index: usize,
         nonce_ids: RangeInclusive<NonceId>,
@@ -56,7 +56,7 @@ impl<T> ReservedNonces<T> {
     }
 
     /// Drops all values, and returns the parent index of each.
-    pub fn into_parent_indexes(self) -> impl Iterator<Item = usize> {
+    pub(crate) fn into_parent_indexes(self) -> impl Iterator<Item = usize> {
         let trees = self.indexes.into_iter().enumerate();
         trees.flat_map(|(parent_index, tree)| std::iter::repeat_n(parent_index, tree.len()))
     }

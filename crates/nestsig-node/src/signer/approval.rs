@@ -54,7 +54,7 @@ pub(super) struct PendingApprovals {
 }
 
 impl PendingApprovals {
-    pub fn insert(
+    pub(super) fn insert(
         &mut self,
         now: Instant,
         timeout: Duration,
@@ -75,19 +75,19 @@ impl PendingApprovals {
         request
     }
 
-    pub fn remove(&mut self, id: ApprovalId) -> Option<SigningTask> {
+    pub(super) fn remove(&mut self, id: ApprovalId) -> Option<SigningTask> {
         self.tasks.remove(&id)
     }
 
-    pub fn pop_expired(&mut self, now: Instant) -> Option<SigningTask> {
+    pub(crate) fn pop_expired(&mut self, now: Instant) -> Option<SigningTask> {
         Some(self.tasks.first_entry().filter(|entry| entry.key().deadline <= now)?.remove())
     }
 
-    pub fn drain(&mut self) -> impl Iterator<Item = SigningTask> + use<> {
+    pub(super) fn drain(&mut self) -> impl Iterator<Item = SigningTask> + use<> {
         std::mem::take(&mut self.tasks).into_values()
     }
 
-    pub fn get_next_timeout(&self) -> Option<Instant> {
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
         self.tasks.keys().next().map(|id| id.deadline)
     }
 }

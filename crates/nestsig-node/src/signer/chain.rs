@@ -22,12 +22,12 @@ pub(super) struct Chain {
 }
 
 impl Chain {
-    pub fn new(token: Token) -> Self {
+    pub(super) fn new(token: Token) -> Self {
         Self { token, acknowledged_head: compute_initial_head(&token), pending: VecDeque::new() }
     }
 
     /// Appends `batch` and returns the extension to send for it.
-    pub fn append_batch(&mut self, now: Instant, batch: SignedBatch) -> WitnessRequest {
+    pub(crate) fn append_batch(&mut self, now: Instant, batch: SignedBatch) -> WitnessRequest {
         let previous_head = self.pending.back().map_or(self.acknowledged_head, |last| last.head);
         let head = compute_next_head(&previous_head, &batch.digest);
         let extension =
@@ -38,7 +38,7 @@ impl Chain {
 
     /// Returns the batches up to `head`, or `None` if this chain did not compute `head`. A head
     /// commits to all earlier batches. No other function lets a partial signature leave the chain.
-    pub fn acknowledge_head(&mut self, head: &Head) -> Option<Vec<SignedBatch>> {
+    pub(crate) fn acknowledge_head(&mut self, head: &Head) -> Option<Vec<SignedBatch>> {
         if *head == self.acknowledged_head {
             return Some(Vec::new());
         }
@@ -47,16 +47,16 @@ impl Chain {
         Some(self.pending.drain(..=index).map(|pending| pending.batch).collect())
     }
 
-    pub fn iter_pending_extensions(&self) -> impl Iterator<Item = &WitnessRequest> {
+    pub(crate) fn iter_pending_extensions(&self) -> impl Iterator<Item = &WitnessRequest> {
         self.pending.iter().map(|pending| &pending.extension)
     }
 
-    pub fn get_oldest_submission_time(&self) -> Option<Instant> {
+    pub(crate) fn get_oldest_submission_time(&self) -> Option<Instant> {
         self.pending.front().map(|pending| pending.submitted_at)
     }
 
     /// Erases the unacknowledged partial signatures and returns their requests.
-    pub fn into_requests(self) -> Vec<Request> {
+    pub(crate) fn into_requests(self) -> Vec<Request> {
         self.pending.into_iter().flat_map(|pending| pending.batch.requests).collect()
     }
 }

@@ -38,7 +38,7 @@ pub(super) struct Generation {
 }
 
 impl Generation {
-    pub fn new(source: NonceSource) -> Self {
+    pub(super) fn new(source: NonceSource) -> Self {
         Self {
             source,
             commits: VecDeque::new(),
@@ -50,12 +50,12 @@ impl Generation {
         }
     }
 
-    pub fn queue_commit(&mut self, request: Request) {
+    pub(crate) fn queue_commit(&mut self, request: Request) {
         let index = self.commits.partition_point(|queued| queued.deadline <= request.deadline);
         self.commits.insert(index, request);
     }
 
-    pub fn get_next_timeout(&self) -> Option<Instant> {
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
         let refill_time = self.partial_job_allowed_at.filter(|_| self.is_refill_postponed);
         self.commits.front().map(|request| request.deadline).into_iter().chain(refill_time).min()
     }

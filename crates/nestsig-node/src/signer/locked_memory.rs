@@ -42,7 +42,7 @@ pub(super) struct LockedSlab<T> {
 }
 
 impl<T> LockedSlab<T> {
-    pub fn new(slot_count: usize) -> Result<Self, MemoryLockError> {
+    pub(super) fn new(slot_count: usize) -> Result<Self, MemoryLockError> {
         // A mapping starts at a page boundary, and a size is a multiple of its alignment.
         const { assert!(align_of::<T>() <= 4096) };
         let byte_count = slot_count.saturating_mul(size_of::<T>());
@@ -54,7 +54,7 @@ impl<T> LockedSlab<T> {
     }
 
     /// Moves `value` into a slot, or drops it if none is free.
-    pub fn insert(&self, value: T) -> Option<Locked<T>> {
+    pub(super) fn insert(&self, value: T) -> Option<Locked<T>> {
         let mut free_slots = self.mapping.free_slots.lock().unwrap_or_else(PoisonError::into_inner);
         let index = free_slots.returned.pop_front().or_else(|| free_slots.never_used.next())?;
         let locked = Locked::<T> { mapping: self.mapping.clone(), index, value_type: PhantomData };
@@ -82,7 +82,7 @@ pub(super) struct Locked<T> {
 
 impl<T> Locked<T> {
     /// Moves `value` into a mapping of its own.
-    pub fn new(value: T) -> Result<Self, MemoryLockError> {
+    pub(super) fn new(value: T) -> Result<Self, MemoryLockError> {
         Ok(LockedSlab::new(1)?.insert(value).expect("a new slab has a free slot"))
     }
 

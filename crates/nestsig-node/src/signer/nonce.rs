@@ -16,7 +16,7 @@ pub(super) struct NumberedNonce {
 impl NumberedNonce {
     /// Returns `NonceGen`'s `extra_in`. The token makes the nonce scalars differ between clones that
     /// share a random state but have registered separately.
-    pub fn create_extra_input(&self, token: &Token) -> [u8; 40] {
+    pub(crate) fn create_extra_input(&self, token: &Token) -> [u8; 40] {
         let mut extra_input = [0; 40];
         extra_input[..32].copy_from_slice(token);
         extra_input[32..].copy_from_slice(&self.counter.to_be_bytes());
@@ -24,7 +24,7 @@ impl NumberedNonce {
     }
 
     /// Returns the digest that the signer sent with the public nonce.
-    pub fn compute_digest(
+    pub(crate) fn compute_digest(
         &self,
         secret_key: &SecretKey,
         token: &Token,
@@ -58,13 +58,13 @@ pub(super) struct NonceSource {
 }
 
 impl NonceSource {
-    pub fn new(capacity: usize, seed: &[u8; 32]) -> Result<Self, MemoryLockError> {
+    pub(super) fn new(capacity: usize, seed: &[u8; 32]) -> Result<Self, MemoryLockError> {
         let ratchet_key = Locked::new(hash_parts("nestsig/nonce-seed", &[seed]))?;
         Ok(Self { slab: LockedSlab::new(capacity)?, ratchet_key, counter: 0 })
     }
 
     /// Returns `None` only if `capacity` nonces exist, which the parents' quotas prevent.
-    pub fn draw_nonce(&mut self) -> Option<NumberedNonce> {
+    pub(crate) fn draw_nonce(&mut self) -> Option<NumberedNonce> {
         let mut random_bytes = hash_parts("nestsig/nonce-output", &[&*self.ratchet_key]);
         *self.ratchet_key = hash_parts("nestsig/nonce-ratchet", &[&*self.ratchet_key]);
         self.counter += 1;

@@ -55,7 +55,7 @@ pub(super) struct PolicyEngine {
 }
 
 impl PolicyEngine {
-    pub fn new(policy: Policy, enrollments: &Enrollments) -> Self {
+    pub(super) fn new(policy: Policy, enrollments: &Enrollments) -> Self {
         let allowed_tree_keys = match &policy {
             Policy::Rules(Rules { trees: Some(names), .. }) => {
                 names.iter().filter_map(|name| enrollments.find_tree_key(name)).collect()
@@ -66,11 +66,11 @@ impl PolicyEngine {
     }
 
     /// Replaces the policy without refilling the token bucket.
-    pub fn reload(&mut self, policy: Policy, enrollments: &Enrollments) {
+    pub(super) fn reload(&mut self, policy: Policy, enrollments: &Enrollments) {
         *self = Self { bucket_full_at: self.bucket_full_at, ..Self::new(policy, enrollments) };
     }
 
-    pub fn decide_request(
+    pub(crate) fn decide_request(
         &mut self,
         now: Instant,
         tree_key: &KeyBytes,

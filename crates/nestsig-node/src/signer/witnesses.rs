@@ -105,7 +105,7 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn new(addresses: Vec<WitnessAddress>) -> Self {
+    pub(super) fn new(addresses: Vec<WitnessAddress>) -> Self {
         let peers = addresses.into_iter().map(|address| WitnessPeer {
             address,
             is_dialed: false,
@@ -123,38 +123,38 @@ impl Witnesses {
         }
     }
 
-    pub fn get_incarnation(&self) -> Option<IncarnationId> {
+    pub(crate) fn get_incarnation(&self) -> Option<IncarnationId> {
         self.incarnation.as_ref().map(|incarnation| incarnation.id)
     }
 
     /// Returns whether there is an incarnation and its witness is connected.
-    pub fn is_ready(&self) -> bool {
+    pub(super) fn is_ready(&self) -> bool {
         self.incarnation.as_ref().is_some_and(|incarnation| incarnation.disconnected_at.is_none())
     }
 
-    pub fn has_pending_batches(&self) -> bool {
+    pub(crate) fn has_pending_batches(&self) -> bool {
         self.get_acknowledgement_deadline().is_some()
     }
 
     /// Iterates over each witness's name, and whether it is connected and holds the incarnation.
-    pub fn iter_states(&self) -> impl Iterator<Item = (&str, bool, bool)> {
+    pub(crate) fn iter_states(&self) -> impl Iterator<Item = (&str, bool, bool)> {
         let active_index = self.incarnation.as_ref().map(|incarnation| incarnation.peer_index);
         self.peers.iter().enumerate().map(move |(index, peer)| {
             (&*peer.address.name, peer.outbox.is_some(), active_index == Some(index))
         })
     }
 
-    pub fn get_next_timeout(&self) -> Option<Instant> {
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
         self.next_timeout
     }
 
-    pub fn pop_outcome(&mut self) -> Option<WitnessOutcome> {
+    pub(crate) fn pop_outcome(&mut self) -> Option<WitnessOutcome> {
         self.outcomes.pop_front()
     }
 
     /// Extends the chain by `batch`, or returns it if its incarnation has ended.
     #[must_use]
-    pub fn submit_batch(&mut self, now: Instant, batch: SignedBatch) -> Option<SignedBatch> {
+    pub(super) fn submit_batch(&mut self, now: Instant, batch: SignedBatch) -> Option<SignedBatch> {
         let incarnation =
             self.incarnation.as_mut().filter(|current| current.id == batch.incarnation);
         let Some(incarnation) = incarnation else { return Some(batch) };
@@ -166,7 +166,7 @@ impl Witnesses {
     }
 
     /// Consumes an outbound event of `peer`.
-    pub fn handle_event(&mut self, now: Instant, peer: PeerId, event: Event) {
+    pub(super) fn handle_event(&mut self, now: Instant, peer: PeerId, event: Event) {
         let peer_index = peer.0 as usize;
         let Some(peer) = self.peers.get_mut(peer_index) else { return };
         let incarnation =
@@ -253,7 +253,7 @@ impl Witnesses {
     }
 
     /// Fires timeouts, changes the incarnation if necessary, and sends the queued requests.
-    pub fn advance(
+    pub(super) fn advance(
         &mut self,
         now: Instant,
         has_reserved_nonces: bool,

@@ -60,7 +60,7 @@ impl Reader {
     }
 
     /// Reads `N` bytes.
-    pub fn read_array<const N: usize>(&mut self) -> Result<[u8; N], DecodeError> {
+    pub(crate) fn read_array<const N: usize>(&mut self) -> Result<[u8; N], DecodeError> {
         let range = self.consume_range(N)?;
         let mut array = [0; N];
         array.copy_from_slice(&self.bytes[range]);
@@ -68,22 +68,22 @@ impl Reader {
     }
 
     /// Reads one byte.
-    pub fn read_u8(&mut self) -> Result<u8, DecodeError> {
+    pub(crate) fn read_u8(&mut self) -> Result<u8, DecodeError> {
         self.read_array().map(u8::from_be_bytes)
     }
 
     /// Reads a big-endian `u32`.
-    pub fn read_u32(&mut self) -> Result<u32, DecodeError> {
+    pub(crate) fn read_u32(&mut self) -> Result<u32, DecodeError> {
         self.read_array().map(u32::from_be_bytes)
     }
 
     /// Reads a big-endian `u64`.
-    pub fn read_u64(&mut self) -> Result<u64, DecodeError> {
+    pub(crate) fn read_u64(&mut self) -> Result<u64, DecodeError> {
         self.read_array().map(u64::from_be_bytes)
     }
 
     /// Reads one byte that must be 0 or 1.
-    pub fn read_bool(&mut self, field: &'static str) -> Result<bool, DecodeError> {
+    pub(crate) fn read_bool(&mut self, field: &'static str) -> Result<bool, DecodeError> {
         match self.read_u8()? {
             0 => Ok(false),
             1 => Ok(true),
@@ -102,7 +102,7 @@ impl Reader {
     }
 
     /// Reads `N` bytes and converts them with `parse`.
-    pub fn read_parsed<const N: usize, T, E>(
+    pub(crate) fn read_parsed<const N: usize, T, E>(
         &mut self,
         field: &'static str,
         parse: impl FnOnce(&[u8; N]) -> Result<T, E>,
@@ -111,7 +111,7 @@ impl Reader {
     }
 
     /// Reads a `u32` count, then that many items. Memory grows only with the bytes present.
-    pub fn read_list<T>(
+    pub(crate) fn read_list<T>(
         &mut self,
         mut read_item: impl FnMut(&mut Self) -> Result<T, DecodeError>,
     ) -> Result<Vec<T>, DecodeError> {

@@ -19,28 +19,28 @@ use nestsig_node::wire::{
 };
 use nestsig_node::witness::Witness;
 
-pub const LINK: LinkId = LinkId(1);
-pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-pub const LIMITS: ParentLimits = ParentLimits {
+pub(crate) const LINK: LinkId = LinkId(1);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const LIMITS: ParentLimits = ParentLimits {
     parent_count: 2,
     max_pooled_nonces: 128,
     max_reserved_nonces: 16,
     max_requests_per_link: 100,
 };
 
-pub fn create_counterparty_selector() -> KeySelector {
+pub(crate) fn create_counterparty_selector() -> KeySelector {
     let counterparty = Some(SyntheticTree::create_counterparty().unwrap());
     KeySelector { channel: Some(3), taproot: Some(Taproot::Bip86), counterparty }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Nonce {
+pub(crate) struct Nonce {
     pub id: NonceId,
     pub contribution: Contribution,
 }
 
 #[derive(Debug, PartialEq)]
-pub enum Reply {
+pub(crate) enum Reply {
     Nonce(Nonce),
     /// A partial signature that verified.
     Signed,
@@ -48,7 +48,7 @@ pub enum Reply {
     Failed(Option<Reason>),
 }
 
-pub struct WitnessNode {
+pub(crate) struct WitnessNode {
     pub machine: Witness,
     pub is_paused: bool,
     pub drops_replies: bool,
@@ -59,7 +59,7 @@ pub struct WitnessNode {
     inbox: VecDeque<Bytes>,
 }
 
-pub struct Network {
+pub(crate) struct Network {
     pub now: Instant,
     pub signer: Signer,
     pub enrollments: Enrollments,
@@ -81,7 +81,7 @@ pub struct Network {
 
 impl Network {
     /// Returns a signer that is registered at witness 0 and has an open link from a parent.
-    pub fn start() -> Self {
+    pub(crate) fn start() -> Self {
         let mut network = Self::start_without_witnesses();
         network.connect_witness(0);
         network.connect_witness(1);
@@ -90,7 +90,7 @@ impl Network {
     }
 
     /// Every call uses the same seeds, so repeating a scenario clones a signer's memory.
-    pub fn start_without_witnesses() -> Self {
+    pub(crate) fn start_without_witnesses() -> Self {
         let secret_key = SecretKey::from_bytes(&[7; 32]).unwrap();
         let tree = SyntheticTree::new("main", secret_key.public_key(), 3).unwrap();
         let other_tree = SyntheticTree::new("other", secret_key.public_key(), 1).unwrap();
@@ -134,26 +134,26 @@ impl Network {
         network
     }
 
-    pub fn deliver_event(&mut self, event: Event) {
+    pub(crate) fn deliver_event(&mut self, event: Event) {
         self.signer.handle_event(self.now, event);
         self.run_until_idle();
     }
 
     /// Opens `link` and selects it for the next requests.
-    pub fn open_link(&mut self, link: LinkId, parent_name: &str) {
+    pub(crate) fn open_link(&mut self, link: LinkId, parent_name: &str) {
         self.link = link;
         self.deliver_event(Event::InboundOpened { link, peer_name: parent_name.into() });
         self.send_records(&[ParentRecord::Hello { parent_keys: vec![self.tree.parent_key()] }]);
     }
 
-    pub fn send_records(&mut self, records: &[ParentRecord]) {
+    pub(crate) fn send_records(&mut self, records: &[ParentRecord]) {
         self.deliver_event(Event::InboundFrame {
             link: self.link,
             frame: encode_frame(records.to_vec()),
         });
     }
 
-    pub fn connect_witness(&mut self, index: usize) {
+    pub(crate) fn connect_witness(&mut self, index: usize) {
         let link = LinkId(self.allocate_id());
         self.witnesses[index].link = Some(link);
         let event = Event::InboundOpened { link, peer_name: "leaf".into() };
@@ -161,7 +161,7 @@ impl Network {
         self.deliver_event(Event::OutboundOpened { peer: PeerId(index as u32) });
     }
 
-    pub fn disconnect_witness(&mut self, index: usize) {
+    pub(crate) fn disconnect_witness(&mut self, index: usize) {
         let witness = &mut self.witnesses[index];
         witness.inbox.clear();
         witness
@@ -171,7 +171,7 @@ impl Network {
     }
 
     /// Delivers frames and runs jobs until none is left, without advancing the clock.
-    pub fn run_until_idle(&mut self) {
+    pub(crate) fn run_until_idle(&mut self) {
         loop {
             let mut actions = Vec::new();
             self.signer.advance(self.now, &mut actions);
@@ -183,7 +183,7 @@ impl Network {
     }
 
     /// Advances the clock. The signer runs only at the timeouts that it asked for.
-    pub fn advance_clock(&mut self, duration: Duration) {
+    pub(crate) fn advance_clock(&mut self, duration: Duration) {
         let end = self.now + duration;
         while let Some(timeout) = self.signer.get_next_timeout().filter(|timeout| *timeout <= end) {
             assert!(timeout > self.now, "an expired timeout would make the driver spin");
@@ -193,7 +193,7 @@ impl Network {
         self.now = end;
     }
 
-    pub fn run_held_jobs(&mut self) {
+    pub(crate) fn run_held_jobs(&mut self) {
         self.held_jobs.drain(..).for_each(|job| job()(&mut self.signer, self.now));
         self.run_until_idle();
     }
@@ -245,7 +245,7 @@ impl Network {
         self.next_id
     }
 
-    pub fn create_header(&mut self) -> RequestHeader {
+    pub(crate) fn create_header(&mut self) -> RequestHeader {
         let request_id = self.allocate_id();
         let attempt_id = u128::from(request_id).to_be_bytes();
         RequestHeader {
@@ -257,11 +257,11 @@ impl Network {
     }
 
     /// Iterates over the records received on the selected link.
-    pub fn iter_records(&self) -> impl Iterator<Item = &ChildRecord> {
+    pub(crate) fn iter_records(&self) -> impl Iterator<Item = &ChildRecord> {
         self.frames.iter().filter(|(link, _)| *link == self.link).flat_map(|(_, records)| records)
     }
 
-    pub fn get_replies(&self, id: u64) -> Vec<Reply> {
+    pub(crate) fn get_replies(&self, id: u64) -> Vec<Reply> {
         let replies = self.iter_records().filter_map(|record| match record {
             &ChildRecord::Nonce { request_id, nonce_id, nonce, digest } if request_id == id => {
                 let nonce = PublicNonce::from_uncompressed(&nonce).unwrap();
@@ -294,30 +294,30 @@ impl Network {
         replies.collect()
     }
 
-    pub fn get_reply(&self, request_id: u64) -> Option<Reply> {
+    pub(crate) fn get_reply(&self, request_id: u64) -> Option<Reply> {
         let mut replies = self.get_replies(request_id);
         assert!(replies.len() <= 1, "expected at most one reply, got {replies:?}");
         replies.pop()
     }
 
-    pub fn count_pooled_nonces(&self) -> usize {
+    pub(crate) fn count_pooled_nonces(&self) -> usize {
         self.get_replies(0).len()
     }
 
-    pub fn request_nonce(&mut self, is_reserved: bool) -> Reply {
+    pub(crate) fn request_nonce(&mut self, is_reserved: bool) -> Reply {
         let header = self.create_header();
         self.send_records(&[ParentRecord::Commit { header, is_reserved }]);
         self.get_reply(header.request_id).unwrap()
     }
 
-    pub fn commit_nonce(&mut self, is_reserved: bool) -> Nonce {
+    pub(crate) fn commit_nonce(&mut self, is_reserved: bool) -> Nonce {
         match self.request_nonce(is_reserved) {
             Reply::Nonce(nonce) => nonce,
             reply => panic!("expected a nonce, got {reply:?}"),
         }
     }
 
-    pub fn query_nonce(&mut self, nonce: Nonce) -> Reply {
+    pub(crate) fn query_nonce(&mut self, nonce: Nonce) -> Reply {
         let request_id = self.allocate_id();
         self.send_records(&[ParentRecord::Query {
             request_id,
@@ -328,7 +328,11 @@ impl Network {
     }
 
     /// Creates a valid request, whose message differs from those of earlier requests.
-    pub fn create_sign_request(&mut self, nonce: Nonce, selector: KeySelector) -> SignRequest {
+    pub(crate) fn create_sign_request(
+        &mut self,
+        nonce: Nonce,
+        selector: KeySelector,
+    ) -> SignRequest {
         let header = self.create_header();
         let message = Bytes::copy_from_slice(&header.attempt_id);
         let parameters = SessionParameters { contribution: nonce.contribution, selector, message };
@@ -338,29 +342,30 @@ impl Network {
     }
 
     /// Sends `request` and returns its ID.
-    pub fn send_sign_request(&mut self, request: SignRequest) -> u64 {
+    pub(crate) fn send_sign_request(&mut self, request: SignRequest) -> u64 {
         let request_id = request.header.request_id;
         self.send_records(&[ParentRecord::Sign(request)]);
         request_id
     }
 
     /// Sends a valid request and returns its ID.
-    pub fn start_signing(&mut self, nonce: Nonce, selector: KeySelector) -> u64 {
+    pub(crate) fn start_signing(&mut self, nonce: Nonce, selector: KeySelector) -> u64 {
         let request = self.create_sign_request(nonce, selector);
         self.send_sign_request(request)
     }
 
-    pub fn sign_with_nonce(&mut self, nonce: Nonce, selector: KeySelector) -> Reply {
+    pub(crate) fn sign_with_nonce(&mut self, nonce: Nonce, selector: KeySelector) -> Reply {
         let request_id = self.start_signing(nonce, selector);
         self.get_reply(request_id).unwrap()
     }
 
-    pub fn sign_with_fresh_nonce(&mut self, selector: KeySelector) -> Reply {
+    pub(crate) fn sign_with_fresh_nonce(&mut self, selector: KeySelector) -> Reply {
         let nonce = self.commit_nonce(false);
         self.sign_with_nonce(nonce, selector)
     }
 }
 
-pub const TREE_KEY: KeySelector = KeySelector { channel: None, taproot: None, counterparty: None };
-pub const NONCE_LOST: Reply = Reply::Failed(Some(Reason::NonceLost));
-pub const REFUSED: Reply = Reply::Failed(Some(Reason::Refused));
+pub(crate) const TREE_KEY: KeySelector =
+    KeySelector { channel: None, taproot: None, counterparty: None };
+pub(crate) const NONCE_LOST: Reply = Reply::Failed(Some(Reason::NonceLost));
+pub(crate) const REFUSED: Reply = Reply::Failed(Some(Reason::Refused));

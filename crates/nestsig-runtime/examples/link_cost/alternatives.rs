@@ -53,7 +53,7 @@ impl Link for Workload {
     }
 }
 
-pub async fn measure_tonic(workload: Workload) -> String {
+pub(crate) async fn measure_tonic(workload: Workload) -> String {
     let shutdown = CancellationToken::new();
     let addresses = start_children(&workload, |workload, address_sender| {
         shutdown.clone().run_until_cancelled_owned(serve_tonic(workload, address_sender)).map(drop)
@@ -91,7 +91,7 @@ async fn serve_tonic(workload: Workload, address_sender: oneshot::Sender<SocketA
     server.serve_with_incoming(LinkServer::new(workload), listener.into_stream()).await.unwrap();
 }
 
-pub async fn measure_tls(workload: Workload) -> String {
+pub(crate) async fn measure_tls(workload: Workload) -> String {
     let addresses = start_children(&workload, |workload, address_sender| async move {
         let mut listener = Listener::bind(FREE_PORT, &workload.credentials).unwrap();
         address_sender.send(listener.get_local_address()).unwrap();
@@ -104,7 +104,7 @@ pub async fn measure_tls(workload: Workload) -> String {
     send_requests(streams, workload).await
 }
 
-pub async fn measure_tcp(workload: Workload) -> String {
+pub(crate) async fn measure_tcp(workload: Workload) -> String {
     let addresses = start_children(&workload, |workload, address_sender| async move {
         let listener = TcpListener::bind(FREE_PORT).await.unwrap();
         address_sender.send(listener.local_addr().unwrap()).unwrap();

@@ -67,7 +67,7 @@ impl StateMachine for Node {
     fn collect_metrics(&self, _: &mut Vec<Metric>) {}
 }
 
-pub async fn measure_driver(workload: Workload) -> String {
+pub(crate) async fn measure_driver(workload: Workload) -> String {
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let start_node = |actions| {
         let options = NodeOptions {

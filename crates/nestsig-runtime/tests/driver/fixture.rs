@@ -8,12 +8,12 @@ use nestsig_tls::Credentials;
 use nestsig_tls::testing::TestAuthority;
 use tokio::sync::mpsc;
 
-pub const PEER: PeerId = PeerId(7);
+pub(crate) const PEER: PeerId = PeerId(7);
 /// Only a failing test waits this long.
 const EVENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Reports its events to the test and executes the test's actions.
-pub struct ScriptedMachine {
+pub(crate) struct ScriptedMachine {
     events: mpsc::UnboundedSender<Event>,
     pub actions: Vec<Action<Self>>,
     /// `actions` are held until this time.
@@ -58,7 +58,7 @@ impl StateMachine for ScriptedMachine {
     }
 }
 
-pub struct TestNode {
+pub(crate) struct TestNode {
     pub handle: Handle<ScriptedMachine>,
     pub credentials: Credentials,
     pub events: mpsc::UnboundedReceiver<Event>,
@@ -67,11 +67,11 @@ pub struct TestNode {
 
 impl TestNode {
     /// Starts a node on a free port that accepts links from `parent`.
-    pub fn start(authority: &TestAuthority, name: &str) -> Self {
+    pub(crate) fn start(authority: &TestAuthority, name: &str) -> Self {
         Self::start_on_port(authority, name, 0)
     }
 
-    pub fn start_on_port(authority: &TestAuthority, name: &str, port: u16) -> Self {
+    pub(crate) fn start_on_port(authority: &TestAuthority, name: &str, port: u16) -> Self {
         let (sender, events) = mpsc::unbounded_channel();
         let machine = ScriptedMachine {
             events: sender,
@@ -96,16 +96,19 @@ impl TestNode {
         Self { handle, credentials, events, _thread: thread }
     }
 
-    pub fn get_address(&self) -> String {
+    pub(crate) fn get_address(&self) -> String {
         self.handle.get_listen_address().unwrap().to_string()
     }
 
-    pub fn execute_actions(&self, actions: impl IntoIterator<Item = Action<ScriptedMachine>>) {
+    pub(crate) fn execute_actions(
+        &self,
+        actions: impl IntoIterator<Item = Action<ScriptedMachine>>,
+    ) {
         let actions: Vec<_> = actions.into_iter().collect();
         self.handle.apply_update(Box::new(|machine, _| machine.actions.extend(actions)));
     }
 
-    pub fn dial_child(&self, address: &str) {
+    pub(crate) fn dial_child(&self, address: &str) {
         self.execute_actions([Action::Connect {
             peer: PEER,
             name: "child".into(),
@@ -113,16 +116,16 @@ impl TestNode {
         }]);
     }
 
-    pub async fn receive_event(&mut self) -> Event {
+    pub(crate) async fn receive_event(&mut self) -> Event {
         tokio::time::timeout(EVENT_TIMEOUT, self.events.recv()).await.unwrap().unwrap()
     }
 
-    pub async fn count_open_links(&self) -> f64 {
+    pub(crate) async fn count_open_links(&self) -> f64 {
         let metrics = self.handle.collect_metrics().await.unwrap();
         metrics.iter().filter(|metric| metric.name == "links_open").map(|metric| metric.value).sum()
     }
 
-    pub async fn accept_link(&mut self) -> LinkId {
+    pub(crate) async fn accept_link(&mut self) -> LinkId {
         match self.receive_event().await {
             Event::InboundOpened { link, peer_name } if &*peer_name == "parent" => link,
             event => panic!("expected a link from the parent, got {event:?}"),
@@ -139,7 +142,7 @@ macro_rules! assert_next_event {
 pub(crate) use assert_next_event;
 
 /// Returns a parent, its child and the ID of their link at the child.
-pub async fn start_linked_nodes(authority: &TestAuthority) -> (TestNode, TestNode, LinkId) {
+pub(crate) async fn start_linked_nodes(authority: &TestAuthority) -> (TestNode, TestNode, LinkId) {
     let mut parent = TestNode::start(authority, "parent");
     let mut child = TestNode::start(authority, "child");
     parent.dial_child(&child.get_address());

@@ -78,7 +78,7 @@ impl<'engine> RecordBatch<'engine> {
     }
 
     /// Returns the number of records that this batch changes.
-    pub fn get_changed_record_count(&self) -> usize {
+    pub(crate) fn get_changed_record_count(&self) -> usize {
         self.staged_values.len()
     }
 

@@ -27,9 +27,9 @@ pub struct RocksConfig {
 
 impl RocksConfig {
     /// The default of `cache_bytes`.
-    pub const DEFAULT_CACHE_BYTES: usize = 256 * MEBIBYTE;
+    pub(crate) const DEFAULT_CACHE_BYTES: usize = 256 * MEBIBYTE;
     /// The default of `erasure_purge_delay`.
-    pub const DEFAULT_ERASURE_PURGE_DELAY: Duration = Duration::from_secs(3600);
+    pub(crate) const DEFAULT_ERASURE_PURGE_DELAY: Duration = Duration::from_secs(3600);
 
     /// Creates the default settings for `directory`.
     pub fn new(directory: impl Into<PathBuf>) -> Self {

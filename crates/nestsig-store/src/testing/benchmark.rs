@@ -50,7 +50,7 @@ pub struct BenchmarkReport {
 
 impl BenchmarkReport {
     /// Returns a latency quantile, in which failed records count as infinitely slow.
-    pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
+    pub(crate) fn get_quantile_ms(&self, quantile: f64) -> f64 {
         let success_count = self.latencies_us.len() as f64;
         let rank = quantile * (success_count + self.failed_count as f64);
         if rank > success_count {

@@ -5,27 +5,27 @@ use std::path::Path;
 
 use bytes::Bytes;
 use nestsig_store::testing::{generate_entry, is_on_disk};
-pub use nestsig_store::testing::{read_files, wait_until};
+pub(crate) use nestsig_store::testing::{read_files, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore, RocksConfig, RocksStore};
 
-pub fn open_store(directory: &Path) -> RocksStore {
+pub(crate) fn open_store(directory: &Path) -> RocksStore {
     RocksStore::open(RocksConfig::new(directory)).unwrap()
 }
 
-pub async fn insert_records(store: &dyn RecordStore, indexes: Range<u64>) {
+pub(crate) async fn insert_records(store: &dyn RecordStore, indexes: Range<u64>) {
     store.insert_if_absent(indexes.map(generate_entry).collect()).await.unwrap();
 }
 
-pub async fn erase_record(store: &dyn RecordStore, index: u64) {
+pub(crate) async fn erase_record(store: &dyn RecordStore, index: u64) {
     let values = store.erase(vec![Entry::new(generate_entry(index).key, "tombstone")]).await;
     assert_eq!(values, Ok(vec![Some("tombstone".into())]));
 }
 
-pub async fn get_record(store: &dyn RecordStore, index: u64) -> Option<Bytes> {
+pub(crate) async fn get_record(store: &dyn RecordStore, index: u64) -> Option<Bytes> {
     store.get(vec![generate_entry(index).key], Consistency::Linearizable).await.unwrap().remove(0)
 }
 
-pub async fn assert_records_present(store: &dyn RecordStore, indexes: Range<u64>) {
+pub(crate) async fn assert_records_present(store: &dyn RecordStore, indexes: Range<u64>) {
     let entries: Vec<_> = indexes.map(generate_entry).collect();
     for chunk in entries.chunks(100) {
         let (keys, expected): (_, Vec<_>) =
@@ -35,6 +35,6 @@ pub async fn assert_records_present(store: &dyn RecordStore, indexes: Range<u64>
 }
 
 /// Returns whether a file in `directory` holds the value of record `index`.
-pub fn is_value_on_disk(directory: &Path, index: u64) -> bool {
+pub(crate) fn is_value_on_disk(directory: &Path, index: u64) -> bool {
     is_on_disk(directory, &generate_entry(index).value)
 }

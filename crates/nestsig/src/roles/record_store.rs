@@ -24,7 +24,7 @@ const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct StoreAdapter(Arc<dyn RecordStore>);
 
 impl StoreAdapter {
-    pub async fn open(config: &StoreConfig, credentials: &Credentials) -> Result<Self> {
+    pub(super) async fn open(config: &StoreConfig, credentials: &Credentials) -> Result<Self> {
         Ok(Self(match config {
             StoreConfig::Embedded { directory, cache_mib, erasure_purge_delay_s } => {
                 let rocks_config =
@@ -48,7 +48,7 @@ impl StoreAdapter {
     }
 
     /// Performs `effect` in a task of the current runtime, and passes the result to the machine.
-    pub fn start_operation(&self, effect: StoreEffect, handle: &Handle<Coordinator>) {
+    pub(super) fn start_operation(&self, effect: StoreEffect, handle: &Handle<Coordinator>) {
         let (store, handle) = (self.clone(), handle.clone());
         tokio::spawn(async move {
             let result = store.perform_operation(effect.operation).await;
@@ -57,7 +57,7 @@ impl StoreAdapter {
     }
 
     /// Tells the machine and the API whether the store is ready, now and after every change.
-    pub fn forward_readiness(&self, handle: Handle<Coordinator>, api: nestsig_api::Api) {
+    pub(super) fn forward_readiness(&self, handle: Handle<Coordinator>, api: nestsig_api::Api) {
         let (store, mut last_state) = (self.0.clone(), None);
         let mut forward_change = move || {
             let is_ready = store.is_ready();
@@ -75,7 +75,7 @@ impl StoreAdapter {
         });
     }
 
-    pub async fn shut_down(&self) {
+    pub(super) async fn shut_down(&self) {
         self.0.shutdown().await;
     }
 

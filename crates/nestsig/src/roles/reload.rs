@@ -63,7 +63,7 @@ pub(super) struct ReloadStatus {
 }
 
 impl ReloadStatus {
-    pub async fn reload_nodes<M: StateMachine>(&self, nodes: &[RunningNode<M>]) {
+    pub(super) async fn reload_nodes<M: StateMachine>(&self, nodes: &[RunningNode<M>]) {
         let mut has_failed = false;
         for running_node in nodes {
             let node = running_node.handle.get_name();

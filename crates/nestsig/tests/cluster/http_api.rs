@@ -14,7 +14,11 @@ use crate::support::{SMALL_TOPOLOGY, start_cluster};
 const GENERATOR: &str = "0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
 
 /// Sends `target`, such as `GET /v1/status`, without ALPN and without `Content-Type`.
-pub async fn send_request(cluster: &Cluster, target: &str, body: impl ToString) -> (u16, Value) {
+pub(crate) async fn send_request(
+    cluster: &Cluster,
+    target: &str,
+    body: impl ToString,
+) -> (u16, Value) {
     let credentials = cluster.file().client_tls.load_credentials().unwrap();
     send_request_as(&credentials, cluster, target, body).await
 }

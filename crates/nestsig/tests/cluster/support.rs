@@ -7,30 +7,30 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use nestsig_client::{Client, Culprit, Error, ErrorCode, Session, SignRequest};
 use nestsig_harness::{Cluster, wait_until};
 
-pub const BINARY: &str = env!("CARGO_BIN_EXE_nestsig");
+pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_nestsig");
 
 /// The smallest nested tree, `main`.
-pub const SMALL_TOPOLOGY: &str = r#"
+pub(crate) const SMALL_TOPOLOGY: &str = r#"
 signers = ["alice", "bob", "carol"]
 groups = { pair = ["bob", "carol"] }
 trees = { main = ["alice", "pair"] }
 "#;
 
 /// `main` has the leaf `deep` at depth 4, below the depth-3 group `region`. `other` lacks that group.
-pub const DEEP_TOPOLOGY: &str = r#"
+pub(crate) const DEEP_TOPOLOGY: &str = r#"
 signers = ["alice", "bob", "carol", "deep", "sibling"]
 groups = { pair = ["bob", "carol"], region = ["desk"], desk = ["team"], team = ["deep", "sibling"] }
 trees = { main = ["alice", "pair", "region"], other = ["alice", "pair"] }
 "#;
-pub const DEEP_PATH: &str = "region/desk/team/deep";
+pub(crate) const DEEP_PATH: &str = "region/desk/team/deep";
 
 /// Starts `dev up` on the TOML text `topology` with further `arguments`.
-pub async fn start_cluster(topology: &str, arguments: &[&str]) -> Cluster {
+pub(crate) async fn start_cluster(topology: &str, arguments: &[&str]) -> Cluster {
     Cluster::start(BINARY, topology, arguments).await.unwrap()
 }
 
 /// Returns a request with a new session ID and message, and a timeout that a loaded machine meets.
-pub fn build_request(tree: &str) -> SignRequest {
+pub(crate) fn build_request(tree: &str) -> SignRequest {
     static NEXT_INDEX: AtomicU64 = AtomicU64::new(0);
     let index = NEXT_INDEX.fetch_add(1, Ordering::Relaxed);
     SignRequest {
@@ -43,7 +43,7 @@ pub fn build_request(tree: &str) -> SignRequest {
 }
 
 /// Signs `request` and asserts that the signature verifies under the returned key.
-pub async fn sign_and_verify(client: &Client, request: &SignRequest) -> Session {
+pub(crate) async fn sign_and_verify(client: &Client, request: &SignRequest) -> Session {
     let session = client.sign(request.clone()).await.unwrap();
     let public_key = session.public_key[..].try_into().unwrap();
     let signature = session.signature()[..].try_into().unwrap();
@@ -52,13 +52,13 @@ pub async fn sign_and_verify(client: &Client, request: &SignRequest) -> Session 
 }
 
 /// Submits new sessions until one is signed, as is needed after a fault.
-pub async fn wait_until_signing(client: &Client, tree: &str) {
+pub(crate) async fn wait_until_signing(client: &Client, tree: &str) {
     let is_signing = || async { client.sign(build_request(tree)).await.is_ok() };
     wait_until("signing resumes", is_signing).await.unwrap();
 }
 
 /// Asserts that `error` is a recorded failure with one culprit.
-pub fn assert_culprit(error: &Error, path: &str, reason: &str) {
+pub(crate) fn assert_culprit(error: &Error, path: &str, reason: &str) {
     let culprit = Culprit {
         path: path.split('/').map(String::from).collect(),
         reason: reason.into(),
@@ -68,7 +68,7 @@ pub fn assert_culprit(error: &Error, path: &str, reason: &str) {
 }
 
 /// Replaces the first `old_text` in the file at `path`, which must contain it.
-pub fn replace_text(path: &Path, old_text: &str, new_text: &str) {
+pub(crate) fn replace_text(path: &Path, old_text: &str, new_text: &str) {
     let text = fs::read_to_string(path).unwrap();
     assert!(text.contains(old_text), "expected {old_text:?} in {text}");
     fs::write(path, text.replacen(old_text, new_text, 1)).unwrap();

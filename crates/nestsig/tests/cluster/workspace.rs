@@ -14,29 +14,29 @@ use tempfile::TempDir;
 use crate::support::BINARY;
 
 /// Its background processes end when it is dropped or the test process is killed.
-pub struct Workspace {
+pub(crate) struct Workspace {
     /// Leads the scripts' own process group, and kills that group when its standard input closes.
     group_leader: Child,
     directory: TempDir,
 }
 
 impl Workspace {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let mut command = Command::new("sh");
         command.args(["-c", "read -r _; kill -KILL 0"]).process_group(0).stdin(Stdio::piped());
         Self { group_leader: command.spawn().unwrap(), directory: TempDir::new().unwrap() }
     }
 
-    pub fn join(&self, path: &str) -> PathBuf {
+    pub(crate) fn join(&self, path: &str) -> PathBuf {
         self.directory.path().join(path)
     }
 
-    pub fn read_file(&self, path: &str) -> Vec<u8> {
+    pub(crate) fn read_file(&self, path: &str) -> Vec<u8> {
         fs::read(self.join(path)).unwrap()
     }
 
     /// Runs `script` in `subdirectory` with `nestsig` on `PATH`, and returns its standard output.
-    pub fn run_script(&self, subdirectory: &str, script: &str) -> Result<String> {
+    pub(crate) fn run_script(&self, subdirectory: &str, script: &str) -> Result<String> {
         fs::create_dir_all(self.join(subdirectory))?;
         let binary_directory = Path::new(BINARY).parent().unwrap().display();
         let mut command = Command::new("sh");
@@ -58,7 +58,7 @@ impl Drop for Workspace {
 }
 
 /// Returns a loopback address on which no other test listens, so that fixed ports are free.
-pub fn allocate_host() -> String {
+pub(crate) fn allocate_host() -> String {
     static CLAIMS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
     let [.., high, low] = std::process::id().to_be_bytes();
     let mut hosts = (1..255).map(|index| format!("127.{index}.{high}.{low}"));

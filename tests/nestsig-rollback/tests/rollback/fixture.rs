@@ -18,7 +18,7 @@ use crate::TIMEOUT;
 use crate::proxy::{ProxyState, start_proxy};
 use crate::witness::TestWitness;
 
-pub struct Fixture {
+pub(crate) struct Fixture {
     pub authority: TestAuthority,
     pub witness_files: CredentialFiles,
     pub witness: TestWitness,
@@ -29,7 +29,7 @@ pub struct Fixture {
 }
 
 /// A stopped copy of the signer process.
-pub struct Snapshot {
+pub(crate) struct Snapshot {
     device: Device,
     /// The far end of the TLS session that the copy believes it has with its witness.
     pub witness_socket: TcpStream,
@@ -39,7 +39,7 @@ pub struct Snapshot {
 }
 
 impl Fixture {
-    pub async fn start(is_witness_paused: bool) -> Self {
+    pub(crate) async fn start(is_witness_paused: bool) -> Self {
         let authority = TestAuthority::generate();
         let (signer_files, witness_files) =
             (authority.issue_files("signer"), authority.issue_files("witness"));
@@ -67,20 +67,20 @@ impl Fixture {
         Self { authority, witness_files, witness, proxy, device, process, output }
     }
 
-    pub async fn connect_original(&self) -> Parent {
+    pub(crate) async fn connect_original(&self) -> Parent {
         Parent::connect(&self.device).await
     }
 
-    pub async fn send_command(&mut self, command: &str) {
+    pub(crate) async fn send_command(&mut self, command: &str) {
         let stdin = self.process.stdin.as_mut().unwrap();
         stdin.write_all(format!("{command}\n").as_bytes()).await.unwrap();
     }
 
-    pub async fn read_line(&mut self) -> String {
+    pub(crate) async fn read_line(&mut self) -> String {
         tokio::time::timeout(TIMEOUT, self.output.next_line()).await.unwrap().unwrap().unwrap()
     }
 
-    pub async fn take_snapshot(&mut self) -> Snapshot {
+    pub(crate) async fn take_snapshot(&mut self) -> Snapshot {
         let proxy = self.proxy.clone().lock_owned().await;
         let connection_index = proxy.connections.len() - 1;
         let connection = &proxy.connections[connection_index];
@@ -103,7 +103,7 @@ impl Fixture {
     }
 
     /// Sends the copy all ciphertext that the original has received since the snapshot.
-    pub async fn replay_witness_ciphertext(&self, snapshot: &mut Snapshot) {
+    pub(crate) async fn replay_witness_ciphertext(&self, snapshot: &mut Snapshot) {
         let connection = &self.proxy.lock().await.connections[snapshot.connection_index];
         snapshot
             .witness_socket
@@ -115,20 +115,20 @@ impl Fixture {
 
 impl Snapshot {
     /// Starts the copy with its TLS session to the witness intact but silent.
-    pub async fn restore_connected(&mut self) -> Parent {
+    pub(crate) async fn restore_connected(&mut self) -> Parent {
         self.witness_socket.write_all(&[0]).await.unwrap();
         Parent::connect(&self.device).await
     }
 
     /// Starts the copy and closes its link to the witness, so that it dials again.
-    pub async fn restore_disconnected(mut self) -> Parent {
+    pub(crate) async fn restore_disconnected(mut self) -> Parent {
         self.restore_connected().await
     }
 }
 
 /// The signer's parent. It uses reserved nonces, which outlive a link, so that only the witness can
 /// stop a copy from signing with them.
-pub struct Parent {
+pub(crate) struct Parent {
     pub link: ChildLink,
     tree: SyntheticTree,
 }
@@ -141,42 +141,42 @@ impl Parent {
         }
     }
 
-    pub async fn reserve_nonce(&mut self) -> IssuedNonce {
+    pub(crate) async fn reserve_nonce(&mut self) -> IssuedNonce {
         self.link.commit_nonce(&self.tree, true).await.unwrap()
     }
 
     /// Builds a request for a new random message.
-    pub fn prepare_request(&mut self, nonce: IssuedNonce) -> PreparedRequest {
+    pub(crate) fn prepare_request(&mut self, nonce: IssuedNonce) -> PreparedRequest {
         let counterparty = Some(SyntheticTree::create_counterparty().unwrap());
         let selector = KeySelector { channel: Some(1), taproot: None, counterparty };
         self.link.prepare_request(&self.tree, nonce, selector).unwrap()
     }
 
     /// Sends a request for a new random message.
-    pub fn start_signing(&mut self, nonce: IssuedNonce) -> PreparedRequest {
+    pub(crate) fn start_signing(&mut self, nonce: IssuedNonce) -> PreparedRequest {
         let request = self.prepare_request(nonce);
         self.link.send_requests([&request]);
         request
     }
 
-    pub async fn assert_signs(&mut self, nonce: IssuedNonce) -> PreparedRequest {
+    pub(crate) async fn assert_signs(&mut self, nonce: IssuedNonce) -> PreparedRequest {
         let request = self.prepare_request(nonce);
         self.link.sign_request(&request).await.unwrap();
         request
     }
 
-    pub async fn assert_signs_with_new_nonce(&mut self) -> IssuedNonce {
+    pub(crate) async fn assert_signs_with_new_nonce(&mut self) -> IssuedNonce {
         let nonce = self.reserve_nonce().await;
         self.assert_signs(nonce).await;
         nonce
     }
 
-    pub async fn assert_nonce_lost(&mut self, request: &PreparedRequest) {
+    pub(crate) async fn assert_nonce_lost(&mut self, request: &PreparedRequest) {
         let expected = Some(nestsig_node::report::Reason::NonceLost);
         self.link.expect_failure(&request.request.header, expected).await.unwrap();
     }
 
-    pub async fn assert_refuses(&mut self, nonce: IssuedNonce) {
+    pub(crate) async fn assert_refuses(&mut self, nonce: IssuedNonce) {
         let request = self.start_signing(nonce);
         self.assert_nonce_lost(&request).await;
     }

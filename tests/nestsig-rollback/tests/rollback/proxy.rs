@@ -10,12 +10,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
 
 /// Nothing is forwarded to a signer while this is locked.
-pub struct ProxyState {
+pub(crate) struct ProxyState {
     pub upstream_address: SocketAddr,
     pub connections: Vec<Connection>,
 }
 
-pub struct Connection {
+pub(crate) struct Connection {
     /// Every byte forwarded to the signer.
     pub ciphertext: Vec<u8>,
     to_signer: OwnedWriteHalf,
@@ -24,7 +24,7 @@ pub struct Connection {
 impl Connection {
     /// Returns whether the signer's kernel has acknowledged all of `ciphertext`.
     #[allow(unsafe_code, reason = "SIOCOUTQ has no safe wrapper")]
-    pub fn is_delivered(&self) -> bool {
+    pub(crate) fn is_delivered(&self) -> bool {
         let (descriptor, mut byte_count) = (self.to_signer.as_ref().as_raw_fd(), 0i32);
         // SAFETY: this request writes one `int` to the given address.
         let result =
@@ -34,7 +34,9 @@ impl Connection {
     }
 }
 
-pub async fn start_proxy(upstream_address: SocketAddr) -> (SocketAddr, Arc<Mutex<ProxyState>>) {
+pub(crate) async fn start_proxy(
+    upstream_address: SocketAddr,
+) -> (SocketAddr, Arc<Mutex<ProxyState>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let state = Arc::new(Mutex::new(ProxyState { upstream_address, connections: Vec::new() }));
     let result = (listener.local_addr().unwrap(), state.clone());

@@ -63,13 +63,13 @@ fn is_frame(event: &Event) -> bool {
 }
 
 /// Serves over TLS until it is dropped.
-pub struct TestWitness {
+pub(crate) struct TestWitness {
     handle: Handle<GatedWitness>,
     _io_thread: IoThread,
 }
 
 impl TestWitness {
-    pub fn start(files: &CredentialFiles, is_paused: bool) -> Self {
+    pub(crate) fn start(files: &CredentialFiles, is_paused: bool) -> Self {
         let witness = Witness::new(rand::random());
         let machine = GatedWitness { witness, is_paused, events: Vec::new(), frame_count: 0 };
         let options = NodeOptions {
@@ -88,19 +88,19 @@ impl TestWitness {
         }
     }
 
-    pub fn get_address(&self) -> SocketAddr {
+    pub(crate) fn get_address(&self) -> SocketAddr {
         self.handle.get_listen_address().unwrap()
     }
 
-    pub async fn set_paused(&self, is_paused: bool) {
+    pub(crate) async fn set_paused(&self, is_paused: bool) {
         self.handle.call_machine(move |machine, _| machine.is_paused = is_paused).await.unwrap();
     }
 
-    pub async fn count_frames(&self) -> usize {
+    pub(crate) async fn count_frames(&self) -> usize {
         self.handle.call_machine(|machine, _| machine.frame_count).await.unwrap()
     }
 
-    pub async fn wait_for_held_request(&self) {
+    pub(crate) async fn wait_for_held_request(&self) {
         let has_request = |machine: &mut GatedWitness, _| machine.events.iter().any(is_frame);
         let is_held = async || self.handle.call_machine(has_request).await.unwrap();
         wait_until("the witness holds a request", is_held).await.unwrap();

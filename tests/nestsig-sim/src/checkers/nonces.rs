@@ -30,7 +30,7 @@ pub(crate) struct IssuedNonces {
 }
 
 impl IssuedNonces {
-    pub fn record_input(&mut self, input: &Input) {
+    pub(crate) fn record_input(&mut self, input: &Input) {
         let Input::Event(Event::InboundFrame { link, frame }) = input else { return };
         for record in decode_frame(frame.clone()).flatten() {
             match record {
@@ -46,7 +46,7 @@ impl IssuedNonces {
         }
     }
 
-    pub fn is_signing_request(&self, link: LinkId, request_id: u64) -> bool {
+    pub(crate) fn is_signing_request(&self, link: LinkId, request_id: u64) -> bool {
         self.signing_requests.contains_key(&(link, request_id))
     }
 }

@@ -114,7 +114,7 @@ pub(crate) struct ActiveFaults {
 }
 
 impl ActiveFaults {
-    pub fn is_reachable(&self) -> bool {
+    pub(crate) fn is_reachable(&self) -> bool {
         !(self.is_paused || self.blocks_sending || self.blocks_receiving)
     }
 }

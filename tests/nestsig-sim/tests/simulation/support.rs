@@ -7,7 +7,7 @@ use nestsig_node::coordinator::call::{Answer, Call, CallError, DEFAULT_TIMEOUT, 
 use nestsig_sim::{CallEntry, CallIndex, ClusterSpec, Options, Simulation, Timing};
 
 /// `team-1` is at depth 4 of `custody`, and is not in `small`.
-pub const TOPOLOGY: &str = r#"
+pub(crate) const TOPOLOGY: &str = r#"
 signers = ["ops-1", "ops-2", "compliance", "desk-1", "team-1", "team-2"]
 [groups]
 ops = ["ops-1", "ops-2"]
@@ -18,20 +18,20 @@ team = ["team-1", "team-2"]
 custody = ["ops", "desk"]
 small = ["ops", "compliance"]
 "#;
-pub const LEAF_PATH: &str = "desk/region/team/team-1";
+pub(crate) const LEAF_PATH: &str = "desk/region/team/team-1";
 
-pub fn create_spec() -> ClusterSpec {
+pub(crate) fn create_spec() -> ClusterSpec {
     ClusterSpec::new(TOPOLOGY)
 }
 
-pub fn start_simulation(spec: ClusterSpec) -> Simulation {
+pub(crate) fn start_simulation(spec: ClusterSpec) -> Simulation {
     let options =
         Options { is_traced: std::env::var_os("NESTSIG_SIM_TRACE").is_some(), planted_bug: None };
     Simulation::start(spec, Timing::default(), 1, options)
 }
 
 /// Submits ordinary sessions on `tree` for `duration_ms`.
-pub fn run_sessions(
+pub(crate) fn run_sessions(
     simulation: &mut Simulation,
     tree: &str,
     rate_per_s: u32,
@@ -44,7 +44,7 @@ pub fn run_sessions(
 }
 
 /// Runs sessions that must all succeed, and returns their greatest latency.
-pub fn run_successful_sessions(
+pub(crate) fn run_successful_sessions(
     simulation: &mut Simulation,
     tree: &str,
     rate_per_s: u32,
@@ -55,12 +55,12 @@ pub fn run_successful_sessions(
     find_max_latency(&simulation.wait_for_calls(calls))
 }
 
-pub fn find_max_latency(entries: &[CallEntry]) -> Duration {
+pub(crate) fn find_max_latency(entries: &[CallEntry]) -> Duration {
     entries.iter().map(|entry| entry.latency).max().expect("there is a call")
 }
 
 #[track_caller]
-pub fn assert_culprit(
+pub(crate) fn assert_culprit(
     result: &Result<Answer, CallError>,
     code: ErrorCode,
     path: &str,
@@ -76,7 +76,7 @@ pub fn assert_culprit(
 }
 
 #[track_caller]
-pub fn assert_all_failed(entries: &[CallEntry], path: &str, reason: &str) {
+pub(crate) fn assert_all_failed(entries: &[CallEntry], path: &str, reason: &str) {
     assert!(!entries.is_empty());
     for entry in entries {
         assert_culprit(

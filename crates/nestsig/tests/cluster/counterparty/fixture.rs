@@ -9,13 +9,13 @@ use nestsig_harness::{Cluster, wait_until};
 
 use crate::support::{SMALL_TOPOLOGY, start_cluster, wait_until_signing};
 
-pub const TREE: &str = "main";
-pub const WITNESS: &str = "witness-1";
+pub(super) const TREE: &str = "main";
+pub(super) const WITNESS: &str = "witness-1";
 const TIMEOUT_MS: Option<u32> = Some(30_000);
 
 /// Starts [`SMALL_TOPOLOGY`] with [`WITNESS`] as its only witness. With two, a stall of a loaded
 /// machine could make a signer fail over, which loses its reservations.
-pub async fn start_channel_cluster(arguments: &[&str]) -> (Cluster, Client) {
+pub(super) async fn start_channel_cluster(arguments: &[&str]) -> (Cluster, Client) {
     let arguments = [&["--allow-counterparty", "--witnesses", "2"], arguments].concat();
     let cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
     cluster.kill_process("witness-2", 0).await.unwrap();
@@ -31,19 +31,19 @@ pub async fn start_channel_cluster(arguments: &[&str]) -> (Cluster, Client) {
     (cluster, client)
 }
 
-pub async fn connect_client(file: &ClusterFile) -> Client {
+pub(super) async fn connect_client(file: &ClusterFile) -> Client {
     let options = ClientOptions { timeout_ms: TIMEOUT_MS, ..ClientOptions::default() };
     Client::connect_with_options(file, &options).await.unwrap()
 }
 
 /// A session and the counterparty's part of it.
-pub struct Exchange {
+pub(super) struct Exchange {
     /// Includes the counterparty's partial signature.
     pub request: CounterpartySignRequest,
     pub part: SignedPart,
 }
 
-pub struct Channel {
+pub(super) struct Channel {
     pub counterparty: Counterparty,
     pub funding_key: [u8; 33],
     index: u32,
@@ -52,7 +52,7 @@ pub struct Channel {
 
 impl Channel {
     /// Forms a 2-of-2 with a new counterparty. Odd channels have a script tree.
-    pub async fn open(client: &Client, index: u32) -> Self {
+    pub(super) async fn open(client: &Client, index: u32) -> Self {
         let funding_key = client.get_funding_key(TREE, index).await.unwrap().funding_key;
         let merkle_root = (index % 2 == 1).then(rand::random);
         let counterparty = Counterparty::generate(&funding_key, merkle_root).unwrap();
@@ -60,7 +60,11 @@ impl Channel {
     }
 
     /// Returns a request with a new session ID, for a fresh nonce.
-    pub fn build_request(&self, message: [u8; 32], nonce: [u8; 66]) -> CounterpartySignRequest {
+    pub(super) fn build_request(
+        &self,
+        message: [u8; 32],
+        nonce: [u8; 66],
+    ) -> CounterpartySignRequest {
         CounterpartySignRequest {
             session_id: hex::encode(rand::random::<[u8; 16]>()),
             tree: TREE.into(),
@@ -77,7 +81,11 @@ impl Channel {
     }
 
     /// Reserves `nonce_id`, and lets the counterparty sign a random message with it.
-    pub async fn prepare_reserved_session(&self, client: &Client, nonce_id: &str) -> Exchange {
+    pub(super) async fn prepare_reserved_session(
+        &self,
+        client: &Client,
+        nonce_id: &str,
+    ) -> Exchange {
         let reservation = client.reserve_nonce(nonce_id, TREE, self.index).await.unwrap();
         assert_eq!(reservation.funding_key[..], self.funding_key);
         let (message, nonce) = (rand::random(), self.counterparty.generate_nonce());
@@ -92,7 +100,7 @@ impl Channel {
     }
 
     /// Lets the tree sign a random message with a fresh nonce, and then the counterparty.
-    pub async fn prepare_fresh_session(&self, client: &Client) -> Exchange {
+    pub(super) async fn prepare_fresh_session(&self, client: &Client) -> Exchange {
         let (message, nonce) = (rand::random(), self.counterparty.generate_nonce());
         let mut request = self.build_request(message, nonce.to_public_bytes());
         let session = client.sign_with_counterparty(request.clone()).await.unwrap();
@@ -104,7 +112,7 @@ impl Channel {
     }
 
     /// Submits `exchange`, and asserts that the counterparty computes the same valid signature.
-    pub async fn complete_session(&self, client: &Client, exchange: &Exchange) -> Session {
+    pub(super) async fn complete_session(&self, client: &Client, exchange: &Exchange) -> Session {
         let session = client.sign_with_counterparty(exchange.request.clone()).await.unwrap();
         let expected =
             self.counterparty.complete_signature(&exchange.part, session.partial_signature());
@@ -113,14 +121,14 @@ impl Channel {
         session
     }
 
-    pub async fn reserve_and_sign(&self, client: &Client, nonce_id: &str) -> Session {
+    pub(super) async fn reserve_and_sign(&self, client: &Client, nonce_id: &str) -> Session {
         self.complete_session(client, &self.prepare_reserved_session(client, nonce_id).await).await
     }
 }
 
 /// Asserts the error's code and its culprits, each written as `path/to/node: reason`.
 #[track_caller]
-pub fn assert_error<T: std::fmt::Debug>(
+pub(super) fn assert_error<T: std::fmt::Debug>(
     result: Result<T, Error>,
     code: ErrorCode,
     culprits: &[&str],
@@ -130,12 +138,12 @@ pub fn assert_error<T: std::fmt::Debug>(
     assert_eq!(error.culprits.iter().map(ToString::to_string).collect::<Vec<_>>(), culprits);
 }
 
-pub async fn get_nonce_state(client: &Client, nonce_id: &str) -> NonceState {
+pub(super) async fn get_nonce_state(client: &Client, nonce_id: &str) -> NonceState {
     client.get_nonce(nonce_id).await.unwrap().state()
 }
 
 /// Waits until every signer and group holds `expected_count` reserved nonces over its replicas.
-pub async fn wait_for_reserved_count(cluster: &Cluster, expected_count: u32) {
+pub(super) async fn wait_for_reserved_count(cluster: &Cluster, expected_count: u32) {
     for name in ["alice", "bob", "carol", "pair"] {
         let has_expected_count = || async {
             let mut count = 0.0;
@@ -149,7 +157,7 @@ pub async fn wait_for_reserved_count(cluster: &Cluster, expected_count: u32) {
     }
 }
 
-pub async fn read_reserved_count(cluster: &Cluster, name: &str, replica: usize) -> f64 {
+pub(super) async fn read_reserved_count(cluster: &Cluster, name: &str, replica: usize) -> f64 {
     let labels = [("kind", "reserved")];
     cluster.read_metric(name, replica, "nestsig_issued_nonces", &labels).await.unwrap()
 }
