@@ -192,7 +192,9 @@ def run_rolling() -> None:
 
 def run_outage() -> None:
     """A leaf without a replica is down, beside a tree that does not contain it."""
-    with start_cluster(LARGE.replace("[trees]", '[trees]\nsmall = ["ops", "compliance"]')) as cluster:
+    with start_cluster(
+        LARGE.replace("[trees]", '[trees]\nsmall = ["ops", "compliance"]')
+    ) as cluster:
         cluster.stop_process(cluster.list_processes("signer")[-1], signal.SIGKILL)
         with ThreadPoolExecutor() as executor:
             blocked = executor.submit(cluster.run_bench, PEAK_RATE, DURATION_S + 4, "--tree large")
