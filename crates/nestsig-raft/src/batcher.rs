@@ -14,9 +14,10 @@ use crate::network::message::{MAX_OPERATION_ENTRIES, Operation, PAGE_BYTES};
 use crate::router::Router;
 use crate::types::{Values, get_entry_bytes};
 
-const MAX_PENDING_OPERATIONS: usize = 4;
-/// Rounded up to the timer's resolution of 1 ms. See journal/replicated-store.md.
-const MIN_OPERATION_INTERVAL: Duration = Duration::from_micros(500);
+const MAX_PENDING_OPERATIONS: usize = 16;
+/// The pause after an operation, for each one that is pending. It spaces operations evenly, so that
+/// one is replicated while another is applied. See journal/multi-machine.md.
+const INTERVAL_PER_PENDING_OPERATION: Duration = Duration::from_micros(500);
 const MAX_QUEUED_CALLS: usize = 65_536;
 /// How long a call waits for a quorum.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -103,12 +104,13 @@ async fn merge_calls(
             }
             calls.push(call);
         }
+        let pending_count = MAX_PENDING_OPERATIONS - permits.available_permits();
         let router = router.clone();
         tokio::spawn(async move {
             execute_calls(calls, &router, build_operation).await;
             drop(permit);
         });
-        tokio::time::sleep(MIN_OPERATION_INTERVAL).await;
+        tokio::time::sleep(INTERVAL_PER_PENDING_OPERATION * pending_count as u32).await;
     }
 }
 

@@ -1,0 +1,72 @@
+# Running on many machines
+
+[Scaling](../docs/scaling.md) has the hardware and the final figures. The runs here are single runs of 12 to
+60 s on two successive sets of shared virtual machines, whose speed changed by more than most code changes did.
+They show where the limits are, and only the large differences are significant.
+
+## 40,000 sessions/s
+
+| Set | Signer, group replicas | Change | Signed/s | p50, p99 ms |
+|---|---|---|---|---|
+| 1 | 1, 1 | | 30,500 | overloaded |
+| 1 | 1, 1 | Vector nonce generation, as in all rows below | 26,400 | overloaded |
+| 1 | 1, 2 | | all | 74, 257 |
+| 1 | 1, 4 | | all | 59, 99 |
+| 1 | 1, 4 | Batches of 3 ms instead of 8 | all | 65, 165 |
+| 2 | 1, 4 | A later commit, with batches of 12 ms | all; 99.96% | 89, 289; 118, 834 |
+| 2 | 2, 4 | | all | 69, 126; 70, 135 |
+| 2 | 2, 4 | No worker threads in groups and signers | all | 77, 142 |
+| 2 | 2, 4 | Batches of 6 ms | all | 62, 101 |
+| 2 | 2, 4 | Batches of 4 ms | all | 74, 141 |
+| 2 | 2, 4 | A later commit, with smaller verification jobs; batches of 6, 4 and 2.5 ms | all | 59, 196; 62, 152; 119, 334 |
+
+**The first guess, signer CPU, was wrong.** Vector nonce generation cut it to a third and gained nothing. Queue
+lengths, sampled from every process each 50 ms, showed requests that a lowest-level group had sent and its
+signers had not received. Plain TCP from one machine to four then reached 207 MB/s. On another machine, 88 MB/s
+already queued for 0.5 to 1 s. Such a group must send 165 MB/s.
+
+Compressed points and omitting the digests that a signer recomputes would shorten its request by 37%. That was not
+built: it costs each signer eight square roots per session, and replicas divide the traffic without a new format.
+
+**The second set had CPU steal of up to 46%.** One unreplicated signer on such a machine delayed every session,
+and a hedge reaches the same signer. A second replica of each signer removed most of that tail.
+
+**Verification jobs.** The coordinator verified up to 128 signatures in one job, about 6 ms, while other workers
+were idle. Jobs now have 32. The p50 fell by 3 and by 12 ms in the two comparable pairs above, which also differ by
+other commits, so the gain of this change alone is not established.
+
+**Store operations formed a convoy.** A first 10-minute run was abandoned because recording took 36 to 66 ms,
+and later 69 to 106 ms, with syncs of 1 ms. A member's four pending operations were applied together and completed
+together, so replication and application alternated instead of overlapping. A member now has up to 16 pending, and
+pauses 0.5 ms for each, which spaces them evenly at any latency. After a rolling upgrade under the same load,
+recording took 28 to 54 ms. These times are queue lengths divided by the rate.
+
+Records were not sharded: one store kept up with 40,000 sessions/s in every run.
+
+## A distant site
+
+With BBR, the default of these machines, a run of 40 s had a p99 of 269 ms. Most seconds were below 125 ms, but the
+first was at 453 ms, and six others between 146 and 295 ms. With CUBIC at both ends of the long link, no second
+but the first exceeded 125 ms in 60 s. BBR's pacing and its periodic window reduction are the likely cause.
+
+Making CUBIC the system default of every machine was a mistake. It also changed the tunnels that carry these
+machines' traffic, and the p50 at 40,000 sessions/s was 127 ms afterwards. That set was discarded.
+
+When the site was cut off, 517 of 45,150 failures named `regions` instead of `regions/west`. All expired just
+after the link returned: the first successful probe erased the diagnosis while the queue was still draining. The
+single-machine fault harness found the same bug, and a queue now keeps its recent causes.
+
+## A coordinator without its tree
+
+The first fault run had 8,183 failed sessions of 1,920,950, and no other violation. All came from one fault: a
+coordinator was cut off from every group, but not from the client or the store. It answered heartbeats, so the
+client waited, and it recorded failures for sessions that both other coordinators could have signed.
+
+| Option | Assessment |
+|---|---|
+| The coordinator reports itself unavailable | It cannot tell this fault from a dead subtree, in which every coordinator would do so, also for other trees. |
+| Coordinators forward sessions to each other | It would also cover plain HTTP clients, but needs a new protocol. |
+| The client repeats a session once, after half of its timeout | Chosen. During a real outage the repeat waits for nonces like the original, and starts no attempt. |
+
+That run also missed two cases: no one-way partition hit the leader, and preallocated log space hid 15 s of a full
+disk on two of three members. The second run repeated the schedule and appended those cases.
