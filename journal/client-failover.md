@@ -10,7 +10,7 @@ repeated, because a dead leaf may cost at most 1.1 attempts per session.
 
 | Option | Assessment |
 |---|---|
-| Repeat each call after a delay | Not built. With a leaf down, every session would run on every coordinator. |
+| Repeat each call after a delay | Rejected at first: with a leaf down, every session would run on every coordinator. One late repeat was added later, for [a coordinator that is cut off from the tree](multi-machine.md#a-coordinator-without-its-tree). |
 | HTTP/2 keepalive with a short timeout | Not built. It closes the connection, so a false alarm discards answers in progress. It remains as the 5 s backstop. |
 | Heartbeats on the stream; the stream stays open and the first answer wins | Chosen. A false alarm costs one duplicate per pending call, which the write-once store makes safe. |
 

@@ -3,7 +3,7 @@
 //! A call is repeated on evidence against a *coordinator*: its connection closed, it stopped
 //! answering heartbeats, it lost its store, or it answered `overloaded` or `outcome_unknown`. A
 //! coordinator that is cut off from a subtree gives no such evidence, so a session is also repeated
-//! once after half of its timeout. See `journal/client-failover.md`.
+//! once after half of its timeout. See `journal/multi-machine.md`.
 
 use std::time::{Duration, Instant};
 
