@@ -42,16 +42,16 @@ async fn online_backup_holds_a_prefix_of_concurrent_inserts() {
 
 #[tokio::test]
 async fn offline_backup_holds_tombstones_but_no_erased_values() {
-    let directory = tempdir().unwrap();
-    let [source, backup_file, destination] =
-        ["source", "backup", "destination"].map(|name| directory.path().join(name));
+    let (directory, backup_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let [source, destination] = ["source", "destination"].map(|name| directory.path().join(name));
+    let backup_file = backup_directory.path().join("backup");
     insert_records(&open_store(&source), 0..10).await;
     erase_record(&open_store(&source), 0).await;
     assert!(is_value_on_disk(&source, 0));
 
     assert_eq!(create_backup(&source, &backup_file).unwrap(), 10);
-    assert!(!is_value_on_disk(directory.path(), 0));
-    assert!(is_value_on_disk(directory.path(), 1));
+    assert!(!is_value_on_disk(backup_directory.path(), 0));
+    assert!(is_value_on_disk(backup_directory.path(), 1));
 
     fs::create_dir(&destination).unwrap();
     restore_backup(&backup_file, &destination).unwrap();
