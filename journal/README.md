@@ -28,6 +28,7 @@ failed. Its figures are those at the time of the decision. [Performance](../docs
 | [link-transport](link-transport.md) | gRPC links directly on `h2` |
 | [job-scheduling](job-scheduling.md) | Arithmetic on the I/O thread or on workers |
 | [client-interfaces](client-interfaces.md) | The cost of each client interface |
+| [multi-machine](multi-machine.md) | Bottlenecks and faults on separate machines |
 
 ## Availability and storage
 
