@@ -46,6 +46,9 @@ class MockCluster:
                         for _ in range(60):
                             await anext(batches)
                             yield ReplyBatch()
+                    case "electing":
+                        response = {"error": {"code": "ERROR_CODE_OUTCOME_UNKNOWN"}}
+                        behavior = None
                     case "draining":
                         response = {"error": {"code": "ERROR_CODE_OVERLOADED"}}
                     case "overloaded" | "outcome_unknown" | "failed" | "unauthorized":
@@ -98,6 +101,7 @@ def create_channel(address: str) -> grpc.Channel:
         (2, ["no_store", "healthy"], "signed"),
         (2, ["overloaded", "healthy"], "signed"),
         (2, ["outcome_unknown", "healthy"], "signed"),
+        (1, ["electing", "electing", "healthy"], "signed"),
         (1, ["killed", "overloaded"], "outcome_unknown"),
         (2, ["slow"], "signed"),
         (2, ["failed"], "failed"),

@@ -19,6 +19,8 @@ pub(crate) const MAX_COORDINATOR_COUNT: usize = 32;
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a coordinator is avoided after `overloaded` or `outcome_unknown`.
 const BACKOFF: Duration = Duration::from_millis(100);
+/// With less time than this, an `outcome_unknown` that no other coordinator can take is returned.
+const MIN_HOLD_TIMEOUT: Duration = Duration::from_millis(500);
 /// A coordinator answers by the deadline, so its answer may arrive slightly after it.
 const DEADLINE_GRACE: Duration = Duration::from_millis(500);
 /// The interval between scans for overdue and expired calls.
@@ -34,7 +36,7 @@ struct PendingCall {
     repeat_at: Option<Instant>,
     /// The coordinators whose reply is pending.
     sent_to: u32,
-    /// The coordinators that answered `overloaded` or `outcome_unknown`. They are not asked again.
+    /// The coordinators that answered `overloaded`. They are not asked again.
     declined_by: u32,
     /// Set once a coordinator may have started the call. A later rejection then proves nothing.
     unknown_outcome: Option<Error>,
@@ -196,7 +198,7 @@ impl Dispatcher {
         if now >= self.next_expiry_scan {
             self.next_expiry_scan = now + EXPIRY_INTERVAL;
             self.expire_calls(now);
-            self.repeat_overdue_sessions(now);
+            self.repeat_held_and_overdue_calls(now);
         }
     }
 
@@ -230,15 +232,19 @@ impl Dispatcher {
             self.resend_call(tag, Health::Silent, now);
             return;
         }
-        if matches!(code, ErrorCode::Overloaded | ErrorCode::OutcomeUnknown) {
+        if code == ErrorCode::Overloaded {
             call.declined_by |= 1 << index;
+        }
+        // A slow election fails the pending calls of all coordinators, long before their deadlines.
+        let is_held = code == ErrorCode::OutcomeUnknown && now + MIN_HOLD_TIMEOUT <= call.deadline;
+        if matches!(code, ErrorCode::Overloaded | ErrorCode::OutcomeUnknown) {
             self.coordinators[index].backoff_until = Some(now + BACKOFF);
             // In a general overload no coordinator is healthy, so nothing is repeated.
             if self.resend_call(tag, Health::Healthy, now) {
                 return;
             }
         }
-        if !is_outstanding {
+        if !is_outstanding && !is_held {
             self.finish_call(tag, Err(final_error));
         }
     }
@@ -266,14 +272,19 @@ impl Dispatcher {
         }
     }
 
-    fn repeat_overdue_sessions(&mut self, now: Instant) {
+    fn repeat_held_and_overdue_calls(&mut self, now: Instant) {
         let mut tags = Vec::new();
         for (tag, call) in &mut self.calls {
-            tags.extend(call.repeat_at.take_if(|repeat_at| *repeat_at <= now).map(|_| *tag));
+            let is_overdue = call.repeat_at.take_if(|repeat_at| *repeat_at <= now).is_some();
+            if call.sent_to == 0 {
+                tags.push((*tag, Health::Overloaded));
+            } else if is_overdue {
+                tags.push((*tag, Health::Healthy));
+            }
         }
         tags.sort_unstable();
-        for tag in tags {
-            self.resend_call(tag, Health::Healthy, now);
+        for (tag, worst_health) in tags {
+            self.resend_call(tag, worst_health, now);
         }
     }
 

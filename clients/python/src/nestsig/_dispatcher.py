@@ -32,6 +32,8 @@ TICK_INTERVAL_S = 0.02
 TICKS_PER_EXPIRY_SCAN = 5
 # How long a coordinator is avoided after `overloaded` or `outcome_unknown`.
 BACKOFF_S = 0.1
+# With less time than this, an `outcome_unknown` that no other coordinator can take is returned.
+MIN_HOLD_TIMEOUT_S = 0.5
 # A coordinator answers by the deadline, so its answer may arrive slightly after it.
 DEADLINE_GRACE_S = 0.5
 
@@ -162,10 +164,12 @@ class Dispatcher:
             if not any(coordinator.can_make_progress for coordinator in call.sent_to):
                 self._resend_call(call, Health.OVERLOADED if call.sent_to else Health.SILENT)
 
-    def _repeat_overdue_sessions(self) -> None:
+    def _repeat_held_and_overdue_calls(self) -> None:
         now = time.monotonic()
         for call in self._calls.values():
-            if now >= call.repeat_at:
+            if not call.sent_to:
+                self._resend_call(call, Health.OVERLOADED)
+            elif now >= call.repeat_at:
                 call.repeat_at = math.inf
                 self._resend_call(call, Health.HEALTHY)
 
@@ -207,12 +211,15 @@ class Dispatcher:
             return
         if isinstance(error, OutcomeUnknownError):
             call.unknown_outcome = error
-        if isinstance(error, OverloadedError | OutcomeUnknownError):
+        if isinstance(error, OverloadedError):
             call.declined_by.add(coordinator)
+        if isinstance(error, OverloadedError | OutcomeUnknownError):
             coordinator.backoff_until = time.monotonic() + BACKOFF_S
             # In a general overload no coordinator is healthy, so nothing is repeated.
             self._resend_call(call, Health.HEALTHY)
-        if not call.sent_to:
+        # A slow election fails the pending calls of all coordinators, long before their deadlines.
+        has_time = time.monotonic() + MIN_HOLD_TIMEOUT_S <= call.deadline
+        if not call.sent_to and not (has_time and isinstance(error, OutcomeUnknownError)):
             self._finish_call(call, call.unknown_outcome or error)
 
     def _handle_disconnection(self, coordinator: Coordinator, reason: str) -> None:
@@ -234,7 +241,7 @@ class Dispatcher:
                     if coordinator.is_connected:
                         self._check_silence(coordinator)
             self._expire_calls()
-            self._repeat_overdue_sessions()
+            self._repeat_held_and_overdue_calls()
             if not self._calls:
                 self._has_calls.clear()
 

@@ -181,6 +181,19 @@ fn unknown_outcome_is_repeated_only_with_the_minimum_timeout() {
 }
 
 #[test]
+fn early_unknown_outcome_of_every_coordinator_is_repeated() {
+    let mut scenario = Scenario::new(2);
+    let outcome = scenario.submit_call();
+    scenario.deliver_reply(0, 0, Err(ErrorCode::OutcomeUnknown));
+    scenario.deliver_reply(1, 0, Err(ErrorCode::OutcomeUnknown));
+    assert_eq!(scenario.sent.len(), 2);
+    scenario.advance_time(200);
+    assert_eq!(scenario.sent[2..], [(0, 0, Some(1980))]);
+    scenario.deliver_reply(0, 0, Ok(()));
+    assert_eq!(outcome.try_recv(), Ok(Ok(())));
+}
+
+#[test]
 fn calls_wait_for_the_only_coordinator_to_restart() {
     let mut scenario = Scenario::new(1);
     scenario.submit_call();
