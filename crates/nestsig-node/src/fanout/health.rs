@@ -134,10 +134,25 @@ impl<T> Fanout<T> {
     }
 
     pub(super) fn quarantine_replica(&mut self, now: Instant, peer: PeerId, reason: Reason) {
+        let is_failed_early_probe = self.get_replica(peer).is_in_early_probe(now);
         if self.get_replica_mut(peer).begin_quarantine(now, reason) {
             let (child, address) = (self.get_peer_name(peer), &self.get_replica(peer).address);
             tracing::warn!(%child, %address, reason = reason.as_str(), "quarantined a replica");
             self.withdraw_nonces(now, peer, NoticeKind::Lost);
+            if !is_failed_early_probe {
+                self.probe_quarantined_siblings(now, peer);
+            }
+        }
+    }
+
+    /// Ends the quarantines of the siblings of `peer` if no replica is left. Their faults may be
+    /// over, and sessions would otherwise fail at once.
+    fn probe_quarantined_siblings(&mut self, now: Instant, peer: PeerId) {
+        let child_id = self.get_replica(peer).child;
+        if self.list_replicas(now, child_id).all(|(health, _)| health == Health::Quarantined) {
+            for sibling in self.children[child_id.0].peers.iter().filter(|other| **other != peer) {
+                self.replicas[sibling.0 as usize].end_quarantine_early(now);
+            }
         }
     }
 }

@@ -52,6 +52,7 @@ pub(super) struct Quarantine {
     pub(super) ends_at: Instant,
     pub(super) reason: Reason,
     duration: Duration,
+    has_ended_early: bool,
 }
 
 #[derive(Debug)]
@@ -180,9 +181,24 @@ impl Replica {
             }
             _ => MIN_QUARANTINE,
         };
-        self.quarantine = Some(Quarantine { ends_at: now + duration, reason, duration });
+        self.quarantine =
+            Some(Quarantine { ends_at: now + duration, reason, duration, has_ended_early: false });
         self.quarantine_count += 1;
         true
+    }
+
+    pub(super) fn end_quarantine_early(&mut self, now: Instant) {
+        if let Some(quarantine) = &mut self.quarantine {
+            (quarantine.ends_at, quarantine.has_ended_early) = (now, true);
+        }
+    }
+
+    /// Returns whether its quarantine has just ended early. A failure then starts no further probe,
+    /// which bounds their rate while every replica is faulty.
+    pub(super) fn is_in_early_probe(&self, now: Instant) -> bool {
+        self.quarantine.as_ref().is_some_and(|quarantine| {
+            quarantine.has_ended_early && now < quarantine.ends_at + MIN_QUARANTINE
+        })
     }
 
     fn is_quarantined(&self, now: Instant) -> bool {

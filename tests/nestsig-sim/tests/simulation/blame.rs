@@ -128,6 +128,25 @@ fn corrupt_leaf_is_quarantined_until_it_recovers() {
 }
 
 #[test]
+fn repaired_replica_leaves_its_quarantine_when_its_sibling_turns_corrupt() {
+    let simulation = &mut start_simulation(create_spec().with_replicas("team-1", 2));
+    let fault = Fault::Dishonest(Misbehavior::CorruptSignatures);
+    for (replica, duration_ms) in [(0, 3000), (1, 3000), (0, 500), (1, 500)] {
+        simulation.inject_fault("team-1", replica, fault);
+        run_successful_sessions(simulation, "custody", 200, duration_ms);
+        simulation.clear_faults("team-1", replica);
+    }
+
+    let earlier_count = simulation.read_metric("ops-1", "signer_requests_total");
+    (0..2).for_each(|replica| simulation.inject_fault("team-1", replica, fault));
+    let calls = run_sessions(simulation, "custody", 100, 5000);
+    let entries = simulation.wait_for_calls(calls);
+    assert_all_failed(&entries, LEAF_PATH, "invalid_partial_signature");
+    let request_count = simulation.read_metric("ops-1", "signer_requests_total") - earlier_count;
+    assert!(request_count * 10 < entries.len(), "{request_count} requests");
+}
+
+#[test]
 fn silent_leaf_at_depth_8_is_named_within_the_minimum_timeout() {
     let groups: String = (1..7).map(|level| format!("g{level} = ['g{}']\n", level + 1)).collect();
     let topology = format!(
