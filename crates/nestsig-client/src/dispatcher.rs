@@ -25,6 +25,9 @@ const MIN_HOLD_TIMEOUT: Duration = Duration::from_millis(500);
 const DEADLINE_GRACE: Duration = Duration::from_millis(500);
 /// The interval between scans for overdue and expired calls.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Consecutive calls that go to one coordinator. Alternating more often would divide the size of
+/// every batch in the tree by the number of coordinators.
+const TURN_LENGTH: u64 = 128;
 
 pub(crate) type Callback = Box<dyn FnOnce(Result<Response, Error>) + Send>;
 
@@ -94,8 +97,6 @@ pub(crate) struct Dispatcher {
     coordinators: Vec<Coordinator>,
     calls: FxHashMap<u64, Box<PendingCall>>,
     next_tag: u64,
-    /// Advances with each flush, so that whole batches are spread over the coordinators.
-    rotation: usize,
     next_expiry_scan: Instant,
     last_unavailability: String,
 }
@@ -107,7 +108,6 @@ impl Dispatcher {
             coordinators: (0..coordinator_count).map(|_| Coordinator::default()).collect(),
             calls: FxHashMap::default(),
             next_tag: 0,
-            rotation: 0,
             next_expiry_scan: now,
             last_unavailability: String::new(),
         }
@@ -209,7 +209,6 @@ impl Dispatcher {
                 send(index, Vec::new());
             }
             if !coordinator.outbox.is_empty() {
-                self.rotation = index + 1;
                 send(index, std::mem::take(&mut coordinator.outbox));
             }
         }
@@ -311,7 +310,7 @@ impl Dispatcher {
     ) -> Option<usize> {
         // These answers are one coordinator's view, so successive calls should reach the same one.
         let is_sticky = matches!(call.request, Request::GetNonceEpoch(_) | Request::GetStatus(_));
-        let first = if is_sticky { 0 } else { self.rotation };
+        let first = if is_sticky { 0 } else { ((self.next_tag - 1) / TURN_LENGTH) as usize };
         let count = self.coordinators.len();
         (first..first + count)
             .map(|index| index % count)

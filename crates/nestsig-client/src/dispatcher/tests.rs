@@ -139,8 +139,8 @@ fn overdue_session_is_repeated_once_unless_its_nonce_is_reserved() {
     let outcome = scenario.submit_call();
     scenario.submit_reserved_session();
     scenario.advance_time(1800);
-    assert_eq!(scenario.sent, [(0, 0, None), (1, 1, None), (2, 0, Some(980))]);
-    scenario.deliver_reply(2, 0, Ok(()));
+    assert_eq!(scenario.sent, [(0, 0, None), (0, 1, None), (1, 0, Some(980))]);
+    scenario.deliver_reply(1, 0, Ok(()));
     assert_eq!(outcome.try_recv(), Ok(Ok(())));
 }
 
@@ -214,12 +214,12 @@ fn calls_wait_for_any_coordinator_to_reach_the_store() {
     scenario.submit_call();
     scenario.submit_call();
     let rejection = build_batch(1, Err(ErrorCode::Overloaded));
-    scenario.deliver_batch(1, ReplyBatch { store_unavailable: true, ..rejection });
-    scenario.deliver_batch(0, ReplyBatch { store_unavailable: true, ..Default::default() });
+    scenario.deliver_batch(1, ReplyBatch { store_unavailable: true, ..Default::default() });
+    scenario.deliver_batch(0, ReplyBatch { store_unavailable: true, ..rejection });
     scenario.submit_call();
-    assert_eq!(scenario.sent, [(0, 0, None), (1, 1, None), (0, 1, Some(2000))]);
+    assert_eq!(scenario.sent, [(0, 0, None), (0, 1, None)]);
     scenario.deliver_batch(1, ReplyBatch::default());
-    assert_eq!(scenario.sent[3..], [0, 1, 2].map(|tag| (1, tag, Some(2000))));
+    assert_eq!(scenario.sent[2..], [0, 1, 2].map(|tag| (1, tag, Some(2000))));
 }
 
 #[test]
@@ -232,4 +232,14 @@ fn expiry_distinguishes_sent_from_unsent_calls() {
     assert_eq!(sent_outcome.try_recv(), Ok(Err(ErrorCode::OutcomeUnknown)));
     assert_eq!(unsent_outcome.try_recv(), Ok(Err(ErrorCode::Overloaded)));
     assert!(scenario.dispatcher.is_idle());
+}
+
+#[test]
+fn coordinators_receive_calls_in_turns() {
+    let mut scenario = Scenario::new(3);
+    for _ in 0..512 {
+        scenario.submit_call();
+    }
+    let turns = scenario.sent.chunk_by(|a, b| a.0 == b.0).map(|turn| (turn[0].0, turn.len()));
+    assert_eq!(turns.collect::<Vec<_>>(), [(0, 128), (1, 128), (2, 128), (0, 128)]);
 }
