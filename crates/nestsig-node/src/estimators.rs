@@ -33,12 +33,15 @@ impl RateEstimate {
 pub(crate) struct LatencyEstimate {
     median: Option<Duration>,
     minimum: Option<Duration>,
+    jitter: Duration,
 }
 
 impl LatencyEstimate {
     const INITIAL: Duration = Duration::from_millis(10);
     /// The first sample may be a stall, which would disable hedging for hundreds of samples.
     const MAX_FIRST_MEDIAN: Duration = Duration::from_millis(100);
+    /// A sample further above the median is a stall rather than jitter.
+    const MAX_JITTER: Duration = Duration::from_millis(30);
     const FLOOR: Duration = Duration::from_micros(50);
     const STEP_DIVISOR: u32 = 64;
     const DRIFT_DIVISOR: u32 = 8192;
@@ -47,12 +50,21 @@ impl LatencyEstimate {
         let median = self.median.unwrap_or(sample.min(Self::MAX_FIRST_MEDIAN));
         let step = median / Self::STEP_DIVISOR;
         self.median = Some(sample.clamp(median - step, median + step).max(Self::FLOOR));
+        let excess =
+            Some(sample.saturating_sub(median)).filter(|excess| *excess < Self::MAX_JITTER);
+        self.jitter =
+            excess.unwrap_or_default().max(self.jitter - self.jitter / Self::DRIFT_DIVISOR);
         let drifted = self.minimum.map(|minimum| minimum + minimum / Self::DRIFT_DIVISOR);
         self.minimum = Some(sample.min(drifted.unwrap_or(sample)).max(Self::FLOOR));
     }
 
     pub(crate) fn get_median(&self) -> Duration {
         self.median.unwrap_or(Self::INITIAL)
+    }
+
+    /// Returns the recent peak of samples above the median.
+    pub(crate) fn get_jitter(&self) -> Duration {
+        self.jitter
     }
 
     /// Returns the latency without queuing.

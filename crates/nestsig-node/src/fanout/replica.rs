@@ -10,6 +10,10 @@ use crate::outbox::{MAX_DEFERRAL, Outbox};
 use crate::report::Reason;
 use crate::wire::{Epoch, ParentRecord};
 
+const MIN_STALL_ALLOWANCE: Duration = Duration::from_millis(4);
+/// Covers scheduling jitter. A withdrawal adds work at every ancestor, so mistaking a
+/// descheduled replica for a stalled one causes more of them. See `journal/hedging.md`.
+const MAX_STALL_ALLOWANCE: Duration = Duration::from_millis(14);
 const MIN_QUARANTINE: Duration = Duration::from_millis(250);
 const MAX_QUARANTINE: Duration = Duration::from_secs(2);
 /// A replica that behaves for this long after a quarantine starts again at [`MIN_QUARANTINE`].
@@ -206,7 +210,8 @@ impl Replica {
     }
 
     fn get_stall_threshold(&self) -> Duration {
-        self.latency.get_median() * 3 + Duration::from_millis(4)
+        self.latency.get_median() * 3
+            + (self.latency.get_jitter() * 3).clamp(MIN_STALL_ALLOWANCE, MAX_STALL_ALLOWANCE)
     }
 
     /// A refill that is not urgent may be deferred once in each direction.
