@@ -62,9 +62,18 @@ Not run here: the demo scripts, systemd units, PostgreSQL, fuzzing, partitions a
 | | | Yes | 45,055 | 138 | 0 | **672** |
 | | tmpfs | No | 43,936 | 27 | 0 | 0 |
 | | | Yes | 45,076 | 141 | 0 | 0 |
+| All fixes, c873211 | Shared disk | No | 21,482 | 12 | **7** | **150** |
+| | | Yes | 22,499 | 67 | 0 | 0 |
 
 In the replicated episode, writes stalled while reads continued. That and the tmpfs runs point to syncs
 of the shared disk, which were not measured directly. A tmpfs run says nothing about a real disk's latency.
+
+Both disk runs without replicas had an episode at the same point: the first failures after a leaf's
+kill, which follow 1.85 s without writes. A cause in the service is therefore not excluded. A separate
+append with `fdatasync` took up to 326 ms over 10 s (median 8 ms), and up to 46 ms in four tries after
+an idle period.
+
+Simulator seeds 0 to 999 pass at c873211.
 
 ## Open
 
