@@ -41,7 +41,8 @@ together, so replication and application alternated instead of overlapping. A me
 pauses 0.5 ms for each, which spaces them evenly at any latency. After a rolling upgrade under the same load,
 recording took 28 to 54 ms. These times are queue lengths divided by the rate.
 
-Records were not sharded: one store kept up with 40,000 sessions/s in every run.
+Records were not sharded: one store kept up with 40,000 sessions/s for 10 minutes. Its latency still grew in that
+run, and the leader once transferred leadership because it lagged, so sharding is the next step for the p99.
 
 ## A distant site
 
@@ -51,6 +52,10 @@ but the first exceeded 125 ms in 60 s. BBR's pacing and its periodic window redu
 
 Making CUBIC the system default of every machine was a mistake. It also changed the tunnels that carry these
 machines' traffic, and the p50 at 40,000 sessions/s was 127 ms afterwards. That set was discarded.
+
+The result did not reproduce on the second set, with a later commit: the p99 was 404 ms, and 253 ms with shorter
+batches. Two unreplicated signers were on machines that had shown over 40% steal, but the two commits were not run
+alternately.
 
 When the site was cut off, 517 of 45,150 failures named `regions` instead of `regions/west`. All expired just
 after the link returned: the first successful probe erased the diagnosis while the queue was still draining. The
@@ -69,4 +74,5 @@ client waited, and it recorded failures for sessions that both other coordinator
 | The client repeats a session once, after half of its timeout | Chosen. During a real outage the repeat waits for nonces like the original, and starts no attempt. |
 
 That run also missed two cases: no one-way partition hit the leader, and preallocated log space hid 15 s of a full
-disk on two of three members. The second run repeated the schedule and appended those cases.
+disk on two of three members. The second run repeated the schedule and appended those cases. A slow
+machine replacement delayed two of them beyond its end, so they ran under separate loads.
