@@ -87,8 +87,6 @@ pub enum CallKind {
     Erase,
     /// Read the health and latency of the trees' children.
     Status,
-    /// Back up the record store and change its members.
-    Admin,
 }
 
 impl CallKind {
@@ -100,7 +98,6 @@ impl CallKind {
         Self::Counterparty,
         Self::Erase,
         Self::Status,
-        Self::Admin,
     ];
 }
 
