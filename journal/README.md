@@ -45,6 +45,7 @@ failed. Its figures are those at the time of the decision. [Performance](../docs
 
 | Entry | Subject |
 |---|---|
+| [hedging](hedging.md) | Hedging policies, replica choice and batch size |
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found |
 | [fault-harness](fault-harness.md) | The promises checked on real processes |
 | [promise-check](promise-check.md) | A second check of the promises, the docs and the relaxed tests |

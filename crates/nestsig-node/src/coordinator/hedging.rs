@@ -25,8 +25,8 @@ pub enum HedgingPolicy {
     /// One more attempt each time the threshold passes.
     #[default]
     Sequential,
-    /// Two more attempts, then four. It shortens the tail with slow leaves, but needs more attempts
-    /// per session, so turn it on only with spare signer capacity. See `journal/hedging.md`.
+    /// Two more attempts, then four. It needs fewer thresholds to reach a fast attempt, but exhausts
+    /// the budget under steady slowness, so use it only where stalls are rare. See `journal/hedging.md`.
     Doubling,
 }
 
