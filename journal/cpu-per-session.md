@@ -104,5 +104,8 @@ the samples, and the kernel 12% to 15%, led by context switches. Most of the res
 functions below 1%. My guess, from the loads in `Point::from_raw`, is that a process finds
 its caches cold at each wake-up when 45 of them share the cores with other work.
 
+With no other work on the machine and thin LTO, commit `9c9b69c` reached 2.5 with vector nonce
+generation and 1.0 with the defaults, against rooflines of 6.3 and 1.56.
+
 Not tried: fat LTO with one codegen unit, interleaving two vectors in the curve code, and other
 values of `PARTIAL_JOB_INTERVAL` and `MAX_DEFERRAL`.
