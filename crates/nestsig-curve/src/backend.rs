@@ -8,7 +8,7 @@ use crate::algorithms::instantiate_operations;
 use crate::portable::PortableField;
 #[cfg(target_arch = "x86_64")]
 use crate::vector::VectorBackend;
-use crate::{Point, Scalar, library};
+use crate::{Point, PointError, Scalar, library};
 
 static BACKEND: AtomicU8 = AtomicU8::new(Backend::Auto as u8);
 static VECTOR_NONCE_GENERATION: AtomicBool = AtomicBool::new(false);
@@ -69,10 +69,12 @@ fn is_selected(backend: Backend) -> bool {
     BACKEND.load(Ordering::Relaxed) == backend as u8
 }
 
+type ParseFunction = fn(&[&[u8; 64]]) -> Vec<Result<Point, PointError>>;
 type BatchFunction<Item> = fn(&[Item]) -> Vec<Point>;
 
 /// One back end's implementation of the batch functions for public data.
 pub(crate) struct Operations {
+    pub(crate) parse_raw_points: ParseFunction,
     pub(crate) sum_point_lists: fn(&[&[Point]]) -> Vec<Point>,
     pub(crate) add_generator_multiples: BatchFunction<(Point, Scalar)>,
     pub(crate) add_point_multiples: BatchFunction<(Point, Scalar, Point)>,

@@ -1,7 +1,12 @@
 //! The batch functions, which dispatch to the active back end.
 
 use crate::backend::get_operations;
-use crate::{Point, Scalar, library};
+use crate::{Point, PointError, Scalar, library};
+
+/// Returns [`Point::from_raw`] of each encoding.
+pub fn parse_raw_points(encodings: &[&[u8; 64]]) -> Vec<Result<Point, PointError>> {
+    (get_operations().parse_raw_points)(encodings)
+}
 
 /// Returns the sum of each list. Lists may differ in length; an empty list sums to infinity.
 pub fn sum_point_lists<List: AsRef<[Point]>>(lists: &[List]) -> Vec<Point> {

@@ -24,7 +24,8 @@ pub use backend::{
 };
 pub use batch::{
     add_generator_multiples, add_point_multiples, compute_linear_combination,
-    is_linear_combination_infinity, multiply_generator_secret, multiply_points, sum_point_lists,
+    is_linear_combination_infinity, multiply_generator_secret, multiply_points, parse_raw_points,
+    sum_point_lists,
 };
 pub use k256::Scalar;
 pub use library::ffi::{derive_public_key, verify_bip340, verify_bip340_with_point};

@@ -3,8 +3,9 @@
 use std::fmt;
 use std::ops::Neg;
 
+use crate::algorithms::parse::reject_invalid_points;
 use crate::library::ffi;
-use crate::portable::is_on_curve;
+use crate::portable::PortableField;
 use crate::words::{FIELD_PRIME, Words, parse_words, serialize_words, subtract_words};
 
 /// Why bytes do not encode a point.
@@ -59,12 +60,9 @@ impl Point {
 
     /// Parses big-endian `x || y`, where all zeros is infinity, and checks the curve equation.
     pub fn from_raw(bytes: &[u8; 64]) -> Result<Self, PointError> {
-        let point = Self::from_raw_unchecked(bytes);
-        if point == Self::INFINITY || is_on_curve(&point.x, &point.y) {
-            Ok(point)
-        } else {
-            Err(PointError::NotOnCurve)
-        }
+        let mut results = [Ok(Self::from_raw_unchecked(bytes))];
+        reject_invalid_points::<PortableField, _>(&mut results);
+        results[0]
     }
 
     pub(crate) fn from_raw_unchecked(bytes: &[u8; 64]) -> Self {

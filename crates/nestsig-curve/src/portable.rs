@@ -13,13 +13,6 @@ use crate::words::{FIELD_PRIME, FOLD_256, Words, add_words, is_reduced, subtract
 #[derive(Clone, Copy, Zeroize)]
 pub(crate) struct PortableField(pub(crate) Words);
 
-/// Whether `x` and `y` are below `p` and `y^2 = x^3 + 7`.
-pub(crate) fn is_on_curve(x: &Words, y: &Words) -> bool {
-    let x_cubed = PortableField(*x).square() * PortableField(*x);
-    let difference = PortableField(*y).square() - x_cubed;
-    is_reduced(x) && is_reduced(y) && difference.get_first_lane() == [7, 0, 0, 0]
-}
-
 impl PortableField {
     /// Returns `words + overflow * 2^256`.
     #[inline(always)]

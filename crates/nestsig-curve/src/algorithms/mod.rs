@@ -11,6 +11,7 @@ pub(crate) mod group;
 pub(crate) mod inverse;
 mod linear_combination;
 pub(crate) mod normalize;
+pub(crate) mod parse;
 mod sum;
 mod variable_base;
 
@@ -29,6 +30,7 @@ pub(crate) fn instantiate_operations<F: Field<N>, const N: usize>() -> Operation
         };
     }
     Operations {
+        parse_raw_points: instantiate!(parse::parse_raw_points),
         sum_point_lists: instantiate!(sum::sum_point_lists),
         add_generator_multiples: instantiate!(fixed_base::add_generator_multiples),
         add_point_multiples: instantiate!(variable_base::add_point_multiples),

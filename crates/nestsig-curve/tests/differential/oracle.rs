@@ -24,11 +24,12 @@ pub(crate) fn compute_expected(terms: &[(Scalar, Point)]) -> Point {
     })
 }
 
-/// Checks that `Point::from_raw` accepts exactly infinity and what libsecp256k1 accepts.
+/// Checks that both parsers accept exactly infinity and what libsecp256k1 accepts.
 pub(crate) fn check_parsing(raw: &[u8; 64]) {
     let expected = parse_reference(raw).map(|key| key.serialize());
     let expected = expected.or((*raw == [0; 64]).then_some([0; 33]));
     assert_eq!(Point::from_raw(raw).ok().map(|point| point.to_compressed()), expected, "{raw:x?}");
+    assert_eq!(parse_raw_points(&[raw]), [Point::from_raw(raw)], "{raw:x?}");
 }
 
 /// Checks every batch function of the active back end on `(P, k, Q)` items.
@@ -47,6 +48,13 @@ pub(crate) fn check_batch(items: &[(Point, Scalar, Point)]) {
     check_results("P + k*Q", add_point_multiples(items), |p, k, q| vec![(ONE, p), (k, q)]);
     check_results("P + k*G", add_generator_multiples(&pairs), |p, k, _| vec![(ONE, p), (k, G)]);
     check_results("secret k*G", multiply_generator_secret(&scalars), |_, k, _| vec![(k, G)]);
+
+    let mut encodings: Vec<_> = items.iter().map(|(p, ..)| p.to_raw()).collect();
+    for (raw, [.., index, bits]) in encodings.iter_mut().zip(scalars.iter().map(serialize_scalar)) {
+        raw[usize::from(index % 64)] ^= bits & 1;
+    }
+    let expected: Vec<_> = encodings.iter().map(Point::from_raw).collect();
+    assert_eq!(parse_raw_points(&Vec::from_iter(&encodings)), expected, "{encodings:x?}");
 
     let points: Vec<_> = items.iter().flat_map(|&(p, _, q)| [p, q]).collect();
     let lists: Vec<_> = (0..points.len()).map(|end| &points[end - end % 7..end]).collect();
