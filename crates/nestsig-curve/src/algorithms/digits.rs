@@ -25,6 +25,19 @@ const B2_QUOTIENT: U256 =
 const MINUS_B1_QUOTIENT: U256 =
     U256::from_be_hex("E4437ED6010E88286F547FA90ABFE4C4221208AC9DF506C61571B4AE8AC47F71");
 
+/// Returns `[k1, k2]` in two's complement, with `value = k1 + k2*lambda (mod n)`.
+pub(super) fn split_scalar(value: &U256) -> [U256; 2] {
+    // Subtracts the nearest lattice point from (value, 0).
+    let [c1, c2] = [B2_QUOTIENT, MINUS_B1_QUOTIENT].map(|quotient| {
+        let (_, high) = value.widening_mul(&quotient);
+        let [_, _, w2, w3] = high.wrapping_add(&U256::from_u128(1 << 127)).to_words();
+        U256::from_words([w2, w3, 0, 0])
+    });
+    let k1 = value.wrapping_sub(&c1.wrapping_mul(&A1)).wrapping_sub(&c2.wrapping_mul(&A2));
+    let k2 = c1.wrapping_mul(&MINUS_B1).wrapping_sub(&c2.wrapping_mul(&B2));
+    [k1, k2]
+}
+
 /// A signed integer of up to 256 bits, from which Booth digits are read in any order.
 #[derive(Clone, Copy)]
 pub(super) struct Digits {
@@ -55,15 +68,7 @@ impl Digits {
         if let [_, _, 0, 0] = value.to_words() {
             return [Self::new(&value, sign), Self::ZERO];
         }
-        // Subtracts the nearest lattice point from (value, 0), in two's complement.
-        let [c1, c2] = [B2_QUOTIENT, MINUS_B1_QUOTIENT].map(|quotient| {
-            let (_, high) = value.widening_mul(&quotient);
-            let [_, _, w2, w3] = high.wrapping_add(&U256::from_u128(1 << 127)).to_words();
-            U256::from_words([w2, w3, 0, 0])
-        });
-        let k1 = value.wrapping_sub(&c1.wrapping_mul(&A1)).wrapping_sub(&c2.wrapping_mul(&A2));
-        let k2 = c1.wrapping_mul(&MINUS_B1).wrapping_sub(&c2.wrapping_mul(&B2));
-        [k1, k2].map(|part| match part.to_words() {
+        split_scalar(&value).map(|part| match part.to_words() {
             [.., 0] => Self::new(&part, sign),
             _ => Self::new(&part.wrapping_neg(), -sign),
         })

@@ -9,6 +9,7 @@ pub(crate) mod field;
 mod fixed_base;
 pub(crate) mod group;
 pub(crate) mod inverse;
+mod joint_digits;
 mod linear_combination;
 pub(crate) mod normalize;
 pub(crate) mod parse;

@@ -1,94 +1,80 @@
-//! `P + k*Q` for public inputs: GLV decomposition and signed fixed windows, one item per lane.
+//! `P + k*Q` for public inputs: GLV decomposition and joint fixed windows, one item per lane.
 
-use super::digits::{BETA, Digits, HALF_SCALAR_BITS};
+use super::digits::BETA;
 use super::field::{Field, Loose, Mask};
 use super::group::{Jacobian, Selection, scale_coordinates};
 use super::inverse::invert_public;
+use super::joint_digits::{DIGIT_BITS, DIGIT_COUNT, ENTRY_COUNT, STEP_EXPONENTS, recode_scalar};
 use super::normalize::normalize_points;
 use crate::{Point, Scalar};
 
-const MAX_WINDOW_BITS: usize = 5;
-const MAX_ENTRY_COUNT: usize = 1 << (MAX_WINDOW_BITS - 1);
-
-/// Per lane, the multiples `[Q, 2Q, ...]` and the same times lambda. They share a `z` that is not
-/// stored, which makes them affine points of an isomorphic curve without an inversion.
+/// The multiples of each lane's `Q`, by digit index. They share a `z` that is not stored, which
+/// makes them affine points of an isomorphic curve without an inversion.
 #[repr(align(64))]
-struct Tables<const N: usize>([[[Point; MAX_ENTRY_COUNT]; 2]; N]);
+struct Tables<const N: usize>([[Point; N]; 3 * ENTRY_COUNT]);
 
 #[inline(always)]
 pub(crate) fn add_point_multiples<F: Field<N>, const N: usize>(
     items: &[(Point, Scalar, Point)],
 ) -> Vec<Point> {
-    let mut tables = Tables([[[Point::INFINITY; MAX_ENTRY_COUNT]; 2]; N]);
-    let mut sums = vec![Jacobian::<F, N>::INFINITY; items.len().div_ceil(N)];
-    for (sum, chunk) in sums.iter_mut().zip(items.chunks(N)) {
-        *sum = match chunk.len() {
-            1 if N > 1 => multiply_chunk::<F, N, 1>(chunk, &mut tables, 3),
-            2 if N > 2 => multiply_chunk::<F, N, 2>(chunk, &mut tables, 3),
-            3 | 4 if N > 4 => multiply_chunk::<F, N, 4>(chunk, &mut tables, 4),
-            _ => multiply_chunk::<F, N, N>(chunk, &mut tables, MAX_WINDOW_BITS),
-        };
+    let mut tables = Tables([[Point::INFINITY; N]; 3 * ENTRY_COUNT]);
+    let mut sums = Vec::with_capacity(items.len().div_ceil(N));
+    for chunk in items.chunks(N) {
+        let mut sum = multiply_chunk::<F, N>(chunk, &mut tables);
         sum.add_selection(&Selection::from_points(chunk.iter().map(|(addend, ..)| addend)));
+        sums.push(sum);
     }
     normalize_points(&mut sums, items.len(), invert_public)
 }
 
 /// Returns `k*Q` of item `i` in lane `i`.
 ///
-/// A short chunk also uses the lanes `i + STRIDE`, `i + 2*STRIDE`, ...: first for the second half of
-/// the decomposed scalar, then for segments of both halves. That divides the additions among the
-/// lanes, so a smaller table suffices. The doublings stay sequential.
+/// A short chunk also uses the lanes `i + stride`, `i + 2*stride`, ... for up to four segments of
+/// the digits. That divides the additions among the lanes. The doublings stay sequential.
 #[inline(always)]
-fn multiply_chunk<F: Field<N>, const N: usize, const STRIDE: usize>(
+fn multiply_chunk<F: Field<N>, const N: usize>(
     chunk: &[(Point, Scalar, Point)],
     tables: &mut Tables<N>,
-    window_bits: usize,
 ) -> Jacobian<F, N> {
-    let mut bases = [&Point::GENERATOR; STRIDE];
-    let mut digits = [[Digits::ZERO; 2]; STRIDE];
-    for (index, (_, scalar, base)) in chunk.iter().enumerate() {
-        if !base.is_infinity() {
-            (bases[index], digits[index]) = (base, Digits::decompose_scalar(scalar));
-        }
-    }
-    let bases = Selection::from_points(bases.into_iter().cycle().take(N));
-    let segment_count = N.div_ceil(2 * STRIDE);
-    let slot_count = 2 * segment_count * STRIDE;
-    let window_count = (HALF_SCALAR_BITS + 1).div_ceil(segment_count * window_bits);
-    let mut bases = bases.load_points::<F>();
-    for segment in 1..segment_count {
+    let stride = chunk.len().next_power_of_two().clamp(N.div_ceil(4), N);
+    let window_count = DIGIT_COUNT.div_ceil(N / stride);
+    let mut bases = Selection::from_points(
+        (0..N).map(|lane| chunk.get(lane % stride).map_or(&Point::GENERATOR, |(.., base)| base)),
+    )
+    .load_points::<F>();
+    for first_lane in (stride..N).step_by(stride) {
         let mut shifted = bases;
-        shifted.double_repeatedly(window_count * window_bits);
-        bases.assign_lanes(Mask::MAX << (2 * segment * STRIDE), &shifted);
+        shifted.double_repeatedly(window_count * DIGIT_BITS);
+        bases.assign_lanes(Mask::MAX << first_lane, &shifted);
     }
-    let table_z = fill_tables(tables, &bases, 1 << (window_bits - 1));
+    let table_z = fill_tables(tables, &bases);
 
+    let steps = &mut [Selection::EMPTY; DIGIT_COUNT][..window_count];
+    for (index, (_, scalar, base)) in chunk.iter().enumerate() {
+        if base.is_infinity() {
+            continue;
+        }
+        let mut digits = recode_scalar(scalar);
+        for lane in (index..N).step_by(stride) {
+            for (step, digit) in steps.iter_mut().zip(&mut digits) {
+                step.set_point(lane, &tables.0[usize::from(digit.index)][lane], digit.sign.into());
+            }
+        }
+    }
     let mut product = Jacobian::<F, N>::INFINITY;
-    for window in (0..window_count).rev() {
-        let mut steps = [Selection::EMPTY; 2];
-        for slot in 0..slot_count {
-            let (segment, half, lane) = (slot / STRIDE / 2, slot / STRIDE % 2, slot % N);
-            let bit_offset = (segment * window_count + window) * window_bits;
-            let digit = digits[slot % STRIDE][half].get_digit(bit_offset, window_bits);
-            steps[slot / N].set_multiple(lane, &tables.0[lane][half], digit);
-        }
-        product.double_repeatedly(window_bits);
-        for step in &steps[..slot_count / N] {
-            product.add_selection(step);
-        }
+    for step in steps.iter().rev() {
+        product.double_repeatedly(DIGIT_BITS);
+        product.add_selection(step);
     }
     product.z = (product.z * table_z).carry();
-    product.fold_lanes(STRIDE);
+    product.fold_lanes(stride);
     product
 }
 
-/// Fills `tables` with the multiples of the finite points `base`, and returns their common `z`.
+/// Fills `tables` with the multiples of `base`, and returns their common `z`. Both are arbitrary
+/// in the lanes where `base` is infinity.
 #[inline(always)]
-fn fill_tables<F: Field<N>, const N: usize>(
-    tables: &mut Tables<N>,
-    base: &Jacobian<F, N>,
-    entry_count: usize,
-) -> F {
+fn fill_tables<F: Field<N>, const N: usize>(tables: &mut Tables<N>, base: &Jacobian<F, N>) -> F {
     F::run_with_features(
         #[inline(always)]
         || {
@@ -98,10 +84,19 @@ fn fill_tables<F: Field<N>, const N: usize>(
             let (mut base_x, mut base_y) = (base_x.carry(), base_y.carry());
 
             // Each entry is x, y and the ratio of its z to that of the previous entry. Meloni's co-Z
-            // addition also rescales the base to the new z. No multiple from 2Q on is Q or -Q.
-            let mut entries = [(base.x, base.y, F::ONE); MAX_ENTRY_COUNT];
+            // addition also rescales the base to the new z. No entry from 2Q on is a unit times Q.
+            let mut entries = [(base.x, base.y, F::ONE); ENTRY_COUNT];
             entries[1] = (doubled.x, doubled.y, doubled.z);
-            for index in 2..entry_count {
+            let mut base_exponent = 0;
+            for (index, exponent) in (2..).zip(STEP_EXPONENTS) {
+                let exponent_increment = 6 + exponent - base_exponent;
+                for _ in 0..exponent_increment % 3 {
+                    base_x = (base_x * F::splat(BETA)).carry();
+                }
+                if exponent_increment % 2 == 1 {
+                    base_y = base_y.negate_lanes(Mask::MAX);
+                }
+                base_exponent = exponent;
                 let (previous_x, previous_y, _) = entries[index - 1];
                 let (delta_x, delta_y) =
                     ((previous_x - base_x).carry(), (previous_y - base_y).carry());
@@ -116,15 +111,15 @@ fn fill_tables<F: Field<N>, const N: usize>(
             }
 
             let mut factor = F::ONE;
-            for (index, &(x, y, z_ratio)) in entries[..entry_count].iter().enumerate().rev() {
+            for (index, &(x, y, z_ratio)) in entries.iter().enumerate().rev() {
                 let (x, y) = scale_coordinates(x, y, factor);
                 let (x, y) = (x.carry(), y.carry());
                 factor = (factor * z_ratio).carry();
-                for (half, x) in [x, (x * F::splat(BETA)).carry()].iter().enumerate() {
-                    for (lane_tables, point) in tables.0.iter_mut().zip(&F::store_points(x, &y)) {
-                        lane_tables[half][index] = *point;
-                    }
-                }
+                let beta_x = (x * F::splat(BETA)).carry();
+                tables.0[3 * index] = F::store_points(&x, &y);
+                tables.0[3 * index + 1] = F::store_points(&beta_x, &y);
+                // BETA^2 = -1 - BETA.
+                tables.0[3 * index + 2] = F::store_points(&(F::ZERO - x - beta_x).carry(), &y);
             }
             (factor * base.z).carry()
         },

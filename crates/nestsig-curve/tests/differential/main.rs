@@ -55,7 +55,7 @@ fn generate_edge_scalars() -> Vec<Scalar> {
     let (half, lambda) = (powers[1].invert().expect("2 is invertible"), get_lambda());
     let mut centers = vec![half, lambda, lambda * lambda, powers[252] * Scalar::from(30_u64)];
     centers.extend([half * lambda, half * lambda * lambda]);
-    for window_bits in [4, 5, 6, 7, 8, 13] {
+    for window_bits in [3, 4, 5, 6, 7, 8, 11, 13] {
         for bit_count in [125, 128, 256] {
             let top_bits: Scalar =
                 powers[window_bits - 1..bit_count].iter().step_by(window_bits).sum();
@@ -96,6 +96,20 @@ fn edge_scalars_and_coordinates_match() {
     let items: Vec<_> =
         generate_edge_scalars().into_iter().map(|k| (choose_point(), k, choose_point())).collect();
     check_all_backends(&items, &[1, 2, 3, 8, 13, 40, 400]);
+}
+
+#[test]
+fn every_joint_digit_matches_in_the_first_and_last_windows() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(4);
+    let (lambda, base) = (get_lambda(), generate_point(rng));
+    let coordinates = (0..=16_u64).map(|value| Scalar::from(value) - Scalar::from(8_u64));
+    let mut items = Vec::new();
+    for weight in [1, 1_u128 << 123, 1 << 125].map(Scalar::from) {
+        for a in coordinates.clone() {
+            items.extend(coordinates.clone().map(|b| (base, (a + b * lambda) * weight, base)));
+        }
+    }
+    check_all_backends(&items, &[2, 4, 24]);
 }
 
 #[test]
