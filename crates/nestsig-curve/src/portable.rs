@@ -97,6 +97,11 @@ impl Shl<u64> for PortableField {
 
 impl Loose<Self> for PortableField {
     #[inline(always)]
+    fn negate_lanes(self, mask: Mask) -> Self {
+        std::hint::select_unpredictable(mask & 1 == 1, Self::ZERO - self, self)
+    }
+
+    #[inline(always)]
     fn carry(self) -> Self {
         self
     }
@@ -156,11 +161,6 @@ impl Field<1> for PortableField {
             self.0.map(|word| word.carrying_mul(word, 0));
         let (sum, _) = add_words([l0, h0, l1, h1, l2, h2, l3, h3], cross);
         Self::reduce_product(add_words(sum, cross).0)
-    }
-
-    #[inline(always)]
-    fn negate_lanes(self, mask: Mask) -> Self {
-        std::hint::select_unpredictable(mask & 1 == 1, Self::ZERO - self, self)
     }
 
     #[inline(always)]

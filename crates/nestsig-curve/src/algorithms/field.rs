@@ -36,8 +36,11 @@ pub(crate) trait Field<const N: usize>:
 
     fn square(self) -> Self::Loose;
 
-    /// Negates the lanes in `mask`.
-    fn negate_lanes(self, mask: Mask) -> Self;
+    /// Negates the lanes in `negative`.
+    #[inline(always)]
+    fn apply_signs(self, negative: Mask) -> Self {
+        Self::Loose::from(self).negate_lanes(negative).carry()
+    }
 
     /// Takes the lanes in `mask` from `other`.
     fn blend(self, mask: Mask, other: Self) -> Self;
@@ -54,7 +57,15 @@ pub(crate) trait Field<const N: usize>:
 /// Elements whose carries may be pending: a sum or difference of up to 64 products. A left shift
 /// multiplies by a power of two.
 pub(crate) trait Loose<F>:
-    Copy + Add<Output = Self> + Sub<Output = Self> + Sub<F, Output = Self> + Shl<u64, Output = Self>
+    Copy
+    + From<F>
+    + Add<Output = Self>
+    + Sub<Output = Self>
+    + Sub<F, Output = Self>
+    + Shl<u64, Output = Self>
 {
+    /// Negates the lanes in `mask`.
+    fn negate_lanes(self, mask: Mask) -> Self;
+
     fn carry(self) -> F;
 }

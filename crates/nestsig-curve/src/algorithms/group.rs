@@ -54,7 +54,7 @@ impl<'a, const N: usize> Selection<'a, N> {
     #[inline(always)]
     pub(crate) fn load_points<F: Field<N>>(&self) -> Jacobian<F, N> {
         let (x, y) = F::load_coordinates(&self.points);
-        Jacobian { x, y: y.negate_lanes(self.negative), z: F::ONE, infinity: !self.finite }
+        Jacobian { x, y: y.apply_signs(self.negative), z: F::ONE, infinity: !self.finite }
     }
 }
 
@@ -77,10 +77,12 @@ struct Chord<F: Field<N>, const N: usize> {
 }
 
 impl<F: Field<N>, const N: usize> Chord<F, N> {
+    /// The right point is affine, and is negated in the lanes in `negative`.
     #[inline(always)]
-    fn from_mixed(left: &Jacobian<F, N>, right_x: F, right_y: F) -> Self {
+    fn from_mixed(left: &Jacobian<F, N>, right_x: F, right_y: F, negative: Mask) -> Self {
         let (right_x, right_y) = scale_coordinates(right_x, right_y, left.z);
-        let (delta_x, delta_y) = ((right_x - left.x).carry(), (right_y - left.y).carry());
+        let (delta_x, delta_y) =
+            ((right_x - left.x).carry(), (right_y.negate_lanes(negative) - left.y).carry());
         Self { x: left.x, y: left.y, z: left.z, delta_x, delta_y }
     }
 
@@ -163,11 +165,11 @@ impl<F: Field<N>, const N: usize> Jacobian<F, N> {
         )
     }
 
-    /// Adds finite points in constant time. A lane with equal or opposite operands gets `z = 0`,
-    /// and keeps it through later calls.
+    /// Adds finite points in constant time, or subtracts them in the lanes in `negative`. A lane
+    /// with equal or opposite operands gets `z = 0`, and keeps it through later calls.
     #[inline(always)]
-    pub(crate) fn add_affine_incomplete(&mut self, x: F, y: F) {
-        *self = Chord::from_mixed(self, x, y).compute_sum();
+    pub(crate) fn add_affine_incomplete(&mut self, x: F, y: F, negative: Mask) {
+        *self = Chord::from_mixed(self, x, y, negative).compute_sum();
     }
 
     /// Adds any affine points, in variable time.
@@ -176,12 +178,17 @@ impl<F: Field<N>, const N: usize> Jacobian<F, N> {
         F::run_with_features(
             #[inline(always)]
             || {
-                let other = selection.load_points();
-                if self.infinity | other.infinity == Mask::MAX {
-                    return self.assign_lanes(self.infinity, &other);
+                let regular = !self.infinity & selection.finite;
+                if self.infinity & selection.finite != 0 {
+                    self.assign_lanes(self.infinity, &selection.load_points());
                 }
-                let chord = Chord::from_mixed(self, other.x, other.y);
-                self.complete_addition(&other, &chord);
+                if regular != 0 {
+                    let (x, y) = F::load_coordinates(&selection.points);
+                    self.complete_addition(
+                        regular,
+                        &Chord::from_mixed(self, x, y, selection.negative),
+                    );
+                }
             },
         )
     }
@@ -192,27 +199,27 @@ impl<F: Field<N>, const N: usize> Jacobian<F, N> {
         F::run_with_features(
             #[inline(always)]
             || {
-                if self.infinity | other.infinity == Mask::MAX {
-                    return self.assign_lanes(self.infinity, other);
+                let regular = !(self.infinity | other.infinity);
+                if self.infinity != 0 {
+                    self.assign_lanes(self.infinity, other);
+                }
+                if regular == 0 {
+                    return;
                 }
                 let (x, y) = scale_coordinates(self.x, self.y, other.z);
                 let scaled = Self { x: x.carry(), y: y.carry(), ..*self };
                 let z = (self.z * other.z).carry();
                 self.complete_addition(
-                    other,
-                    &Chord { z, ..Chord::from_mixed(&scaled, other.x, other.y) },
+                    regular,
+                    &Chord { z, ..Chord::from_mixed(&scaled, other.x, other.y, 0) },
                 );
             },
         )
     }
 
-    /// Adds `other`, given the chord through both points, and handles the lanes that have none.
+    /// Replaces the lanes in `regular`, where both points of `chord` are finite, with their sum.
     #[inline(always)]
-    fn complete_addition(&mut self, other: &Self, chord: &Chord<F, N>) {
-        let mut regular = !(self.infinity | other.infinity);
-        if self.infinity != 0 {
-            self.assign_lanes(self.infinity, other);
-        }
+    fn complete_addition(&mut self, mut regular: Mask, chord: &Chord<F, N>) {
         if chord.delta_x.find_possible_zeros() & regular != 0 {
             std::hint::cold_path();
             let equal_x = chord.delta_x.find_zeros() & regular;

@@ -94,7 +94,7 @@ fn fill_tables<F: Field<N>, const N: usize>(tables: &mut Tables<N>, base: &Jacob
                     base_x = (base_x * F::splat(BETA)).carry();
                 }
                 if exponent_increment % 2 == 1 {
-                    base_y = base_y.negate_lanes(Mask::MAX);
+                    base_y = base_y.apply_signs(Mask::MAX);
                 }
                 base_exponent = exponent;
                 let (previous_x, previous_y, _) = entries[index - 1];

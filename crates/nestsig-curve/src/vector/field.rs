@@ -7,7 +7,7 @@
 // Index loops mirror the limb formulas. Closures would not inherit the caller's target features.
 #![allow(clippy::needless_range_loop)]
 
-use std::ops::{Add, Mul, Neg, Shl, Sub};
+use std::ops::{Add, Mul, Shl, Sub};
 
 use zeroize::Zeroize;
 
@@ -21,7 +21,8 @@ const TOP_LIMB_MASK: u64 = (1 << 48) - 1;
 /// `2^260 mod p`.
 const FOLD_260: Lanes = Lanes::splat(FOLD_256 << 4);
 
-/// Elements with limbs 0 to 3 below 2^52 and limb 4 below 2^50; not necessarily below `p`.
+/// Elements with limb 4 below 2^50; not necessarily below `p`. Only the low 52 bits of limbs 0 to 3
+/// count. IFMA ignores the others, so they are cleared only on conversion to a [`LooseVector`].
 #[derive(Clone, Copy, Zeroize)]
 pub(super) struct VectorField([Lanes; 5]);
 
@@ -34,10 +35,10 @@ impl VectorField {
     #[inline(always)]
     pub(super) fn from_words([w0, w1, w2, w3]: [Lanes; 4]) -> Self {
         Self([
-            w0 & LIMB_MASK,
-            ((w0 >> 52) | (w1 << 12)) & LIMB_MASK,
-            ((w1 >> 40) | (w2 << 24)) & LIMB_MASK,
-            ((w2 >> 28) | (w3 << 36)) & LIMB_MASK,
+            w0,
+            (w0 >> 52) | (w1 << 12),
+            (w1 >> 40) | (w2 << 24),
+            (w2 >> 28) | (w3 << 36),
             w3 >> 16,
         ])
     }
@@ -45,7 +46,7 @@ impl VectorField {
     /// Returns the 64-bit words of the representative below `p`.
     #[inline(always)]
     pub(super) fn to_words(self) -> [Lanes; 4] {
-        let mut limbs = self.0;
+        let mut limbs = LooseVector::from(self).0;
         limbs[0] = limbs[0].add_low_product(limbs[4] >> 48, Lanes::splat(FOLD_256));
         limbs[4] = limbs[4] & TOP_LIMB_MASK;
         // The value is now below 2p. It is at least p if adding 2^256 - p carries into bit 256.
@@ -55,7 +56,7 @@ impl VectorField {
         }
         limbs[0] = limbs[0].add_low_product(probe >> 48, Lanes::splat(FOLD_256));
         // The last shift discards bit 256.
-        let [l0, l1, l2, l3, l4] = propagate_carries(limbs);
+        let [l0, l1, l2, l3, l4] = LooseVector::from(propagate_carries(limbs)).0;
         [l0 | (l1 << 52), (l1 >> 12) | (l2 << 40), (l2 >> 24) | (l3 << 28), (l3 >> 36) | (l4 << 16)]
     }
 }
@@ -124,11 +125,6 @@ impl Field<LANE_COUNT> for VectorField {
     }
 
     #[inline(always)]
-    fn negate_lanes(self, mask: Mask) -> Self {
-        LooseVector(self.blend(mask, Self((-self).0)).0).carry()
-    }
-
-    #[inline(always)]
     fn swap_lanes(mut self, distance: usize) -> Self {
         for index in 0..5 {
             self.0[index] = self.0[index].swap_lanes(distance);
@@ -193,12 +189,11 @@ fn reduce_columns(columns: [Lanes; 10]) -> LooseVector {
 }
 
 #[inline(always)]
-fn propagate_carries(mut limbs: [Lanes; 5]) -> [Lanes; 5] {
+fn propagate_carries(mut limbs: [Lanes; 5]) -> VectorField {
     for index in 0..4 {
         limbs[index + 1] = limbs[index + 1] + limbs[index].shift_right_signed(52);
-        limbs[index] = limbs[index] & LIMB_MASK;
     }
-    limbs
+    VectorField(limbs)
 }
 
 #[cfg(test)]
@@ -210,29 +205,28 @@ impl LooseVector {
 
 impl Loose<VectorField> for LooseVector {
     #[inline(always)]
+    fn negate_lanes(mut self, mask: Mask) -> Self {
+        for index in 0..5 {
+            self.0[index] = self.0[index].blend(mask, Lanes::ZERO - self.0[index]);
+        }
+        self
+    }
+
+    #[inline(always)]
     fn carry(self) -> VectorField {
         let mut limbs = self.0;
         // Folds all but one multiple of 2^256. The one that stays absorbs a negative carry, so
         // the result is positive for inputs of either sign.
         limbs[0] = limbs[0] - FOLD_256 + limbs[4].shift_right_signed(48) * FOLD_256;
         limbs[4] = (limbs[4] & TOP_LIMB_MASK) | (TOP_LIMB_MASK + 1);
-        VectorField(propagate_carries(limbs))
+        propagate_carries(limbs)
     }
 }
 
 impl From<VectorField> for LooseVector {
     #[inline(always)]
-    fn from(element: VectorField) -> Self {
-        Self(element.0)
-    }
-}
-
-impl Neg for VectorField {
-    type Output = LooseVector;
-
-    #[inline(always)]
-    fn neg(self) -> LooseVector {
-        Self::ZERO - self
+    fn from(VectorField([l0, l1, l2, l3, l4]): VectorField) -> Self {
+        Self([l0 & LIMB_MASK, l1 & LIMB_MASK, l2 & LIMB_MASK, l3 & LIMB_MASK, l4])
     }
 }
 
@@ -256,9 +250,9 @@ macro_rules! implement_limbwise_operator {
 
             #[inline(always)]
             fn $method(self, other: Right) -> LooseVector {
-                let mut result = other.into();
+                let (left, mut result) = (LooseVector::from(self), other.into());
                 for index in 0..5 {
-                    result.0[index] = self.0[index].$method(result.0[index]);
+                    result.0[index] = left.0[index].$method(result.0[index]);
                 }
                 result
             }

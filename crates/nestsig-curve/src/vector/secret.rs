@@ -130,7 +130,7 @@ fn add_secret_window(
     }
     let [x0, x1, x2, x3, y @ ..] = entry;
     let (x, y) = (VectorField::from_words([x0, x1, x2, x3]), VectorField::from_words(y));
-    sum.add_affine_incomplete(x, y.negate_lanes(negative));
+    sum.add_affine_incomplete(x, y, negative);
 }
 
 /// Loads all 64 candidates and selects in registers, by the low 6 bits of each index.

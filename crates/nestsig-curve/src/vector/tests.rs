@@ -63,7 +63,7 @@ fn field_operations_match_k256() {
         for operand @ &(left, expected_left) in &operands {
             assert_equivalent(left, expected_left);
             assert_equivalent(left.square().carry(), expected_left.square());
-            assert_equivalent(left.negate_lanes(u8::MAX), -expected_left);
+            assert_equivalent(left.apply_signs(u8::MAX), -expected_left);
             for &(right, expected_right) in operands.sample(&mut rng, 20).chain([operand]) {
                 assert_equivalent((left * right).carry(), expected_left * expected_right);
                 assert_equivalent((left + right).carry(), expected_left + expected_right);
