@@ -36,6 +36,18 @@ pub(crate) trait Field<const N: usize>:
 
     fn square(self) -> Self::Loose;
 
+    /// Returns `self * factor + left * right`, which a back end may reduce once instead of twice.
+    #[inline(always)]
+    fn multiply_add_product(self, factor: Self, left: Self, right: Self) -> Self::Loose {
+        left * right + self * factor
+    }
+
+    /// Returns `self * factor + 8 * base^2`, which counts as nine products.
+    #[inline(always)]
+    fn multiply_add_eight_squares(self, factor: Self, base: Self) -> Self::Loose {
+        (base.square() << 3) + self * factor
+    }
+
     /// Negates the lanes in `negative`.
     #[inline(always)]
     fn apply_signs(self, negative: Mask) -> Self {

@@ -91,12 +91,10 @@ impl<F: Field<N>, const N: usize> Chord<F, N> {
     fn compute_sum(&self) -> Jacobian<F, N> {
         let delta_x_squared = self.delta_x.square().carry();
         let z = (self.z * self.delta_x).carry();
-        let delta_x_cubed = (delta_x_squared * self.delta_x).carry();
+        let minus_cube = (delta_x_squared * self.delta_x).negate_lanes(Mask::MAX).carry();
         let scaled_x = self.x * delta_x_squared;
-        let x = self.delta_y.square() - delta_x_cubed - (scaled_x << 1);
-        let x_difference = (scaled_x - x).carry();
-        let scaled_y = self.y * delta_x_cubed;
-        let y = self.delta_y * x_difference - scaled_y;
+        let x = self.delta_y.square() + minus_cube.into() - (scaled_x << 1);
+        let y = self.delta_y.multiply_add_product((scaled_x - x).carry(), self.y, minus_cube);
         Jacobian { x: x.carry(), y: y.carry(), z, infinity: 0 }
     }
 }
@@ -155,10 +153,13 @@ impl<F: Field<N>, const N: usize> Jacobian<F, N> {
                     let slope_squared = slope.square();
                     let scaled_x = (x * y_squared) << 2;
                     let next_x = slope_squared - (scaled_x << 1);
-                    let x_difference = (scaled_x - next_x).carry();
-                    let scaled_y = y_squared.square() << 3;
+                    let x_difference = (next_x - scaled_x).carry();
                     (x, z) = (next_x.carry(), next_z.carry());
-                    y = (slope * x_difference - scaled_y).carry();
+                    y = slope.multiply_add_eight_squares(x_difference, y_squared).carry();
+                }
+                // Each iteration multiplies by -2, so that its last two products can be added.
+                if count % 2 == 1 {
+                    z = z.apply_signs(Mask::MAX);
                 }
                 *self = Self { x, y, z, infinity };
             },

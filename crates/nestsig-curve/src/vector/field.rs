@@ -134,19 +134,21 @@ impl Field<LANE_COUNT> for VectorField {
 
     #[inline(always)]
     fn square(self) -> LooseVector {
-        let limbs = self.0;
-        let mut columns = [Lanes::ZERO; 10];
-        accumulate_row(&mut columns[1..], limbs[0], &limbs[1..]);
-        accumulate_row(&mut columns[3..], limbs[1], &limbs[2..]);
-        accumulate_row(&mut columns[5..], limbs[2], &limbs[3..]);
-        accumulate_row(&mut columns[7..], limbs[3], &limbs[4..]);
-        for index in 1..9 {
-            columns[index] = columns[index] + columns[index];
+        reduce_columns(compute_square(self))
+    }
+
+    #[inline(always)]
+    fn multiply_add_product(self, factor: Self, left: Self, right: Self) -> LooseVector {
+        reduce_columns(add_product(add_product([Lanes::ZERO; 10], left, right), self, factor))
+    }
+
+    #[inline(always)]
+    fn multiply_add_eight_squares(self, factor: Self, base: Self) -> LooseVector {
+        let mut columns = compute_square(base);
+        for column in &mut columns {
+            *column = *column << 3;
         }
-        for index in 0..5 {
-            accumulate_row(&mut columns[2 * index..], limbs[index], &[limbs[index]]);
-        }
-        reduce_columns(columns)
+        reduce_columns(add_product(columns, self, factor))
     }
 }
 
@@ -155,12 +157,32 @@ impl Mul for VectorField {
 
     #[inline(always)]
     fn mul(self, other: Self) -> LooseVector {
-        let mut columns = [Lanes::ZERO; 10];
-        for index in 0..5 {
-            accumulate_row(&mut columns[index..], self.0[index], &other.0);
-        }
-        reduce_columns(columns)
+        reduce_columns(add_product([Lanes::ZERO; 10], self, other))
     }
+}
+
+#[inline(always)]
+fn add_product(mut columns: [Lanes; 10], left: VectorField, right: VectorField) -> [Lanes; 10] {
+    for index in 0..5 {
+        accumulate_row(&mut columns[index..], right.0[index], &left.0);
+    }
+    columns
+}
+
+#[inline(always)]
+fn compute_square(VectorField(limbs): VectorField) -> [Lanes; 10] {
+    let mut columns = [Lanes::ZERO; 10];
+    accumulate_row(&mut columns[1..], limbs[0], &limbs[1..]);
+    accumulate_row(&mut columns[3..], limbs[1], &limbs[2..]);
+    accumulate_row(&mut columns[5..], limbs[2], &limbs[3..]);
+    accumulate_row(&mut columns[7..], limbs[3], &limbs[4..]);
+    for index in 1..9 {
+        columns[index] = columns[index] + columns[index];
+    }
+    for index in 0..5 {
+        accumulate_row(&mut columns[2 * index..], limbs[index], &[limbs[index]]);
+    }
+    columns
 }
 
 #[inline(always)]
@@ -172,12 +194,12 @@ fn accumulate_row(columns: &mut [Lanes], factor: Lanes, limbs: &[Lanes]) {
 }
 
 /// Folds columns 5 to 9 of a product into columns 0 to 4, each of which then has at most 11 terms
-/// below 2^52.
+/// below 2^52 per product.
 #[inline(always)]
 fn reduce_columns(columns: [Lanes; 10]) -> LooseVector {
     let [c0, c1, c2, c3, c4, mut high @ ..] = columns;
     // IFMA ignores the bits that were carried out, so they need no masking. Column 9 is below
-    // 2^49 and has no carry.
+    // 2^52 for up to 15 products, and has no carry.
     for index in 0..4 {
         high[index + 1] = high[index + 1] + (high[index] >> 52);
     }

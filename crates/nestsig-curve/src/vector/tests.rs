@@ -66,6 +66,15 @@ fn field_operations_match_k256() {
             assert_equivalent(left.apply_signs(u8::MAX), -expected_left);
             for &(right, expected_right) in operands.sample(&mut rng, 20).chain([operand]) {
                 assert_equivalent((left * right).carry(), expected_left * expected_right);
+                let (product, square) = (expected_left * expected_right, expected_left.square());
+                assert_equivalent(
+                    left.multiply_add_product(right, left, left).carry(),
+                    product + square,
+                );
+                assert_equivalent(
+                    left.multiply_add_eight_squares(right, left).carry(),
+                    product + square.mul_single(8),
+                );
                 assert_equivalent((left + right).carry(), expected_left + expected_right);
                 assert_equivalent((left - right).carry(), expected_left - expected_right);
             }
