@@ -8,8 +8,11 @@ use super::normalize::normalize_points;
 use crate::tables::{PUBLIC_TABLE, PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_COUNT};
 use crate::{Point, Scalar};
 
-/// The table entries and `P`.
-const TERM_COUNT: usize = PUBLIC_WINDOW_COUNT + 1;
+// The windows of a single item must fill whole vectors.
+const _: () = assert!(PUBLIC_WINDOW_COUNT.is_multiple_of(8));
+
+/// The number of table entries that are prefetched ahead of the additions.
+const PREFETCH_COUNT: usize = 40;
 
 #[inline(always)]
 pub(crate) fn add_generator_multiples<F: Field<N>, const N: usize>(
@@ -27,26 +30,32 @@ pub(crate) fn add_generator_multiples<F: Field<N>, const N: usize>(
     normalize_points(&mut sums, items.len(), invert_public)
 }
 
-/// Spreads the terms of item `i` over the lanes `i`, `i + STRIDE`, ..., so that a short chunk
+/// Spreads the windows of item `i` over the lanes `i`, `i + STRIDE`, ..., so that a short chunk
 /// still uses all lanes.
 #[inline(always)]
 fn accumulate_chunk<F: Field<N>, const N: usize, const STRIDE: usize>(
     sum: &mut Jacobian<F, N>,
     chunk: &[(Point, Scalar)],
 ) {
-    let mut steps = [Selection::EMPTY; TERM_COUNT];
-    for (item_index, (addend, scalar)) in chunk.iter().enumerate() {
-        steps[0].set_point(item_index, addend, i32::from(!addend.is_infinity()));
-        let digits = Digits::from_scalar(scalar);
-        for (window, multiples) in PUBLIC_TABLE.iter().enumerate() {
-            let digit = digits.get_digit(window * PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_BITS);
-            let slot = (window + 1) * STRIDE;
-            let lane = slot % N + item_index;
-            prefetch_point(steps[slot / N].set_multiple(lane, multiples, digit));
-        }
+    let mut digits = [Digits::ZERO; STRIDE];
+    for (digits, (_, scalar)) in digits.iter_mut().zip(chunk) {
+        *digits = Digits::from_scalar(scalar);
     }
-    for step in &steps[..(TERM_COUNT * STRIDE).div_ceil(N)] {
-        sum.add_selection(step);
+    *sum = Selection::from_points(chunk.iter().map(|(addend, _)| addend)).load_points();
+    let steps = &mut [Selection::EMPTY; PUBLIC_WINDOW_COUNT][..PUBLIC_WINDOW_COUNT * STRIDE / N];
+    let distance = steps.len().min(PREFETCH_COUNT / N);
+    for index in 0..steps.len() + distance {
+        if let Some(step) = steps.get_mut(index) {
+            for lane in 0..N {
+                let window = index * (N / STRIDE) + lane / STRIDE;
+                let digit = digits[lane % STRIDE]
+                    .get_digit(window * PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_BITS);
+                prefetch_point(step.set_multiple(lane, &PUBLIC_TABLE[window], digit));
+            }
+        }
+        if index >= distance {
+            sum.add_selection(&steps[index - distance]);
+        }
     }
     sum.fold_lanes(STRIDE);
 }
