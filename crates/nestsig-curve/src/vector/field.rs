@@ -193,20 +193,22 @@ fn accumulate_row(columns: &mut [Lanes], factor: Lanes, limbs: &[Lanes]) {
     }
 }
 
-/// Folds columns 5 to 9 of a product into columns 0 to 4, each of which then has at most 11 terms
-/// below 2^52 per product.
+/// Folds columns 5 to 9 into columns 0 to 4, each of which then has at most 11 terms below 2^52 per
+/// product.
 #[inline(always)]
-fn reduce_columns(columns: [Lanes; 10]) -> LooseVector {
-    let [c0, c1, c2, c3, c4, mut high @ ..] = columns;
+fn reduce_columns(mut columns: [Lanes; 10]) -> LooseVector {
     // IFMA ignores the bits that were carried out, so they need no masking. Column 9 is below
     // 2^52 for up to 15 products, and has no carry.
-    for index in 0..4 {
-        high[index + 1] = high[index + 1] + (high[index] >> 52);
-    }
-    let mut low = [c0, c1, c2, c3, c4, Lanes::ZERO];
-    accumulate_row(&mut low, FOLD_260, &high);
-    let [mut limbs @ .., overflow] = low;
-    accumulate_row(&mut limbs, FOLD_260, &[overflow]);
+    columns[8] = columns[8] + (columns[7] >> 52);
+    columns[9] = columns[9] + (columns[8] >> 52);
+    let [.., c7, c8, c9] = columns;
+    accumulate_row(&mut columns[2..], FOLD_260, &[c7, c8, c9]);
+    // Columns 5 and 6 have more terms and are ready last. Their carry is folded separately, so that
+    // columns 7 to 9 do not wait for it. Its product has no high part.
+    let [mut limbs @ .., c5, c6, _, _, _] = columns;
+    let c6 = c6 + (c5 >> 52);
+    accumulate_row(&mut limbs, FOLD_260, &[c5, c6]);
+    limbs[2] = limbs[2].add_low_product(c6 >> 52, FOLD_260);
     LooseVector(limbs)
 }
 
