@@ -7,6 +7,7 @@
 
 mod field;
 mod lanes;
+mod scalar;
 mod secret;
 mod sha256;
 #[cfg(test)]

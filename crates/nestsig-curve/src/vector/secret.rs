@@ -1,18 +1,17 @@
 //! `k*G` for secret `k`, with no branch or address that depends on `k`.
 //!
-//! The sum starts at `r*G` for a secret random `r`, and the table entries are selected by
-//! `k - r + offset`. That blinds the digits and the coordinates. It also makes the incomplete
+//! The sum starts at `-r*G` for a secret random `r`, and the table entries are selected by
+//! `k + r + offset`. That blinds the digits and the coordinates. It also makes the incomplete
 //! addition sufficient: for a random `k`, two operands are equal or opposite with probability below
 //! 2^-240. Such a lane ends with `z = 0`, and is computed again by libsecp256k1.
 
 use std::cell::RefCell;
 
-use k256::U256;
-use k256::elliptic_curve::Field as _;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use super::field::VectorField;
 use super::lanes::{LANE_COUNT, Lanes};
+use super::scalar::ScalarVector;
 use crate::algorithms::field::Field;
 use crate::algorithms::group::{Jacobian, Selection};
 use crate::algorithms::inverse::invert_secret;
@@ -32,19 +31,19 @@ const BLINDING_RESEED_INTERVAL: usize = 4096;
 #[derive(ZeroizeOnDrop)]
 struct Blinding {
     /// `r`, per lane.
-    scalars: [Scalar; LANE_COUNT],
-    /// `r*G`, per lane.
+    scalars: ScalarVector,
+    /// `-r*G`, per lane.
     points: Jacobian<VectorField, LANE_COUNT>,
-    offset: Scalar,
+    offset: ScalarVector,
     remaining_uses: usize,
 }
 
 thread_local! {
     static BLINDING: RefCell<Blinding> = const {
         RefCell::new(Blinding {
-            scalars: [Scalar::ZERO; LANE_COUNT],
+            scalars: ScalarVector::ZERO,
             points: Jacobian::INFINITY,
-            offset: Scalar::ZERO,
+            offset: ScalarVector::ZERO,
             remaining_uses: 0,
         })
     };
@@ -54,17 +53,16 @@ impl Blinding {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn advance_state(&mut self) {
         if self.remaining_uses == 0 {
-            self.scalars.fill_with(generate_secret_scalar);
-            let points = self.scalars.each_ref().map(derive_public_key);
+            let scalars = [(); LANE_COUNT].map(|()| generate_secret_scalar());
+            let points = scalars.map(|scalar| derive_public_key(&-scalar));
+            self.scalars = ScalarVector::from_scalars(&scalars);
             self.points = Selection::from_points(points.iter()).load_points();
-            self.offset = compute_secret_offset();
+            self.offset = ScalarVector::from_scalars(&[compute_secret_offset(); LANE_COUNT]);
             self.remaining_uses = BLINDING_RESEED_INTERVAL;
         }
         self.remaining_uses -= 1;
         self.points.double_repeatedly(1);
-        for scalar in &mut self.scalars {
-            *scalar = scalar.double();
-        }
+        self.scalars = self.scalars + self.scalars;
     }
 }
 
@@ -86,14 +84,8 @@ fn multiply_batch(scalars: &[Scalar], blinding: &mut Blinding) -> Vec<Point> {
     let mut sums = Zeroizing::new(sums.into_boxed_slice());
     for (sum, chunk) in sums.iter_mut().zip(scalars.chunks(LANE_COUNT)) {
         blinding.advance_state();
-        let mut words = [[0; LANE_COUNT]; 4];
-        for (lane, scalar) in chunk.iter().enumerate() {
-            let blinded = U256::from(*scalar - blinding.scalars[lane] + blinding.offset);
-            for (row, word) in words.iter_mut().zip(blinded.to_words()) {
-                row[lane] = word;
-            }
-        }
-        let mut words = words.map(Lanes::from_array);
+        let ScalarVector(mut words) =
+            ScalarVector::from_scalars(chunk) + blinding.scalars + blinding.offset;
         *sum = blinding.points;
         for window in SECRET_TABLE {
             add_secret_window(sum, &mut words, window);

@@ -1,4 +1,4 @@
-//! The vector field against k256 on carry patterns that points cannot be chosen to reach.
+//! Vector arithmetic against k256, on carry patterns that inputs cannot be chosen to reach.
 
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -6,9 +6,12 @@ use rand_chacha::ChaCha8Rng;
 
 use super::VectorBackend;
 use super::field::{LooseVector, VectorField};
+use super::lanes::Lanes;
+use super::scalar::ScalarVector;
 use crate::algorithms::field::{Field, Loose};
+use crate::reduce_scalar;
 use crate::words::tests::generate_edge_elements;
-use crate::words::{FOLD_256, FieldElement, convert_to_element, convert_to_words};
+use crate::words::{FOLD_256, FieldElement, convert_to_element, convert_to_words, serialize_words};
 
 fn run_if_supported(test: unsafe fn()) {
     match VectorBackend::detect() {
@@ -77,6 +80,27 @@ fn field_operations_match_k256() {
                 );
                 assert_equivalent((left + right).carry(), expected_left + expected_right);
                 assert_equivalent((left - right).carry(), expected_left - expected_right);
+            }
+        }
+    }
+    run_if_supported(run_test);
+}
+
+#[test]
+fn scalar_addition_matches_k256() {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn run_test() {
+        let scalars: Vec<_> = generate_edge_elements()
+            .iter()
+            .map(|words| reduce_scalar(&serialize_words(words)))
+            .flat_map(|scalar| [scalar, -scalar])
+            .collect();
+        for (index, left) in scalars.as_chunks::<8>().0.iter().enumerate() {
+            for &right in scalars.iter().skip(index % 17).step_by(17).chain(left) {
+                let actual =
+                    ScalarVector::from_scalars(left) + ScalarVector::from_scalars(&[right; 8]);
+                let expected = ScalarVector::from_scalars(&left.map(|scalar| scalar + right));
+                assert_eq!(actual.0.map(Lanes::to_array), expected.0.map(Lanes::to_array));
             }
         }
     }
