@@ -16,30 +16,35 @@ pub(crate) fn normalize_points<F: Field<N>, const N: usize>(
     point_count: usize,
     invert_element: fn(&Words) -> Words,
 ) -> Vec<Point> {
-    if vectors.iter().all(|vector| vector.infinity == Mask::MAX) {
-        return vec![Point::INFINITY; point_count];
-    }
-    let mut products = Zeroizing::new(vec![F::ZERO; vectors.len()].into_boxed_slice());
-    for (index, vector) in vectors.iter_mut().enumerate() {
-        vector.z = vector.z.blend(vector.infinity, F::ONE);
-        products[index] =
-            if index == 0 { vector.z } else { (products[index - 1] * vector.z).carry() };
-    }
-    let mut inverse = invert_lanes(products[vectors.len() - 1], invert_element);
-    let mut points = vec![[Point::INFINITY; N]; vectors.len()];
-    for (index, vector) in vectors.iter().enumerate().rev() {
-        let mut z_inverse = inverse;
-        if index > 0 {
-            z_inverse = (inverse * products[index - 1]).carry();
-            inverse = (inverse * vector.z).carry();
-        }
-        let factor = z_inverse.blend(vector.infinity, F::ZERO);
-        let (x, y) = scale_coordinates(vector.x, vector.y, factor);
-        points[index] = F::store_points(&x.carry(), &y.carry());
-    }
-    let mut points = points.into_flattened();
-    points.truncate(point_count);
-    points
+    F::run_with_features(
+        #[inline(always)]
+        || {
+            if vectors.iter().all(|vector| vector.infinity == Mask::MAX) {
+                return vec![Point::INFINITY; point_count];
+            }
+            let mut products = Zeroizing::new(vec![F::ZERO; vectors.len()].into_boxed_slice());
+            for (index, vector) in vectors.iter_mut().enumerate() {
+                vector.z = vector.z.blend(vector.infinity, F::ONE);
+                products[index] =
+                    if index == 0 { vector.z } else { (products[index - 1] * vector.z).carry() };
+            }
+            let mut inverse = invert_lanes(products[vectors.len() - 1], invert_element);
+            let mut points = vec![[Point::INFINITY; N]; vectors.len()];
+            for (index, vector) in vectors.iter().enumerate().rev() {
+                let mut z_inverse = inverse;
+                if index > 0 {
+                    z_inverse = (inverse * products[index - 1]).carry();
+                    inverse = (inverse * vector.z).carry();
+                }
+                let factor = z_inverse.blend(vector.infinity, F::ZERO);
+                let (x, y) = scale_coordinates(vector.x, vector.y, factor);
+                points[index] = F::store_points(&x.carry(), &y.carry());
+            }
+            let mut points = points.into_flattened();
+            points.truncate(point_count);
+            points
+        },
+    )
 }
 
 /// Inverts nonzero elements: each inverse is the product of the other lanes divided by the product
