@@ -231,7 +231,12 @@ impl<F: Field<N>, const N: usize> Jacobian<F, N> {
             self.infinity |= equal_x & !equal_y;
             regular &= !equal_x;
         }
-        self.assign_lanes(regular, &chord.compute_sum());
+        let sum = chord.compute_sum();
+        if regular == Mask::MAX {
+            *self = sum;
+        } else {
+            self.assign_lanes(regular, &sum);
+        }
     }
 
     /// Adds up the lanes whose indices are congruent modulo `stride`, a power of two.
