@@ -51,7 +51,11 @@ impl BatchHasher {
                 append_padding(&mut buffer, message_size);
                 *range = start..buffer.len();
             }
-            self.compress_messages(&ranges.map(|range| buffer[range].as_chunks().0), digests);
+            let mut messages: [&[Block]; MESSAGES_PER_VECTOR] = Default::default();
+            for (blocks, range) in messages.iter_mut().zip(&ranges[..items.len()]) {
+                *blocks = buffer[range.clone()].as_chunks().0;
+            }
+            self.compress_messages(&messages, digests);
         }
         digests
     }
@@ -80,9 +84,10 @@ impl BatchHasher {
 fn append_padding(buffer: &mut Vec<u8>, message_size: usize) {
     let bit_count = 8 * message_size as u64;
     let length_offset = (buffer.len() + 9).next_multiple_of(BLOCK_SIZE) - 8;
-    buffer.push(0x80);
     // A constant size compiles to stores, and a variable one to a call.
-    buffer.extend_from_slice(&[0; BLOCK_SIZE]);
+    let mut padding = [0; BLOCK_SIZE];
+    padding[0] = 0x80;
+    buffer.extend_from_slice(&padding);
     buffer.truncate(length_offset);
     buffer.extend_from_slice(&bit_count.to_be_bytes());
 }
