@@ -172,13 +172,14 @@ fn add_product(mut columns: [Lanes; 10], left: VectorField, right: VectorField) 
 #[inline(always)]
 fn compute_square(VectorField(limbs): VectorField) -> [Lanes; 10] {
     let mut columns = [Lanes::ZERO; 10];
-    accumulate_row(&mut columns[1..], limbs[0], &limbs[1..]);
-    accumulate_row(&mut columns[3..], limbs[1], &limbs[2..]);
-    accumulate_row(&mut columns[5..], limbs[2], &limbs[3..]);
-    accumulate_row(&mut columns[7..], limbs[3], &limbs[4..]);
-    for index in 1..9 {
+    accumulate_row(&mut columns[1..], limbs[0], &limbs[1..4]);
+    accumulate_row(&mut columns[3..], limbs[1], &limbs[2..4]);
+    accumulate_row(&mut columns[5..], limbs[2], &limbs[3..4]);
+    for index in 1..7 {
         columns[index] = columns[index] + columns[index];
     }
+    // Twice limb 4 still fits in 52 bits.
+    accumulate_row(&mut columns[4..], limbs[4] + limbs[4], &limbs[..4]);
     for index in 0..5 {
         accumulate_row(&mut columns[2 * index..], limbs[index], &[limbs[index]]);
     }
