@@ -39,6 +39,7 @@ impl ScalarVector {
 impl Add for ScalarVector {
     type Output = Self;
 
+    #[expect(clippy::suspicious_arithmetic_impl, reason = "the `|` combines two carries")]
     #[inline(always)]
     fn add(self, other: Self) -> Self {
         let (mut sum, sum_carry) = add_words(self.0, other.0);
