@@ -9,7 +9,7 @@ one after another and gave misleading ratios; it now interleaves all cells and p
 
 ## Roofline
 
-An assembly loop measured two 512-bit IFMA instructions per cycle (0.167 ns each) and four vector additions. The compiled doubling has 354
+An assembly loop measured two 512-bit IFMA instructions per cycle (0.167 ns each) and four vector additions. The first doubling had 354
 IFMA instructions and the mixed addition 626. Their other arithmetic fits in the remaining two pipes, so IFMA throughput is the limit.
 
 | Operation, batch of 64 | IFMA per 8 items | Roofline | Measured | libsecp256k1 |
@@ -20,8 +20,8 @@ IFMA instructions and the mixed addition 626. Their other arithmetic fits in the
 | Sum of 3 points | 1,700 | 0.04 | 0.13 | 3.0 |
 
 At batches of 32, the public curve operations of a session add up to about 0.24 ms, of which `P + k*Q` is 0.17 ms against a roofline of 0.10.
-The gap is mostly latency: a doubling is three dependent multiplications and takes 82 ns, against 59 ns of IFMA issue time. Interleaving two
-vectors could close part of it for batches of 16 or more, and was not tried.
+The guess was that the gap is latency: a doubling is three dependent multiplications and took 82 ns, against 59 ns of IFMA issue time. See
+[Fewer vector instructions](#fewer-vector-instructions) for the test of that guess and the current figures.
 
 ## Each change by itself
 
@@ -33,6 +33,50 @@ vectors could close part of it for batches of 16 or more, and was not tried.
 | Curve equation on 64-bit words instead of k256: parsing a point | 0.175 | 0.085 |
 | Scalar segments in idle lanes and a smaller table: `P + k*Q`, batch of 1, three alternating runs | 19.4, 20.0, 20.5 | 16.0, 16.9, 17.4 |
 | `-C target-cpu=znver5`: `P + k*Q`, batch of 64 (not kept) | 2.60 | 2.57 |
+
+## Fewer vector instructions
+
+This crate took about 550 µs per session in a loaded cluster, and the goal was 30% less. The versions were loaded into one process and timed in
+turn by thread CPU time, 61 or 301 times. Figures are medians of the time after a change divided by the time before it, at a batch of 64 with
+warm caches. Unchanged code moved by up to 3% between builds.
+
+| Change, by itself | `P + k*Q` | `P + k*G` | Secret `k*G` | Linear combination |
+|---|---|---|---|---|
+| Joint base-8 digits: 43 additions and 11 table entries instead of 52 and 16 | 0.90 | | | |
+| No masking of limbs that only IFMA reads, and negation before the carry | 0.97 | 0.98 | 0.95 | 0.98 |
+| One reduction for a sum of two products | 0.96, 0.97 | 0.99 | 0.98, 0.99 | 0.98 |
+| Prefetching 40 entries ahead instead of all 192 at once | | 0.95 to 0.99 | | |
+| Folding the top columns first: a shorter chain, and 11 IFMA instructions instead of 12 | 0.89 to 0.95 | 0.95 to 0.97 | 0.98 to 1.00 | 0.96, 0.97 |
+| No blends when all lanes are regular | 0.99 | 0.99 | | 0.97 |
+| Doubling the top limb before a squaring | 0.99, 1.00 | 0.99 | 0.99 | |
+| All changes, three runs | 0.78, 0.76, 0.75 | 0.85, 0.88, 0.87 | 0.88, 0.82, 0.85 | 0.90, 0.87, 0.87 |
+| The same at a batch of 12 | 0.80, 0.78, 0.78 | 0.83, 0.90, 0.89 | 0.91, 0.87, 0.89 | 0.90, 0.89, 0.87 |
+
+- Joint digits give 0.94 on the portable back end. They give 1.09 for a vector batch of one, which had a table of four entries; with all
+  changes that case is 0.89 to 0.95.
+- With all changes, the portable back end is at 0.93 to 0.96 for `P + k*Q` and 0.95 to 1.03 for the rest. One file of the final build gave 1.14
+  to 1.28 for `P + k*Q` in seven runs, while two identical copies of it gave 0.93. Its location in memory is the presumed cause.
+- `parse_raw_points` takes 0.28 to 0.33 of the time of `Point::from_raw`, 0.58 for 8 points and 1.35 for 2.
+- One append for the padding and no slicing of unused lanes gave 0.89 for `BatchHasher` against the preceding build, but only 0.99 against
+  the first build. The gain is unconfirmed.
+- One copy of the normalization instead of five changes nothing with warm caches. It is kept for its code size.
+
+Weighted by their shares of the 550 µs, the ratios give about 0.78, so the goal was missed. `P + k*Q` now has about 75,000 IFMA instructions per
+vector, a roofline of 1.6 µs, and takes 2.6 to 3.6 µs depending on the machine's load.
+
+| Rejected | Ratio |
+|---|---|
+| Doubling two vectors, interleaved by statement | No faster than one after the other |
+| The same with the instruction order fixed by empty `asm!` statements | 2 to 5% of `P + k*Q` saved, with more than twice the register moves per vector |
+| That fixed order for one vector, three other orders of the limb products, or two accumulators per long column | 0.98 to 1.04 for `P + k*Q` |
+| Parallel carries, with a branch for the rare overflow | 1.10; 1.02 even without the branch |
+| XYZZ coordinates, which save one squaring per addition, batch of 128 | `P + k*G` 0.97, secret `k*G` 1.05, linear combination 0.99 |
+| Unpacking eight joint digits per 64-bit operation | 1.01 |
+| Inlining the counting sort and halving its buckets | 1.00 |
+
+The guess that interleaving would close the gap was wrong, and so was the guess that digit extraction matters. The cause of the remaining gap is
+unknown, because the virtual machine has no performance counters. Affine additions with shared inversions were not built: instruction counts
+predict about 13% of the fixed-base sums at batches of 64 to 128, and no gain below about 24.
 
 ## Window size of the generator table
 

@@ -47,6 +47,13 @@ extraction and addition formulas are this project's code, so it does not meet th
 
 It uses 37 windows of 7 bits with odd digits, so that no window is a special case. The roofline is 0.48 µs.
 
+The field changes in `vector-arithmetic.md` and the first change below reduce the time at a batch of 64 by a further 12 to 18%.
+
+| Change | Time after divided by time before |
+|---|---|
+| Blinding additions on eight lanes instead of three k256 additions per scalar | 0.96 at a batch of 64, 0.98 at 8 |
+| All vectors through one window before the next, to keep it in the L1 cache (not kept) | 1.02 |
+
 The first version assumed that blinding makes exceptional additions negligible for every scalar. That is wrong for the last addition, whose
 operands are `k*G - T` and `T` whatever the blinding, and the top window has only 16 reachable entries `T`. The 16 scalars with `k*G = 2T` could
 return infinity. Such items are now recomputed by libsecp256k1, and a test covers them.
@@ -59,8 +66,8 @@ inputs that it runs, so it is evidence and not a proof.
 
 | Subject, 8 scalars, rustc 1.95 | Largest absolute t, 200,000 samples | Traces |
 |---|---|---|
-| Vector nonce generation | 1.7 | equal for all 162,188 instructions |
-| Planted branch: one scalar multiplication per even secret | 94.6 | differ after 37 |
-| Planted table lookup | not timed | differ after 28 |
+| Vector nonce generation | 1.3 | equal for all 155,235 instructions |
+| Planted branch: one scalar multiplication per even secret | 31.9 | differ after 136 |
+| Planted table lookup | not timed | differ after 53 |
 
 Both checks need a release build, and the first is sensitive to noise. The test suite therefore checks only the statistic, on synthetic samples.
