@@ -1,6 +1,6 @@
 //! A participant's enrolled position in a tree, and the check of a nonce path against it.
 
-use nestsig_curve::Scalar;
+use nestsig_curve::{Point, PointError, Scalar};
 
 use crate::key_aggregation::sort_distinct_keys;
 use crate::nonce_aggregation::{LEVEL_NONCE_SIZE, NonceLevel};
@@ -112,12 +112,27 @@ impl KeyPath {
         }
     }
 
+    /// Iterates over the encoded points of `nonce_path`, two per level. A path of the wrong size
+    /// yields as many, of which some may be zeros.
+    pub(crate) fn iter_path_points<'a>(
+        &self,
+        mut nonce_path: &'a [u8],
+    ) -> impl Iterator<Item = &'a [u8; 64]> {
+        self.levels.iter().flat_map(move |level| {
+            let sum = nonce_path.first_chunk().unwrap_or(&[0; LEVEL_NONCE_SIZE]);
+            nonce_path = nonce_path.get(get_level_size(level.child_count)..).unwrap_or_default();
+            sum.as_chunks().0
+        })
+    }
+
     /// Parses `nonce_path`, checks that its last level lists `own_digest`, and returns its top level.
     /// Appends the other levels to `groups`, lowest first. The path commits to `own_digest` only if
-    /// each of them also passes [`PathGroup::check_digest`].
+    /// each of them also passes [`PathGroup::check_digest`]. `points` are the parsed results of
+    /// [`iter_path_points`](Self::iter_path_points).
     pub(crate) fn parse_nonce_path<'a>(
         &'a self,
         nonce_path: &'a [u8],
+        points: &[Result<Point, PointError>],
         own_digest: &[u8; 32],
         groups: &mut Vec<PathGroup<'a>>,
     ) -> Result<PathLevel<'a>> {
@@ -132,14 +147,14 @@ impl KeyPath {
             let bytes;
             (upper_path, bytes) =
                 upper_path.split_at(upper_path.len() - get_level_size(*child_count));
-            let Some(level) =
-                PathLevel::parse_bytes(bytes).filter(|level| level.sum.check_finite().is_ok())
+            let Some(level) = PathLevel::new(bytes, &points[2 * level_index..])
+                .filter(|level| level.sum.check_finite().is_ok())
             else {
                 return Err(Error::InvalidPathNonce { level: level_index });
             };
             groups.push(PathGroup { level, level_index, key_path: self, upper_path });
         }
-        PathLevel::parse_bytes(upper_path).ok_or(Error::InvalidPathNonce { level: 0 })
+        PathLevel::new(upper_path, points).ok_or(Error::InvalidPathNonce { level: 0 })
     }
 
     /// Checks that `nonce_path`, which ends with `level`, lists `digest` for the child on the path.
@@ -167,11 +182,10 @@ pub(crate) struct PathLevel<'a> {
 
 impl<'a> PathLevel<'a> {
     #[inline]
-    fn parse_bytes(bytes: &'a [u8]) -> Option<Self> {
-        let (sum, digests) = bytes.split_first_chunk::<LEVEL_NONCE_SIZE>()?;
+    fn new(bytes: &'a [u8], points: &[Result<Point, PointError>]) -> Option<Self> {
         Some(Self {
-            sum: InternalNonce::from_uncompressed(sum).ok()?,
-            child_digests: digests.as_chunks().0,
+            sum: InternalNonce([points[0].ok()?, points[1].ok()?]),
+            child_digests: bytes[LEVEL_NONCE_SIZE..].as_chunks().0,
         })
     }
 }

@@ -42,7 +42,9 @@ pub use keys::{PublicKey, SecretKey};
 pub use nonce::{Contribution, InternalNonce, PublicNonce};
 pub use nonce_aggregation::{GroupNonce, aggregate_contributions, get_level_size};
 pub use selector::{Counterparty, KeySelector, MAX_CHANNEL, Taproot};
-pub use session::{SessionInput, SessionValues, check_nonce_path, derive_sessions};
+pub use session::{
+    SessionInput, SessionValues, check_nonce_path, check_nonce_paths, derive_sessions,
+};
 pub use signer::{NonceInput, SecretNonce, generate_nonces, sign};
 pub use top::{
     TopInput, TopSession, begin_top_sessions, combine_signatures, complete_partial_signatures,

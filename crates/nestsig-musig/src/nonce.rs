@@ -53,10 +53,6 @@ impl InternalNonce {
         serialize_points(&self.0, Point::to_raw)
     }
 
-    pub(crate) fn from_uncompressed(bytes: &[u8; 128]) -> Result<Self> {
-        parse_points(bytes, Point::from_raw).map(Self)
-    }
-
     pub(crate) fn check_finite(&self) -> Result<()> {
         if self.0.iter().any(Point::is_infinity) { Err(Error::InfiniteNonce) } else { Ok(()) }
     }

@@ -3,7 +3,7 @@
 use std::iter::zip;
 use std::ops::{Mul, Range};
 
-use nestsig_curve::{Scalar, serialize_scalar};
+use nestsig_curve::{Scalar, parse_raw_points, serialize_scalar};
 
 use crate::key_path::{PathGroup, PathLevel};
 use crate::nonce::compute_group_bindings;
@@ -91,7 +91,12 @@ impl SessionValues {
 /// It does no curve multiplication. [`derive_sessions`] accepts the same inputs, except with
 /// negligible probability, so honest children accept what a group forwards after this check.
 pub fn check_nonce_path(input: &SessionInput<'_>) -> Result<()> {
-    admit_inputs(&[*input]).0.remove(0).map(drop)
+    check_nonce_paths(&[*input]).remove(0)
+}
+
+/// Runs [`check_nonce_path`] on each input, hashing several at once.
+pub fn check_nonce_paths(inputs: &[SessionInput<'_>]) -> Vec<Result<()>> {
+    admit_inputs(inputs).0.into_iter().map(|path| path.map(drop)).collect()
 }
 
 struct AdmittedPath<'a> {
@@ -104,15 +109,27 @@ struct AdmittedPath<'a> {
 fn admit_inputs<'a>(
     inputs: &[SessionInput<'a>],
 ) -> (Vec<Result<AdmittedPath<'a>>>, Vec<PathGroup<'a>>) {
-    let mut groups =
-        Vec::with_capacity(inputs.iter().map(|input| input.key_path.depth() - 1).sum());
+    let level_count: usize = inputs.iter().map(|input| input.key_path.depth()).sum();
+    let mut encodings = Vec::with_capacity(2 * level_count);
+    for input in inputs {
+        input.key_path.iter_path_points(input.nonce_path).for_each(|point| encodings.push(point));
+    }
+    let all_points = parse_raw_points(&encodings);
+    let mut remaining_points = all_points.as_slice();
+    let mut groups = Vec::with_capacity(level_count - inputs.len());
     let mut paths: Vec<_> = inputs
         .iter()
         .map(|input| {
+            let points;
+            (points, remaining_points) = remaining_points.split_at(2 * input.key_path.depth());
             input.selector.validate()?;
             let start = groups.len();
-            let top =
-                input.key_path.parse_nonce_path(input.nonce_path, input.digest, &mut groups)?;
+            let top = input.key_path.parse_nonce_path(
+                input.nonce_path,
+                points,
+                input.digest,
+                &mut groups,
+            )?;
             // With a counterparty the top node is not the root, so its nonce must be finite.
             // `sum.R1` may be infinity, because the path commitment is added to it.
             if input.selector.counterparty.is_some() && top.sum.0[1].is_infinity() {

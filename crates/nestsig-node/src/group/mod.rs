@@ -9,7 +9,7 @@ use std::time::Instant;
 use nestsig_musig::{GroupKey, PublicKey};
 
 use self::aggregation::{Aggregate, PendingAggregate};
-use self::signing::{PendingSignature, SigningRound};
+use self::signing::{PendingSignature, ReceivedRequest, Session, SigningRound};
 use crate::ConfigError;
 use crate::enrollment::Enrollments;
 use crate::fanout::{
@@ -35,7 +35,7 @@ pub struct GroupConfig {
 /// The request that a round answers.
 enum Round {
     Commit(Request),
-    Sign(Box<SigningRound>),
+    Sign(SigningRound),
     Query(Query),
 }
 
@@ -47,6 +47,8 @@ pub struct Group {
     parents: Parents<Box<Aggregate>>,
     fanout: Fanout<Round>,
     pending_aggregates: Vec<PendingAggregate>,
+    received_requests: Vec<ReceivedRequest>,
+    pending_derivations: Vec<Arc<Session>>,
     pending_signatures: Vec<PendingSignature>,
     advanced_at: Option<Instant>,
 }
@@ -68,6 +70,8 @@ impl Group {
             key,
             fanout,
             pending_aggregates: Vec::new(),
+            received_requests: Vec::new(),
+            pending_derivations: Vec::new(),
             pending_signatures: Vec::new(),
             advanced_at: None,
         })
@@ -91,13 +95,14 @@ impl Group {
         while let Some(item) = self.parents.pop_item() {
             self.handle_parent_item(now, item);
         }
+        self.start_signing(now);
     }
 
     fn handle_parent_item(&mut self, now: Instant, item: ParentItem<Box<Aggregate>>) {
         match item {
             ParentItem::Commit(request) => self.start_commit(now, request),
             ParentItem::Sign { request, context, nonce } => {
-                self.start_signing(now, request, context, nonce)
+                self.queue_signing(request, context, nonce)
             }
             ParentItem::Query(query) => match self.parents.get_queried_nonce(&query) {
                 Some(aggregate) => self.fanout.start_query(
@@ -176,6 +181,7 @@ impl StateMachine for Group {
         self.fanout.flush_links(now, actions);
         self.parents.advance(now, actions, |group| &mut group.parents);
         self.start_verification_jobs(actions);
+        self.start_derivation_jobs(actions);
         self.start_aggregation_jobs(actions);
     }
 
