@@ -48,6 +48,8 @@ pub enum Action<M: StateMachine> {
     SendOutbound { peer: PeerId, frame: Bytes },
     /// Run the job on any thread, then apply its result. Jobs may finish in any order.
     RunJob(Job<M>),
+    /// Like [`RunJob`](Self::RunJob), for work that no request waits for. It may take much longer.
+    RunBackgroundJob(Job<M>),
     /// Perform I/O that is specific to the role.
     Effect(M::Effect),
 }
@@ -127,7 +129,7 @@ pub trait StateMachine: Sized + Send + 'static {
 
 /// The most items in one job. Vector arithmetic gains little beyond it, and smaller jobs spread
 /// over more threads.
-const MAX_JOB_ITEMS: usize = 128;
+const MAX_JOB_ITEMS: usize = 256;
 
 /// Moves `items` into jobs of bounded size. `compute` returns one result per item, and `apply`
 /// receives each item with its result.

@@ -125,6 +125,7 @@ impl<M: StateMachine> Driver<M> {
         }
         let deadlines = [
             self.machine.get_next_timeout(),
+            self.jobs.get_next_timeout(),
             self.get_stop_time(),
             #[cfg(feature = "fault-injection")]
             self.injector.get_next_timeout(),
@@ -134,6 +135,9 @@ impl<M: StateMachine> Driver<M> {
     }
 
     fn deliver_inputs(&mut self, now: Instant, commands: &mut Vec<Command<M>>) {
+        for update in self.jobs.collect_updates(now) {
+            update(&mut self.machine, now);
+        }
         for command in commands.drain(..) {
             match command {
                 Command::Update(update) => update(&mut self.machine, now),
@@ -156,6 +160,7 @@ impl<M: StateMachine> Driver<M> {
             Action::SendInbound { link, frame } => self.network.send_frame(link.into(), frame),
             Action::SendOutbound { peer, frame } => self.network.send_frame(peer.into(), frame),
             Action::RunJob(job) => self.jobs.push(now, job),
+            Action::RunBackgroundJob(job) => self.jobs.push_background(now, job),
             Action::Effect(effect) => (self.perform_effect)(effect, &self.handle),
         }
     }

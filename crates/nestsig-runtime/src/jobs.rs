@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use nestsig_node::machine::{Job, Metric, StateMachine, Update};
 use nix::time::ClockId;
 
+use crate::background::BackgroundJobs;
 use crate::{Handle, WorkerPool};
 
 /// The interval over which the load is measured.
@@ -34,6 +35,7 @@ struct WorkerQueue<M> {
 
 pub(crate) struct JobScheduler<M: StateMachine> {
     workers: WorkerPool,
+    background: BackgroundJobs<M>,
     handle: Handle<M>,
     queue: VecDeque<(Instant, Job<M>)>,
     is_offloading: bool,
@@ -49,6 +51,7 @@ pub(crate) struct JobScheduler<M: StateMachine> {
 impl<M: StateMachine> JobScheduler<M> {
     pub(crate) fn new(workers: WorkerPool, handle: Handle<M>) -> Self {
         Self {
+            background: BackgroundJobs::new(workers.clone()),
             workers,
             handle,
             queue: VecDeque::new(),
@@ -72,8 +75,25 @@ impl<M: StateMachine> JobScheduler<M> {
         self.queue.push_back((now, job));
     }
 
+    pub(crate) fn push_background(&mut self, now: Instant, job: Job<M>) {
+        self.queue.extend(self.background.push(now, job).map(|job| (now, job)));
+    }
+
+    /// Returns when [`collect_updates`](Self::collect_updates) must be called next.
+    pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
+        self.background.get_next_timeout()
+    }
+
+    /// Returns the updates of finished background jobs.
+    pub(crate) fn collect_updates(&mut self, now: Instant) -> Vec<Update<M>> {
+        self.background.collect_updates(now)
+    }
+
     /// Runs the oldest job inline and returns its update, or passes all queued jobs to workers.
     pub(crate) fn run_next(&mut self, now: Instant) -> Option<Update<M>> {
+        if self.queue.is_empty() {
+            self.queue.extend(self.background.pop_overdue_job(now).map(|job| (now, job)));
+        }
         let queue_delay = now - self.queue.front()?.0;
         self.measure_load(now);
         if let Some(runtime) = self.workers.get_runtime()
@@ -114,7 +134,11 @@ impl<M: StateMachine> JobScheduler<M> {
     }
 
     pub(crate) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        for (thread, count) in [("io", self.inline_count), ("worker", self.offloaded_count)] {
+        for (thread, count) in [
+            ("io", self.inline_count),
+            ("worker", self.offloaded_count),
+            ("background", self.background.finished_count),
+        ] {
             let metric = Metric::new("jobs_total", "Batches of arithmetic started.", count as f64);
             metrics.push(metric.with_label("thread", thread));
         }

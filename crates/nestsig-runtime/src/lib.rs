@@ -4,6 +4,7 @@
 //! that advances it, so a frame passes through no queue or thread switch between the socket and
 //! the machine. Everything else reaches the machine through its [`Handle`].
 
+mod background;
 mod driver;
 mod error;
 #[cfg(feature = "fault-injection")]

@@ -121,7 +121,7 @@ impl<M: RoleAdapter> MachineDriver<M> {
             Action::CloseInbound { link, reason } => Output::Close(Socket::Inbound(link), reason),
             Action::SendInbound { link, frame } => Output::Send(Socket::Inbound(link), frame),
             Action::SendOutbound { peer, frame } => Output::Send(Socket::Outbound(peer), frame),
-            Action::RunJob(job) => {
+            Action::RunJob(job) | Action::RunBackgroundJob(job) => {
                 self.jobs.insert(self.last_serial_number, job);
                 Output::StartJob(self.last_serial_number)
             }

@@ -9,43 +9,52 @@ use super::Signer;
 use super::locked_memory::run_and_zeroize_stack;
 use super::nonce::{GeneratedNonce, NonceSource, compute_public_nonces};
 use super::witnesses::IncarnationId;
-use crate::machine::{Action, create_job};
+use crate::machine::{Action, Job, create_job};
 use crate::parents::{NonceTicket, Request};
 use crate::report::Reason;
+use crate::wire::KeyBytes;
 
 /// About 0.6 ms on libsecp256k1, which is how long a job can delay a signing request.
 const NONCES_PER_JOB: usize = 16;
 /// Vector nonce generation takes less time than that for this many, and shares one inversion.
-const MAX_VECTOR_NONCES_PER_JOB: usize = 128;
-/// Non-urgent refills that do not fill a job are served at most this often, because a job and a
-/// batch of the vector back end each have a fixed cost.
-const PARTIAL_JOB_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_GENERATION_JOBS: usize = 8;
-/// Refills that nobody waits for get one job at a time, and one more per this many due nonces.
-const DUE_NONCES_PER_EXTRA_JOB: usize = 64;
+const VECTOR_NONCES_PER_JOB: usize = 128;
+/// Signing jobs queue behind urgent ones, so more than this many start only for a long backlog.
+const MIN_URGENT_JOBS: usize = 2;
+const WAITING_JOBS_PER_EXTRA_JOB: usize = 8;
+const MAX_URGENT_JOBS: usize = 8;
+const MAX_BACKGROUND_JOBS: usize = 64;
+/// Refills that nobody waits for are served once per interval of 1 to 2 times this. The interval
+/// differs between signers, so that those on one machine do not all generate at the same moment.
+const MIN_REFILL_INTERVAL: Duration = Duration::from_millis(12);
+
+#[derive(Clone, Copy)]
+enum Priority {
+    Urgent,
+    Background,
+}
 
 pub(super) struct Generation {
     source: NonceSource,
     /// Commit requests that wait for an incarnation or a job, earliest deadline first.
     commits: VecDeque<Request>,
-    /// How many non-urgent nonces may be generated before the next partial signatures are sent.
-    refill_budget: usize,
-    /// From when the budget may be renewed for less than a full job.
-    partial_job_allowed_at: Option<Instant>,
+    refill_interval: Duration,
+    /// From when background jobs may start.
+    refill_at: Option<Instant>,
     is_refill_postponed: bool,
-    job_count: usize,
+    /// Indexed by [`Priority`].
+    job_counts: [usize; 2],
     pub nonce_count: u64,
 }
 
 impl Generation {
-    pub(super) fn new(source: NonceSource) -> Self {
+    pub(super) fn new(source: NonceSource, key: &KeyBytes) -> Self {
         Self {
             source,
             commits: VecDeque::new(),
-            refill_budget: 0,
-            partial_job_allowed_at: None,
+            refill_interval: MIN_REFILL_INTERVAL.mul_f64(1.0 + f64::from(key[1]) / 256.0),
+            refill_at: None,
             is_refill_postponed: false,
-            job_count: 0,
+            job_counts: [0; 2],
             nonce_count: 0,
         }
     }
@@ -55,20 +64,12 @@ impl Generation {
         self.commits.insert(index, request);
     }
 
+    /// A postponed refill gets a timer only after another interval, since a request usually wakes
+    /// the signer before that.
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        let refill_time = self.partial_job_allowed_at.filter(|_| self.is_refill_postponed);
-        self.commits.front().map(|request| request.deadline).into_iter().chain(refill_time).min()
-    }
-
-    fn renew_refill_budget(&mut self, now: Instant, due_count: usize) {
-        let is_allowed = due_count >= NONCES_PER_JOB
-            || self.partial_job_allowed_at.is_none_or(|time| time <= now);
-        self.is_refill_postponed = due_count > 0 && !is_allowed;
-        if due_count > 0 && is_allowed {
-            let remainder = if due_count > NONCES_PER_JOB { due_count % NONCES_PER_JOB } else { 0 };
-            self.refill_budget = due_count - remainder;
-            self.partial_job_allowed_at = Some(now + PARTIAL_JOB_INTERVAL);
-        }
+        let refill_at = self.refill_at.filter(|_| self.is_refill_postponed);
+        let deadline = self.commits.front().map(|request| request.deadline);
+        deadline.into_iter().chain(refill_at.map(|at| at + self.refill_interval)).min()
     }
 }
 
@@ -80,8 +81,7 @@ impl Signer {
         }
     }
 
-    /// Starts generation jobs. Non-urgent refills are served only if they were due at a call with
-    /// `may_refill`.
+    /// Starts generation jobs. Background jobs start only with `may_refill`.
     pub(super) fn start_generation(
         &mut self,
         now: Instant,
@@ -90,52 +90,75 @@ impl Signer {
     ) {
         self.generation.is_refill_postponed = false;
         let Some(incarnation) = self.witnesses.get_incarnation() else { return };
-        if may_refill {
-            self.generation.renew_refill_budget(now, self.parents.get_refill_demand().count);
+        while let Some(job) = self.create_generation_job(incarnation, Priority::Urgent) {
+            actions.push(Action::RunJob(job));
         }
-        loop {
-            let tickets = self.take_job_tickets();
-            if tickets.is_empty() {
-                return;
-            }
-            let source = &mut self.generation.source;
-            let nonces = run_and_zeroize_stack(|| {
-                tickets.iter().map_while(|_| source.draw_nonce()).collect()
-            });
-            let secret_key = self.secret_key.clone();
-            let compute = move || compute_public_nonces(&secret_key, &incarnation.token, nonces);
-            self.generation.job_count += 1;
-            actions.push(Action::RunJob(create_job(
-                || run_and_zeroize_stack(compute),
-                move |signer: &mut Self, now, nonces| {
-                    signer.finish_generation(now, incarnation, tickets, nonces);
-                },
-            )));
+        if !may_refill || self.parents.get_refill_demand().count == 0 {
+            return;
+        }
+        if self.generation.refill_at > Some(now) {
+            self.generation.is_refill_postponed = true;
+            return;
+        }
+        // Urgent tickets are taken first, and must not wait for an idle core.
+        while self.parents.get_refill_demand().urgent_count == 0
+            && let Some(job) = self.create_generation_job(incarnation, Priority::Background)
+        {
+            self.generation.refill_at = Some(now + self.generation.refill_interval);
+            actions.push(Action::RunBackgroundJob(job));
         }
     }
 
-    fn take_job_tickets(&mut self) -> Vec<NonceTicket> {
-        let Generation { commits, refill_budget, job_count, .. } = &mut self.generation;
-        if *job_count >= MAX_GENERATION_JOBS {
-            return Vec::new();
-        }
-        let mut refill_count = self.parents.get_refill_demand().urgent_count;
-        if *job_count <= *refill_budget / DUE_NONCES_PER_EXTRA_JOB {
-            refill_count = refill_count.max(*refill_budget);
-        }
+    fn create_generation_job(
+        &mut self,
+        incarnation: IncarnationId,
+        priority: Priority,
+    ) -> Option<Job<Self>> {
+        let tickets =
+            Some(self.take_job_tickets(priority)).filter(|tickets| !tickets.is_empty())?;
+        let source = &mut self.generation.source;
+        let nonces =
+            run_and_zeroize_stack(|| tickets.iter().map_while(|_| source.draw_nonce()).collect());
+        let secret_key = self.secret_key.clone();
+        let compute = move || compute_public_nonces(&secret_key, &incarnation.token, nonces);
+        self.generation.job_counts[priority as usize] += 1;
+        Some(create_job(
+            || run_and_zeroize_stack(compute),
+            move |signer: &mut Self, now, nonces| {
+                signer.generation.job_counts[priority as usize] -= 1;
+                signer.finish_generation(now, incarnation, tickets, nonces);
+            },
+        ))
+    }
+
+    fn take_job_tickets(&mut self, priority: Priority) -> Vec<NonceTicket> {
+        let Generation { commits, job_counts, .. } = &mut self.generation;
         let job_size = if is_vector_nonce_generation_active() {
-            MAX_VECTOR_NONCES_PER_JOB
+            VECTOR_NONCES_PER_JOB
         } else {
             NONCES_PER_JOB
         };
-        // Each kind gets half of a job, so a batch of reservations cannot empty the pools.
-        let commit_count = commits.len().min(job_size / 2);
-        let mut tickets =
-            self.parents.take_refill_tickets(refill_count.min(job_size - commit_count));
-        *refill_budget = refill_budget.saturating_sub(tickets.len());
-        let commit_count = commits.len().min(job_size - tickets.len());
-        tickets.extend(commits.drain(..commit_count).map(NonceTicket::Commit));
-        tickets
+        let refill_count = self.parents.get_refill_demand().urgent_count;
+        let extra_job_count =
+            (refill_count + commits.len()) / (WAITING_JOBS_PER_EXTRA_JOB * job_size);
+        match (priority, job_counts[priority as usize]) {
+            // A background thread yields only between jobs, so these are shorter.
+            (Priority::Background, ..MAX_BACKGROUND_JOBS) => {
+                self.parents.take_refill_tickets(job_size / 2)
+            }
+            (Priority::Urgent, count @ ..MAX_URGENT_JOBS)
+                if count < MIN_URGENT_JOBS + extra_job_count =>
+            {
+                // Each kind gets half of a job, so a batch of reservations cannot empty the pools.
+                let max_refill_count = job_size - commits.len().min(job_size / 2);
+                let mut tickets =
+                    self.parents.take_refill_tickets(refill_count.min(max_refill_count));
+                let commit_count = commits.len().min(job_size - tickets.len());
+                tickets.extend(commits.drain(..commit_count).map(NonceTicket::Commit));
+                tickets
+            }
+            _ => Vec::new(),
+        }
     }
 
     fn finish_generation(
@@ -145,7 +168,6 @@ impl Signer {
         tickets: Vec<NonceTicket>,
         mut nonces: Vec<GeneratedNonce>,
     ) {
-        self.generation.job_count -= 1;
         self.generation.nonce_count += nonces.len() as u64;
         if self.witnesses.get_incarnation() != Some(incarnation) {
             nonces.clear();

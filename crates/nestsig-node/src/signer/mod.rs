@@ -90,7 +90,7 @@ impl Signer {
             let key = secret_key.public_key().to_bytes();
             Ok(Self {
                 secret_key: Arc::new(Locked::new(secret_key)?),
-                generation: Generation::new(NonceSource::new(capacity, seed)?),
+                generation: Generation::new(NonceSource::new(capacity, seed)?, &key),
                 policy: PolicyEngine::new(policy, &enrollments),
                 parents: Parents::new(name.clone(), key, enrollments, limits, *seed),
                 witnesses: Witnesses::new(witnesses),

@@ -17,8 +17,8 @@ use crate::parents::Request;
 use crate::report::Reason;
 use crate::wire::SigningContext;
 
-/// About 1 ms. Each job costs a round trip to the witness and a frame to the parent.
-const MAX_SIGNATURES_PER_JOB: usize = 128;
+/// About 2 ms. Each job costs a round trip to the witness and a frame to the parent.
+const MAX_SIGNATURES_PER_JOB: usize = 256;
 /// A job of a multiple of this size leaves no lane of the vector back end idle.
 const JOB_SIZE_STEP: usize = 16;
 

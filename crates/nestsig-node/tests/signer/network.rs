@@ -206,8 +206,12 @@ impl Network {
             Action::SendOutbound { peer, frame } => {
                 self.witnesses[peer.0 as usize].inbox.push_back(frame)
             }
-            Action::RunJob(job) if self.holds_jobs => self.held_jobs.push(job),
-            Action::RunJob(job) => job()(&mut self.signer, self.now),
+            Action::RunJob(job) | Action::RunBackgroundJob(job) if self.holds_jobs => {
+                self.held_jobs.push(job)
+            }
+            Action::RunJob(job) | Action::RunBackgroundJob(job) => {
+                job()(&mut self.signer, self.now)
+            }
             Action::Effect(request) => self.approval_requests.push(request),
             Action::CloseInbound { link, reason } => {
                 self.close_reasons.insert(link, reason);

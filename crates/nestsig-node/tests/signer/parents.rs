@@ -126,7 +126,7 @@ fn small_refills_in_quick_succession_share_one_job() {
     }
     network.run_held_jobs();
     assert!(network.held_jobs.is_empty());
-    network.advance_clock(MAX_DEFERRAL);
+    network.advance_clock(MAX_DEFERRAL * 5);
     assert_eq!(network.held_jobs.len(), 1);
     network.run_held_jobs();
     network.advance_clock(MAX_DEFERRAL);

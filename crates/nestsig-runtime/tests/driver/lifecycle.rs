@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use nestsig_node::machine::{Action, Event, create_job};
 use nestsig_runtime::{MAX_DRAIN_DURATION, Monitor};
 use nestsig_tls::testing::TestAuthority;
+use thread_priority::{NormalThreadSchedulePolicy, ThreadSchedulePolicy};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -103,4 +104,43 @@ async fn monitor_reports_health_readiness_and_metrics() {
     ] {
         assert!(response.contains(expected), "{response}");
     }
+}
+
+#[tokio::test]
+async fn background_job_has_the_idle_policy_and_its_result_needs_no_other_input() {
+    let node = TestNode::start(&TestAuthority::generate(), "node");
+    // On a saturated machine a job may be overdue before the background thread gets a core.
+    for _ in 0..600 {
+        let (sender, receiver) = oneshot::channel();
+        let compute = || {
+            let is_background = std::thread::current().name() == Some("background");
+            is_background.then(|| thread_priority::thread_schedule_policy().unwrap())
+        };
+        let job = create_job(compute, |_, _, policy| sender.send(policy).unwrap());
+        node.execute_actions([Action::RunBackgroundJob(job)]);
+        if let Some(policy) = receiver.await.unwrap() {
+            return assert_eq!(
+                policy,
+                ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle)
+            );
+        }
+    }
+    panic!("none of 600 jobs ran on a background thread");
+}
+
+#[tokio::test]
+async fn background_job_runs_although_the_background_thread_is_stalled() {
+    let node = TestNode::start(&TestAuthority::generate(), "node");
+    let (resume_sender, resume_receiver) = std::sync::mpsc::channel();
+    let (sender, receiver) = oneshot::channel();
+    let stall = move || {
+        if std::thread::current().name() == Some("background") {
+            resume_receiver.recv().unwrap()
+        }
+    };
+    let jobs =
+        [create_job(stall, |_, _, ()| {}), create_job(|| {}, |_, _, ()| sender.send(()).unwrap())];
+    node.execute_actions(jobs.map(Action::RunBackgroundJob));
+    tokio::time::timeout(Duration::from_secs(60), receiver).await.unwrap().unwrap();
+    let _ = resume_sender.send(());
 }
