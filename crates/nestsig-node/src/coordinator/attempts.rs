@@ -31,12 +31,16 @@ const MAX_VERIFICATIONS_PER_JOB: usize = 32;
 /// An attempt whose session values are yet to be computed.
 struct NewAttempt {
     request: Arc<SessionRequest>,
+    number: usize,
     nonces: Vec<ChildNonce>,
 }
 
 pub(super) struct Attempt {
     pub(super) request: Arc<SessionRequest>,
     pub(super) header: RoundHeader,
+    /// 1 for the first attempt of its session.
+    pub(super) number: usize,
+    pub(super) is_overtaken: bool,
     top: TopSession,
     started_at: Instant,
 }
@@ -116,7 +120,11 @@ impl Coordinator {
         self.attempts.hedge_count += u64::from(session.active_attempt_count > 0);
         session.started_attempt_count += 1;
         session.active_attempt_count += 1;
-        self.attempts.new_attempts.push(NewAttempt { request: session.request.clone(), nonces });
+        self.attempts.new_attempts.push(NewAttempt {
+            request: session.request.clone(),
+            number: session.started_attempt_count,
+            nonces,
+        });
     }
 
     pub(super) fn send_attempt(
@@ -137,7 +145,12 @@ impl Coordinator {
 
     /// Queues replies for verification. Those of a decided session are never combined.
     pub(super) fn queue_completion(&mut self, attempt: Box<Attempt>, signed: Signed) {
-        if self.sessions.get_undecided(attempt.request.index).is_some() {
+        if let Some(session) = self.sessions.get_undecided(attempt.request.index) {
+            self.hedging.record_completion(
+                session,
+                &attempt,
+                self.intake.attempt_latency.get_median(),
+            );
             self.attempts.completions.push(Completion { attempt, signed });
         }
     }
@@ -185,7 +198,7 @@ impl Coordinator {
     }
 
     fn begin_round(&mut self, now: Instant, new: NewAttempt, top: Result<TopSession, CallError>) {
-        let NewAttempt { request, nonces } = new;
+        let NewAttempt { request, number, nonces } = new;
         if self.sessions.get_undecided(request.index).is_none() {
             return self.fanout.return_nonces(now, nonces);
         }
@@ -194,7 +207,14 @@ impl Coordinator {
             Err(error) => return self.abandon_session(now, request.index, error),
         };
         let header = self.create_round_header(&request.tree, request.context.round_deadline);
-        let attempt = Box::new(Attempt { request, header, top, started_at: now });
+        let attempt = Box::new(Attempt {
+            request,
+            header,
+            number,
+            is_overtaken: false,
+            top,
+            started_at: now,
+        });
         match attempt.request.call.nonce_id.clone() {
             Some(nonce_id) => self.consume_reservation(nonce_id, attempt, nonces),
             None => self.send_attempt(now, attempt, nonces),

@@ -91,6 +91,7 @@ impl Coordinator {
     /// Creates a coordinator. `seed` must be fresh.
     pub fn new(config: CoordinatorConfig, seed: [u8; 32]) -> Result<Self, ConfigError> {
         let mut fanout = Fanout::new();
+        fanout.detects_overtaking = true;
         Ok(Self {
             trees: trees::Trees::default().rebuild(&config, &mut fanout)?,
             audit_key: config.audit_key,
@@ -208,13 +209,14 @@ impl StateMachine for Coordinator {
         self.expire_sessions(now);
         self.calls.expire_calls(now);
 
+        self.hedge_overtaken_attempts(now);
         self.release_batch(now, actions);
         self.resume_starved_sessions(now);
         self.start_hedges(now);
         self.start_probes(now);
         self.drain_finished_rounds(now);
 
-        self.fanout.flush_links(now, actions);
+        self.fanout.flush_links(now, true, actions);
         self.store.flush_operations(actions);
         self.start_attempt_jobs(actions);
         self.start_reservation_jobs(actions);

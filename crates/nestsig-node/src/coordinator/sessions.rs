@@ -70,6 +70,8 @@ pub(super) struct Session {
     pub(super) started_attempt_count: usize,
     pub(super) active_attempt_count: usize,
     pub(super) hedge_at: Option<Instant>,
+    /// Whether the latest attempt was overtaken.
+    pub(super) is_overtaken: bool,
     pub(super) starved: Option<super::starvation::Starved>,
     pub(super) blame: Blame,
     /// The attempt that created the session's reserved nonce, if it has one.
@@ -168,6 +170,7 @@ impl Coordinator {
             started_attempt_count: 0,
             active_attempt_count: 0,
             hedge_at: None,
+            is_overtaken: false,
             starved: None,
             blame: Blame::default(),
             reservation_attempt_id: None,

@@ -3,6 +3,7 @@
 
 mod health;
 mod links;
+mod overtaking;
 mod pools;
 mod replica;
 mod reserved;
@@ -84,6 +85,11 @@ struct Child {
     demand: RateEstimate,
     /// The number of nonces that the owner is waiting for.
     backlog: usize,
+    /// Whether the last refill was urgent.
+    is_urgent: bool,
+    /// The latest withdrawal, or request at a low rate.
+    ramp_started_at: Option<Instant>,
+    request_order: overtaking::RequestOrder,
     virtual_time: f64,
     /// The replica that was last asked for nonces, and how many it has been asked for in a row.
     turn: Option<(PeerId, usize)>,
@@ -111,6 +117,8 @@ pub(crate) struct Fanout<T> {
     withdrawal: Option<Withdrawal>,
     trim_at: Option<Instant>,
     next_link_timeout: Option<Instant>,
+    /// Whether the owner uses [`Self::visit_overtaken_rounds`].
+    pub(crate) detects_overtaking: bool,
 }
 
 impl<T> Fanout<T> {
@@ -127,6 +135,7 @@ impl<T> Fanout<T> {
             withdrawal: None,
             trim_at: None,
             next_link_timeout: None,
+            detects_overtaking: false,
         }
     }
 
@@ -180,14 +189,16 @@ impl<T> Fanout<T> {
         self.trim_pools(now);
     }
 
-    /// Tops up the pools and emits the frames that are due.
+    /// Tops up the pools and emits the frames that are due. A low pool is refilled urgently only
+    /// with `allows_urgency`: a group's pools can wait while those above it are well filled.
     pub(crate) fn flush_links<M: StateMachine>(
         &mut self,
         now: Instant,
+        allows_urgency: bool,
         actions: &mut Vec<Action<M>>,
     ) {
         for index in 0..self.children.len() {
-            self.refill_pool(now, ChildId(index));
+            self.refill_pool(now, ChildId(index), allows_urgency);
         }
         self.next_link_timeout = None;
         for (index, replica) in self.replicas.iter_mut().enumerate() {
@@ -234,6 +245,9 @@ impl<T> Fanout<T> {
             stale_pool: VecDeque::new(),
             demand: RateEstimate::default(),
             backlog: 0,
+            is_urgent: false,
+            ramp_started_at: None,
+            request_order: overtaking::RequestOrder::default(),
             virtual_time: 0.0,
             turn: None,
         });

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use nestsig_musig::Contribution;
 
 use super::replica::Health;
-use super::{ChildId, ChildNonce, Fanout};
+use super::{Child, ChildId, ChildNonce, Fanout};
 use crate::machine::PeerId;
 use crate::wire::{NonceId, NoticeKind, ParentRecord};
 
@@ -18,7 +18,14 @@ const MAX_POOL_SIZE: usize = 8192;
 const MAX_BACKLOG: usize = 1024;
 /// A pool covers demand for this long, plus two round trips to the child. Queuing is left out of
 /// them: it would enlarge the pools exactly when the signers have no time to fill them.
-const POOL_HORIZON: Duration = Duration::from_millis(50);
+const POOL_HORIZON: Duration = Duration::from_millis(150);
+/// The horizon when a load starts, and right after a withdrawal. Replacing a whole pool at once, at
+/// every level, would delay other replicas enough to be withdrawn too.
+const INITIAL_POOL_HORIZON: Duration = Duration::from_millis(30);
+/// The horizon then grows by the elapsed time divided by this.
+const RAMP_DIVISOR: u32 = 8;
+/// Requests per second below which the horizon stays at its initial value.
+const MIN_SUSTAINED_RATE: f64 = 100.0;
 /// A signer holds the nonces of the pools at every level above it.
 const MAX_POOL_HORIZON: Duration = Duration::from_millis(400);
 /// A batch whose nonces come from two replicas splits in two, and again at each level below. Long
@@ -26,6 +33,24 @@ const MAX_POOL_HORIZON: Duration = Duration::from_millis(400);
 const MIN_TURN_LENGTH: usize = 128;
 /// Unused nonces count against quotas that other parents share, so idle pools shrink.
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The parts of a pool's target size.
+struct PoolSize {
+    /// For an idle node, and for work that is waiting.
+    base: usize,
+    /// For the expected requests.
+    demand: usize,
+}
+
+impl Child {
+    /// Counts a signing request with a pooled nonce.
+    pub(super) fn record_demand(&mut self, now: Instant) {
+        if self.demand.get_rate(now) < MIN_SUSTAINED_RATE {
+            self.ramp_started_at = Some(now);
+        }
+        self.demand.record_events(now, 1);
+    }
+}
 
 impl<T> Fanout<T> {
     /// Returns the number of nonces that [`Self::take_nonces`] could take from `child_id`.
@@ -122,6 +147,8 @@ impl<T> Fanout<T> {
         let replica = &mut self.replicas[peer.0 as usize];
         replica.generation += 1;
         let child = &mut self.children[replica.child.0];
+        child.request_order.expect_replies(now - replica.latency.get_median());
+        child.ramp_started_at = Some(now);
         child.stale_pool.extend(extract_nonces(&mut child.pool, peer));
         if kind != NoticeKind::Stale {
             for nonce in extract_nonces(&mut child.stale_pool, peer) {
@@ -130,21 +157,30 @@ impl<T> Fanout<T> {
         }
     }
 
-    pub(super) fn refill_pool(&mut self, now: Instant, child_id: ChildId) {
-        let child = &self.children[child_id.0];
-        let target_size = self.compute_pool_size(now, child_id);
-        if child.pool.len() >= target_size {
+    pub(super) fn refill_pool(&mut self, now: Instant, child_id: ChildId, allows_urgency: bool) {
+        let PoolSize { base, demand } = self.compute_pool_size(now, child_id);
+        let child = &mut self.children[child_id.0];
+        let is_urgent = allows_urgency && child.pool.len() <= (base + demand) / 4;
+        let became_urgent = !std::mem::replace(&mut child.is_urgent, is_urgent) && is_urgent;
+        // Urgent work competes with signing, so it fills only half of the pool.
+        let target_size = base + if is_urgent { demand / 2 } else { demand };
+        let missing_count = target_size.saturating_sub(child.pool.len());
+        if missing_count == 0 {
             return;
         }
         // Credits at an overdue replica are not counted on while another replica is healthy.
         let best_health = self.get_child_health(now, child_id);
-        let replicas = child.peers.iter().map(|peer| self.get_replica(*peer));
-        let credit_count: usize = replicas
-            .filter(|replica| replica.get_health(now) == best_health)
-            .map(|replica| replica.credit_count)
-            .sum();
-        let count = target_size.saturating_sub(child.pool.len() + credit_count);
-        let is_urgent = child.pool.len() <= target_size / 4;
+        let mut credit_count = 0;
+        for peer in &self.children[child_id.0].peers {
+            let replica = &mut self.replicas[peer.0 as usize];
+            if replica.credit_count > 0 && replica.get_health(now) == best_health {
+                credit_count += replica.credit_count;
+                if became_urgent {
+                    replica.request_nonces(now, 0, true);
+                }
+            }
+        }
+        let count = missing_count.saturating_sub(credit_count);
         if count > 0
             && let Some(peer) = self.select_replica(now, child_id, count)
         {
@@ -192,7 +228,8 @@ impl<T> Fanout<T> {
             return;
         }
         for index in 0..self.children.len() {
-            let max_size = 2 * self.compute_pool_size(now, ChildId(index));
+            let PoolSize { base, demand } = self.compute_pool_size(now, ChildId(index));
+            let max_size = 2 * (base + demand);
             let child = &mut self.children[index];
             let mut excess = Vec::new();
             // No replacement arrives for a stale nonce once the pool is full.
@@ -210,13 +247,18 @@ impl<T> Fanout<T> {
         }
     }
 
-    fn compute_pool_size(&self, now: Instant, child_id: ChildId) -> usize {
+    fn compute_pool_size(&self, now: Instant, child_id: ChildId) -> PoolSize {
         let child = &self.children[child_id.0];
         let latency =
             child.peers.iter().map(|peer| self.get_replica(*peer).latency.get_minimum()).min();
-        let horizon = (POOL_HORIZON + 2 * latency.unwrap_or_default()).min(MAX_POOL_HORIZON);
+        let ramp_time = child.ramp_started_at.map_or(Duration::MAX, |at| now - at);
+        let horizon = POOL_HORIZON.min(INITIAL_POOL_HORIZON + ramp_time / RAMP_DIVISOR);
+        let horizon = (horizon + 2 * latency.unwrap_or_default()).min(MAX_POOL_HORIZON);
         let demand = child.demand.get_rate(now) * horizon.as_secs_f64();
-        (MIN_POOL_SIZE + demand as usize).min(MAX_POOL_SIZE) + child.backlog.min(MAX_BACKLOG)
+        PoolSize {
+            base: MIN_POOL_SIZE + child.backlog.min(MAX_BACKLOG),
+            demand: (demand as usize).min(MAX_POOL_SIZE - MIN_POOL_SIZE),
+        }
     }
 }
 

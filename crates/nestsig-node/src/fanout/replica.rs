@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use super::ChildId;
 use super::reserved::Cancellations;
 use crate::estimators::LatencyEstimate;
-use crate::outbox::{MAX_DEFERRAL, Outbox};
+use crate::outbox::Outbox;
 use crate::report::Reason;
 use crate::wire::{Epoch, ParentRecord};
 
@@ -14,6 +14,8 @@ const MIN_STALL_ALLOWANCE: Duration = Duration::from_millis(4);
 /// Covers scheduling jitter. A withdrawal adds work at every ancestor, so mistaking a
 /// descheduled replica for a stalled one causes more of them. See `journal/hedging.md`.
 const MAX_STALL_ALLOWANCE: Duration = Duration::from_millis(14);
+/// A refill that is not urgent is deferred in each direction, and waits for an idle core.
+const BACKGROUND_REFILL_DELAY: Duration = Duration::from_millis(100);
 const MIN_QUARANTINE: Duration = Duration::from_millis(250);
 const MAX_QUARANTINE: Duration = Duration::from_secs(2);
 /// A replica that behaves for this long after a quarantine starts again at [`MIN_QUARANTINE`].
@@ -214,8 +216,8 @@ impl Replica {
             + (self.latency.get_jitter() * 3).clamp(MIN_STALL_ALLOWANCE, MAX_STALL_ALLOWANCE)
     }
 
-    /// A refill that is not urgent may be deferred once in each direction.
     fn get_nonce_deadline(&self, now: Instant, is_urgent: bool) -> Instant {
-        now + self.get_stall_threshold() + MAX_DEFERRAL * if is_urgent { 0 } else { 3 }
+        now + self.get_stall_threshold()
+            + if is_urgent { Duration::ZERO } else { BACKGROUND_REFILL_DELAY }
     }
 }

@@ -112,7 +112,7 @@ enum RoundKind {
 }
 
 pub(super) struct Round<T> {
-    state: T,
+    pub(super) state: T,
     kind: RoundKind,
     started_at: Instant,
     deadline: Instant,
@@ -120,7 +120,7 @@ pub(super) struct Round<T> {
 }
 
 impl<T> Round<T> {
-    fn list_pending_peers(&self) -> impl Iterator<Item = PeerId> {
+    pub(super) fn list_pending_peers(&self) -> impl Iterator<Item = PeerId> {
         self.replies.iter().filter(|(_, reply)| reply.is_none()).map(|(peer, _)| *peer)
     }
 }
@@ -194,8 +194,15 @@ impl<T> Fanout<T> {
             }
             let replica = &mut self.replicas[nonce.peer.0 as usize];
             replica.send_request(now, &record);
+            if self.detects_overtaking {
+                self.children[replica.child.0].request_order.record_request(
+                    now,
+                    self.last_request_id,
+                    nonce.peer,
+                );
+            }
             if nonce.generation.is_some() {
-                self.children[replica.child.0].demand.record_events(now, 1);
+                self.children[replica.child.0].record_demand(now);
             }
         }
         let replies = nonces.iter().map(|nonce| (nonce.peer, None)).collect();
@@ -277,6 +284,7 @@ impl<T> Fanout<T> {
         };
         match (&mut reply, &round.kind) {
             (Reply::Signature(_), RoundKind::Sign { .. }) => {
+                self.children[replica.child.0].request_order.expect_replies(round.started_at);
                 replica.latency.record_sample(now - round.started_at)
             }
             (Reply::Nonce(nonce), RoundKind::Commit { is_reserved: true }) => {

@@ -178,7 +178,7 @@ impl StateMachine for Group {
             self.handle_finished_round(now, round, outcome);
         }
         self.serve_refills();
-        self.fanout.flush_links(now, actions);
+        self.fanout.flush_links(now, self.parents.has_urgent_refills(), actions);
         self.parents.advance(now, actions, |group| &mut group.parents);
         self.start_verification_jobs(actions);
         self.start_derivation_jobs(actions);

@@ -28,6 +28,11 @@ impl<T> Parents<T> {
         if self.is_draining { RefillDemand::default() } else { demand }
     }
 
+    /// Returns whether a parent is waiting for a refill, whether or not its ticket was taken.
+    pub(crate) fn has_urgent_refills(&self) -> bool {
+        self.links.values().any(|link| link.refills.urgent_count > 0)
+    }
+
     /// Takes up to `max_count` refill tickets: urgent ones first, and starting at another link in
     /// each call. Each must be passed to `issue_nonce` or `cancel_ticket`.
     pub(crate) fn take_refill_tickets(&mut self, max_count: usize) -> Vec<NonceTicket> {

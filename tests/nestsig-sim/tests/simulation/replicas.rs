@@ -46,6 +46,18 @@ fn hedge_avoids_a_paused_replica_below_three_groups() {
     }
 }
 
+#[test]
+fn stall_of_every_attempt_causes_few_hedges() {
+    let simulation = &mut start_simulation(create_spec());
+    let first_index = run_sessions(simulation, "custody", 1000, 300).start;
+    simulation.inject_fault("team-1", 0, Fault::Pause);
+    let calls = first_index..run_sessions(simulation, "custody", 1000, 200).end;
+    simulation.clear_faults("team-1", 0);
+    simulation.check_success(calls);
+    let hedge_count = simulation.read_metric(COORDINATOR, "hedges_total");
+    assert!((1..100).contains(&hedge_count), "{hedge_count} hedges for 200 stalled sessions");
+}
+
 /// A signer that waits for its witness behaves like this.
 #[test]
 fn hedge_avoids_a_replica_that_answers_queries_but_does_not_sign() {
