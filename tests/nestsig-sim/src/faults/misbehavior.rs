@@ -28,6 +28,8 @@ pub enum Misbehavior {
     WithheldRefills,
     /// A child supplies nonces, but never signs.
     WithheldSignatures,
+    /// A child withholds one in 20 partial signatures. Only scenarios use it.
+    SkippedSignatures,
     /// A child answers signing requests with random bytes as a failure report.
     ForgedReports,
     /// A child answers signing requests with another record type.
@@ -168,6 +170,11 @@ impl Simulation {
             (Misbehavior::SubstitutedNonces, Nonce { nonce, .. }) => nonce.rotate_left(64),
             (Misbehavior::WithheldRefills, Nonce { request_id: 0, .. })
             | (Misbehavior::WithheldSignatures, PartialSignature { .. }) => return Vec::new(),
+            (Misbehavior::SkippedSignatures, PartialSignature { .. })
+                if rng.random_ratio(1, 20) =>
+            {
+                return Vec::new();
+            }
             (Misbehavior::ForgedReports, &mut PartialSignature { request_id, .. }) => {
                 let failure =
                     Failure { is_retryable: rng.random(), report: Box::new(rng.random()) };

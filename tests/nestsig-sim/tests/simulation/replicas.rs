@@ -47,6 +47,22 @@ fn hedge_avoids_a_paused_replica_below_three_groups() {
 }
 
 #[test]
+fn skipped_reply_is_hedged_after_one_round_trip() {
+    let round_trip = Duration::from_millis(40);
+    let simulation = &mut start_simulation(create_spec());
+    simulation.inject_fault("desk", 0, Fault::SlowNetwork(round_trip / 2));
+    run_successful_sessions(simulation, "custody", 500, 1000);
+    simulation.inject_fault("team-1", 0, Fault::Dishonest(Misbehavior::SkippedSignatures));
+    let calls = run_sessions(simulation, "custody", 500, 1000);
+    simulation.check_success(calls.clone());
+    let entries = simulation.wait_for_calls(calls);
+    let count_slower = |limit| entries.iter().filter(|entry| entry.latency > limit).count();
+    // A hedge on a timeout of twice the median would end after three round trips.
+    let counts = [2, 3].map(|factor| count_slower(round_trip * factor));
+    assert!(counts[0] >= 15 && counts[1] <= 5, "{counts:?} sessions took over 2 and 3 round trips");
+}
+
+#[test]
 fn stall_of_every_attempt_causes_few_hedges() {
     let simulation = &mut start_simulation(create_spec());
     let first_index = run_sessions(simulation, "custody", 1000, 300).start;
