@@ -12,7 +12,7 @@ use crate::machine::Metric;
 use crate::timers::Timers;
 
 /// The time left for recording is this, after [`scale_margin`], and at most a fifth of the timeout.
-const RECORDING_MARGIN: Duration = Duration::from_millis(150);
+const RECORDING_MARGIN: Duration = Duration::from_millis(200);
 
 /// Identifies a pending call. Answering a call twice has no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

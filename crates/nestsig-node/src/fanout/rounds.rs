@@ -22,7 +22,7 @@ pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
 /// Margins grow in proportion to timeouts above this.
 const MARGIN_BASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Not below any node's margin, so a later failure would miss its parent's or client's deadline.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(150);
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(200);
 
 /// A child that serves no refill for this long is blamed even if it answers probes.
 const MAX_REFILL_DELAY: Duration = Duration::from_millis(500);
