@@ -27,6 +27,10 @@ const BASE_RATE: f64 = 5000.0;
 /// The interval is at least the median attempt latency divided by this. Where nodes queue for the
 /// processor, larger batches save more time than they wait.
 const LATENCY_DIVISOR: u32 = 2;
+/// A longer interval saves about 4% of the CPU time, and adds a third to the latency.
+const USUAL_MAX_INTERVAL: Duration = Duration::from_millis(6);
+/// Near saturation, the interval may instead reach the median attempt latency divided by this.
+const SATURATION_LATENCY_DIVISOR: u32 = 4;
 const MAX_PENDING_CALLS: usize = 131_072;
 const MAX_ID_LENGTH: usize = 128;
 
@@ -62,8 +66,10 @@ impl Intake {
 
     pub(super) fn compute_batch_interval(&self, now: Instant) -> Duration {
         let load = (self.rate.get_rate(now) / BASE_RATE).max(1.0);
-        let latency_share = self.attempt_latency.get_median() / LATENCY_DIVISOR;
-        BASE_INTERVAL.mul_f64(load * load).max(latency_share).min(self.max_batch_delay)
+        let latency = self.attempt_latency.get_median();
+        let interval = BASE_INTERVAL.mul_f64(load * load).max(latency / LATENCY_DIVISOR);
+        let limit = USUAL_MAX_INTERVAL.max(latency / SATURATION_LATENCY_DIVISOR);
+        interval.min(limit).min(self.max_batch_delay)
     }
 }
 

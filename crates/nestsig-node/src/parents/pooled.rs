@@ -34,7 +34,8 @@ impl<V> NonceTable<V> {
     }
 
     pub(super) fn remove(&mut self, id: &NonceId) -> Option<V> {
-        if let Some(value) = self.skipped.remove(id) {
+        let is_oldest = self.queue.front().is_some_and(|(oldest_id, _)| oldest_id == id);
+        if !is_oldest && let Some(value) = self.skipped.remove(id) {
             return Some(value);
         }
         loop {
