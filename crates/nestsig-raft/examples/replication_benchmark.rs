@@ -3,7 +3,7 @@
 //! This process is one member and generates the load. It starts the others as copies of itself.
 
 use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,20 +24,27 @@ use nix::sys::time::TimeValLike;
 use nix::unistd::Pid;
 use tokio::process::{Child, Command};
 
+/// The coordinator's allocator, so that memory figures carry over.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     /// A directory to create for the members. It is deleted after a successful run.
     #[arg(long)]
     directory: PathBuf,
+    /// A closed embedded store on the same file system. Every member starts with its records.
+    #[arg(long)]
+    initial_store: Option<PathBuf>,
     #[command(flatten)]
     load: BenchmarkOptions,
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u64).range(3..=9))]
     member_count: u64,
-    /// The member that this process runs. Member 0 is the first leader.
+    /// The member that this process runs. Without --initial-store, member 0 is the first leader.
     #[arg(long, default_value_t = 1)]
     member_id: MemberId,
     /// What happens to member 0 after half of the duration.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "initial_store")]
     fault: Option<Fault>,
     /// Set in the other members' processes.
     #[arg(long, hide = true)]
@@ -106,9 +113,41 @@ async fn main() -> Result<()> {
     std::fs::copy(issued.ca, files.ca)?;
     std::fs::copy(issued.certificate, files.certificate)?;
     std::fs::copy(issued.key, files.key)?;
-    initialize_store(&arguments.build_config(0))?;
+    create_member_directories(&arguments)?;
     measure_store(&arguments).await?;
     Ok(std::fs::remove_dir_all(&arguments.directory)?)
+}
+
+fn create_member_directories(arguments: &Arguments) -> Result<()> {
+    let config = arguments.build_config(0);
+    let Some(initial_store) = &arguments.initial_store else {
+        return Ok(initialize_store(&config)?);
+    };
+    copy_store(initial_store, &config.database.directory).context("cannot copy --initial-store")?;
+    initialize_store(&config)?;
+    (1..arguments.member_count).try_for_each(|member_id| {
+        copy_store(
+            &config.database.directory,
+            &arguments.build_config(member_id).database.directory,
+        )
+    })
+}
+
+/// Table files are immutable, so they are hard-linked.
+fn copy_store(source: &Path, destination: &Path) -> Result<()> {
+    std::fs::create_dir(destination)?;
+    for entry in std::fs::read_dir(source)? {
+        let entry = entry?;
+        let (source, destination) = (entry.path(), destination.join(entry.file_name()));
+        if source.is_dir() {
+            copy_store(&source, &destination)?;
+        } else if source.extension().is_some_and(|extension| extension == "sst") {
+            std::fs::hard_link(source, destination)?;
+        } else {
+            std::fs::copy(source, destination)?;
+        }
+    }
+    Ok(())
 }
 
 async fn measure_store(arguments: &Arguments) -> Result<()> {

@@ -29,6 +29,9 @@ pub struct BenchmarkOptions {
     /// Duration of the load.
     #[arg(long, default_value_t = 20)]
     pub duration_s: u64,
+    /// Also print the latency and this process's memory at this interval.
+    #[arg(long)]
+    pub report_interval_s: Option<u64>,
 }
 
 /// The result of [`run_benchmark`].
@@ -80,6 +83,29 @@ impl fmt::Display for BenchmarkReport {
     }
 }
 
+/// The successful records since the last progress line.
+struct Interval {
+    start_time: Instant,
+    latencies_us: Histogram<u64>,
+}
+
+impl Interval {
+    fn print_and_reset(&mut self, elapsed: Duration) {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let resident_kib = (status.split_whitespace().skip_while(|word| *word != "VmRSS:").nth(1))
+            .and_then(|word| word.parse::<u64>().ok());
+        println!(
+            "{} s: mean {:.1} ms, p99 {:.1} ms, {} MiB",
+            elapsed.as_secs(),
+            self.latencies_us.mean() / 1000.0,
+            self.latencies_us.value_at_quantile(0.99) as f64 / 1000.0,
+            resident_kib.unwrap_or(0) / 1024,
+        );
+        self.start_time = Instant::now();
+        self.latencies_us.reset();
+    }
+}
+
 struct BatchResult {
     intended_send_time: Instant,
     /// `None` after an error or a timeout.
@@ -106,6 +132,7 @@ pub async fn run_benchmark(
     });
 
     let mut latencies_us = Histogram::new(3).expect("3 significant digits are supported");
+    let mut interval = Interval { start_time, latencies_us: latencies_us.clone() };
     let (mut failed_count, mut longest_gap, mut last_success_time) =
         (0, Duration::ZERO, start_time);
     while let Some(result) = result_receiver.recv().await {
@@ -114,7 +141,14 @@ pub async fn run_benchmark(
             continue;
         };
         let latency_us = (completion_time - result.intended_send_time).as_micros() as u64;
-        latencies_us.record_n(latency_us, batch_size).expect("the histogram resizes itself");
+        for histogram in [&mut latencies_us, &mut interval.latencies_us] {
+            histogram.record_n(latency_us, batch_size).expect("the histogram resizes itself");
+        }
+        if let Some(interval_s) = options.report_interval_s
+            && interval.start_time.elapsed().as_secs() >= interval_s
+        {
+            interval.print_and_reset(start_time.elapsed());
+        }
         longest_gap = longest_gap.max(completion_time - last_success_time);
         last_success_time = last_success_time.max(completion_time);
     }
