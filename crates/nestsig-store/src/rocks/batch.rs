@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
-use rocksdb::{ReadTier, WriteBatch};
+use rocksdb::WriteBatch;
 
 use super::purge::PURGE_REQUEST_KEY;
 use super::{Durability, Engine, RECORDS_COLUMN_FAMILY};
@@ -96,7 +96,7 @@ impl<'engine> RecordBatch<'engine> {
         if entries.is_empty() {
             return Ok(Vec::new());
         }
-        let keys = entries.iter().map(|entry| &entry.key);
-        self.engine.get_records_from_tier(keys, ReadTier::All)?.map(|result| Ok(result?)).collect()
+        let keys: Vec<_> = entries.iter().map(|entry| entry.key.clone()).collect();
+        self.engine.get_records(&keys)
     }
 }

@@ -4,6 +4,8 @@ use std::fs::File;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
 
 use super::directory::{create_directory, lock_directory};
@@ -17,6 +19,9 @@ use crate::StoreError;
 pub const RECORDS_COLUMN_FAMILY: &str = "records";
 /// The column family of this layer's own state.
 const METADATA_COLUMN_FAMILY: &str = rocksdb::DEFAULT_COLUMN_FAMILY_NAME;
+/// The keys of one parallel lookup task.
+const KEYS_PER_TASK: usize = 32;
+const LOOKUP_THREAD_COUNT: usize = 4;
 
 /// The failures that a completed write survives. Every completed write is visible to reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +38,7 @@ pub enum Durability {
 /// The operations of a [`Database`](super::Database). All of them may block on disk I/O.
 pub struct Engine {
     rocksdb: DB,
+    lookup_pool: ThreadPool,
     pub(super) column_family_names: Vec<String>,
     pub(super) watermark: Watermark,
     /// Set before compactions are cancelled.
@@ -79,8 +85,14 @@ impl Engine {
         let rocksdb = DB::open_cf_descriptors(&options, directory, descriptors)
             .map_err(|error| OpenError::from_rocksdb(directory, error))?;
         let watermark = Watermark::open(&rocksdb).map_err(convert_io_error)?;
+        let lookup_pool = ThreadPoolBuilder::new()
+            .num_threads(super::get_experiment_value("THREADS", LOOKUP_THREAD_COUNT))
+            .thread_name(|_| "store-lookup".to_owned())
+            .build()
+            .map_err(|error| convert_io_error(std::io::Error::other(error)))?;
         Ok(Self {
             rocksdb,
+            lookup_pool,
             column_family_names,
             watermark,
             is_closing: AtomicBool::new(false),
@@ -102,7 +114,15 @@ impl Engine {
 
     /// Returns the value of each key.
     pub fn get_records(&self, keys: &[Bytes]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        self.get_records_from_tier(keys, ReadTier::All)?.map(|result| Ok(result?)).collect()
+        let get_values = |keys: &[Bytes]| -> Result<Vec<_>, StoreError> {
+            self.get_records_from_tier(keys, ReadTier::All)?.map(|result| Ok(result?)).collect()
+        };
+        if keys.len() <= KEYS_PER_TASK || self.lookup_pool.current_num_threads() == 1 {
+            return get_values(keys);
+        }
+        let chunks: Result<Vec<_>, _> =
+            self.lookup_pool.install(|| keys.par_chunks(KEYS_PER_TASK).map(get_values).collect());
+        Ok(chunks?.into_iter().flatten().collect())
     }
 
     /// Returns one result per key. A key that `tier` cannot resolve yields an error.

@@ -87,7 +87,11 @@ pub(super) fn build_descriptors(
 /// with the record count.
 fn build_table_options(cache_bytes: usize) -> BlockBasedOptions {
     let mut options = BlockBasedOptions::default();
-    options.set_block_cache(&Cache::new_lru_cache(cache_bytes));
+    let cache_bytes = cache_bytes.min(super::get_experiment_value("CACHE", 1 << 20) << 20);
+    options.set_block_cache(&match super::get_experiment_value("CLOCK", 0) {
+        0 => Cache::new_lru_cache(cache_bytes),
+        _ => Cache::new_hyper_clock_cache(cache_bytes, 0),
+    });
     options.set_block_size(8 * 1024);
     // Nearly every lookup is for a new key, so the filters answer nearly all of them.
     options.set_bloom_filter(12.0, false);
