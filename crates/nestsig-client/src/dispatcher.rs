@@ -39,7 +39,8 @@ struct PendingCall {
     repeat_at: Option<Instant>,
     /// The coordinators whose reply is pending.
     sent_to: u32,
-    /// The coordinators that answered `overloaded`. They are not asked again.
+    /// The coordinators that answered `overloaded`. They are asked again only while the call
+    /// waits for a coordinator that makes no progress.
     declined_by: u32,
     /// Set once a coordinator may have started the call. A later rejection then proves nothing.
     unknown_outcome: Option<Error>,
@@ -50,6 +51,8 @@ struct Coordinator {
     is_connected: bool,
     is_draining: bool,
     is_store_unavailable: bool,
+    /// Whether a heartbeat is unanswered for a quarter of `silence_timeout`.
+    is_slow: bool,
     is_silent: bool,
     /// Whether a batch arrived since the last tick.
     has_replied: bool,
@@ -64,6 +67,8 @@ struct Coordinator {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Health {
     Healthy,
+    /// Keeps its calls. Avoiding it for new ones costs nothing, and leaves fewer to repeat.
+    Slow,
     Overloaded,
     Silent,
     Unavailable,
@@ -86,6 +91,8 @@ impl Coordinator {
             Health::Silent
         } else if self.backoff_until.is_some_and(|until| now < until) {
             Health::Overloaded
+        } else if self.is_slow {
+            Health::Slow
         } else {
             Health::Healthy
         }
@@ -130,7 +137,7 @@ impl Dispatcher {
             declined_by: 0,
             unknown_outcome: None,
         };
-        let index = self.select_coordinator(&call, Health::Silent, now);
+        let index = self.select_coordinator(tag, &call, Health::Silent, now);
         let call = self.calls.entry(tag).or_insert(Box::new(call));
         if let Some(index) = index {
             enqueue_call(&mut self.coordinators, index, tag, call);
@@ -144,6 +151,7 @@ impl Dispatcher {
         coordinator.is_connected = true;
         coordinator.is_draining = batch.draining;
         coordinator.is_store_unavailable = batch.store_unavailable;
+        coordinator.is_slow = false;
         coordinator.is_silent = false;
         coordinator.has_replied = true;
         coordinator.silent_tick_count = 0;
@@ -187,8 +195,9 @@ impl Dispatcher {
                 continue;
             }
             coordinator.needs_heartbeat |= coordinator.silent_tick_count == 0;
-            coordinator.is_silent =
-                TICK_INTERVAL * coordinator.silent_tick_count >= self.silence_timeout;
+            let silence = TICK_INTERVAL * coordinator.silent_tick_count;
+            coordinator.is_slow = silence >= self.silence_timeout / 4;
+            coordinator.is_silent = silence >= self.silence_timeout;
             coordinator.silent_tick_count += 1;
             has_new_silence |= coordinator.is_silent;
         }
@@ -239,7 +248,7 @@ impl Dispatcher {
         if matches!(code, ErrorCode::Overloaded | ErrorCode::OutcomeUnknown) {
             self.coordinators[index].backoff_until = Some(now + BACKOFF);
             // In a general overload no coordinator is healthy, so nothing is repeated.
-            if self.resend_call(tag, Health::Healthy, now) {
+            if self.resend_call(tag, Health::Slow, now) {
                 return;
             }
         }
@@ -254,11 +263,15 @@ impl Dispatcher {
         }
     }
 
+    fn get_responsive_mask(&self) -> u32 {
+        (self.coordinators.iter().enumerate())
+            .filter(|(_, coordinator)| coordinator.can_make_progress())
+            .fold(0, |mask, (index, _)| mask | (1 << index))
+    }
+
     /// Repeats, oldest first, every call that no responsive coordinator is working on.
     fn resend_unassigned_calls(&mut self, now: Instant) {
-        let responsive_mask = (self.coordinators.iter().enumerate())
-            .filter(|(_, coordinator)| coordinator.can_make_progress())
-            .fold(0, |mask, (index, _)| mask | (1 << index));
+        let responsive_mask = self.get_responsive_mask();
         let mut unassigned: Vec<_> = (self.calls.iter())
             .filter(|(_, call)| call.sent_to & responsive_mask == 0)
             .map(|(tag, call)| {
@@ -272,13 +285,18 @@ impl Dispatcher {
     }
 
     fn repeat_held_and_overdue_calls(&mut self, now: Instant) {
+        let responsive_mask = self.get_responsive_mask();
         let mut tags = Vec::new();
         for (tag, call) in &mut self.calls {
             let is_overdue = call.repeat_at.take_if(|repeat_at| *repeat_at <= now).is_some();
             if call.sent_to == 0 {
                 tags.push((*tag, Health::Overloaded));
+            } else if call.sent_to & responsive_mask == 0 {
+                // The others rejected the burst of repeats, and may have capacity by now.
+                call.declined_by = 0;
+                tags.push((*tag, Health::Slow));
             } else if is_overdue {
-                tags.push((*tag, Health::Healthy));
+                tags.push((*tag, Health::Slow));
             }
         }
         tags.sort_unstable();
@@ -290,7 +308,7 @@ impl Dispatcher {
     /// Sends a call with its remaining time, and returns whether that was possible.
     fn resend_call(&mut self, tag: u64, worst_health: Health, now: Instant) -> bool {
         let index =
-            self.calls.get(&tag).and_then(|call| self.select_coordinator(call, worst_health, now));
+            self.calls.get(&tag).and_then(|call| self.select_coordinator(tag, call, worst_health, now));
         let (Some(index), Some(call)) = (index, self.calls.get_mut(&tag)) else { return false };
         let remaining_ms = call.deadline.saturating_duration_since(now).as_millis();
         let remaining_ms = u32::try_from(remaining_ms).unwrap_or(u32::MAX);
@@ -298,26 +316,31 @@ impl Dispatcher {
             return false;
         }
         set_timeout(&mut call.request, remaining_ms);
+        // The new coordinator gets half of the remaining time before the session is overdue.
+        call.repeat_at = call.repeat_at.map(|_| now + (call.deadline - now) / 2);
         enqueue_call(&mut self.coordinators, index, tag, call);
         true
     }
 
     fn select_coordinator(
         &self,
+        tag: u64,
         call: &PendingCall,
         worst_health: Health,
         now: Instant,
     ) -> Option<usize> {
         // These answers are one coordinator's view, so successive calls should reach the same one.
         let is_sticky = matches!(call.request, Request::GetNonceEpoch(_) | Request::GetStatus(_));
-        let first = if is_sticky { 0 } else { ((self.next_tag - 1) / TURN_LENGTH) as usize };
-        let count = self.coordinators.len();
-        (first..first + count)
-            .map(|index| index % count)
-            .filter(|index| (call.sent_to | call.declined_by) & (1 << index) == 0)
-            .map(|index| (index, self.coordinators[index].get_health(now)))
-            .min_by_key(|(_, health)| *health)
-            .and_then(|(index, health)| (health <= worst_health).then_some(index))
+        let turn = if is_sticky { 0 } else { (tag / TURN_LENGTH) as usize };
+        let candidates = (self.coordinators.iter().enumerate())
+            .filter(|(index, _)| (call.sent_to | call.declined_by) & (1 << index) == 0)
+            .map(|(index, coordinator)| (index, coordinator.get_health(now)))
+            .filter(|(_, health)| *health <= worst_health);
+        let best_health = candidates.clone().map(|(_, health)| health).min()?;
+        // Turns rotate over the best candidates only, so they share a failed coordinator's load.
+        let mut best_candidates = candidates.filter(|(_, health)| *health == best_health);
+        let candidate_count = best_candidates.clone().count();
+        best_candidates.nth(turn % candidate_count).map(|(index, _)| index)
     }
 
     fn expire_calls(&mut self, now: Instant) {

@@ -110,7 +110,10 @@ async fn merge_calls(
             execute_calls(calls, &router, build_operation).await;
             drop(permit);
         });
-        tokio::time::sleep(INTERVAL_PER_PENDING_OPERATION * pending_count as u32).await;
+        // After a full operation, a pause would only limit the throughput.
+        if deferred_call.is_none() {
+            tokio::time::sleep(INTERVAL_PER_PENDING_OPERATION * pending_count as u32).await;
+        }
     }
 }
 

@@ -8,6 +8,7 @@ mod admin;
 mod batcher;
 mod config;
 mod error;
+mod failure_detector;
 mod guard;
 mod maintenance;
 mod member;

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 
 use crate::config::ReplicationConfig;
 use crate::error::{ReplicationError, Result};
+use crate::failure_detector::detect_leader_failures;
 use crate::guard::{self, Floor};
 use crate::maintenance::{compact_log, monitor_replica};
 use crate::network::Transport;
@@ -121,6 +122,8 @@ impl Member {
         replica.raft.run();
         Err(tokio::select! {
             error = monitor_replica(self, &replica) => error,
+            // After an error here, `monitor_replica` reports why Raft stopped.
+            Ok(never) = Box::pin(detect_leader_failures(self, &replica)) => match never {},
             never = Box::pin(guard::refresh_floor(&self.peers, &replica)) => match never {},
             error = compact_log(&replica, self.config.log_retention) => error,
         })

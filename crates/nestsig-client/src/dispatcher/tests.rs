@@ -243,3 +243,52 @@ fn coordinators_receive_calls_in_turns() {
     let turns = scenario.sent.chunk_by(|a, b| a.0 == b.0).map(|turn| (turn[0].0, turn.len()));
     assert_eq!(turns.collect::<Vec<_>>(), [(0, 128), (1, 128), (2, 128), (0, 128)]);
 }
+
+#[test]
+fn remaining_coordinators_share_repeats_and_new_calls_equally() {
+    let mut scenario = Scenario::new(3);
+    let submit_calls = |scenario: &mut Scenario| (0..768).for_each(|_| drop(scenario.submit_call()));
+    let take_counts = |scenario: &mut Scenario| {
+        let sent = std::mem::take(&mut scenario.sent);
+        [0, 1, 2].map(|index| sent.iter().filter(|call| call.0 == index).count())
+    };
+    submit_calls(&mut scenario);
+    assert_eq!(take_counts(&mut scenario), [256, 256, 256]);
+    scenario.close_connection(0);
+    assert_eq!(take_counts(&mut scenario), [0, 128, 128]);
+    submit_calls(&mut scenario);
+    assert_eq!(take_counts(&mut scenario), [0, 384, 384]);
+}
+
+#[test]
+fn slow_coordinator_keeps_its_calls_but_gets_no_new_ones() {
+    let mut scenario = Scenario::new(2);
+    scenario.paused_index = Some(0);
+    scenario.submit_call();
+    scenario.advance_time(100);
+    scenario.submit_call();
+    assert_eq!(scenario.sent, [(0, 0, None), (1, 1, None)]);
+}
+
+#[test]
+fn call_on_a_paused_coordinator_is_repeated_after_a_rejection() {
+    let mut scenario = Scenario::new(2);
+    scenario.paused_index = Some(0);
+    let outcome = scenario.submit_call();
+    scenario.advance_time(240);
+    scenario.deliver_reply(1, 0, Err(ErrorCode::Overloaded));
+    scenario.advance_time(200);
+    assert_eq!(scenario.sent, [(0, 0, None), (1, 0, Some(1760)), (1, 0, Some(1580))]);
+    scenario.deliver_reply(1, 0, Ok(()));
+    assert_eq!(outcome.try_recv(), Ok(Ok(())));
+}
+
+#[test]
+fn failover_postpones_the_repeat_of_an_overdue_session() {
+    let mut scenario = Scenario::new(3);
+    scenario.submit_call();
+    scenario.advance_time(1000);
+    scenario.close_connection(0);
+    scenario.advance_time(800);
+    assert_eq!(scenario.sent, [(0, 0, None), (1, 0, Some(1000)), (2, 0, Some(480))]);
+}

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::log_database::{LogDatabase, LogSummary, Mutation};
+use super::prefetch::Prefetcher;
 use super::run_blocking;
 use crate::error::{ReplicationError, Result};
 use crate::network::message::PAGE_BYTES;
@@ -164,6 +165,7 @@ impl Drop for WriterThread {
 
 pub(crate) struct LogStore {
     reader: LogReader,
+    prefetcher: Prefetcher,
     queue_bytes: Arc<Semaphore>,
     /// Declared before `_writer`: dropping it ends the thread.
     requests: mpsc::Sender<WriteRequest>,
@@ -171,7 +173,7 @@ pub(crate) struct LogStore {
 }
 
 impl LogStore {
-    pub(super) fn open(config: &RocksConfig, metrics: Arc<Mutex<StoreMetrics>>) -> Result<Self> {
+    pub(super) fn open(config: &RocksConfig, prefetcher: Prefetcher, metrics: Arc<Mutex<StoreMetrics>>) -> Result<Self> {
         let database = Arc::new(LogDatabase::open(config)?);
         let cache =
             Cache { summary: database.read_summary()?, entries: VecDeque::new(), byte_count: 0 };
@@ -182,7 +184,7 @@ impl LogStore {
             .spawn(move || run_writer(&database, &receiver, &metrics))
             .map_err(ReplicationError::from_storage)?;
         let queue_bytes = Arc::new(Semaphore::new(CACHE_BYTES));
-        Ok(Self { reader, queue_bytes, requests, _writer: WriterThread(Some(writer)) })
+        Ok(Self { reader, prefetcher, queue_bytes, requests, _writer: WriterThread(Some(writer)) })
     }
 
     pub(crate) fn get_vote(&self) -> Option<Vote> {
@@ -202,6 +204,7 @@ impl LogStore {
         let byte_count = entry.map_or(0, get_log_entry_bytes).min(CACHE_BYTES) as u32;
         let permit = self.queue_bytes.clone().acquire_many_owned(byte_count).await;
         if let Some(entry) = entry {
+            self.prefetcher.start_lookups(entry);
             self.reader.cache.lock().push_entry(entry.clone());
         }
         let request =

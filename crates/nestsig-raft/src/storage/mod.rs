@@ -6,6 +6,7 @@
 pub(crate) mod initialize;
 pub(crate) mod log;
 mod log_database;
+mod prefetch;
 pub(crate) mod state_machine;
 
 use std::sync::Arc;
@@ -43,7 +44,8 @@ impl Storage {
                 config.directory.display()
             )));
         }
-        Ok(Self { log: LogStore::open(config, metrics)?, state_machine })
+        let log = LogStore::open(config, state_machine.prefetcher.clone(), metrics)?;
+        Ok(Self { log, state_machine })
     }
 
     /// Returns what the disk holds, which may be out of date.

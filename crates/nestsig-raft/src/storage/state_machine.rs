@@ -19,6 +19,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, SnapshotMeta};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::prefetch::Prefetcher;
 use super::{METADATA_COLUMN_FAMILY, StoreId, read_metadata, run_blocking};
 use crate::error::{ReplicationError, Result};
 use crate::network::message::PAGE_BYTES;
@@ -31,7 +32,7 @@ const FORMAT_VERSION: u32 = 1;
 const FORMAT_VERSION_KEY: &str = "format_version";
 const STORE_ID_KEY: &str = "store_id";
 const APPLIED_KEY: &str = "applied";
-const MAX_ENTRIES_PER_WRITE: usize = 64;
+const MAX_ENTRIES_PER_WRITE: usize = 16;
 
 /// The position up to which the records reflect the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -65,6 +66,7 @@ pub(crate) struct SnapshotMerge {
 #[derive(Clone)]
 pub(crate) struct StateMachine {
     database: Arc<Database>,
+    pub(super) prefetcher: Prefetcher,
     applied: Arc<Mutex<Applied>>,
     /// Serializes writes, and counts changes of the writer. Without the count, a page of an older
     /// snapshot could overwrite a tombstone.
@@ -84,7 +86,9 @@ impl StateMachine {
         }
         let applied = read_metadata(&database, APPLIED_KEY)?.unwrap_or_default();
         let applied = Arc::new(Mutex::new(applied));
-        Ok(Self { database: Arc::new(database), applied, write_generation: Arc::default() })
+        let database = Arc::new(database);
+        let prefetcher = Prefetcher::new(database.clone());
+        Ok(Self { database, prefetcher, applied, write_generation: Arc::default() })
     }
 
     pub(crate) fn get_database(&self) -> &Arc<Database> {
@@ -239,6 +243,7 @@ impl RaftStateMachine<Types> for StateMachine {
         while let Some(chunk) = chunks.next().await {
             let (entries, responders): (Vec<_>, Vec<_>) =
                 chunk.into_iter().collect::<io::Result<_>>()?;
+            self.prefetcher.finish_lookups(&entries).await;
             let state_machine = self.clone();
             let results = run_blocking(move || state_machine.apply_entries(&entries)).await?;
             for (responder, values) in responders.into_iter().zip(results) {

@@ -87,16 +87,26 @@ impl<'engine> RecordBatch<'engine> {
         &mut self.write_batch
     }
 
-    /// Applies the batch with [`Engine::write`].
+    /// Applies the batch atomically. After an error its outcome is unknown until the database is
+    /// reopened.
     pub fn commit(self, durability: Durability) -> Result<(), StoreError> {
-        self.engine.write(self.write_batch, durability)
+        let result = self.engine.write(self.write_batch, durability);
+        self.staged_values.keys().for_each(|key| self.engine.absent_keys.invalidate_key(key));
+        result
     }
 
     fn get_stored_values(&self, entries: &[Entry]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        if entries.is_empty() {
-            return Ok(Vec::new());
+        let (unresolved_indexes, unresolved_keys): (Vec<_>, Vec<_>) = (entries.iter().enumerate())
+            .filter(|(_, entry)| !self.engine.absent_keys.contains_key(&entry.key))
+            .map(|(index, entry)| (index, entry.key.clone()))
+            .unzip();
+        let mut values = vec![None; entries.len()];
+        if !unresolved_keys.is_empty() {
+            let stored_values = self.engine.get_records(&unresolved_keys)?;
+            for (index, value) in unresolved_indexes.into_iter().zip(stored_values) {
+                values[index] = value;
+            }
         }
-        let keys: Vec<_> = entries.iter().map(|entry| entry.key.clone()).collect();
-        self.engine.get_records(&keys)
+        Ok(values)
     }
 }

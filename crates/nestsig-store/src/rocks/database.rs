@@ -22,6 +22,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_INLINE_READ_KEYS: usize = 256;
 /// Further reads wait. Tokio's own limit of 512 threads would starve the writer of CPU time.
 const MAX_CONCURRENT_DISK_READS: usize = 16;
+/// About a millisecond of lookups. Shorter tasks spend too much of their time on thread wake-ups.
+const KEYS_PER_PREFETCH_TASK: usize = 96;
 
 /// A store directory that is open for reading and writing. It dereferences to its [`Engine`].
 ///
@@ -111,6 +113,16 @@ pub async fn read_records(
         }
     }
     Ok(values)
+}
+
+/// Looks up `keys` in parallel, so that an insert that follows soon need not. Errors are left for
+/// that insert to report.
+pub async fn prefetch_records(database: Arc<Database>, mut keys: Vec<Bytes>) {
+    keys.retain(|key| !database.absent_keys.contains_key(key));
+    let reads: Vec<_> = (keys.chunks(KEYS_PER_PREFETCH_TASK))
+        .map(|keys| read_on_blocking_pool(Arc::clone(&database), keys.to_vec()))
+        .collect();
+    futures::future::join_all(reads).await;
 }
 
 async fn read_on_blocking_pool(

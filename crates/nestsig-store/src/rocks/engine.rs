@@ -4,10 +4,9 @@ use std::fs::File;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
 
+use super::absent_keys::AbsentKeys;
 use super::directory::{create_directory, lock_directory};
 use super::options::{build_descriptors, build_options};
 use super::recovery::{list_column_families, open_read_only, truncate_invalid_logs};
@@ -19,9 +18,6 @@ use crate::StoreError;
 pub const RECORDS_COLUMN_FAMILY: &str = "records";
 /// The column family of this layer's own state.
 const METADATA_COLUMN_FAMILY: &str = rocksdb::DEFAULT_COLUMN_FAMILY_NAME;
-/// The keys of one parallel lookup task.
-const KEYS_PER_TASK: usize = 32;
-const LOOKUP_THREAD_COUNT: usize = 4;
 
 /// The failures that a completed write survives. Every completed write is visible to reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +34,7 @@ pub enum Durability {
 /// The operations of a [`Database`](super::Database). All of them may block on disk I/O.
 pub struct Engine {
     rocksdb: DB,
-    lookup_pool: ThreadPool,
+    pub(super) absent_keys: AbsentKeys,
     pub(super) column_family_names: Vec<String>,
     pub(super) watermark: Watermark,
     /// Set before compactions are cancelled.
@@ -85,14 +81,9 @@ impl Engine {
         let rocksdb = DB::open_cf_descriptors(&options, directory, descriptors)
             .map_err(|error| OpenError::from_rocksdb(directory, error))?;
         let watermark = Watermark::open(&rocksdb).map_err(convert_io_error)?;
-        let lookup_pool = ThreadPoolBuilder::new()
-            .num_threads(super::get_experiment_value("THREADS", LOOKUP_THREAD_COUNT))
-            .thread_name(|_| "store-lookup".to_owned())
-            .build()
-            .map_err(|error| convert_io_error(std::io::Error::other(error)))?;
         Ok(Self {
             rocksdb,
-            lookup_pool,
+            absent_keys: AbsentKeys::new(),
             column_family_names,
             watermark,
             is_closing: AtomicBool::new(false),
@@ -100,7 +91,7 @@ impl Engine {
         })
     }
 
-    /// Returns the RocksDB handle, for reads. Writes must use [`Self::write`].
+    /// Returns the RocksDB handle, for reads. Writes must use [`Self::create_batch`].
     pub fn as_raw(&self) -> &DB {
         &self.rocksdb
     }
@@ -114,28 +105,28 @@ impl Engine {
 
     /// Returns the value of each key.
     pub fn get_records(&self, keys: &[Bytes]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        let get_values = |keys: &[Bytes]| -> Result<Vec<_>, StoreError> {
-            self.get_records_from_tier(keys, ReadTier::All)?.map(|result| Ok(result?)).collect()
-        };
-        if keys.len() <= KEYS_PER_TASK || self.lookup_pool.current_num_threads() == 1 {
-            return get_values(keys);
-        }
-        let chunks: Result<Vec<_>, _> =
-            self.lookup_pool.install(|| keys.par_chunks(KEYS_PER_TASK).map(get_values).collect());
-        Ok(chunks?.into_iter().flatten().collect())
+        self.get_records_from_tier(keys, ReadTier::All)?.map(|result| Ok(result?)).collect()
     }
 
-    /// Returns one result per key. A key that `tier` cannot resolve yields an error.
-    pub(super) fn get_records_from_tier<'key>(
+    /// Returns one result per key. A key that `tier` cannot resolve yields an error. Keys
+    /// without a record enter `absent_keys` as the results are consumed.
+    pub(super) fn get_records_from_tier(
         &self,
-        keys: impl IntoIterator<Item = &'key Bytes>,
+        keys: &[Bytes],
         tier: ReadTier,
     ) -> Result<impl Iterator<Item = Result<Option<Bytes>, rocksdb::Error>>, StoreError> {
         let records = self.get_column_family(RECORDS_COLUMN_FAMILY)?;
         let mut options = ReadOptions::default();
         options.set_read_tier(tier);
+        let versions: Vec<_> = keys.iter().map(|key| self.absent_keys.get_version(key)).collect();
         let results = self.rocksdb.batched_multi_get_cf_opt(records, keys, false, &options);
-        Ok(results.into_iter().map(|result| Ok(result?.as_deref().map(Bytes::copy_from_slice))))
+        Ok(keys.iter().zip(versions).zip(results).map(|((key, version), result)| {
+            let value = result?.as_deref().map(Bytes::copy_from_slice);
+            if value.is_none() {
+                self.absent_keys.insert_key(key, version);
+            }
+            Ok(value)
+        }))
     }
 
     /// Starts an atomic batch of record changes. The caller must commit or drop one batch before
@@ -145,8 +136,8 @@ impl Engine {
     }
 
     /// Applies `batch` atomically. After an error its outcome is unknown until the database is
-    /// reopened.
-    pub fn write(&self, batch: WriteBatch, durability: Durability) -> Result<(), StoreError> {
+    /// reopened. Only a [`RecordBatch`] may write records, because it maintains `absent_keys`.
+    pub(super) fn write(&self, batch: WriteBatch, durability: Durability) -> Result<(), StoreError> {
         match durability {
             Durability::Synced => self.watermark.commit_batch(&self.rocksdb, batch),
             Durability::Buffered => Ok(self.rocksdb.write(batch)?),

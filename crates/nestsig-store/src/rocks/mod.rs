@@ -3,6 +3,7 @@
 //! [`Database`] is the blocking layer that the embedded and the replicated store share.
 //! [`RocksStore`] adds group commit and recovery from write errors.
 
+mod absent_keys;
 mod batch;
 pub(crate) mod checkpoint;
 mod database;
@@ -18,13 +19,14 @@ mod watermark;
 mod writer;
 
 pub use batch::RecordBatch;
-pub use database::{Database, read_records};
+pub use database::{Database, prefetch_records, read_records};
 pub use engine::{Durability, Engine, RECORDS_COLUMN_FAMILY};
 pub use open_error::OpenError;
 pub use options::RocksConfig;
 pub use rocksdb;
 pub use store::RocksStore;
 
-fn get_experiment_value(name: &str, default: usize) -> usize {
+/// Reads an experiment switch.
+pub fn get_experiment_value(name: &str, default: usize) -> usize {
     std::env::var(format!("X_{name}")).ok().and_then(|value| value.parse().ok()).unwrap_or(default)
 }

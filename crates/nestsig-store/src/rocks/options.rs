@@ -67,6 +67,8 @@ pub(super) fn build_options(cache_bytes: usize) -> Options {
     options.set_max_background_jobs(4);
     // Without incremental writeback, the final sync of a table file delays concurrent log syncs.
     options.set_bytes_per_sync(MEBIBYTE as u64);
+    // A flush syncs the log of its memtable, which `Durability::Buffered` writes left unsynced.
+    options.set_wal_bytes_per_sync(super::get_experiment_value("WAL", MEBIBYTE) as u64);
     // A read on an async worker thread must not end up deleting obsolete files.
     options.set_avoid_unnecessary_blocking_io(true);
 
