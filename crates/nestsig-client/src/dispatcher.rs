@@ -307,8 +307,10 @@ impl Dispatcher {
 
     /// Sends a call with its remaining time, and returns whether that was possible.
     fn resend_call(&mut self, tag: u64, worst_health: Health, now: Instant) -> bool {
-        let index =
-            self.calls.get(&tag).and_then(|call| self.select_coordinator(tag, call, worst_health, now));
+        let index = self
+            .calls
+            .get(&tag)
+            .and_then(|call| self.select_coordinator(tag, call, worst_health, now));
         let (Some(index), Some(call)) = (index, self.calls.get_mut(&tag)) else { return false };
         let remaining_ms = call.deadline.saturating_duration_since(now).as_millis();
         let remaining_ms = u32::try_from(remaining_ms).unwrap_or(u32::MAX);
@@ -334,7 +336,10 @@ impl Dispatcher {
         let turn = if is_sticky { 0 } else { (tag / TURN_LENGTH) as usize };
         let candidates = (self.coordinators.iter().enumerate())
             .filter(|(index, _)| (call.sent_to | call.declined_by) & (1 << index) == 0)
-            .map(|(index, coordinator)| (index, coordinator.get_health(now)))
+            .map(|(index, coordinator)| match coordinator.get_health(now) {
+                Health::Slow if is_sticky => (index, Health::Healthy),
+                health => (index, health),
+            })
             .filter(|(_, health)| *health <= worst_health);
         let best_health = candidates.clone().map(|(_, health)| health).min()?;
         // Turns rotate over the best candidates only, so they share a failed coordinator's load.

@@ -28,7 +28,6 @@ pub(crate) async fn detect_leader_failures(
     member: &Member,
     replica: &Replica,
 ) -> Result<Infallible> {
-    if nestsig_store::rocks::get_experiment_value("DETECT", 1) == 0 { return std::future::pending().await; }
     let tick_interval = member.config.get_leader_lease() / TICKS_PER_LEASE;
     let mut ticks = tokio::time::interval(tick_interval);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);

@@ -247,7 +247,8 @@ fn coordinators_receive_calls_in_turns() {
 #[test]
 fn remaining_coordinators_share_repeats_and_new_calls_equally() {
     let mut scenario = Scenario::new(3);
-    let submit_calls = |scenario: &mut Scenario| (0..768).for_each(|_| drop(scenario.submit_call()));
+    let submit_calls =
+        |scenario: &mut Scenario| (0..768).for_each(|_| drop(scenario.submit_call()));
     let take_counts = |scenario: &mut Scenario| {
         let sent = std::mem::take(&mut scenario.sent);
         [0, 1, 2].map(|index| sent.iter().filter(|call| call.0 == index).count())

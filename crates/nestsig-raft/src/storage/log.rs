@@ -173,7 +173,11 @@ pub(crate) struct LogStore {
 }
 
 impl LogStore {
-    pub(super) fn open(config: &RocksConfig, prefetcher: Prefetcher, metrics: Arc<Mutex<StoreMetrics>>) -> Result<Self> {
+    pub(super) fn open(
+        config: &RocksConfig,
+        prefetcher: Prefetcher,
+        metrics: Arc<Mutex<StoreMetrics>>,
+    ) -> Result<Self> {
         let database = Arc::new(LogDatabase::open(config)?);
         let cache =
             Cache { summary: database.read_summary()?, entries: VecDeque::new(), byte_count: 0 };

@@ -55,7 +55,6 @@ impl Prefetcher {
     }
 
     fn spawn_task(&self, entry: &LogEntry) -> Option<JoinHandle<()>> {
-        if nestsig_store::rocks::get_experiment_value("PREFETCH", 1) == 0 { return None; }
         let EntryPayload::Normal(Command::Insert(records)) = &entry.payload else { return None };
         let keys = records.0.iter().map(|record| record.key.clone()).collect();
         Some(tokio::spawn(prefetch_records(self.database.clone(), keys)))

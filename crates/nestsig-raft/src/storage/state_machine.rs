@@ -118,8 +118,7 @@ impl StateMachine {
         *generation += 1;
         let mut applied = self.get_applied();
         let mut batch = self.database.create_batch();
-        let mut results: Vec<Values> = Vec::with_capacity(entries.len());
-        let start_time = std::time::Instant::now();
+        let mut results = Vec::with_capacity(entries.len());
         for entry in entries {
             applied.log_id = Some(entry.log_id);
             results.push(match &entry.payload {
@@ -134,17 +133,7 @@ impl StateMachine {
                 EntryPayload::Blank => Values::new(),
             });
         }
-        let lookup_s = start_time.elapsed().as_secs_f64();
         self.commit_batch(batch, applied, Durability::Buffered)?;
-        static TOTALS: Mutex<(usize, f64, f64)> = Mutex::new((0, 0.0, 0.0));
-        let mut totals = TOTALS.lock();
-        totals.0 += results.iter().map(Vec::len).sum::<usize>();
-        totals.1 += lookup_s;
-        totals.2 += start_time.elapsed().as_secs_f64() - lookup_s;
-        if totals.0 >= 1_000_000 && self.database.as_raw().path().ends_with("0") {
-            println!("[{:.1}+{:.1}]", totals.1, totals.2);
-            *totals = (0, 0.0, 0.0);
-        }
         Ok(results)
     }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rocksdb::ReadTier;
@@ -13,17 +13,20 @@ use tokio::sync::Semaphore;
 use super::checkpoint::{create_checkpoint_directory, serve_checkpoint_requests};
 use super::maintenance::PeriodicTask;
 use super::purge::run_due_purge;
-use super::{Engine, OpenError, RocksConfig};
+use super::{Engine, OpenError, RECORDS_COLUMN_FAMILY, RocksConfig};
 use crate::StoreError;
 
 const WATERMARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Larger reads would occupy an async worker thread for more than about a millisecond.
-const MAX_INLINE_READ_KEYS: usize = 256;
+/// Larger reads would occupy an async worker thread for more than about 0.3 ms in a large store.
+const MAX_INLINE_READ_KEYS: usize = 16;
 /// Further reads wait. Tokio's own limit of 512 threads would starve the writer of CPU time.
 const MAX_CONCURRENT_DISK_READS: usize = 16;
 /// About a millisecond of lookups. Shorter tasks spend too much of their time on thread wake-ups.
 const KEYS_PER_PREFETCH_TASK: usize = 96;
+const PRELOAD_THREAD_COUNT: usize = 8;
+/// Table files that are not open by then are opened by the first lookup that needs them.
+const PRELOAD_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A store directory that is open for reading and writing. It dereferences to its [`Engine`].
 ///
@@ -41,11 +44,31 @@ impl Database {
     /// Fails if the store has other column families or has lost a synced write.
     pub fn open(config: &RocksConfig, extra_column_families: &[&str]) -> Result<Self, OpenError> {
         let engine = Arc::new(Engine::open(config, extra_column_families)?);
+        preload_table_files(&engine);
         let tasks = spawn_tasks(&engine, config)
             .map_err(|error| OpenError::from_io(&config.directory, error))?;
         let disk_read_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_DISK_READS));
         Ok(Self { engine, tasks, disk_read_permits })
     }
+}
+
+/// RocksDB opens table files on demand, and random keys need all of them within the first calls.
+/// Errors are left for those calls to report.
+fn preload_table_files(engine: &Engine) {
+    let deadline = Instant::now() + PRELOAD_TIMEOUT;
+    let first_keys: Vec<Bytes> = (engine.as_raw().live_files().unwrap_or_default().into_iter())
+        .filter(|file| file.column_family_name == RECORDS_COLUMN_FAMILY)
+        .filter_map(|file| file.start_key.map(Bytes::from))
+        .collect();
+    std::thread::scope(|scope| {
+        for keys in first_keys.chunks(first_keys.len() / PRELOAD_THREAD_COUNT + 1) {
+            scope.spawn(move || {
+                for key in keys.chunks(1).take_while(|_| Instant::now() < deadline) {
+                    let _ = engine.get_records(key);
+                }
+            });
+        }
+    });
 }
 
 fn spawn_tasks(engine: &Arc<Engine>, config: &RocksConfig) -> io::Result<Vec<PeriodicTask>> {
@@ -97,13 +120,12 @@ pub async fn read_records(
     if keys.len() > MAX_INLINE_READ_KEYS {
         return read_on_blocking_pool(database, keys).await;
     }
-    // Only "not found" is conclusive: without I/O, RocksDB may report an uncached key as found
-    // with an empty value (`GetContext::MarkKeyMayExist`).
-    let unresolved_indexes: Vec<usize> = database
-        .get_records_from_tier(&keys, ReadTier::BlockCache)?
-        .enumerate()
-        .filter_map(|(index, result)| (result != Ok(None)).then_some(index))
-        .collect();
+    let mut unresolved_indexes = Vec::new();
+    for (index, key) in keys.iter().enumerate() {
+        if !database.is_absent_in_memory(key)? {
+            unresolved_indexes.push(index);
+        }
+    }
     let mut values = vec![None; keys.len()];
     if !unresolved_indexes.is_empty() {
         let unresolved_keys = unresolved_indexes.iter().map(|&index| keys[index].clone()).collect();

@@ -105,28 +105,34 @@ impl Engine {
 
     /// Returns the value of each key.
     pub fn get_records(&self, keys: &[Bytes]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        self.get_records_from_tier(keys, ReadTier::All)?.map(|result| Ok(result?)).collect()
-    }
-
-    /// Returns one result per key. A key that `tier` cannot resolve yields an error. Keys
-    /// without a record enter `absent_keys` as the results are consumed.
-    pub(super) fn get_records_from_tier(
-        &self,
-        keys: &[Bytes],
-        tier: ReadTier,
-    ) -> Result<impl Iterator<Item = Result<Option<Bytes>, rocksdb::Error>>, StoreError> {
         let records = self.get_column_family(RECORDS_COLUMN_FAMILY)?;
-        let mut options = ReadOptions::default();
-        options.set_read_tier(tier);
         let versions: Vec<_> = keys.iter().map(|key| self.absent_keys.get_version(key)).collect();
-        let results = self.rocksdb.batched_multi_get_cf_opt(records, keys, false, &options);
-        Ok(keys.iter().zip(versions).zip(results).map(|((key, version), result)| {
+        let results = self.rocksdb.batched_multi_get_cf(records, keys, false);
+        let values = keys.iter().zip(versions).zip(results).map(|((key, version), result)| {
             let value = result?.as_deref().map(Bytes::copy_from_slice);
             if value.is_none() {
                 self.absent_keys.insert_key(key, version);
             }
             Ok(value)
-        }))
+        });
+        values.collect()
+    }
+
+    /// Returns whether memtables and cached blocks prove that `key` has no record. Does no I/O.
+    ///
+    /// There is no batched form, because RocksDB's `MultiGet` reads data blocks at every read tier.
+    pub(super) fn is_absent_in_memory(&self, key: &[u8]) -> Result<bool, StoreError> {
+        let records = self.get_column_family(RECORDS_COLUMN_FAMILY)?;
+        let mut options = ReadOptions::default();
+        options.set_read_tier(ReadTier::BlockCache);
+        let version = self.absent_keys.get_version(key);
+        // Only "not found" is conclusive: without I/O, RocksDB may report an uncached key as found
+        // with an empty value (`GetContext::MarkKeyMayExist`).
+        let is_absent = matches!(self.rocksdb.get_pinned_cf_opt(records, key, &options), Ok(None));
+        if is_absent {
+            self.absent_keys.insert_key(key, version);
+        }
+        Ok(is_absent)
     }
 
     /// Starts an atomic batch of record changes. The caller must commit or drop one batch before
@@ -137,7 +143,11 @@ impl Engine {
 
     /// Applies `batch` atomically. After an error its outcome is unknown until the database is
     /// reopened. Only a [`RecordBatch`] may write records, because it maintains `absent_keys`.
-    pub(super) fn write(&self, batch: WriteBatch, durability: Durability) -> Result<(), StoreError> {
+    pub(super) fn write(
+        &self,
+        batch: WriteBatch,
+        durability: Durability,
+    ) -> Result<(), StoreError> {
         match durability {
             Durability::Synced => self.watermark.commit_batch(&self.rocksdb, batch),
             Durability::Buffered => Ok(self.rocksdb.write(batch)?),

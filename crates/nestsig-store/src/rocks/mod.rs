@@ -25,8 +25,3 @@ pub use open_error::OpenError;
 pub use options::RocksConfig;
 pub use rocksdb;
 pub use store::RocksStore;
-
-/// Reads an experiment switch.
-pub fn get_experiment_value(name: &str, default: usize) -> usize {
-    std::env::var(format!("X_{name}")).ok().and_then(|value| value.parse().ok()).unwrap_or(default)
-}

@@ -67,8 +67,8 @@ pub(super) fn build_options(cache_bytes: usize) -> Options {
     options.set_max_background_jobs(4);
     // Without incremental writeback, the final sync of a table file delays concurrent log syncs.
     options.set_bytes_per_sync(MEBIBYTE as u64);
-    // A flush syncs the log of its memtable, which `Durability::Buffered` writes left unsynced.
-    options.set_wal_bytes_per_sync(super::get_experiment_value("WAL", MEBIBYTE) as u64);
+    // The same holds for a log of `Durability::Buffered` writes, which a flush syncs.
+    options.set_wal_bytes_per_sync(MEBIBYTE as u64);
     // A read on an async worker thread must not end up deleting obsolete files.
     options.set_avoid_unnecessary_blocking_io(true);
 
@@ -89,11 +89,7 @@ pub(super) fn build_descriptors(
 /// with the record count.
 fn build_table_options(cache_bytes: usize) -> BlockBasedOptions {
     let mut options = BlockBasedOptions::default();
-    let cache_bytes = cache_bytes.min(super::get_experiment_value("CACHE", 1 << 20) << 20);
-    options.set_block_cache(&match super::get_experiment_value("CLOCK", 0) {
-        0 => Cache::new_lru_cache(cache_bytes),
-        _ => Cache::new_hyper_clock_cache(cache_bytes, 0),
-    });
+    options.set_block_cache(&Cache::new_lru_cache(cache_bytes));
     options.set_block_size(8 * 1024);
     // Nearly every lookup is for a new key, so the filters answer nearly all of them.
     options.set_bloom_filter(12.0, false);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nestsig_store::rocks::{Database, Durability};
 use nestsig_store::testing::{generate_entry, run_conformance_suite};
-use nestsig_store::{OpenError, RecordStore, RocksConfig, RocksStore};
+use nestsig_store::{Consistency, Entry, OpenError, RecordStore, RocksConfig, RocksStore};
 use tempfile::tempdir;
 
 use crate::support::{assert_records_present, get_record, insert_records, open_store};
@@ -29,6 +29,23 @@ async fn reads_uncached_records_after_reopen() {
     let store = RocksStore::open(config).unwrap();
     assert_records_present(&store, 0..15_000).await;
     assert_eq!(get_record(&store, 15_000).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_read_does_not_let_a_second_insert_overwrite() {
+    let directory = tempdir().unwrap();
+    let store = open_store(directory.path());
+    for first_index in (0..20_000).step_by(100) {
+        let entries: Vec<_> = (first_index..first_index + 100).map(generate_entry).collect();
+        let keys = entries.iter().map(|entry| entry.key.clone());
+        let (read_result, first_values) = tokio::join!(
+            store.get(keys.clone().collect(), Consistency::Local),
+            store.insert_if_absent(entries.clone()),
+        );
+        read_result.unwrap();
+        let second_entries = keys.map(|key| Entry::new(key, "second")).collect();
+        assert_eq!(store.insert_if_absent(second_entries).await.unwrap(), first_values.unwrap());
+    }
 }
 
 #[tokio::test]
