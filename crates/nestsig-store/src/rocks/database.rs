@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rocksdb::ReadTier;
 use tokio::sync::Semaphore;
 
 use super::checkpoint::{create_checkpoint_directory, serve_checkpoint_requests};
