@@ -36,3 +36,36 @@ about 100. Each coordinator was paused in turn for 2.5 s, and then one was kille
 |---|---|---|
 | Rust, 1,000/s | 18,145 | All signed; the slowest took 561 ms |
 | Python, 200/s | 3,644 | p99 492 ms |
+
+## Faster failover
+
+After a leader's lease of 250 ms, openraft waits another 125 to 250 ms. Followers now start a pre-vote
+when the lease ends. They also probe a silent leader, and end its lease at once if the call is refused.
+A shorter `election_timeout_ms` was not tried: it also shortens the lease, which a long link needs.
+
+A review of the Rust dispatcher led to four changes, each with a unit test:
+
+| Defect | Now |
+|---|---|
+| The next coordinator in the list got a failed one's whole share, and one coordinator got all repeats. | Turns rotate over the healthy coordinators. |
+| If the others rejected the repeat of a call on a paused coordinator, it waited there until it expired. | It is repeated when their backoff ends. |
+| A session that had just failed over could be repeated again at once as overdue. | A repeat restarts that timer, at half of the remaining time. |
+| A paused coordinator received new calls for 240 ms. | It is avoided once a heartbeat is unanswered for 50 ms. |
+
+Every new client still starts at the first coordinator, so clients that make few calls do not spread.
+
+The slowest session in ms, with `custody.toml`, two replicas, three coordinators and 4,000 sessions/s on
+32 threads. Old (`e98a6ff`) and new (`5e9ede7`) ran alternately, with
+`crates/nestsig-raft/experiments/failover.py` of the latter. No session failed or was late. A follower's
+fault needs no election, so its rows show the client's changes.
+
+| Fault | Old | New |
+|---|---|---|
+| Follower killed | 35, 45, 34 | 46, 40, 41 |
+| Follower paused | 340, 269, 279 | 300, 261, 239 |
+| Leader killed | 431, 456, 433 | 92, 121, 91 |
+| Leader paused | 477, 505, 533 | 334, 333, 323 |
+
+The p99 of 100 ms windows, normally about 24 ms, was back below 50 ms within 0.6 s before and 0.4 s
+after. With three members and 24 busy loops on two cores, neither version changed leader in three runs
+of 15 s. The cost: a leader that stalls for 250 to 375 ms is now replaced.

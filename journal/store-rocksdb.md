@@ -48,6 +48,7 @@ logged no write stall, and the writer thread got only 0.44 of a core. Disk reads
 threads, and are now limited to 16. The next run changed both that limit and the CPU restriction, so
 the limit's own gain is unknown. The writer was 75% busy in it: at this size, one store is near its
 limit at 50,000 records/s on this machine, and the next step is to shard by key.
+[A later change](store-growth.md) moved the lookups off the writer instead.
 
 LRU cache functions were over 10% of the profile, so HyperClockCache was tried, alternately for 15 s
 each, starting with an empty cache. It showed no gain beyond the noise and was not kept.

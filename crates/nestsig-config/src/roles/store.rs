@@ -37,7 +37,7 @@ pub enum StoreConfig {
         listen: SocketAddr,
         /// The initial members.
         members: Vec<StoreMember>,
-        /// The time without a leader after which a member starts an election. 500 if absent.
+        /// The longest time without a leader before a member starts an election. 500 if absent.
         election_timeout_ms: Option<u64>,
         /// How long applied log entries are kept for lagging members. 600 if absent.
         log_retention_s: Option<u64>,

@@ -1,0 +1,94 @@
+# Latency and memory of a growing store
+
+At 40,000 sessions/s on many machines, the mean recording time grew from 5 to 10 ms to 20 to 40 ms.
+In an hour at 4,000 sessions/s, a coordinator reached 769 MiB.
+
+The figures are from `replication_benchmark` on a 32-thread AMD EPYC virtual machine. Three members
+share its disk, unless a run is on tmpfs. `crates/nestsig-raft/experiments/` in the commits named
+below has the scripts. Most runs shared the processors with other runs of those scripts.
+
+## Cause
+
+An apply looked up each key and then wrote the batch, on one thread. From an empty store, on tmpfs:
+
+| Million records | 1 | 2 | 3 | 4 | 5 | 8 |
+|---|---|---|---|---|---|---|
+| Lookup and staging, µs per record | 4.8 | 7.4 | 8.4 | 9.2 | 11.1 | 11.7 |
+| Write, µs per record | 4.9 | 4.7 | 4.5 | 4.3 | 4.6 | 4.6 |
+
+A lookup probes one filter partition per level and per level-0 file. The budget is 25 µs, so the
+thread went from 39% to 65% busy. Here the mean rose only from 4.9 to 6.2 ms; the full growth did not
+reproduce. With CPU steal, the same thread would be near saturation.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Split each apply's lookups over four threads (`6d6359b`) | 12.3 to 11.7 µs, for 30% to 40% more CPU. An entry has too few keys to pay for the wake-ups. One run. |
+| HyperClockCache (`6d6359b`) | Inconclusive: that run oversubscribed the machine. |
+| Write back the record log every MiB (`17d87d5`, kept) | p99 47, 49, 32 ms before and 44, 38, 38 after. The guess that this log's sync causes most of the tail was wrong. |
+| Prefetch during replication (`17d87d5`, chosen) | p99 44, 38, 38 ms before and 19, 22, 23 after, with 30 million records. Lookup and staging take 1.5 to 2 µs. |
+| Mark keys as absent in the log entry, or use a merge operator | Not built. Both change a stored format. |
+
+Each member looks up an entry's keys on the blocking pool as soon as it appends the entry. Every
+lookup fills a negative cache, which the writer consults and invalidates, so the embedded store and
+the coordinator that received a session also reuse the session's first read.
+
+## Result with 100 million records
+
+Old (`e98a6ff`) and new (`5e9ede7`) alternately. Each run starts new processes, so the first interval
+and the 9 s runs include the old version's [start-up stall](#start-up).
+
+| | Old | New |
+|---|---|---|
+| 40,000/s: mean ms, seconds 10 to 50 | 10.4, 9.5, 14.0 | 5.7, 7.4, 7.2 |
+| The same: p99 of the worst 10 s | 61, 84, 121 | 28, 76, 79 |
+| The same: p99 of the last 10 s | 34, 43, 34 | 10, 18, 16 |
+| The same: CPU µs per record, all members | 121, 104, 118 | 125, 120, 117 |
+| 4,000/s on tmpfs: CPU µs per record | 350, 376, 365 | 372, 411, 396 |
+| 80,000/s for 9 s: p50 ms | 54, 49, 46 | 6.5, 9.9, 8.1 |
+| 120,000/s for 9 s: thousands per second in time | 76, 77, 86 | all, 97, all |
+| 160,000/s for 9 s: the same | 35, 24, 42 | 76, 38, 49 |
+
+One store saturates near 120,000 records/s, so 40,000 needs no sharding. The store was filled in key
+order and then received 2.5 million random keys. The rate that compaction sustains for hours is unknown.
+
+## Start-up
+
+RocksDB opens table files on demand, and random keys need all of them at once. The store now opens
+them on eight threads, for at most 500 ms, before it serves. The comparison includes the prefetch.
+
+| 100 million records, warm page cache | Old | New |
+|---|---|---|
+| Start-up, ms | 569 (the first after the fill), 28, 31 | 510, 490, 478 |
+| p99 of the first 26 s at 4,000/s, ms | 412, 377, 394 | 8.8, 10.1, 10.2 |
+| Present key, p50 µs | 156, 129, 138 | 140, 136, 119 |
+| Absent key, p50 µs | 15, 8, 9 | 13, 11, 10 |
+
+In one experiment, the member that read every key first used far less memory than the others. The
+source explains it: `MultiGet` reads data blocks from disk even at the block cache tier, and only
+declines to cache them. The read "without I/O" on the async thread could therefore block. It now
+uses `Get`, for at most 16 keys.
+
+## Memory
+
+| Contributor | Bound, MiB |
+|---|---|
+| Block cache, with indexes and filters | 256, and 8 for the log |
+| Memtables of each of the two databases | 32, and up to 128 while flushes lag |
+| Log entries in memory | 16 |
+| Negative caches, with 32-byte keys | about 6 |
+
+| Resident MiB of one member, on tmpfs | glibc under RocksDB | mimalloc's `override` |
+|---|---|---|
+| 40,000/s from empty, every 40 s, one run | 283, 424, 449, 453, 460, 468 | 308, 442, 468, 455, 478, 451 |
+| 4,000/s with 100 million records, at 104 s | 466, 460, 471 | 455, 456, 455 |
+| The same at 130 s | 485, 469, 492 | 453, 453, 452 |
+
+With glibc, memory still creeps up after the cache is full, probably because cache blocks move between
+the arenas of many threads. The prefetch adds threads: the old version had 445 to 448 MiB at 130 s.
+With `override` there is no trend, but these runs are too short to prove a plateau.
+
+An empty store at 4,000/s had 181 MiB after 210 s, and 174 MiB with a 32 MiB cache, so the cache fills
+slowly at that rate. At 40,000/s with 30 million records, that small cache gave a peak of 295 instead
+of 550 MiB for 17% more CPU, in one run. The default stays at 256 MiB.
