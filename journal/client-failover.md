@@ -69,3 +69,7 @@ fault needs no election, so its rows show the client's changes.
 The p99 of 100 ms windows, normally about 24 ms, was back below 50 ms within 0.6 s before and 0.4 s
 after. With three members and 24 busy loops on two cores, neither version changed leader in three runs
 of 15 s. The cost: a leader that stalls for 250 to 375 ms is now replaced.
+
+With a round trip of 80 ms patched into the tests' in-process network, one run of about 20 s, half idle
+and half with serial inserts, had no election. Four leader crashes then took one term each, and 378 to
+456 ms until the next commit.
