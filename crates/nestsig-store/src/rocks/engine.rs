@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
 
+use super::absent_keys::AbsentKeys;
 use super::directory::{create_directory, lock_directory};
 use super::options::{build_descriptors, build_options};
 use super::recovery::{list_column_families, open_read_only, truncate_invalid_logs};
@@ -33,6 +34,7 @@ pub enum Durability {
 /// The operations of a [`Database`](super::Database). All of them may block on disk I/O.
 pub struct Engine {
     rocksdb: DB,
+    pub(super) absent_keys: AbsentKeys,
     pub(super) column_family_names: Vec<String>,
     pub(super) watermark: Watermark,
     /// Set before compactions are cancelled.
@@ -81,6 +83,7 @@ impl Engine {
         let watermark = Watermark::open(&rocksdb).map_err(convert_io_error)?;
         Ok(Self {
             rocksdb,
+            absent_keys: AbsentKeys::new(),
             column_family_names,
             watermark,
             is_closing: AtomicBool::new(false),
@@ -88,7 +91,7 @@ impl Engine {
         })
     }
 
-    /// Returns the RocksDB handle, for reads. Writes must use [`Self::write`].
+    /// Returns the RocksDB handle, for reads. Writes must use [`Self::create_batch`].
     pub fn as_raw(&self) -> &DB {
         &self.rocksdb
     }
@@ -102,20 +105,34 @@ impl Engine {
 
     /// Returns the value of each key.
     pub fn get_records(&self, keys: &[Bytes]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        self.get_records_from_tier(keys, ReadTier::All)?.map(|result| Ok(result?)).collect()
+        let records = self.get_column_family(RECORDS_COLUMN_FAMILY)?;
+        let versions: Vec<_> = keys.iter().map(|key| self.absent_keys.get_version(key)).collect();
+        let results = self.rocksdb.batched_multi_get_cf(records, keys, false);
+        let values = keys.iter().zip(versions).zip(results).map(|((key, version), result)| {
+            let value = result?.as_deref().map(Bytes::copy_from_slice);
+            if value.is_none() {
+                self.absent_keys.insert_key(key, version);
+            }
+            Ok(value)
+        });
+        values.collect()
     }
 
-    /// Returns one result per key. A key that `tier` cannot resolve yields an error.
-    pub(super) fn get_records_from_tier<'key>(
-        &self,
-        keys: impl IntoIterator<Item = &'key Bytes>,
-        tier: ReadTier,
-    ) -> Result<impl Iterator<Item = Result<Option<Bytes>, rocksdb::Error>>, StoreError> {
+    /// Returns whether memtables and cached blocks prove that `key` has no record. Does no I/O.
+    ///
+    /// There is no batched form, because RocksDB's `MultiGet` reads data blocks at every read tier.
+    pub(super) fn is_absent_in_memory(&self, key: &[u8]) -> Result<bool, StoreError> {
         let records = self.get_column_family(RECORDS_COLUMN_FAMILY)?;
         let mut options = ReadOptions::default();
-        options.set_read_tier(tier);
-        let results = self.rocksdb.batched_multi_get_cf_opt(records, keys, false, &options);
-        Ok(results.into_iter().map(|result| Ok(result?.as_deref().map(Bytes::copy_from_slice))))
+        options.set_read_tier(ReadTier::BlockCache);
+        let version = self.absent_keys.get_version(key);
+        // Only "not found" is conclusive: without I/O, RocksDB may report an uncached key as found
+        // with an empty value (`GetContext::MarkKeyMayExist`).
+        let is_absent = matches!(self.rocksdb.get_pinned_cf_opt(records, key, &options), Ok(None));
+        if is_absent {
+            self.absent_keys.insert_key(key, version);
+        }
+        Ok(is_absent)
     }
 
     /// Starts an atomic batch of record changes. The caller must commit or drop one batch before
@@ -125,8 +142,12 @@ impl Engine {
     }
 
     /// Applies `batch` atomically. After an error its outcome is unknown until the database is
-    /// reopened.
-    pub fn write(&self, batch: WriteBatch, durability: Durability) -> Result<(), StoreError> {
+    /// reopened. Only a [`RecordBatch`] may write records, because it maintains `absent_keys`.
+    pub(super) fn write(
+        &self,
+        batch: WriteBatch,
+        durability: Durability,
+    ) -> Result<(), StoreError> {
         match durability {
             Durability::Synced => self.watermark.commit_batch(&self.rocksdb, batch),
             Durability::Buffered => Ok(self.rocksdb.write(batch)?),

@@ -3,6 +3,7 @@
 //! [`Database`] is the blocking layer that the embedded and the replicated store share.
 //! [`RocksStore`] adds group commit and recovery from write errors.
 
+mod absent_keys;
 mod batch;
 pub(crate) mod checkpoint;
 mod database;
@@ -18,7 +19,7 @@ mod watermark;
 mod writer;
 
 pub use batch::RecordBatch;
-pub use database::{Database, read_records};
+pub use database::{Database, prefetch_records, read_records};
 pub use engine::{Durability, Engine, RECORDS_COLUMN_FAMILY};
 pub use open_error::OpenError;
 pub use options::RocksConfig;
