@@ -47,8 +47,9 @@ pub(super) struct Hedging {
     timers: Timers<SessionIndex>,
     /// Until then, hedges wait to share a batch with new sessions.
     held_until: Option<Instant>,
-    /// The time that an overtaken attempt gets before its hedge.
+    /// How far a reply may lag behind those of its batch before the attempt counts as overtaken.
     reordering_window: Duration,
+    overtaking_check_at: Option<Instant>,
 }
 
 impl Hedging {
@@ -60,6 +61,7 @@ impl Hedging {
             timers: Timers::default(),
             held_until: None,
             reordering_window: Duration::ZERO,
+            overtaking_check_at: None,
         }
     }
 
@@ -116,24 +118,27 @@ impl Hedging {
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        self.timers.get_next_timeout().and_then(|due_at| Some(due_at).max(self.held_until))
+        let due_at =
+            self.timers.get_next_timeout().into_iter().chain(self.overtaking_check_at).min();
+        due_at.and(due_at.max(self.held_until))
     }
 }
 
 impl Coordinator {
     /// Moves the hedge timer forward for each session whose latest attempt was overtaken.
     pub(super) fn hedge_overtaken_attempts(&mut self, now: Instant) {
-        let hedge_at = now + self.hedging.reordering_window;
-        self.fanout.visit_overtaken_rounds(|round| {
-            if let Round::Attempt(attempt) = round
-                && let Some(session) = self.sessions.get_undecided(attempt.request.index)
-                && attempt.number == session.started_attempt_count
-                && session.active_attempt_count < MAX_ACTIVE_ATTEMPTS
-            {
-                (attempt.is_overtaken, session.is_overtaken) = (true, true);
-                self.hedging.set_timer(session, session.hedge_at.min(Some(hedge_at)));
-            }
-        });
+        let window = self.hedging.reordering_window;
+        self.hedging.overtaking_check_at =
+            self.fanout.visit_overtaken_rounds(now, window, |round| {
+                if let Round::Attempt(attempt) = round
+                    && let Some(session) = self.sessions.get_undecided(attempt.request.index)
+                    && attempt.number == session.started_attempt_count
+                    && session.active_attempt_count < MAX_ACTIVE_ATTEMPTS
+                {
+                    (attempt.is_overtaken, session.is_overtaken) = (true, true);
+                    self.hedging.set_timer(session, session.hedge_at.min(Some(now)));
+                }
+            });
     }
 
     pub(super) fn start_hedges(&mut self, now: Instant) {

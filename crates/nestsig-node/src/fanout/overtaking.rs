@@ -4,7 +4,7 @@
 //! therefore shows a stall earlier than any timeout, as in TCP's RACK (RFC 8985).
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::Fanout;
 use crate::machine::PeerId;
@@ -12,10 +12,17 @@ use crate::machine::PeerId;
 /// The order of one child's signing requests.
 #[derive(Debug, Default)]
 pub(super) struct RequestOrder {
-    /// The send time, ID and replica of each request that no reply has reached or passed, oldest first.
+    /// The send time, ID and replica of each request that may become overtaken, oldest first.
     requests: VecDeque<(Instant, u64, PeerId)>,
-    /// The latest send time of an answered request.
-    answered_until: Option<Instant>,
+    /// In ascending order of both fields.
+    progress: VecDeque<Progress>,
+}
+
+/// At `observed_at`, the replies to all requests up to `sent_until` were expected.
+#[derive(Debug)]
+struct Progress {
+    sent_until: Instant,
+    observed_at: Instant,
 }
 
 impl RequestOrder {
@@ -23,29 +30,44 @@ impl RequestOrder {
         self.requests.push_back((now, request_id, peer));
     }
 
-    /// Notes that every request sent until `sent_at` should have its reply by now.
-    pub(super) fn expect_replies(&mut self, sent_at: Instant) {
-        self.answered_until = self.answered_until.max(Some(sent_at));
+    /// Notes that every request sent until `sent_until` should have its reply by now.
+    pub(super) fn expect_replies(&mut self, now: Instant, sent_until: Instant) {
+        if !self.requests.is_empty()
+            && self.progress.back().is_none_or(|last| last.sent_until < sent_until)
+        {
+            self.progress.push_back(Progress { sent_until, observed_at: now });
+        }
     }
 }
 
 impl<T> Fanout<T> {
-    /// Visits each round that waits for a child which has answered a request sent with or after
-    /// it, once per such child. The owner calls this in every `advance`.
-    pub(crate) fn visit_overtaken_rounds(&mut self, mut visit_round: impl FnMut(&mut T)) {
-        for child in &mut self.children {
-            let RequestOrder { requests, answered_until } = &mut child.request_order;
+    /// Visits each round that still waits for a child, `reordering_window` after that child answered
+    /// a request sent with or after it. Returns when to call again. The owner also calls this in
+    /// every `advance`.
+    pub(crate) fn visit_overtaken_rounds(
+        &mut self,
+        now: Instant,
+        reordering_window: Duration,
+        mut visit_round: impl FnMut(&mut T),
+    ) -> Option<Instant> {
+        let timeouts = self.children.iter_mut().filter_map(|child| {
+            let RequestOrder { requests, progress } = &mut child.request_order;
             while let Some(&(sent_at, request_id, peer)) = requests.front() {
-                if let Some(round) = self.rounds.get_mut(&request_id) {
-                    if Some(sent_at) > *answered_until {
-                        break;
+                if let Some(round) = self.rounds.get_mut(&request_id)
+                    && round.list_pending_peers().any(|pending| pending == peer)
+                {
+                    while progress.pop_front_if(|step| step.sent_until < sent_at).is_some() {}
+                    let due_at = progress.front()?.observed_at + reordering_window;
+                    if now < due_at {
+                        return Some(due_at);
                     }
-                    if round.list_pending_peers().any(|pending| pending == peer) {
-                        visit_round(&mut round.state);
-                    }
+                    visit_round(&mut round.state);
                 }
                 requests.pop_front();
             }
-        }
+            progress.clear();
+            None
+        });
+        timeouts.min()
     }
 }

@@ -147,7 +147,7 @@ impl<T> Fanout<T> {
         let replica = &mut self.replicas[peer.0 as usize];
         replica.generation += 1;
         let child = &mut self.children[replica.child.0];
-        child.request_order.expect_replies(now - replica.latency.get_median());
+        child.request_order.expect_replies(now, now - replica.latency.get_median());
         child.ramp_started_at = Some(now);
         child.stale_pool.extend(extract_nonces(&mut child.pool, peer));
         if kind != NoticeKind::Stale {

@@ -284,7 +284,7 @@ impl<T> Fanout<T> {
         };
         match (&mut reply, &round.kind) {
             (Reply::Signature(_), RoundKind::Sign { .. }) => {
-                self.children[replica.child.0].request_order.expect_replies(round.started_at);
+                self.children[replica.child.0].request_order.expect_replies(now, round.started_at);
                 replica.latency.record_sample(now - round.started_at)
             }
             (Reply::Nonce(nonce), RoundKind::Commit { is_reserved: true }) => {
