@@ -11,13 +11,17 @@ import json
 import math
 import os
 import random
+import re
 import signal
 import time
+import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
-from cluster import ROOT, Cluster, Json, start_cluster
+from cluster import ROOT, Cluster, Json, fetch_page, start_cluster
+from delay_proxy import start_delay_proxy
 
 CUSTODY = (ROOT / "topologies/custody.toml").read_text()
 LARGE = (ROOT / "topologies/large.toml").read_text()
@@ -139,6 +143,20 @@ def run_paused() -> None:
             measure_load(f"paused x{replicas} {policy}", cluster, duration_s=20, disturb=disturb)
 
 
+def run_distant() -> None:
+    """The subtree `west` is a round trip of 80 ms away."""
+    with start_cluster(LARGE, "--coordinators 3") as cluster:
+        groups = {group["name"]: group for group in cluster.list_processes("group")}
+        parent_file, child_file = (
+            Path(groups[name]["data_dir"], "config.toml") for name in ("regions", "west")
+        )
+        address = tomllib.loads(child_file.read_text())["listen"]
+        proxy_address = start_delay_proxy(address, round_trip_s=0.08)
+        parent_file.write_text(parent_file.read_text().replace(address, proxy_address))
+        os.kill(groups["regions"]["pid"], signal.SIGHUP)
+        print_seconds(measure_load("distant", cluster, duration_s=20))
+
+
 def interrupt_process(cluster: Cluster, process: Json, action: str) -> None:
     """Kills or pauses `process` from the second to the fifth second."""
     time.sleep(2)
@@ -154,6 +172,11 @@ def interrupt_process(cluster: Cluster, process: Json, action: str) -> None:
 
 def find_process(cluster: Cluster, target: str) -> Json:
     """Returns a process of the role `target`, or the store's `leader` or a `follower`."""
+    if target == "witness":
+        # A witness that holds no incarnation would not be missed.
+        metrics = fetch_page(cluster.list_processes("signer")[-1], "metrics")
+        [name] = re.findall(r'signer_witness_active\{witness="([^"]+)".* 1$', metrics, re.MULTILINE)
+        return next(process for process in cluster.processes if process["name"] == name)
     if target not in ("leader", "follower"):
         return cluster.list_processes(target)[-1]
     coordinators = cluster.list_processes("coordinator")
@@ -280,6 +303,7 @@ SCENARIOS = {
         run_load,
         run_slow,
         run_paused,
+        run_distant,
         run_failover,
         run_rolling,
         run_outage,
