@@ -30,7 +30,7 @@ const MIN_SUSTAINED_RATE: f64 = 100.0;
 const MAX_POOL_HORIZON: Duration = Duration::from_millis(400);
 /// A batch whose nonces come from two replicas splits in two, and again at each level below. Long
 /// runs of one replica's nonces keep most batches whole.
-const MIN_TURN_LENGTH: usize = 128;
+const MIN_TURN_LENGTH: usize = 512;
 /// Unused nonces count against quotas that other parents share, so idle pools shrink.
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
