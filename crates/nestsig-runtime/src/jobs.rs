@@ -51,7 +51,7 @@ pub(crate) struct JobScheduler<M: StateMachine> {
 impl<M: StateMachine> JobScheduler<M> {
     pub(crate) fn new(workers: WorkerPool, handle: Handle<M>) -> Self {
         Self {
-            background: BackgroundJobs::new(workers.clone()),
+            background: BackgroundJobs::new(workers.background.clone()),
             workers,
             handle,
             queue: VecDeque::new(),
