@@ -115,6 +115,8 @@ impl Group {
             },
             ParentItem::Released(aggregate) => self.fanout.return_nonces(now, aggregate.children),
             ParentItem::Cancel(attempt_id) => {
+                // An earlier signing request may need the nonces that the children would discard.
+                self.start_signing(now);
                 self.fanout.cancel_reservation(now, &self.child_ids, attempt_id)
             }
         }

@@ -1,0 +1,147 @@
+//! One group, with the test as its parent and its children.
+#![allow(clippy::unwrap_used, reason = "test support")]
+
+use std::time::{Duration, Instant};
+
+use nestsig_musig::{Contribution, GroupKey, KeySelector, PublicNonce, SecretKey, Taproot};
+use nestsig_node::ChildConfig;
+use nestsig_node::enrollment::Enrollments;
+use nestsig_node::group::{Group, GroupConfig};
+use nestsig_node::machine::{Action, Event, LinkId, PeerId, StateMachine};
+use nestsig_node::parents::ParentLimits;
+use nestsig_node::synthetic_tree::{SessionParameters, SyntheticTree};
+use nestsig_node::wire::{
+    ChildRecord, ParentRecord, RequestHeader, SignRequest, decode_frame, encode_frame,
+};
+
+const LINK: LinkId = LinkId(1);
+const PEERS: [PeerId; 2] = [PeerId(0), PeerId(1)];
+
+struct Fixture {
+    now: Instant,
+    group: Group,
+    tree: SyntheticTree,
+    sent_to_parent: Vec<ChildRecord>,
+    sent_to_first_child: Vec<ParentRecord>,
+}
+
+impl Fixture {
+    fn start_group() -> Self {
+        let mut keys = [1, 2].map(|byte| SecretKey::from_bytes(&[byte; 32]).unwrap().public_key());
+        keys.sort();
+        let tree = SyntheticTree::new("main", GroupKey::new(keys).unwrap().key(), 1).unwrap();
+        let create_child =
+            |key| ChildConfig { name: format!("{key}"), key, addresses: vec!["child".into()] };
+        let config = GroupConfig {
+            name: "group".into(),
+            children: keys.map(create_child).into(),
+            enrollments: Enrollments::new(vec![tree.create_enrollment(true)]).unwrap(),
+            limits: ParentLimits {
+                parent_count: 1,
+                max_pooled_nonces: 16,
+                max_reserved_nonces: 16,
+                max_requests_per_link: 16,
+            },
+        };
+        let hello = ParentRecord::Hello { parent_keys: vec![tree.parent_key()] };
+        let mut fixture = Self {
+            now: Instant::now(),
+            group: Group::new(config, [9; 32]).unwrap(),
+            tree,
+            sent_to_parent: Vec::new(),
+            sent_to_first_child: Vec::new(),
+        };
+        fixture.deliver_event(Event::InboundOpened { link: LINK, peer_name: "parent".into() });
+        for (peer, key) in PEERS.into_iter().zip(keys) {
+            fixture.deliver_event(Event::OutboundOpened { peer });
+            let hello = ChildRecord::Hello { key: key.to_bytes(), epoch: Default::default() };
+            fixture.send_child_record(peer, hello);
+        }
+        fixture.send_parent_records(vec![hello]);
+        fixture
+    }
+
+    fn send_parent_records(&mut self, records: Vec<ParentRecord>) {
+        self.deliver_event(Event::InboundFrame { link: LINK, frame: encode_frame(records) });
+    }
+
+    fn send_child_record(&mut self, peer: PeerId, record: ChildRecord) {
+        self.deliver_event(Event::OutboundFrame { peer, frame: encode_frame([record]) });
+    }
+
+    fn deliver_event(&mut self, event: Event) {
+        self.group.handle_event(self.now, event);
+        loop {
+            let mut actions = Vec::new();
+            self.group.advance(self.now, &mut actions);
+            if actions.is_empty() {
+                return;
+            }
+            actions.into_iter().for_each(|action| self.execute_action(action));
+        }
+    }
+
+    fn execute_action(&mut self, action: Action<Group>) {
+        match action {
+            Action::RunJob(job) => job()(&mut self.group, self.now),
+            Action::SendInbound { frame, .. } => {
+                self.sent_to_parent.extend(decode_frame::<ChildRecord>(frame).map(Result::unwrap));
+            }
+            Action::SendOutbound { peer: PeerId(0), frame } => {
+                let records = decode_frame::<ParentRecord>(frame).map(Result::unwrap);
+                self.sent_to_first_child.extend(records);
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn cancel_does_not_overtake_a_signing_request() {
+    let mut fixture = Fixture::start_group();
+    let header = RequestHeader {
+        request_id: 1,
+        timeout: Duration::from_secs(2),
+        attempt_id: [1; 16],
+        tree_key: fixture.tree.tree_key(),
+    };
+    fixture.send_parent_records(vec![ParentRecord::Commit { header, is_reserved: true }]);
+    let Some(ParentRecord::Commit { header: forwarded, .. }) = fixture.sent_to_first_child.pop()
+    else {
+        panic!("expected a commit request")
+    };
+    let counterparty = SyntheticTree::create_counterparty().unwrap();
+    for peer in PEERS {
+        let (request_id, nonce) = (forwarded.request_id, counterparty.nonce.to_uncompressed());
+        let reply = ChildRecord::Nonce { request_id, nonce_id: [2; 16], nonce, digest: [3; 32] };
+        fixture.send_child_record(peer, reply);
+    }
+    let Some(ChildRecord::Nonce { nonce_id, nonce, digest, .. }) = fixture.sent_to_parent.pop()
+    else {
+        panic!("expected a nonce")
+    };
+    let parameters = SessionParameters {
+        contribution: Contribution {
+            nonce: PublicNonce::from_uncompressed(&nonce).unwrap(),
+            digest,
+        },
+        selector: KeySelector {
+            channel: Some(3),
+            taproot: Some(Taproot::Bip86),
+            counterparty: Some(counterparty),
+        },
+        message: "message".into(),
+    };
+    let context = fixture.tree.create_sessions(&[parameters]).unwrap().remove(0).context;
+
+    let sign_header = RequestHeader { request_id: 2, attempt_id: [2; 16], ..header };
+    fixture.send_parent_records(vec![
+        ParentRecord::Sign(SignRequest { header: sign_header, nonce_id, context }),
+        ParentRecord::Cancel { attempt_id: header.attempt_id },
+    ]);
+    let records = fixture.sent_to_first_child;
+    assert!(
+        matches!(records[..], [.., ParentRecord::Sign(_), ParentRecord::Cancel { .. }]),
+        "{records:?}"
+    );
+}
