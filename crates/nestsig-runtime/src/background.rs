@@ -20,6 +20,8 @@ use thread_priority::{
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(8);
 /// A job that has not started after this long runs at normal priority, since no core may ever be idle.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// After that has happened, later jobs do not wait at all for this long.
+const STARVATION_PERIOD: Duration = Duration::from_secs(1);
 const JOBS_PER_WORKER: usize = 12;
 
 /// A job, and later its update. The I/O thread accesses it only with `try_lock`.
@@ -95,12 +97,19 @@ pub(crate) struct BackgroundJobs<M> {
     slots: VecDeque<(Instant, Arc<Mutex<JobSlot<M>>>)>,
     /// `None` if `slots` was empty at the last collection, and still is.
     collect_at: Option<Instant>,
+    starved_until: Option<Instant>,
     pub(crate) finished_count: u64,
 }
 
 impl<M: StateMachine> BackgroundJobs<M> {
     pub(crate) fn new(threads: Arc<BackgroundThreads>) -> Self {
-        Self { threads, slots: VecDeque::new(), collect_at: None, finished_count: 0 }
+        Self {
+            threads,
+            slots: VecDeque::new(),
+            collect_at: None,
+            starved_until: None,
+            finished_count: 0,
+        }
     }
 
     /// Queues `job`, or returns it if there is no background thread.
@@ -136,10 +145,14 @@ impl<M: StateMachine> BackgroundJobs<M> {
 
     /// Takes back the oldest job that has not started within [`MAX_QUEUE_DELAY`].
     pub(crate) fn pop_overdue_job(&mut self, now: Instant) -> Option<Job<M>> {
+        let is_starved = self.starved_until > Some(now);
         let (index, job) = (self.slots.iter().enumerate())
-            .take_while(|(_, (queued_at, _))| *queued_at + MAX_QUEUE_DELAY <= now)
+            .take_while(|(_, (queued_at, _))| is_starved || *queued_at + MAX_QUEUE_DELAY <= now)
             .find_map(|(index, (_, slot))| Some((index, slot.try_lock().ok()?.job.take()?)))?;
         self.slots.remove(index);
+        if !is_starved {
+            self.starved_until = Some(now + STARVATION_PERIOD);
+        }
         Some(job)
     }
 }
