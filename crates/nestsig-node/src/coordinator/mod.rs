@@ -128,6 +128,9 @@ impl Coordinator {
     /// Sets whether the store expects operations to succeed. While it does not, calls are rejected
     /// at once, so that clients turn to another coordinator.
     pub fn set_store_ready(&mut self, is_ready: bool) {
+        if is_ready && !self.is_store_ready {
+            self.warm_up = warm_up::WarmUp::default();
+        }
         self.is_store_ready = is_ready;
     }
 

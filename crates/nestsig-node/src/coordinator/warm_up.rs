@@ -1,4 +1,5 @@
-//! The period after start-up in which the coordinator itself may cause a timeout.
+//! The period after start-up, or after an outage of the store, in which the coordinator itself may
+//! cause a timeout.
 //!
 //! Clients hold their calls during an outage. These arrive together, with little time left, while
 //! the links are still opening and every pool in the tree has its idle size.

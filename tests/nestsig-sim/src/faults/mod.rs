@@ -221,6 +221,13 @@ impl Simulation {
         self.inject_frame(id, socket, encode_frame(records));
     }
 
+    /// Tells the coordinator `replica` whether its store is ready.
+    pub fn set_store_ready(&mut self, replica: usize, is_ready: bool) {
+        for id in self.find_processes(&format_address(crate::COORDINATOR, replica)) {
+            self.deliver_input(id, Input::SetStoreReady(is_ready));
+        }
+    }
+
     /// Local reads stay stale after the coordinator is ready again, which is worse than the real
     /// rejoin guard allows.
     fn restart_with_old_disk(&mut self, id: ProcessId) {

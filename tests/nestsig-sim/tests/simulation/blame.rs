@@ -83,6 +83,20 @@ fn restarted_coordinator_blames_no_child_for_held_calls() {
     simulation.run_for(Duration::from_secs(2));
     simulation.clear_faults(COORDINATOR, 0);
     simulation.run_for(Duration::from_millis(300));
+    assert_held_calls_are_repeatable(simulation);
+}
+
+#[test]
+fn calls_held_during_a_store_outage_blame_no_child() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.set_store_ready(0, false);
+    simulation.run_for(Duration::from_secs(3));
+    simulation.set_store_ready(0, true);
+    simulation.run_for(Duration::from_millis(300));
+    assert_held_calls_are_repeatable(simulation);
+}
+
+fn assert_held_calls_are_repeatable(simulation: &mut nestsig_sim::Simulation) {
     // Simulated jobs use no capacity, so this delay stands for the queuing that the burst causes.
     simulation.inject_fault(COORDINATOR, 0, Fault::SlowNetwork(MIN_TIMEOUT));
     let calls = [(); 64].map(|()| Call::Sign(simulation.create_sign_call("custody")));
