@@ -43,7 +43,8 @@ After a leader's lease of 250 ms, openraft waits another 125 to 250 ms. Follower
 when the lease ends. They also probe a silent leader, and end its lease at once if the call is refused.
 A shorter `election_timeout_ms` was not tried: it also shortens the lease, which a long link needs.
 
-A review of the Rust dispatcher led to four changes, each with a unit test:
+A review of the Rust dispatcher led to four changes, each with a unit test. The Python dispatcher had
+the same four defects, and has the same changes and tests.
 
 | Defect | Now |
 |---|---|

@@ -42,9 +42,11 @@ class Health(enum.IntEnum):
     """A coordinator's fitness for new calls, best first."""
 
     HEALTHY = 0
-    OVERLOADED = 1
-    SILENT = 2
-    UNAVAILABLE = 3
+    # Keeps its calls. Avoiding it for new ones leaves fewer to repeat.
+    SLOW = 1
+    OVERLOADED = 2
+    SILENT = 3
+    UNAVAILABLE = 4
 
 
 @dataclass(eq=False)
@@ -54,16 +56,20 @@ class Coordinator:
     # Whether it accepts new calls, and whether those in progress can be expected to finish.
     is_available: bool = False
     can_make_progress: bool = True
+    # Whether a heartbeat is unanswered for a quarter of `silence_timeout_s`.
+    is_slow: bool = False
     # Counting ticks, not time, keeps a blocked event loop from implicating a coordinator.
     silent_tick_count: int = 0
     backoff_until: float = 0.0
 
-    def get_health(self) -> Health:
+    def get_health(self, *, is_sticky: bool) -> Health:
         if not self.is_available:
             return Health.UNAVAILABLE
         if not self.can_make_progress:
             return Health.SILENT
-        return Health.OVERLOADED if time.monotonic() < self.backoff_until else Health.HEALTHY
+        if time.monotonic() < self.backoff_until:
+            return Health.OVERLOADED
+        return Health.SLOW if self.is_slow and not is_sticky else Health.HEALTHY
 
 
 @dataclass(slots=True)
@@ -73,7 +79,8 @@ class Call:
     fields: dict[str, Any]
     deadline: float
     result: asyncio.Future[Message]
-    # The coordinators whose reply is pending, and those that declined and are not asked again.
+    # The coordinators whose reply is pending, and those that answered `overloaded`. The latter are
+    # asked again only while the call waits for a coordinator that makes no progress.
     sent_to: set[Coordinator] = field(default_factory=set)
     declined_by: set[Coordinator] = field(default_factory=set)
     # Set once a coordinator may have started the call. A later rejection then proves nothing.
@@ -94,8 +101,8 @@ class Dispatcher:
         self._loop = asyncio.get_running_loop()
         self._silence_timeout_s = silence_timeout_s
         self._coordinators = [Coordinator(connection) for connection in connections]
-        # Rotated on each tick, so that whole batches are spread over the coordinators.
-        self._rotation = list(self._coordinators)
+        # Selects the coordinator of new calls, so that whole batches are spread.
+        self._tick_count = 0
         self._calls: dict[int, Call] = {}
         self._tags = itertools.count()
         self._has_calls = asyncio.Event()
@@ -133,18 +140,26 @@ class Dispatcher:
             )
         self._calls[call.tag] = call
         self._has_calls.set()
-        if coordinator := self._assign_coordinator(call, Health.SILENT):
+        if coordinator := self._assign_coordinator(call, Health.SILENT, self._tick_count):
             coordinator.connection.send_call(encoded_batch)
         return call.result
 
-    def _assign_coordinator(self, call: Call, worst_health: Health) -> Coordinator | None:
+    def _assign_coordinator(
+        self, call: Call, worst_health: Health, rotation_index: int
+    ) -> Coordinator | None:
         # An epoch is one coordinator's view, so successive long polls should reach the same one.
-        order = self._coordinators if call.method == "get_nonce_epoch" else self._rotation
-        if excluded := call.sent_to | call.declined_by:
-            order = [coordinator for coordinator in order if coordinator not in excluded]
-        best = min(order, key=Coordinator.get_health, default=None)
-        if best is None or best.get_health() > worst_health:
+        is_sticky = call.method == "get_nonce_epoch"
+        candidates = {
+            coordinator: coordinator.get_health(is_sticky=is_sticky)
+            for coordinator in self._coordinators
+            if coordinator not in call.sent_to and coordinator not in call.declined_by
+        }
+        best_health = min(candidates.values(), default=None)
+        if best_health is None or best_health > worst_health:
             return None
+        # Only the best candidates rotate, so they share a failed coordinator's load.
+        rotation = [candidate for candidate, health in candidates.items() if health == best_health]
+        best = rotation[0 if is_sticky else rotation_index % len(rotation)]
         call.sent_to.add(best)
         return best
 
@@ -152,7 +167,10 @@ class Dispatcher:
         remaining_ms = int((call.deadline - time.monotonic()) * 1000)
         if remaining_ms < MIN_TIMEOUT_MS:
             return
-        if coordinator := self._assign_coordinator(call, worst_health):
+        if coordinator := self._assign_coordinator(call, worst_health, call.tag):
+            # The new coordinator gets half of the remaining time before the session is overdue.
+            if call.repeat_at != math.inf:
+                call.repeat_at = call.deadline - remaining_ms / 1000 / 2
             if "timeout_ms" in call.fields:
                 call.fields["timeout_ms"] = remaining_ms
             if "wait_ms" in call.fields:
@@ -169,9 +187,13 @@ class Dispatcher:
         for call in self._calls.values():
             if not call.sent_to:
                 self._resend_call(call, Health.OVERLOADED)
+            elif not any(coordinator.can_make_progress for coordinator in call.sent_to):
+                # The others rejected the burst of repeats, and may have capacity by now.
+                call.declined_by.clear()
+                self._resend_call(call, Health.SLOW)
             elif now >= call.repeat_at:
                 call.repeat_at = math.inf
-                self._resend_call(call, Health.HEALTHY)
+                self._resend_call(call, Health.SLOW)
 
     def _finish_call(self, call: Call, result: Message | NestsigError) -> None:
         del self._calls[call.tag]
@@ -187,6 +209,7 @@ class Dispatcher:
         coordinator.is_connected = True
         coordinator.is_available = not (batch.draining or batch.store_unavailable)
         coordinator.can_make_progress = not batch.store_unavailable
+        coordinator.is_slow = False
         coordinator.silent_tick_count = 0
         if not coordinator.is_available:
             self._last_unavailability = "shutting down, or cannot reach the record store"
@@ -216,7 +239,7 @@ class Dispatcher:
         if isinstance(error, OverloadedError | OutcomeUnknownError):
             coordinator.backoff_until = time.monotonic() + BACKOFF_S
             # In a general overload no coordinator is healthy, so nothing is repeated.
-            self._resend_call(call, Health.HEALTHY)
+            self._resend_call(call, Health.SLOW)
         # A slow election fails the pending calls of all coordinators, long before their deadlines.
         has_time = time.monotonic() + MIN_HOLD_TIMEOUT_S <= call.deadline
         if not call.sent_to and not (has_time and isinstance(error, OutcomeUnknownError)):
@@ -236,7 +259,7 @@ class Dispatcher:
         while await self._has_calls.wait():
             for _ in range(TICKS_PER_EXPIRY_SCAN):
                 await asyncio.sleep(TICK_INTERVAL_S)
-                self._rotation.append(self._rotation.pop(0))
+                self._tick_count += 1
                 for coordinator in self._coordinators:
                     if coordinator.is_connected:
                         self._check_silence(coordinator)
@@ -248,7 +271,9 @@ class Dispatcher:
     def _check_silence(self, coordinator: Coordinator) -> None:
         ticks_since_heartbeat = coordinator.silent_tick_count - 1
         coordinator.silent_tick_count += 1
-        is_silent = ticks_since_heartbeat * TICK_INTERVAL_S >= self._silence_timeout_s
+        silence_s = ticks_since_heartbeat * TICK_INTERVAL_S
+        coordinator.is_slow = silence_s >= self._silence_timeout_s / 4
+        is_silent = silence_s >= self._silence_timeout_s
         if ticks_since_heartbeat == 0:
             coordinator.connection.send_heartbeat()
         elif is_silent and coordinator.can_make_progress:
