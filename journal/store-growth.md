@@ -26,7 +26,7 @@ reproduce. With CPU steal, the same thread would be near saturation.
 |---|---|
 | Split each apply's lookups over four threads (`6d6359b`) | 12.3 to 11.7 µs, for 30% to 40% more CPU. An entry has too few keys to pay for the wake-ups. One run. |
 | HyperClockCache (`6d6359b`) | Inconclusive: that run oversubscribed the machine. |
-| Write back the record log every MiB (`17d87d5`, kept) | p99 47, 49, 32 ms before and 44, 38, 38 after. The guess that this log's sync causes most of the tail was wrong. |
+| Write back the record log every MiB (`17d87d5`, [removed](#a-gap-between-log-files)) | p99 47, 49, 32 ms before and 44, 38, 38 after. The guess that this log's sync causes most of the tail was wrong. |
 | Prefetch during replication (`17d87d5`, chosen) | p99 44, 38, 38 ms before and 19, 22, 23 after, with 30 million records. Lookup and staging take 1.5 to 2 µs. |
 | Mark keys as absent in the log entry, or use a merge operator | Not built. Both change a stored format. |
 
@@ -69,6 +69,20 @@ In one experiment, the member that read every key first used far less memory tha
 source explains it: `MultiGet` reads data blocks from disk even at the block cache tier, and only
 declines to cache them. The read "without I/O" on the async thread could therefore block. It now
 uses `Get`, for at most 16 keys.
+
+## A gap between log files
+
+RocksDB's header warns that `wal_bytes_per_sync` can write a new log file before the tail of the old
+one. A member applies entries without a sync, so after a power loss it could hold the applied position
+without some earlier records. A test that splits a log at record boundaries confirmed that recovery
+replays across such a gap. The kernel's own writeback could produce it too, so removing the option is
+not sufficient.
+
+| Option | Assessment |
+|---|---|
+| `track_and_verify_wals` | Not tried. It adds a record type, which earlier versions of the store take for the end of the log. |
+| Compare the sequence numbers of consecutive files | Not built. Unlogged writes and undeleted obsolete files also leave gaps. |
+| Each write deletes its predecessor's marker key and adds its own | Chosen. Two markers prove a gap, and start-up fails. It costs two small keys per apply, which was not measured. |
 
 ## Memory
 

@@ -11,6 +11,7 @@ use super::directory::{create_directory, lock_directory};
 use super::options::{build_descriptors, build_options};
 use super::recovery::{list_column_families, open_read_only, truncate_invalid_logs};
 use super::watermark::{Watermark, contains_database, read_watermark};
+use super::write_marker::WriteMarker;
 use super::{OpenError, RecordBatch, RocksConfig};
 use crate::StoreError;
 
@@ -37,6 +38,7 @@ pub struct Engine {
     pub(super) absent_keys: AbsentKeys,
     pub(super) column_family_names: Vec<String>,
     pub(super) watermark: Watermark,
+    write_marker: WriteMarker,
     /// Set before compactions are cancelled.
     pub(super) is_closing: AtomicBool,
     /// Declared last, so that it is released after RocksDB has closed its files.
@@ -81,11 +83,13 @@ impl Engine {
         let rocksdb = DB::open_cf_descriptors(&options, directory, descriptors)
             .map_err(|error| OpenError::from_rocksdb(directory, error))?;
         let watermark = Watermark::open(&rocksdb).map_err(convert_io_error)?;
+        let write_marker = WriteMarker::read_from_database(&rocksdb, directory)?;
         Ok(Self {
             rocksdb,
             absent_keys: AbsentKeys::new(),
             column_family_names,
             watermark,
+            write_marker,
             is_closing: AtomicBool::new(false),
             _directory_lock: directory_lock,
         })
@@ -148,11 +152,11 @@ impl Engine {
         batch: WriteBatch,
         durability: Durability,
     ) -> Result<(), StoreError> {
-        match durability {
+        self.write_marker.write_marked_batch(batch, durability, |batch| match durability {
             Durability::Synced => self.watermark.commit_batch(&self.rocksdb, batch),
             Durability::Buffered => Ok(self.rocksdb.write(batch)?),
             Durability::Unlogged => Ok(self.rocksdb.write_without_wal(batch)?),
-        }
+        })
     }
 
     /// Makes all earlier [`Durability::Buffered`] writes durable.

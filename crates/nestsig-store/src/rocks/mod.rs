@@ -16,6 +16,7 @@ mod purge;
 mod recovery;
 mod store;
 mod watermark;
+mod write_marker;
 mod writer;
 
 pub use batch::RecordBatch;

@@ -66,9 +66,9 @@ pub(super) fn build_options(cache_bytes: usize) -> Options {
     options.set_level_zero_stop_writes_trigger(64);
     options.set_max_background_jobs(4);
     // Without incremental writeback, the final sync of a table file delays concurrent log syncs.
+    // `wal_bytes_per_sync` must stay off: it can write a log file before its predecessor's tail,
+    // and gains nothing (`journal/store-growth.md`).
     options.set_bytes_per_sync(MEBIBYTE as u64);
-    // The same holds for a log of `Durability::Buffered` writes, which a flush syncs.
-    options.set_wal_bytes_per_sync(MEBIBYTE as u64);
     // A read on an async worker thread must not end up deleting obsolete files.
     options.set_avoid_unnecessary_blocking_io(true);
 

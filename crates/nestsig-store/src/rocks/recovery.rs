@@ -14,13 +14,15 @@ use super::OpenError;
 use super::directory::list_files;
 use super::options::build_descriptors;
 use super::watermark::read_commit_number;
+use super::write_marker::WriteMarker;
 
 // From RocksDB's `db/log_format.h`. A header is a checksum (4 bytes), a length (2) and a type (1).
 const LOG_BLOCK_BYTES: usize = 32_768;
 const LOG_HEADER_BYTES: usize = 7;
 const LOG_RECORD_TYPES: std::ops::RangeInclusive<u8> = 1..=4;
 
-/// Opens `directory` without modifying it, and checks that it holds commit `synced_commit`.
+/// Opens `directory` without modifying it, and checks that it holds commit `synced_commit` and
+/// that its log has no gap.
 pub(super) fn open_read_only(
     directory: &Path,
     options: &Options,
@@ -41,6 +43,7 @@ pub(super) fn open_read_only(
         let directory = directory.into();
         return Err(OpenError::CorruptLog { directory, recovered_commit, synced_commit });
     }
+    WriteMarker::read_from_database(&rocksdb, directory)?;
     Ok(rocksdb)
 }
 

@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use nestsig_store::rocks::{Database, Durability};
-use nestsig_store::testing::{generate_entry, run_conformance_suite};
+use nestsig_store::testing::{generate_entry, read_files, run_conformance_suite};
 use nestsig_store::{Consistency, Entry, OpenError, RecordStore, RocksConfig, RocksStore};
 use tempfile::tempdir;
 
@@ -104,7 +104,7 @@ fn reopens_after_writes_of_mixed_durability() {
     }
     // A copy of the files of an open database is the state after a process crash.
     let copy = tempdir().unwrap();
-    for (path, content) in crate::support::read_files(directory.path()) {
+    for (path, content) in read_files(directory.path()) {
         std::fs::write(copy.path().join(path.file_name().unwrap()), content).unwrap();
     }
 
@@ -112,4 +112,49 @@ fn reopens_after_writes_of_mixed_durability() {
     for entry in [0, 2].map(generate_entry) {
         assert_eq!(recovered.get_records(&[entry.key]), Ok(vec![Some(entry.value)]));
     }
+}
+
+/// A power loss can remove the unsynced tail of a log file and keep the next file.
+#[test]
+fn gap_between_log_files_is_refused() {
+    let directory = tempdir().unwrap();
+    let config = RocksConfig::new(directory.path());
+    let database = Database::open(&config, &[]).unwrap();
+    let log_path = (read_files(directory.path()).into_keys())
+        .filter(|path| path.extension().is_some_and(|extension| extension == "log"))
+        .max()
+        .unwrap();
+    let end_offsets = [0, 1, 2].map(|index| {
+        let mut batch = database.create_batch();
+        batch.insert_if_absent(&[generate_entry(index)]).unwrap();
+        batch.commit(Durability::Buffered).unwrap();
+        std::fs::read(&log_path).unwrap().len()
+    });
+    drop(database);
+
+    let log = std::fs::read(&log_path).unwrap();
+    let next_log_path = directory.path().join("000099.log");
+    std::fs::write(&log_path, &log[..end_offsets[0]]).unwrap();
+    std::fs::write(&next_log_path, &log[end_offsets[1]..]).unwrap();
+    let error = Database::open(&config, &[]).err().expect("the log lacks the second write");
+    assert!(error.to_string().contains("has a gap"), "{error}");
+
+    // The loss of a tail alone is a normal crash.
+    std::fs::remove_file(next_log_path).unwrap();
+    Database::open(&config, &[]).unwrap();
+}
+
+#[test]
+fn reopens_after_the_write_marker_wraps_around() {
+    let directory = tempdir().unwrap();
+    let config = RocksConfig::new(directory.path());
+    for _ in 0..2 {
+        let database = Database::open(&config, &[]).unwrap();
+        for _ in 0..40_000 {
+            database.create_batch().commit(Durability::Buffered).unwrap();
+        }
+        database.sync().unwrap();
+    }
+    Database::open(&config, &[]).unwrap().purge().unwrap();
+    Database::open(&config, &[]).unwrap();
 }
