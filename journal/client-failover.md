@@ -43,6 +43,10 @@ After a leader's lease of 250 ms, openraft waits another 125 to 250 ms. Follower
 when the lease ends. They also probe a silent leader, and end its lease at once if the call is refused.
 A shorter `election_timeout_ms` was not tried: it also shortens the lease, which a long link needs.
 
+Ending the lease was first assumed to have no other effect. openraft in fact ignores the leader's renewals
+for the rest of the term, so after one failed probe of a running leader, a follower granted every pre-vote.
+It now refuses them itself while the leader is in contact.
+
 A review of the Rust dispatcher led to four changes, each with a unit test. The Python dispatcher had
 the same four defects, and has the same changes and tests.
 

@@ -8,13 +8,11 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use openraft::raft::TransferLeaderRequest;
-
 use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
 use crate::member::Member;
 use crate::network::message::Phase;
-use crate::replica::Replica;
+use crate::replica::{Replica, get_leader_contact};
 
 /// Silence is counted in ticks, so that a pause of this process is not attributed to the leader.
 const TICKS_PER_LEASE: u32 = 12;
@@ -36,7 +34,7 @@ pub(crate) async fn detect_leader_failures(
         ticks.tick().await;
         let metrics = replica.get_metrics();
         let (vote, leader_id) = (metrics.vote, metrics.vote.leader_id.node_id);
-        let contact = metrics.last_leader_contact.map(|time| time.into_inner());
+        let contact = get_leader_contact(&metrics);
         let is_follower = vote.is_committed() && leader_id != member.config.member_id;
         if !is_follower || contact.is_none() || contact != last_contact {
             (last_contact, silent_tick_count, has_leader_stopped) = (contact, 0, false);
@@ -52,10 +50,7 @@ pub(crate) async fn detect_leader_failures(
             && has_member_stopped(member, leader_id, tick_interval).await
         {
             has_leader_stopped = true;
-            // A transfer from the leader to itself ends its lease here, and has no other effect.
-            let request = TransferLeaderRequest::new(vote, leader_id, None);
-            let result = replica.raft.handle_transfer_leader(request).await;
-            let _ = result.map_err(ReplicationError::from_storage)?;
+            replica.revoke_lease(vote, contact).await?;
         }
         // A triggered election bypasses the rejoin guard's `enable_elect`, and metrics do not yet
         // show a vote that is being synced.

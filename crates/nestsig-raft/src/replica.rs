@@ -1,7 +1,7 @@
 //! A running Raft node, under the floor that the rejoin guard gave it.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nestsig_store::StoreError;
@@ -9,7 +9,8 @@ use nestsig_store::rocks::read_records;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
 use openraft::storage::RaftLogStorage;
-use openraft::{BasicNode, ChangeMembers, Raft, RaftMetrics, ReadPolicy};
+use openraft::type_config::alias::InstantOf;
+use openraft::{BasicNode, ChangeMembers, Instant as _, Raft, RaftMetrics, ReadPolicy};
 use parking_lot::Mutex;
 
 use crate::config::{MemberId, ReplicationConfig};
@@ -32,6 +33,19 @@ pub(crate) struct Replica {
     pub(crate) last_snapshot_activity: Arc<Mutex<Option<Instant>>>,
     /// The floor's log ID, until the log has reached it.
     missing_log_id: Mutex<Option<LogId>>,
+    leader_lease: Duration,
+    revoked_lease: Mutex<Option<RevokedLease>>,
+}
+
+/// The leader that the failure detector last reported as stopped.
+#[derive(Clone, Copy)]
+struct RevokedLease {
+    vote: Vote,
+    last_contact: Option<InstantOf<Types>>,
+}
+
+pub(crate) fn get_leader_contact(metrics: &RaftMetrics<Types>) -> Option<InstantOf<Types>> {
+    metrics.last_leader_contact.map(|time| time.into_inner())
 }
 
 impl Replica {
@@ -70,6 +84,8 @@ impl Replica {
             phase: Mutex::new(Phase::CatchingUp),
             last_snapshot_activity,
             missing_log_id: Mutex::new(floor.log_id.filter(|_| !has_reached_floor)),
+            leader_lease: config.get_leader_lease(),
+            revoked_lease: Mutex::default(),
         })
     }
 
@@ -103,6 +119,28 @@ impl Replica {
         state.await.map_err(ReplicationError::from_unavailable)
     }
 
+    /// Ends, on this member, the lease that the leader with `vote` renewed at `last_contact`.
+    pub(crate) async fn revoke_lease(
+        &self,
+        vote: Vote,
+        last_contact: Option<InstantOf<Types>>,
+    ) -> Result<()> {
+        *self.revoked_lease.lock() = Some(RevokedLease { vote, last_contact });
+        // A transfer from the leader to itself starts no election.
+        let request = TransferLeaderRequest::new(vote, vote.leader_id.node_id, None);
+        let result = self.raft.handle_transfer_leader(request).await;
+        result.map(drop).map_err(ReplicationError::from_storage)
+    }
+
+    /// Returns the leader's vote if it has renewed a revoked lease. openraft ignores such renewals
+    /// for the rest of the term (`Leased::disable_lease`), and would grant every pre-vote.
+    fn find_renewed_lease(&self) -> Option<Vote> {
+        let RevokedLease { vote, last_contact } = (*self.revoked_lease.lock())?;
+        let metrics = self.get_metrics();
+        let contact = get_leader_contact(&metrics).filter(|time| Some(*time) > last_contact)?;
+        (metrics.vote == vote && contact.elapsed() < self.leader_lease).then_some(vote)
+    }
+
     pub(crate) async fn handle_vote(
         &self,
         request: VoteRequest<Types>,
@@ -110,6 +148,9 @@ impl Replica {
     ) -> Result<VoteResponse<Types>> {
         if request.last_log_id < *self.missing_log_id.lock() {
             self.check_floor_reached()?;
+        }
+        if is_pre_vote && let Some(vote) = self.find_renewed_lease() {
+            return Ok(VoteResponse::new(vote, None, false));
         }
         let result = match is_pre_vote {
             true => self.raft.pre_vote(request).await,

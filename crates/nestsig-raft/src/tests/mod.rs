@@ -1,6 +1,7 @@
 //! Tests of whole members, with real databases, on an in-process network.
 
 mod cluster;
+mod failure_detector;
 mod network;
 mod protocol;
 mod randomized;
