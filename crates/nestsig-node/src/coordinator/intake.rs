@@ -29,7 +29,7 @@ const BASE_RATE: f64 = 5000.0;
 const LATENCY_DIVISOR: u32 = 2;
 /// A longer interval saves about 4% of the CPU time, and adds a third to the latency.
 const USUAL_MAX_INTERVAL: Duration = Duration::from_millis(6);
-/// Near saturation, the interval may instead reach the median attempt latency divided by this.
+/// Near saturation, the interval may instead reach an attempt's queuing delay divided by this.
 const SATURATION_LATENCY_DIVISOR: u32 = 4;
 const MAX_PENDING_CALLS: usize = 131_072;
 const MAX_ID_LENGTH: usize = 128;
@@ -68,7 +68,8 @@ impl Intake {
         let load = (self.rate.get_rate(now) / BASE_RATE).max(1.0);
         let latency = self.attempt_latency.get_median();
         let interval = BASE_INTERVAL.mul_f64(load * load).max(latency / LATENCY_DIVISOR);
-        let limit = USUAL_MAX_INTERVAL.max(latency / SATURATION_LATENCY_DIVISOR);
+        let queuing_delay = latency.saturating_sub(self.attempt_latency.get_minimum());
+        let limit = USUAL_MAX_INTERVAL.max(queuing_delay / SATURATION_LATENCY_DIVISOR);
         interval.min(limit).min(self.max_batch_delay)
     }
 }
