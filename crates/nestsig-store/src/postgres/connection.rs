@@ -11,6 +11,7 @@ use tokio_postgres::{AsyncMessage, Client, Row, Statement};
 use super::ConnectError;
 use super::config::ConnectionParameters;
 use super::durability::{CommitScope, SELECT_SETTINGS, check_settings};
+use super::hosts::try_hosts;
 use super::schema::{check_schema_version, create_schema_if_missing};
 use crate::Entry;
 
@@ -73,7 +74,10 @@ impl Connection {
         parameters: &ConnectionParameters,
         schema_mode: SchemaMode,
     ) -> Result<Self, ConnectError> {
-        let (client, mut stream) = parameters.server.connect(parameters.tls.clone()).await?;
+        let (client, mut stream) = try_hosts(&parameters.server, |host| async move {
+            host.connect(parameters.tls.clone()).await
+        })
+        .await?;
         let io_task = IoTask(tokio::spawn(async move {
             while let Some(Ok(message)) = poll_fn(|context| stream.poll_message(context)).await {
                 // If the wait for a synchronous standby is cancelled, the server sends a warning

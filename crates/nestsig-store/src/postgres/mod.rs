@@ -4,6 +4,7 @@ mod config;
 mod connect_error;
 mod connection;
 mod durability;
+mod hosts;
 mod pool;
 mod schema;
 mod store;

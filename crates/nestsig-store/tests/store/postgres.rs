@@ -187,6 +187,17 @@ async fn record_that_standby_lacks_is_neither_acknowledged_nor_read() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn skips_host_that_accepts_connections_but_does_not_answer() {
+    let server = PostgresServer::start_primary().await;
+    // The kernel completes connections to a paused server, as it does to this listener.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_port = listener.local_addr().unwrap().port();
+    let url = format!("host=127.0.0.1 port={silent_port} {}", server.get_config().url);
+    let store = connect_minimal_store(PostgresConfig::new(url)).await;
+    insert_records(&store, 0..1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn tls_verifies_issuer_and_host_name() {
     let generate_identity = || rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let identity = generate_identity();
