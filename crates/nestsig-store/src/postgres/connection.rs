@@ -13,7 +13,7 @@ use super::config::ConnectionParameters;
 use super::durability::{CommitScope, SELECT_SETTINGS, check_settings};
 use super::hosts::try_hosts;
 use super::schema::{check_schema_version, create_schema_if_missing};
-use crate::Entry;
+use crate::{Consistency, Entry};
 
 /// A read after a conflicting insert needs a new snapshot, hence the isolation level. Sequential
 /// scans are off because a plan that is cached while the table is small would use one.
@@ -124,12 +124,15 @@ impl Connection {
     pub(super) async fn get_records(
         &self,
         keys: &[Bytes],
+        consistency: Consistency,
     ) -> Result<Vec<Option<Bytes>>, ConnectError> {
         let key_slices: Vec<&[u8]> = keys.iter().map(AsRef::as_ref).collect();
         let rows = self.client.query(&self.select_records, &[&key_slices]).await?;
         // A restart or a cancelled wait makes a commit visible before a standby has it. The log is
-        // replicated in order, so a later commit proves that the standby has these rows.
-        if !rows.is_empty() && self.check_durability().await? == CommitScope::PrimaryAndStandbys {
+        // replicated in order, so a later commit proves that the standby has these rows. It also
+        // proves that the standby was not promoted, and thus has no newer rows.
+        let needs_barrier = !rows.is_empty() || consistency == Consistency::Linearizable;
+        if needs_barrier && self.check_durability().await? == CommitScope::PrimaryAndStandbys {
             self.client.batch_execute(COMMIT_BARRIER).await?;
         }
         match_rows_to_keys(&rows, keys)
@@ -155,7 +158,8 @@ impl Connection {
         }
         // The snapshot of the insert does not include a concurrent row with which it conflicted.
         let keys: Vec<_> = entries.iter().map(|entry| entry.key.clone()).collect();
-        let values: Option<_> = self.get_records(&keys).await?.into_iter().collect();
+        let values: Option<_> =
+            self.get_records(&keys, Consistency::Linearizable).await?.into_iter().collect();
         let values = values
             .ok_or_else(|| ConnectError::Server("a row of nestsig_records was deleted".into()))?;
         Ok((values, row_count))

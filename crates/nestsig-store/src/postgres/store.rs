@@ -20,7 +20,11 @@ use crate::{
     Consistency, Entry, RecordStore, StoreError, StoreMetrics, validate_entries, validate_keys,
 };
 
-type ReadGroup = MergedRequests<Bytes, Option<Bytes>>;
+struct ReadGroup {
+    reads: MergedRequests<Bytes, Option<Bytes>>,
+    /// The strongest consistency that any of `reads` requests.
+    consistency: Consistency,
+}
 
 /// A [`RecordStore`] in a PostgreSQL database. It reconnects after errors.
 pub struct PostgresStore {
@@ -69,10 +73,10 @@ impl RecordStore for PostgresStore {
     async fn get(
         &self,
         keys: Vec<Bytes>,
-        _consistency: Consistency,
+        consistency: Consistency,
     ) -> Result<Vec<Option<Bytes>>, StoreError> {
         validate_keys(&keys)?;
-        call_pool(&self.read_pool, |reply| (keys, reply)).await
+        call_pool(&self.read_pool, |reply| (keys, consistency, reply)).await
     }
 
     async fn insert_if_absent(&self, entries: Vec<Entry>) -> Result<Vec<Bytes>, StoreError> {
@@ -102,13 +106,16 @@ impl RecordStore for PostgresStore {
 }
 
 impl RequestGroup for ReadGroup {
-    type Request = (Vec<Bytes>, ReplySender<Option<Bytes>>);
+    type Request = (Vec<Bytes>, Consistency, ReplySender<Option<Bytes>>);
 
     fn merge_requests(requests: impl Iterator<Item = Self::Request>) -> Self {
-        let mut group = Self::new();
-        for (keys, reply) in requests {
-            group.push(keys, reply);
-            if group.inputs.len() >= MAX_MERGED_KEYS {
+        let mut group = Self { reads: MergedRequests::new(), consistency: Consistency::Local };
+        for (keys, consistency, reply) in requests {
+            group.reads.push(keys, reply);
+            if consistency == Consistency::Linearizable {
+                group.consistency = consistency;
+            }
+            if group.reads.inputs.len() >= MAX_MERGED_KEYS {
                 break;
             }
         }
@@ -120,12 +127,13 @@ impl RequestGroup for ReadGroup {
         connection: &Connection,
         _metrics: &Mutex<StoreMetrics>,
     ) -> Result<(), ConnectError> {
-        let result = apply_timeout(connection.get_records(&self.inputs)).await;
-        send_result(self, result)
+        let result =
+            apply_timeout(connection.get_records(&self.reads.inputs, self.consistency)).await;
+        send_result(self.reads, result)
     }
 
     fn fail_requests(self, error: StoreError) {
-        self.send_replies(Err(error));
+        self.reads.send_replies(Err(error));
     }
 }
 

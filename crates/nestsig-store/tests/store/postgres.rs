@@ -33,6 +33,16 @@ async fn change_setting(server: &PostgresServer, name: &str, value: &str) {
     .await;
 }
 
+async fn start_synchronous_standby(primary: &PostgresServer) -> PostgresServer {
+    let mut standby = primary.create_standby();
+    standby.start_process().await;
+    change_setting(primary, "synchronous_standby_names", "*").await;
+    let state_query = "SELECT sync_state FROM pg_stat_replication";
+    wait_until("the standby is synchronous", async || primary.execute_sql(state_query) == "sync")
+        .await;
+    standby
+}
+
 /// With one connection per pool, `is_ready` after an outage implies that no stale one remains.
 async fn connect_minimal_store(config: PostgresConfig) -> PostgresStore {
     PostgresStore::connect(PostgresConfig { connection_count: 2, ..config }).await.unwrap()
@@ -142,12 +152,7 @@ async fn reconnects_after_server_crash() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fails_over_to_promoted_synchronous_standby() {
     let mut primary = PostgresServer::start_primary().await;
-    let mut standby = primary.create_standby();
-    standby.start_process().await;
-    change_setting(&primary, "synchronous_standby_names", "*").await;
-    let state_query = "SELECT sync_state FROM pg_stat_replication";
-    wait_until("the standby is synchronous", async || primary.execute_sql(state_query) == "sync")
-        .await;
+    let standby = start_synchronous_standby(&primary).await;
     let mut config = primary.get_config();
     config.url += &format!(" host={}", standby.get_socket_directory().display());
     let store = connect_minimal_store(config).await;
@@ -195,6 +200,19 @@ async fn skips_host_that_accepts_connections_but_does_not_answer() {
     let url = format!("host=127.0.0.1 port={silent_port} {}", server.get_config().url);
     let store = connect_minimal_store(PostgresConfig::new(url)).await;
     insert_records(&store, 0..1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn former_primary_does_not_report_a_recorded_key_as_absent() {
+    let primary = PostgresServer::start_primary().await;
+    let standby = start_synchronous_standby(&primary).await;
+    let stale_store = connect_minimal_store(primary.get_config()).await;
+    let get_record = || stale_store.get(vec![generate_entry(0).key], Consistency::Linearizable);
+    assert_eq!(get_record().await, Ok(vec![None]));
+
+    standby.execute_sql("SELECT pg_promote()");
+    insert_records(&connect_minimal_store(standby.get_config()).await, 0..1).await;
+    get_record().await.unwrap_err();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
