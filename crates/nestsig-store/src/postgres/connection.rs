@@ -17,11 +17,15 @@ use crate::{Consistency, Entry};
 
 /// A read after a conflicting insert needs a new snapshot, hence the isolation level. Sequential
 /// scans are off because a plan that is cached while the table is small would use one.
+///
+/// A backend that waits for a lock does not notice that its client has disconnected. Without
+/// `lock_timeout`, each timed-out connection would count toward `max_connections` until the unlock.
 const CONFIGURE_SESSION: &str = "
     SET default_transaction_isolation = 'read committed';
     SET client_min_messages = warning;
     SET enable_seqscan = off;
     SET jit = off;
+    SET lock_timeout = '10s';
     SET plan_cache_mode = force_generic_plan;";
 
 const SELECT_RECORDS: &str = "SELECT key, value FROM nestsig_records WHERE key = ANY($1)";

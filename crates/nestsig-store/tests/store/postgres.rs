@@ -216,6 +216,22 @@ async fn former_primary_does_not_report_a_recorded_key_as_absent() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn timed_out_call_does_not_leave_a_backend_waiting_for_a_lock() {
+    let server = PostgresServer::start_primary().await;
+    let store = connect_minimal_store(server.get_config()).await;
+    let (client, connection) =
+        tokio_postgres::connect(&server.get_config().url, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    // `VACUUM FULL` takes the same lock.
+    client.batch_execute("BEGIN; LOCK TABLE nestsig_records").await.unwrap();
+
+    store.insert_if_absent(vec![generate_entry(0)]).await.unwrap_err();
+    let count_query =
+        "SELECT count(*) FROM pg_locks WHERE mode = 'RowExclusiveLock' AND NOT granted";
+    wait_until("no insert is waiting", async || server.execute_sql(count_query) == "0").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn tls_verifies_issuer_and_host_name() {
     let generate_identity = || rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let identity = generate_identity();
