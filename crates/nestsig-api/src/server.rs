@@ -82,6 +82,9 @@ async fn serve_connection(connection: Connection, router: Router, shutdown: Canc
         .http2()
         .timer(TokioTimer::new())
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        // By default, h2 closes the connection if it reads 21 calls with their cancellations, which
+        // happens when a client's deadlines pass while this process is paused.
+        .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
         .initial_connection_window_size(FLOW_CONTROL_WINDOW_BYTES)
         .initial_stream_window_size(FLOW_CONTROL_WINDOW_BYTES)
         .keep_alive_interval(KEEPALIVE_INTERVAL)

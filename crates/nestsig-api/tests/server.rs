@@ -183,6 +183,29 @@ async fn unary_failure_is_aborted_and_carries_its_culprits() {
 }
 
 #[tokio::test]
+async fn calls_cancelled_during_a_pause_leave_the_connection_open() {
+    let server = Server::start().await;
+    let credentials = server.cluster.client_tls.load_credentials().unwrap();
+    let target = parse_target(&server.cluster.coordinators[0].grpc_url).unwrap();
+    let stream = nestsig_tls::connect(&credentials, &target).await.unwrap();
+    let (mut client, mut connection) = h2::client::handshake(stream).await.unwrap();
+    let mut start_call = || {
+        let request = hyper::Request::post("https://127.0.0.1/nestsig.v1.Coordinator/StreamCalls");
+        client.send_request(request.body(()).unwrap(), false).unwrap()
+    };
+
+    // The server shares this thread, so it reads each call together with its cancellation.
+    let calls: Vec<_> = (0..100).map(|_| start_call()).collect();
+    assert!(futures::poll!(&mut connection).is_pending());
+    drop(calls);
+    assert!(futures::poll!(&mut connection).is_pending());
+
+    tokio::spawn(connection);
+    let (response, _request_body) = start_call();
+    assert_eq!(response.await.unwrap().status(), hyper::StatusCode::OK);
+}
+
+#[tokio::test]
 async fn reflection_lists_the_coordinator_service() {
     let server = Server::start().await;
     let message_request = Some(MessageRequest::ListServices(String::new()));
