@@ -5,13 +5,10 @@ use std::time::{Duration, Instant};
 use sha2::{Digest, Sha256};
 
 use super::replica::Health;
-use super::{ChildId, ChildNonce, Fanout, scale_margin};
+use super::{ChildId, ChildNonce, Fanout};
 use crate::machine::{Metric, PeerId};
 use crate::report::Reason;
 use crate::wire::{Epoch, NoticeKind};
-
-/// The margin between a node's deadline and that of a child without latency.
-const BASE_LEVEL_MARGIN: Duration = Duration::from_millis(40);
 
 impl<T> Fanout<T> {
     /// Returns the health and median latency of each replica of `child_id`.
@@ -94,20 +91,6 @@ impl<T> Fanout<T> {
                 }));
             }
         }
-    }
-
-    /// Returns the time that `peers` get. The margin lets the node nearest to a silent child time out
-    /// first, and covers the trip of its report over a distant or congested link.
-    pub(super) fn compute_child_timeout(
-        &self,
-        now: Instant,
-        deadline: Instant,
-        peers: impl Iterator<Item = PeerId>,
-    ) -> Duration {
-        let remaining = deadline.saturating_duration_since(now);
-        let latency = peers.map(|peer| self.get_replica(peer).latency.get_median()).max();
-        let margin = scale_margin(BASE_LEVEL_MARGIN, remaining) + latency.unwrap_or_default();
-        remaining - margin.min(remaining / 10)
     }
 
     /// Returns the health of the best replica of `child_id`.

@@ -3,6 +3,7 @@
 
 mod health;
 mod links;
+mod margins;
 mod overtaking;
 mod pools;
 mod replica;
@@ -17,11 +18,10 @@ use std::time::Instant;
 use nestsig_musig::{Contribution, GroupKey, PublicKey};
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::margins::{MIN_BLAME_TIMEOUT, scale_margin, was_stalled};
 pub(crate) use self::pools::MIN_POOL_SIZE;
 use self::replica::Replica;
-pub(crate) use self::rounds::{
-    Fault, MIN_BLAME_TIMEOUT, Outcome, RoundHeader, Signed, scale_margin, was_stalled,
-};
+pub(crate) use self::rounds::{Fault, Outcome, RoundHeader, Signed};
 use crate::ConfigError;
 use crate::estimators::RateEstimate;
 use crate::machine::{Action, PeerId, StateMachine};

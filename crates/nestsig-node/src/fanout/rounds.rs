@@ -7,6 +7,7 @@ use nestsig_musig::{
     PartialCheck, PartialSignature, PublicKey, SessionValues, verify_partial_signatures,
 };
 
+use super::margins::{MIN_BLAME_TIMEOUT, was_stalled};
 use super::replica::Health;
 use super::reserved::UnsentSigning;
 use super::{ChildId, ChildNonce, Fanout};
@@ -16,13 +17,6 @@ use crate::wire::{
     AttemptId, Failure, KeyBytes, NonceState, ParentRecord, Report, RequestHeader, SignRequest,
     SigningContext,
 };
-
-/// A child that had less time than this is not blamed for missing the deadline.
-pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
-/// Margins grow in proportion to timeouts above this.
-const MARGIN_BASE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Not below any node's margin, so a later failure would miss its parent's or client's deadline.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(200);
 
 /// A child that serves no refill for this long is blamed even if it answers probes.
 const MAX_REFILL_DELAY: Duration = Duration::from_millis(500);
@@ -455,18 +449,4 @@ impl<T> Fanout<T> {
         let is_retryable = replicas.any(|(health, _)| health != Health::Quarantined);
         Fault::new(Some(self.get_peer_name(peer)), reason, is_retryable)
     }
-}
-
-/// Returns whether this node noticed `deadline` so late that it must have been stalled itself. The
-/// missing replies may then be unread in its sockets, so it cannot blame a child.
-pub(crate) fn was_stalled(now: Instant, started_at: Instant, deadline: Instant) -> bool {
-    now > deadline + scale_margin(MAX_TIMER_DELAY, deadline - started_at)
-}
-
-/// Enlarges `margin` for a long `timeout`, so that a client can allow for slow links and disks.
-pub(crate) fn scale_margin(margin: Duration, timeout: Duration) -> Duration {
-    if timeout <= MARGIN_BASE_TIMEOUT {
-        return margin;
-    }
-    margin.mul_f64(timeout.div_duration_f64(MARGIN_BASE_TIMEOUT))
 }

@@ -1,0 +1,45 @@
+//! The margins between the deadlines of adjacent levels, and when a timeout has no culprit.
+
+use std::time::{Duration, Instant};
+
+use super::Fanout;
+use crate::machine::PeerId;
+
+/// A child that had less time than this is not blamed for missing the deadline.
+pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
+/// Margins grow in proportion to timeouts above this.
+const MARGIN_BASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Not below any node's margin, so a later failure would miss its parent's or client's deadline.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(200);
+/// The margin between a node's deadline and that of a child without latency.
+const BASE_LEVEL_MARGIN: Duration = Duration::from_millis(40);
+
+impl<T> Fanout<T> {
+    /// Returns the time that `peers` get. The margin lets the node nearest to a silent child time out
+    /// first, and covers the trip of its report over a distant or congested link.
+    pub(super) fn compute_child_timeout(
+        &self,
+        now: Instant,
+        deadline: Instant,
+        peers: impl Iterator<Item = PeerId>,
+    ) -> Duration {
+        let remaining = deadline.saturating_duration_since(now);
+        let latency = peers.map(|peer| self.get_replica(peer).latency.get_median()).max();
+        let margin = scale_margin(BASE_LEVEL_MARGIN, remaining) + latency.unwrap_or_default();
+        remaining - margin.min(remaining / 10)
+    }
+}
+
+/// Returns whether this node noticed `deadline` so late that it must have been stalled itself. The
+/// missing replies may then be unread in its sockets, so it cannot blame a child.
+pub(crate) fn was_stalled(now: Instant, started_at: Instant, deadline: Instant) -> bool {
+    now > deadline + scale_margin(MAX_TIMER_DELAY, deadline - started_at)
+}
+
+/// Enlarges `margin` for a long `timeout`, so that a client can allow for slow links and disks.
+pub(crate) fn scale_margin(margin: Duration, timeout: Duration) -> Duration {
+    if timeout <= MARGIN_BASE_TIMEOUT {
+        return margin;
+    }
+    margin.mul_f64(timeout.div_duration_f64(MARGIN_BASE_TIMEOUT))
+}
