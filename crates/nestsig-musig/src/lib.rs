@@ -7,7 +7,7 @@
 //! | Role | Setup | Round 1 | Round 2 |
 //! |---|---|---|---|
 //! | Signer | [`KeyPath`] | [`generate_nonces`] | [`derive_sessions`], [`sign`] |
-//! | Group | [`GroupKey`], [`KeyPath`] | [`aggregate_contributions`] | [`check_nonce_path`], [`derive_sessions`], [`verify_partial_signatures`] |
+//! | Group | [`GroupKey`], [`KeyPath`] | [`aggregate_contributions`] | [`check_nonce_paths`], [`derive_sessions`], [`verify_partial_signatures`] |
 //! | Top node | [`GroupKey`] | [`compute_funding_nonces`] | [`derive_keys`], [`begin_top_sessions`] |
 //!
 //! The path commitment has had no review by a cryptographer.

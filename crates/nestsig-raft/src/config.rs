@@ -70,7 +70,8 @@ impl ReplicationConfig {
             return Err(ReplicationError::Invalid("log_retention is 0, expected more".to_owned()));
         }
         // An openraft follower waits for the lease, which equals `election_timeout_max`, and then
-        // for a random timeout: in total, 75% to 100% of `election_timeout`.
+        // for a random timeout: in total, 75% to 100% of `election_timeout`. `failure_detector`
+        // usually starts the election before that.
         let lease_ms = self.get_leader_lease().as_millis() as u64;
         let config = openraft::Config {
             cluster_name: "nestsig".to_owned(),

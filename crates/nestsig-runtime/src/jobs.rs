@@ -1,7 +1,8 @@
 //! Decides whether a machine's jobs run on its I/O thread or on workers.
 //!
 //! A job on a worker costs two wake-ups and moves its data between cores, so jobs run inline until
-//! the I/O thread is short of time.
+//! the I/O thread is short of time. Background jobs go to [`BackgroundJobs`], and return to this
+//! queue if they are overdue.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

@@ -88,7 +88,7 @@ pub async fn connect(credentials: &Credentials, target: &Target) -> Result<Clien
 }
 
 /// Returns the default HTTP/2 settings for [`create_channel`]: 16 MiB flow-control windows, and a
-/// keepalive that closes a silent connection within 5 s.
+/// keepalive that closes a silent connection within 5 s while a call is in progress.
 pub fn create_endpoint() -> Endpoint {
     // The connector ignores this URI. With `https`, tonic would add a TLS layer of its own.
     Endpoint::from_static("http://nestsig.internal")

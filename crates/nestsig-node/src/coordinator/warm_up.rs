@@ -10,7 +10,7 @@ use crate::fanout::MIN_POOL_SIZE;
 
 /// The time allowed for opening the links and filling the idle pools.
 const CONNECTION_PERIOD: Duration = Duration::from_millis(200);
-/// How long after start-up a burst may consist of held calls.
+/// How long after the start of the warm-up a burst may consist of held calls.
 const CLIENT_RECONNECTION_PERIOD: Duration = Duration::from_secs(2);
 /// The time allowed for that burst. A session with the default timeout fails later than this.
 const BURST_PERIOD: Duration = Duration::from_millis(1500);

@@ -13,7 +13,7 @@ use crate::wire::{NonceId, NoticeKind, ParentRecord};
 /// The size of an idle pool.
 pub(crate) const MIN_POOL_SIZE: usize = 16;
 const MAX_POOL_SIZE: usize = 8192;
-/// The most nonces requested beyond the pool's size for work that is waiting. The limit keeps a
+/// The most nonces that waiting work adds to a pool, even beyond [`MAX_POOL_SIZE`]. This keeps a
 /// child's return after an outage from causing a burst of refills.
 const MAX_BACKLOG: usize = 1024;
 /// A pool covers demand for this long, plus two round trips to the child. Queuing is left out of

@@ -14,7 +14,7 @@ use crate::parents::{NonceTicket, Request};
 use crate::report::Reason;
 use crate::wire::KeyBytes;
 
-/// About 0.6 ms on libsecp256k1, which is how long a job can delay a signing request.
+/// About 0.6 ms on libsecp256k1, which is how long an urgent job can delay a signing request.
 const NONCES_PER_JOB: usize = 16;
 /// Vector nonce generation takes less time than that for this many, and shares one inversion.
 const VECTOR_NONCES_PER_JOB: usize = 128;
