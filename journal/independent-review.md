@@ -56,3 +56,30 @@ sending could then occupy the thread.
   file, but not the mark.
 - Any holder of a certificate can occupy API connections, up to the listener's limit.
 - Completions for shells other than Bash are generated, but were not loaded into those shells.
+
+## Second review
+
+Another model compared the code with parts of h2 0.4.21, hyper 1.13, tonic 0.14.11, rustls 0.23.49,
+tokio-postgres 0.7.19, PostgreSQL's `syncrep.c` (9.6) and `RecordTransactionCommit`, and the four
+BIPs. Each defect has a test that failed before its fix; the server was PostgreSQL 15.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A PostgreSQL transaction waits for the standby only if it writes, so a former primary still answers reads. | After a promotion, a linearizable read reported a recorded key as absent. | With synchronous standbys, such a read commits the barrier. |
+| tokio-postgres applies `connect_timeout` only to the TCP connection. | With a first host that accepts but never answers, the primary after it was not reached. | The store tries each host under its own timeout. Racing them was rejected, since a fast former primary could win. |
+| A backend that waits for a lock does not notice a disconnection. | Under the lock that `VACUUM FULL` takes, a timed-out insert held its connection slot 90 s later. | `lock_timeout` equals the store's timeout. |
+| h2 allows 20 streams that are reset before the server accepts them. | 100 calls cancelled during a pause closed the API connection with `too_many_resets`. | The limit equals the stream limit. |
+
+The first fix adds a settings query to the lookup of a counterparty session, and a replicated commit
+if there are standbys. Ordinary sessions pay that only when their lookup is merged with such a read.
+The cost was not measured.
+
+No mismatch was found in rustls's key updates, validity and key checks, in tonic's reconnection, or
+in `GetSessionValues`, `Sign`, `PartialSigAgg`, the BIP-340 challenge and the tweaks.
+
+Read in the sources, not reproduced, and left as it is:
+
+- The replication server and the example approver keep the limit of 20 resets. Their clients
+  reconnect on the next call.
+- hyper does not expose h2's budget for small DATA frames, so the API documents it as a limit.
+- The wait for a standby has no timeout. While no standby answers, timed-out connections keep their slots.

@@ -13,6 +13,7 @@ Checking the settings at start-up is not enough. Each of these cases has a test 
 | A reload turns off `fsync` or `synchronous_commit` in open sessions | A settings query is pipelined after every write, at no extra round trip. |
 | A cancelled wait for the standby returns success with only a warning | The connection is closed at the warning, so the call fails. |
 | That row is then visible although no standby has it | With synchronous standbys, a read that finds rows commits an empty log message before it returns. |
+| A former primary still answers reads after its standby is promoted | A linearizable read commits that message even if it finds no row. |
 | `ON CONFLICT DO NOTHING` cannot see the concurrent row that it conflicts with | A second statement reads it. `DO UPDATE` would return it, but rewrite the row on every repeat. |
 
 ## Throughput and latency
