@@ -26,7 +26,7 @@ failed. Its figures are those at the time of the decision. [Performance](../docs
 | [vector-arithmetic](vector-arithmetic.md) | The AVX-512 IFMA back end for public data |
 | [vector-nonce-generation](vector-nonce-generation.md) | Constant-time `k*G` on that back end |
 | [link-transport](link-transport.md) | gRPC links directly on `h2` |
-| [job-scheduling](job-scheduling.md) | Arithmetic on the I/O thread or on workers |
+| [job-scheduling](job-scheduling.md) | Arithmetic on the I/O thread, on workers or at idle priority |
 | [client-interfaces](client-interfaces.md) | The cost of each client interface |
 | [multi-machine](multi-machine.md) | Bottlenecks and faults on separate machines |
 
@@ -34,18 +34,19 @@ failed. Its figures are those at the time of the decision. [Performance](../docs
 
 | Entry | Subject |
 |---|---|
+| [hedging](hedging.md) | Hedging policies, replica choice and batch size |
 | [client-failover](client-failover.md) | Telling a paused coordinator from a slow session |
 | [store-rocksdb](store-rocksdb.md) | The embedded store |
 | [store-log-corruption](store-log-corruption.md) | Telling log corruption from a torn tail |
 | [store-postgres](store-postgres.md) | The PostgreSQL store |
 | [replicated-store](replicated-store.md) | The store on Raft |
+| [store-growth](store-growth.md) | Latency and memory with 100 million records |
 | [rejoin-guard](rejoin-guard.md) | Members that return with an old or empty disk |
 
 ## Verification
 
 | Entry | Subject |
 |---|---|
-| [hedging](hedging.md) | Hedging policies, replica choice and batch size |
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found |
 | [fault-harness](fault-harness.md) | The promises checked on real processes |
 | [promise-check](promise-check.md) | A second check of the promises, the docs and the relaxed tests |

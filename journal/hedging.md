@@ -3,7 +3,8 @@
 ## Problem
 
 With 30 leaves that each delay 1% of their replies, 26% of attempts stall. The targets at 4,000
-sessions/s are a p99 of 50 ms with such leaves, and with paused replicas. **Both were missed.**
+sessions/s are a p99 of 50 ms with such leaves, and with paused replicas. The first design, a
+timeout, missed both. [Overtaking](#overtaking) and [gradual refills](#the-cost-of-a-withdrawal) replaced it.
 
 ## Policies
 
@@ -23,6 +24,28 @@ extra load slows every attempt. Sequential is the default.
 
 p99 needs four attempts, so it is about three thresholds plus one attempt. An attempt takes about
 11 ms when 45 processes use 19 of the machine's cores, and 50 ms would need about 5 ms.
+
+## Overtaking
+
+A timeout must lie well above the median, since whole batches are often slow. But a batch's replies
+arrive together, so one that is missing among them shows a stall after a single round trip. TCP's
+RACK detects loss in the same way. Four attempts then take four round trips instead of seven.
+
+| p99 with slow leaves, ms, one run of 4 s each | 200/s | 1,000/s | 4,000/s |
+|---|---|---|---|
+| Timeout (`8655ab2`) | 40 | 40 | 94 |
+| Overtaking alone | | | 83 |
+| With [idle-priority nonce generation](job-scheduling.md#nonce-generation-at-idle-priority) and the limits below, on a faster host | 28 | 20 | 25 |
+
+Overtaking alone gained little, because 36% more attempts made every attempt queue for a core.
+
+Three mistakes needed a fix:
+
+- Timeout hedges amplified every general slowdown, up to 1.18 attempts per session without any fault.
+  They are now limited to 200 per second. If one of them is fast, it overtakes the others.
+- The reordering window had no bound, and reached 45 ms after two paused replicas.
+- An attempt stayed overtaken after the child in question had answered, so it was hedged while it
+  waited normally for a deeper child.
 
 ## Avoiding a slow replica
 
@@ -61,6 +84,28 @@ ancestors aggregate again, which delays other replicas. A fixed 12 ms failed two
 that bound the cost of a real stall, so the allowance now follows the link's jitter, from 4 to 14 ms.
 Isolated seconds with a p99 above 100 ms remain in replicated runs; shorter bursts of withdrawals are
 the likely cause.
+
+## The cost of a withdrawal
+
+A trace of one pause showed the notice reaching the coordinator in 2 ms. Every level then replaced its
+whole pool urgently. That drained the siblings' pools, their signers queued requests behind hundreds
+of nonces, and 27 ms later a healthy replica was withdrawn too.
+
+| Two replicas, paused 1% of the time; cumulative, runs of 10 to 12 s | p99, ms |
+|---|---|
+| Overtaking, pools of 150 ms | 89 |
+| Pools restart at 30 ms and grow gradually; a bounded window | 65, 61 |
+| **Fewer urgent jobs ahead of a signing job** | 43, 43 |
+
+The host's speed moves that figure between 39 and 61 ms, so these variants are close to the noise:
+
+| Variant | Result | Kept |
+|---|---|---|
+| Withdraw after at most 8 ms instead of 14 | 51, 48 against 39, 46 ms in one series, and with 7 ms 39, 42 against 60, 61 in another. Without faults, a fully replicated cluster had 39, 58 against 29, 40 ms. | No |
+| First attempts never use stale nonces; pools grow three times slower | 64, 39; 62, 43 | No |
+| Turns of 4,096 nonces | 41, 41, but one replica then carries the whole load for a second | No |
+| Turns of 512 nonces | Fully replicated, with slow leaves: 140, 123 against 189, 168 ms | Yes |
+| Withdraw only with three unanswered requests | The same load: 189, 168 against 212, 181 ms. It failed a simulator scenario. | No |
 
 ## Against `baseline`
 

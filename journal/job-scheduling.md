@@ -40,4 +40,50 @@ it obtained in the last 20 ms. That cut threads by three quarters and left CPU t
 | No workers | under 1% (the coordinator) | 2.9, 3.8, 3.1 | 3.3 to 4.0 |
 
 The advantage did not repeat, and one run without workers failed 1,226 sessions. Contention
-detection was dropped. The 70% and 1 ms thresholds are not tuned; that needs a quiet machine.
+detection was dropped. On a quieter machine, thresholds of 49% and 91% instead of 70% gained nothing.
+
+## Nonce generation at idle priority
+
+Nonce generation is 55% of the CPU time with the defaults, and no session waits for it. Yet a request
+that woke a node often queued behind it, at each of eight hops. At 9,000 sessions/s, p99 was 180 ms
+with seven cores idle. Pooled nonces now come from `SCHED_IDLE` threads.
+
+These are runs of 3 to 6 s on 32 Zen 5 threads, of which up to five did other work.
+
+| Step, at 9,000 or 9,500 sessions/s | p99, ms |
+|---|---|
+| On the I/O thread, after each reply | 180 |
+| Separate threads at normal priority, pools of 100 ms | 271 |
+| `SCHED_IDLE`, pools of 50, 100 and 200 ms | 210, 128, 57 |
+| Pools of 150 ms, urgency decided by the coordinator | 53 |
+| A later series: no yield between jobs | 531, 597 |
+| **With a yield** | 80, 84 |
+| The same with `SCHED_BATCH` for all other threads | 117, 57 |
+| The same with jobs of 4 nonces instead of 16 | 53, 53 |
+
+- **The first version gained nothing.** Pools of 50 ms ran low during any burst, and each group then
+  asked urgently although the pools above it were full. Only the coordinator starts urgency now.
+- **`SCHED_IDLE` is a small weight, not a strict priority.** Traces showed I/O threads losing 4 ms,
+  one scheduler tick, in the middle of a step. A yield between jobs of 8 nonces bounds that.
+- **`SCHED_BATCH` was not kept.** Its gain is near the noise, and it gives up wake-up preemption
+  against other programs.
+- **A shared mutex caused priority inversion.** On saturated cores a review sampled I/O threads
+  waiting up to 587 ms for one. They now use only `try_lock`, and take back a job after 100 ms.
+- **Exit is slower on saturated cores**, 0.5 to 2.7 s instead of 0.3 s, since every thread must run
+  once more. An unprivileged thread cannot normally leave `SCHED_IDLE`, so this remains.
+
+At 4,000 sessions/s, p99 at first became worse. Parents requested nonces in chunks, so all 30 signers
+generated at the same moment.
+
+| Refills at 4,000 sessions/s, two alternating runs | p99, ms |
+|---|---|
+| Inline after each reply | 19, 21 |
+| Background, in chunks of 64 (an earlier series) | 22, 20 |
+| Background, after each reply | 13, 14 |
+| **Background, at an interval that differs per signer**: 7% less CPU than the row above | 13, 13 |
+
+Groups' aggregation on these threads gained nothing in two series: p99 77 against 67 ms at 18,000
+sessions/s, and 181, 293 against 114, 300 ms at 25,000. Halving the worker limit made it 451 and 499 ms.
+
+Pinning each signer to a core saved 13% to 17% of the CPU time at 4,000 sessions/s, but p99 rose
+from 12 to 22 ms with vector nonce generation. At 20,000 sessions/s it saved nothing.

@@ -42,7 +42,7 @@ pauses 0.5 ms for each, which spaces them evenly at any latency. After a rolling
 recording took 28 to 54 ms. These times are queue lengths divided by the rate.
 
 Records were not sharded: one store kept up with 40,000 sessions/s for 10 minutes. Its latency still grew in that
-run, and the leader once transferred leadership because it lagged, so sharding is the next step for the p99.
+run, and the leader once transferred leadership because it lagged, which led to [prefetched lookups](store-growth.md).
 
 ## A distant site
 
@@ -56,6 +56,20 @@ machines' traffic, and the p50 at 40,000 sessions/s was 127 ms afterwards. That 
 The result did not reproduce on the second set, with a later commit: the p99 was 404 ms, and 253 ms with shorter
 batches. Two unreplicated signers were on machines that had shown over 40% steal, but the two commits were not run
 alternately.
+
+A third set had one core per signer and two per group. Every run started idle, had 1.00 attempts per
+session, and had a p99 of 268 to 432 ms in its first second.
+
+| Batch interval | Long link | p50, ms | p99, ms | p99 of a typical second, ms |
+|---|---|---|---|---|
+| 12 ms | BBR | 123 | 189 | 139 |
+| 4 ms | BBR | 116 | 188 | 138 |
+| 6 ms | CUBIC | 122 | 169 | 143 |
+
+A further run with CUBIC had 147 ms in a typical second, and up to 341 ms in its last 30 s. Steal
+reached 18%, so CUBIC's gain is not established here. The batch interval had treated distance as
+congestion; it now subtracts the minimum latency. Through a delaying proxy on one machine, p99 was
+116 ms, so the service itself has not regressed.
 
 When the site was cut off, 517 of 45,150 failures named `regions` instead of `regions/west`. All expired just
 after the link returned: the first successful probe erased the diagnosis while the queue was still draining. The
@@ -76,3 +90,9 @@ client waited, and it recorded failures for sessions that both other coordinator
 That run also missed two cases: no one-way partition hit the leader, and preallocated log space hid 15 s of a full
 disk on two of three members. The second run repeated the schedule and appended those cases. A slow
 machine replacement delayed two of them beyond its end, so they ran under separate loads.
+
+## Unsynced deployment files
+
+In one power-loss run, no coordinator came back, and its logs were not kept. The node directories had
+been copied without a sync, and on such a machine a power loss emptied files that were 200 s old. With
+a sync after the copy, all eight restarts after a power loss succeeded.

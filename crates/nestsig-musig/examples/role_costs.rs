@@ -171,8 +171,8 @@ fn measure_round_two(sessions: &Sessions, template: KeySelector) -> Result<()> {
             digest,
         })
         .collect();
-    print_costs("  group: check_nonce_path", &inputs, |batch| {
-        batch.iter().try_for_each(check_nonce_path)
+    print_costs("  group: check_nonce_paths", &inputs, |batch| {
+        check_nonce_paths(batch)
     });
     print_costs("  signer, group: derive_sessions, cached key", &inputs, derive_sessions);
 
