@@ -78,7 +78,7 @@ generated at the same moment.
 | Refills at 4,000 sessions/s, two alternating runs | p99, ms |
 |---|---|
 | Inline after each reply | 19, 21 |
-| Background, in chunks of 64 (an earlier series) | 22, 20 |
+| Background, in chunks of 64 (one run of an earlier series) | 22 |
 | Background, after each reply | 13, 14 |
 | **Background, at an interval that differs per signer**: 7% less CPU than the row above | 13, 13 |
 
