@@ -58,6 +58,7 @@ fn main() {
     let weights: Vec<_> = scalars.iter().map(|_| Scalar::from(rng.random::<u128>())).collect();
     let points = multiply_generator_secret(&scalars);
     let encodings: Vec<_> = points.iter().map(Point::to_raw).collect();
+    let compressed: Vec<_> = points.iter().map(Point::to_compressed).collect();
     let lists: Vec<_> = points.windows(3).collect();
     let pairs: Vec<_> = lists.iter().zip(&scalars).map(|(list, k)| (list[1], *k)).collect();
     let triples: Vec<_> =
@@ -87,7 +88,10 @@ fn main() {
         ("P + k*Q", &|range| add_point_multiples(&triples[range])),
         ("verify hinted P + k*Q", &verify_hints),
     ];
-    let other_operations: [(&str, Operation); 3] = [
+    let other_operations: [(&str, Operation); 4] = [
+        ("decompress", &|range| {
+            compressed[range].iter().flat_map(Point::from_compressed).collect()
+        }),
         ("parse x || y", &|range| encodings[range].iter().flat_map(Point::from_raw).collect()),
         ("secret k*G, default", &|range| multiply_secrets(range, false)),
         ("secret k*G, vector nonce generation", &|range| multiply_secrets(range, true)),

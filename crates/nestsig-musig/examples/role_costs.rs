@@ -171,9 +171,7 @@ fn measure_round_two(sessions: &Sessions, template: KeySelector) -> Result<()> {
             digest,
         })
         .collect();
-    print_costs("  group: check_nonce_paths", &inputs, |batch| {
-        check_nonce_paths(batch)
-    });
+    print_costs("  group: check_nonce_paths", &inputs, |batch| check_nonce_paths(batch));
     print_costs("  signer, group: derive_sessions, cached key", &inputs, derive_sessions);
 
     let values: Vec<_> = derive_sessions(&inputs).into_iter().collect::<Result<_>>()?;
