@@ -100,14 +100,16 @@ fn assert_held_calls_are_repeatable(simulation: &mut nestsig_sim::Simulation) {
     // Simulated jobs use no capacity, so this delay stands for the queuing that the burst causes.
     simulation.inject_fault(COORDINATOR, 0, Fault::SlowNetwork(MIN_TIMEOUT));
     let calls = [(); 64].map(|()| Call::Sign(simulation.create_sign_call("custody")));
-    let indexes = calls.clone().map(|call| simulation.submit_call(call, MIN_TIMEOUT).unwrap());
+    let indexes = calls
+        .clone()
+        .map(|call| simulation.submit_call(call, MIN_TIMEOUT).expect("a coordinator is running"));
     for index in indexes {
-        let error = simulation.wait_for_result(index).unwrap_err();
+        let error = simulation.wait_for_result(index).expect_err("the call times out");
         assert_eq!((error.code, error.culprits), (ErrorCode::OutcomeUnknown, Vec::new()));
     }
     simulation.clear_faults(COORDINATOR, 0);
     for call in calls {
-        simulation.execute_call(call).unwrap();
+        simulation.execute_call(call).expect("the repeat is signed");
     }
 }
 
