@@ -39,13 +39,15 @@ RACK detects loss in the same way. Four attempts then take four round trips inst
 
 Overtaking alone gained little, because 36% more attempts made every attempt queue for a core.
 
-Three mistakes needed a fix:
+Four mistakes needed a fix:
 
 - Timeout hedges amplified every general slowdown, up to 1.18 attempts per session without any fault.
   They are now limited to 200 per second. If one of them is fast, it overtakes the others.
 - The reordering window had no bound, and reached 45 ms after two paused replicas.
 - An attempt stayed overtaken after the child in question had answered, so it was hedged while it
   waited normally for a deeper child.
+- Simulator seed 9502 exhausted the budget in one fault, and sessions then failed on a stalled replica
+  although its sibling was healthy. An overtaken session now gets one late hedge outside the budget.
 
 ## Avoiding a slow replica
 

@@ -156,7 +156,8 @@ impl Coordinator {
             let Some(session) = self.sessions.get_undecided(index) else { continue };
             let is_allowed = has_capacity
                 && self.hedging.budget >= 1.0
-                && (session.is_overtaken || self.hedging.admit_timeout_hedge(now));
+                && (session.is_overtaken || self.hedging.admit_timeout_hedge(now))
+                || admit_exempt_hedge(now, session);
             self.hedging.set_timer(session, (!is_allowed).then_some(now + DENIAL_DELAY));
             let active_count = session.active_attempt_count;
             let count = match self.hedging.policy {
@@ -165,9 +166,16 @@ impl Coordinator {
                 _ => 0,
             };
             for _ in 0..count.min(MAX_ACTIVE_ATTEMPTS.saturating_sub(active_count).max(1)) {
-                self.hedging.budget -= 1.0;
+                self.hedging.budget = (self.hedging.budget - 1.0).max(0.0);
                 self.start_attempt(now, index);
             }
         }
     }
+}
+
+/// After half of its time, an overtaken session gets one hedge that no budget limits. It would
+/// otherwise fail although later attempts succeed.
+fn admit_exempt_hedge(now: Instant, session: &mut Session) -> bool {
+    let is_late = now - session.request.opened_at > session.request.context.round_deadline - now;
+    is_late && session.is_overtaken && !std::mem::replace(&mut session.has_exempt_hedge, true)
 }

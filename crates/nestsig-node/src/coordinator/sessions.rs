@@ -72,6 +72,7 @@ pub(super) struct Session {
     pub(super) hedge_at: Option<Instant>,
     /// Whether the latest attempt was overtaken.
     pub(super) is_overtaken: bool,
+    pub(super) has_exempt_hedge: bool,
     pub(super) starved: Option<super::starvation::Starved>,
     pub(super) blame: Blame,
     /// The attempt that created the session's reserved nonce, if it has one.
@@ -171,6 +172,7 @@ impl Coordinator {
             active_attempt_count: 0,
             hedge_at: None,
             is_overtaken: false,
+            has_exempt_hedge: false,
             starved: None,
             blame: Blame::default(),
             reservation_attempt_id: None,
