@@ -1,10 +1,64 @@
-# The second promise check
+# Promise checks
+
+The first check is in [fault-harness](fault-harness.md). The latest comes first here.
+
+## Third check
+
+A model that had written none of the service read the changes to the nodes, runtime, store and clients
+since 8655ab2, and checked recorded calls against the five promises. Unless noted, runs used release
+builds of 219b04d, `custody.toml`, 4,000 sessions/s, and an idle 32-core machine with stores on ext4.
+
+### Faults that a review fixed just before
+
+| Fault | Effect |
+|---|---|
+| Priority inversion: I/O threads shared a lock with idle-priority threads | Futex waits of up to 587 ms on saturated cores |
+| A `Cancel` overtook a `Sign` at groups | The children discarded the reserved nonce that the `Sign` needed. |
+| Held calls blamed healthy subtrees after a store outage | 75 and 50 failures at 300 sessions/s on two cores |
+| Silent replay across a gap between log files | A member could hold its applied position without earlier records. |
+| One failed probe disabled the leader's lease for the term | One other member could depose a working leader. |
+
+### Fault harness
+
+| Options of `nestsig-faults run` | Code | Sessions | Faults | Violations |
+|---|---|---|---|---|
+| `--replicas --seed 31 --duration-s 260 --fault-interval-ms 2400` | 219b04d | 1,044,199 | Over 247 | None |
+| `--replicas --seed 33 --duration-s 275 --fault-interval-ms 2200` | With the fix below | 1,105,043 | 351 | None |
+| `--seed 32 --duration-s 100 --fault-interval-ms 1000` | 219b04d | 398,479 | 40 | **`availability`**, count not kept |
+| | fb3e8ac | 398,257 | 40 | **947 `availability`** |
+| | With the fix below | 398,860 | 40 | **4 `availability`** |
+
+**Admission took a stall for overload.** Without replicas, and with any reserved nonce, the loss of an
+active witness stalls the tree for 750 ms. The delayed sessions' latency then lowered the admission limit
+below a backlog that was already shrinking, and new calls got `overloaded`. 8655ab2 does the same. A
+backlog that shrinks without rejections, and needs at most twice the target delay, is now no congestion.
+
+The fix is partial, and had no further review. Rejections outside the coordinator's own faults fell from
+1,837 to 750. In three alternating pairs of 8 s runs at 60,000 offered sessions/s, 145,000 to 159,000 were
+signed before, and 146,000 to 154,000 after. With three signers on four cores, where recovery is limited
+by CPU, it gained nothing: 1,290 to 3,088 rejections before and 1,774 to 2,841 after, for three witness
+kills at 2,500 sessions/s. Overload there signed 85,000 to 109,000 before, and 89,000 to 90,000 after.
+
+### Other runs
+
+Each ran `nestsig bench --history` on three coordinators, then `nestsig-faults look-up` and `check`,
+which found no violation.
+
+| Scenario | Result |
+|---|---|
+| Rolling upgrade of all 37 processes from 8655ab2, with replicas and the old client | All 179,602 sessions signed, the slowest in 43 ms. The queried keys were equal, and these and 40,086 earlier records survived a SIGKILL of all coordinators. |
+| 101 SIGKILLs of coordinators in 60 s, one to three at a time; about a quarter restarted as 8655ab2 | All 239,722 signed. The gap check refused no store, nor after the harness's 22 old or empty disks. |
+| Two of three coordinators killed for 3 s, twice: seven runs at 300 sessions/s on two cores, one at 4,000 | No recorded failure. Unsigned calls got `overloaded` or `outcome_unknown`; up to 45 signatures per run were late. |
+
+Not run: partitions, power loss, PostgreSQL, `large.toml`, and the Python client, which was only read.
+
+## Second check
 
 A model that had written none of the service reviewed the relaxed tests, compared the documented limits
 and defaults with the code, and probed running clusters. All runs used the dev profile on 2 or 8 cores of
 a machine with a load average of 35 to 55 and a shared disk. Its own fixes had no further review.
 
-## Relaxed tests
+### Relaxed tests
 
 | Change | Verdict |
 |---|---|
@@ -17,7 +71,7 @@ a machine with a load average of 35 to 55 and a shared disk. Its own fixes had n
 | `Consumption::Lost` | The checker became stricter. Stored format 1 changed without a new version, before any release. |
 | `nonce_lost` during a coordinator's fault | Documented behavior. The fault must now overlap the session itself. |
 
-## Faults fixed
+### Faults fixed
 
 Each has a deterministic test that fails with its fix disabled.
 
@@ -35,7 +89,7 @@ Each has a deterministic test that fails with its fix disabled.
 
 Faults 3 and 4 each made `run_with_replicas_violates_no_promise` fail once.
 
-## Probes
+### Probes
 
 | Probe | Result |
 |---|---|
@@ -52,7 +106,7 @@ Faults 3 and 4 each made `run_with_replicas_violates_no_promise` fail once.
 
 Not run here: the demo scripts, systemd units, PostgreSQL, fuzzing, partitions and power loss.
 
-## Fault runs
+### Fault runs
 
 `custody.toml` at 500 sessions/s with seed 1. No run violated promise 1, 2, 3 or 5, or blamed a wrong node.
 
@@ -77,7 +131,14 @@ Simulator seeds 0 to 999 pass at c873211.
 
 ## Open
 
-- A commit slower than the 150 ms recording margin makes a failure late or `outcome_unknown`. A soak of
-  1443d48 had four failures that were 2 to 33 ms late, each with a reserved nonce and a paused, correctly
-  named node. Three overlapped a coordinator's recovery from an empty disk.
+- Without replicas, 4,000 sessions/s still fail `availability`. Calls got `overloaded` for about 100 ms
+  after one witness failover, and for an instant after a paused group resumed.
+- Without replicas, a group that delays every reply by 250 ms causes `overloaded` at 4,000 sessions/s:
+  2,404 calls in 4 s on four cores. The likely cause is the limit of 1,024 extra nonces per child.
+- On four saturated cores without replicas, a witness's loss also failed sessions: 294 in four kills at
+  4,400 sessions/s. A harness run there had 85 `blame` violations; those read named a leaf without
+  a fault, with `nonce_lost`.
+- A commit slower than the 200 ms recording margin makes a failure late or `outcome_unknown`. With 150 ms,
+  a soak of 1443d48 had four failures that were 2 to 33 ms late, each with a reserved nonce and a paused,
+  correctly named node. Three overlapped a coordinator's recovery from an empty disk.
 - A resumed store member can exceed h2's limit of 20 reset streams, which costs a reconnection.
