@@ -15,7 +15,7 @@ pub(crate) const MIN_POOL_SIZE: usize = 16;
 const MAX_POOL_SIZE: usize = 8192;
 /// The most nonces that waiting work adds to a pool, even beyond [`MAX_POOL_SIZE`]. This keeps a
 /// child's return after an outage from causing a burst of refills.
-const MAX_BACKLOG: usize = 4096;
+const MAX_BACKLOG: usize = 1024;
 /// A pool covers demand for this long, plus two round trips to the child. Queuing is left out of
 /// them: it would enlarge the pools exactly when the signers have no time to fill them.
 const POOL_HORIZON: Duration = Duration::from_millis(150);
