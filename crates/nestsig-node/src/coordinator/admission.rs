@@ -31,8 +31,8 @@ pub(super) struct Limiter {
     limit: f64,
     full_at: Option<Instant>,
     window_started_at: Option<Instant>,
-    /// The work in progress when the window started.
-    initial_permit_count: usize,
+    /// Whether the last window ended with work for more than twice the target delay.
+    had_long_queue: bool,
     window_count: u32,
     window_latency: Duration,
 }
@@ -46,7 +46,7 @@ impl Limiter {
             limit: burst_limit,
             full_at: None,
             window_started_at: None,
-            initial_permit_count: 0,
+            had_long_queue: false,
             window_count: 0,
             window_latency: Duration::ZERO,
         }
@@ -71,14 +71,11 @@ impl Limiter {
         if elapsed < WINDOW {
             return;
         }
-        // The latency that follows a stall is no overload if the backlog shrinks without rejections.
-        let permit_count = self.count_permits();
-        let is_draining = permit_count < self.initial_permit_count
-            && permit_count as f64 <= 2.0 * sustainable
-            && self.full_at < self.window_started_at;
-        self.initial_permit_count = permit_count;
-        let is_congested =
-            !is_draining && self.window_latency / self.window_count > self.target_delay;
+        // A stall or a slow subtree also causes latency. Overload fills the limit, or keeps a long queue.
+        let has_long_queue = self.count_permits() as f64 > 2.0 * sustainable;
+        let had_long_queue = std::mem::replace(&mut self.had_long_queue, has_long_queue);
+        let is_congested = self.window_latency / self.window_count > self.target_delay
+            && (self.full_at >= self.window_started_at || has_long_queue && had_long_queue);
         let recovered = (self.limit * 1.1).min(self.burst_limit).max(self.limit * 0.98);
         self.limit = sustainable.max(if is_congested { self.limit / 2.0 } else { recovered });
         self.limit = self.limit.clamp(MIN_LIMIT, MAX_LIMIT);
@@ -189,6 +186,21 @@ mod tests {
             let (completed_count, max_latency) = run_server(3 * capacity_per_ms, capacity_per_ms);
             assert_eq!(completed_count, 1000 * capacity_per_ms);
             assert!(max_latency < Duration::from_millis(500), "{capacity_per_ms}: {max_latency:?}");
+        }
+    }
+
+    #[test]
+    fn slow_subtree_with_enough_capacity_causes_no_rejection() {
+        let (mut admission, mut queue, mut now) =
+            (Admission::default(), VecDeque::new(), Instant::now());
+        for _ in 0..5000 {
+            now += Duration::from_millis(1);
+            queue.extend((0..4).map(|_| admission.admit_call(now).unwrap()));
+            let is_due =
+                |permit: &mut Permit| now - permit.acquired_at >= Duration::from_millis(500);
+            while let Some(permit) = queue.pop_front_if(is_due) {
+                admission.signing.record_completion(now, permit);
+            }
         }
     }
 
