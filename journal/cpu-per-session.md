@@ -6,8 +6,8 @@ On the 30-signer tree, the peer's CPU per session divided by ours should be 3 wi
 generation and 1.5 without. In a profile from just before `baseline` (`20f7a5f`), curve operations
 were a third of the CPU time, and no other item was above 8%.
 
-The changes below saved 8% to 21% with vector nonce generation. With the defaults, the gain is
-within the noise. **Neither target was reached in these runs.**
+Against the peer under the same load, the ratio is now 3.0 to 3.2 with vector nonce generation.
+**With the defaults it is 1.0 to 1.1, which misses the target**; see [the distance left](#distance-left).
 
 ## Roofline
 
@@ -97,15 +97,40 @@ unflagged attempts, it wastes attempts and is never named. Groups keep verifying
   instead of 95 MB.
 - Halving `POOL_HORIZON` changed nothing: 1.51, 1.26, 1.32 against 1.47, 1.28, 1.34 ms.
 
+## On a machine without other work
+
+Three alternating runs of 3 s, built without LTO. Each cell is the median and range of CPU ms per
+session, then the median p99 in ms. Each row adds to the one above.
+
+| Build | Defaults, 4,000/s | Defaults, 9,000/s | Vector, 18,000/s |
+|---|---|---|---|
+| `baseline` | 4.55 (4.43 to 4.66), 15 | 2.99 (2.99 to 3.06), 240 | 1.38 (1.37 to 1.45), 141 |
+| The changes above, `8655ab2` | 4.09 (3.23 to 4.22), 14 | 2.58 (2.16 to 2.75), 70 | 1.12 (1.03 to 1.12), 54 |
+| [Faster curve code](vector-arithmetic.md) and batched admission at groups, `54c12bd` | 4.13 (4.09 to 4.19), 14 | 2.61 (2.58 to 2.63), 43 | 1.04 (1.00 to 1.05), 112 |
+| [Idle-priority generation](job-scheduling.md), larger pools, shorter batches, `02decd3` | 4.43 (4.38 to 4.58), 12 | 2.59 (2.54 to 2.65), 23 | 1.09 (1.03 to 1.09), 43 |
+
+The last step trades CPU time for latency below saturation: faster attempts mean smaller batches. On
+a processor without IFMA at 4,000 sessions/s, `8655ab2` to `fe9ad7a` took p99 from 119, 74 and 140 ms to 35,
+33 and 31 ms, for 8% more CPU time.
+
+| Also tried | Result |
+|---|---|
+| Jobs of 256 items instead of 128 | 1.25 to 1.15 ms in one pair of runs. Kept. |
+| Fat LTO with one codegen unit | 1% to 6% less CPU time, for a build of 7 instead of 2 minutes |
+| glibc, jemalloc and tcmalloc instead of mimalloc | Within the noise |
+| Huge pages, again | 1% to 8% less, for 20 to 45 MB per process |
+| Groups verify under their parent's `B` and `c`, and derive them only on a mismatch | Not built. It would save an estimated 10%, but an ancestor and a child together could make an honest group return a wrong sum. |
+
 ## Distance left
 
-A ratio of 1.8 to 2.4 is about three times the roofline's cost. The vector curve code takes 28% of
-the samples, and the kernel 12% to 15%, led by context switches. Most of the rest is spread over
-functions below 1%. My guess, from the loads in `Point::from_raw`, is that a process finds
-its caches cold at each wake-up when 45 of them share the cores with other work.
+| Nonce generation | Ratio | Roofline | Cost ÷ roofline cost |
+|---|---|---|---|
+| Vector | 3.0 | 6.3 | 2.1 |
+| Default | 1.0 | 1.56 | 1.5 |
 
-With no other work on the machine and thin LTO, commit `9c9b69c` reached 2.5 with vector nonce
-generation and 1.0 with the defaults, against rooflines of 6.3 and 1.56.
+In a profile with a peer of 3.1 ms, libsecp256k1's 60 secret multiplications took 1.6 ms. A ratio of
+1.5 leaves under 0.5 ms for everything else, which costs about 0.8 ms even with the largest batches.
+Closing that gap needs a faster secret `k*G`, which is the opt-in.
 
-Not tried: fat LTO with one codegen unit, interleaving two vectors in the curve code, and other
-values of `PARTIAL_JOB_INTERVAL` and `MAX_DEFERRAL`.
+Outside the curve code and the kernel, the profile is flat: copies take 6%, the allocator 4%, SHA-256
+of secrets 3%, and no line of the service more than 0.7%.

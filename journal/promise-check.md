@@ -39,6 +39,14 @@ signed before, and 146,000 to 154,000 after. With three signers on four cores, w
 by CPU, it gained nothing: 1,290 to 3,088 rejections before and 1,774 to 2,841 after, for three witness
 kills at 2,500 sessions/s. Overload there signed 85,000 to 109,000 before, and 89,000 to 90,000 after.
 
+That rule was then replaced: latency lowers the limit only when the limit was reached, or after two
+windows with a long queue. The same harness run had 969 to 1,452 violations in three runs before, and 656
+in one run after, on another machine. The new rule had no independent review. Raising the extra nonces
+per child from 1,024 to 4,096 changed neither these violations (963 to 1,660) nor the rejections behind a slow group.
+
+A one-hour soak of 219b04d had 62 `availability` violations. A member that had returned with an empty disk
+reported ready after a snapshot of 15 million records, and 3 s later lost its leader for 1.7 s. That is not fixed.
+
 ### Other runs
 
 Each ran `nestsig bench --history` on three coordinators, then `nestsig-faults look-up` and `check`,
@@ -134,7 +142,8 @@ Simulator seeds 0 to 999 pass at c873211.
 - Without replicas, 4,000 sessions/s still fail `availability`. Calls got `overloaded` for about 100 ms
   after one witness failover, and for an instant after a paused group resumed.
 - Without replicas, a group that delays every reply by 250 ms causes `overloaded` at 4,000 sessions/s:
-  2,404 calls in 4 s on four cores. The likely cause is the limit of 1,024 extra nonces per child.
+  2,404 calls in 4 s on four cores. The new admission rule fixes this in a unit test; it was not
+  measured again.
 - On four saturated cores without replicas, a witness's loss also failed sessions: 294 in four kills at
   4,400 sessions/s. A harness run there had 85 `blame` violations; those read named a leaf without
   a fault, with `nonce_lost`.
