@@ -115,6 +115,8 @@ a processor without IFMA at 4,000 sessions/s, `8655ab2` to `fe9ad7a` took p99 fr
 
 | Also tried | Result |
 |---|---|
+| Uncompressed points on the wire | 0.06 instead of 4.2 µs for each of 430 points per session. Kept. |
+| `R` as a hint, against the faster curve code | 5.3, 2.3 and 1.8 instead of 2.4 to 2.5 µs at batches of 8, 64 and 256. At most 3% of a session, for a new wire format. |
 | Jobs of 256 items instead of 128 | 1.25 to 1.15 ms in one pair of runs. Kept. |
 | Fat LTO with one codegen unit | 1% to 6% less CPU time, for a build of 7 instead of 2 minutes |
 | glibc, jemalloc and tcmalloc instead of mimalloc | Within the noise |
