@@ -87,3 +87,6 @@ sessions/s, and 181, 293 against 114, 300 ms at 25,000. Halving the worker limit
 
 Pinning each signer to a core saved 13% to 17% of the CPU time at 4,000 sessions/s, but p99 rose
 from 12 to 22 ms with vector nonce generation. At 20,000 sessions/s it saved nothing.
+
+The refill interval at first capped one signer at 18,000 to 21,000 partial signatures/s. It no longer
+applies when 512 nonces are due, which restored 88,000 to 108,000.

@@ -27,6 +27,9 @@ const MAX_BACKGROUND_JOBS: usize = 64;
 /// differs between signers, so that those on one machine do not all generate at the same moment.
 const MIN_REFILL_INTERVAL: Duration = Duration::from_millis(12);
 
+/// With this many nonces due, waiting for that interval would limit the throughput.
+const MAX_POSTPONED_NONCES: usize = 512;
+
 #[derive(Clone, Copy)]
 enum Priority {
     Urgent,
@@ -93,10 +96,12 @@ impl Signer {
         while let Some(job) = self.create_generation_job(incarnation, Priority::Urgent) {
             actions.push(Action::RunJob(job));
         }
-        if !may_refill || self.parents.get_refill_demand().count == 0 {
+        let due_count = self.parents.get_refill_demand().count;
+        let is_behind = due_count >= MAX_POSTPONED_NONCES;
+        if !(may_refill || is_behind) || due_count == 0 {
             return;
         }
-        if self.generation.refill_at > Some(now) {
+        if self.generation.refill_at > Some(now) && !is_behind {
             self.generation.is_refill_postponed = true;
             return;
         }
