@@ -84,7 +84,7 @@ impl Signer {
         }
     }
 
-    /// Starts generation jobs. Background jobs start only with `may_refill`.
+    /// Starts generation jobs. Background jobs need `may_refill`, or many due nonces.
     pub(super) fn start_generation(
         &mut self,
         now: Instant,
