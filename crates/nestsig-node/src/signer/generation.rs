@@ -92,7 +92,7 @@ impl Signer {
         actions: &mut Vec<Action<Self>>,
     ) {
         self.generation.is_refill_postponed = false;
-        let Some(incarnation) = self.witnesses.get_incarnation() else { return };
+        let Some(incarnation) = self.witnesses.get_issuing_incarnation() else { return };
         while let Some(job) = self.create_generation_job(incarnation, Priority::Urgent) {
             actions.push(Action::RunJob(job));
         }
@@ -174,7 +174,7 @@ impl Signer {
         mut nonces: Vec<GeneratedNonce>,
     ) {
         self.generation.nonce_count += nonces.len() as u64;
-        if self.witnesses.get_incarnation() != Some(incarnation) {
+        if self.witnesses.get_issuing_incarnation() != Some(incarnation) {
             nonces.clear();
         }
         let mut nonces = nonces.into_iter();

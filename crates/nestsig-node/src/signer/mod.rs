@@ -157,6 +157,7 @@ impl Signer {
                         self.parents.send_partial_signature(now, request, *signature);
                     }
                 }
+                WitnessOutcome::Stalled => self.parents.send_notice(now, NoticeKind::Lost, false),
                 WitnessOutcome::Ended { cause, witness_name, requests } => {
                     tracing::warn!(signer = %self.name, %witness_name, cause, "erasing all nonces");
                     *self.erasure_counts.entry(cause).or_default() += 1;

@@ -46,6 +46,9 @@ pub(super) struct IncarnationId {
 pub(super) enum WitnessOutcome {
     /// Send these partial signatures.
     Acknowledged(SignedBatch),
+    /// Withdraw the pooled nonces. A failover is likely, and would cost a sealed report for each
+    /// request that has arrived by then.
+    Stalled,
     /// Erase every nonce and fail `requests`.
     Ended { cause: &'static str, witness_name: Arc<str>, requests: Vec<Request> },
     /// Start issuing nonces.
@@ -75,6 +78,8 @@ struct Incarnation {
     chain: Chain,
     /// When the link closed, until the witness has reported its head on a new link.
     disconnected_at: Option<Instant>,
+    /// Whether the witness is so late that a signer without reserved nonces would leave it.
+    is_stalled: bool,
     /// A maximum that decays by 1/64 per acknowledgement.
     peak_round_trip: Duration,
 }
@@ -125,6 +130,11 @@ impl Witnesses {
 
     pub(crate) fn get_incarnation(&self) -> Option<IncarnationId> {
         self.incarnation.as_ref().map(|incarnation| incarnation.id)
+    }
+
+    /// Returns the incarnation for new nonces, or `None` while its witness is stalled.
+    pub(super) fn get_issuing_incarnation(&self) -> Option<IncarnationId> {
+        self.incarnation.as_ref().filter(|current| !current.is_stalled).map(|current| current.id)
     }
 
     /// Returns whether there is an incarnation and its witness is connected.
@@ -248,6 +258,7 @@ impl Witnesses {
             peer_index,
             chain: Chain::new(token),
             disconnected_at: None,
+            is_stalled: false,
             peak_round_trip: now - sent_at,
         });
     }
@@ -273,9 +284,21 @@ impl Witnesses {
             None if needs_witness => retry_time = self.send_registrations(now),
             _ => {}
         }
-        let timeouts = [failover_time, retry_time, self.get_acknowledgement_deadline()];
+        let stall_time = self.detect_stall(now);
+        let timeouts = [stall_time, failover_time, retry_time, self.get_acknowledgement_deadline()];
         self.next_timeout = timeouts.into_iter().flatten().min();
         self.flush_links(now, actions);
+    }
+
+    /// Updates `is_stalled`, and returns when it would become true.
+    fn detect_stall(&mut self, now: Instant) -> Option<Instant> {
+        let incarnation = self.incarnation.as_mut()?;
+        let mut stall_time = incarnation.get_failover_time(false);
+        let is_stalled = stall_time.take_if(|time| *time <= now).is_some();
+        if !std::mem::replace(&mut incarnation.is_stalled, is_stalled) && is_stalled {
+            self.outcomes.push_back(WitnessOutcome::Stalled);
+        }
+        stall_time
     }
 
     /// Asks every other connected witness for an incarnation, and returns when to ask again.

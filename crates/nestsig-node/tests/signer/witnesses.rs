@@ -3,7 +3,7 @@ use std::time::Duration;
 use nestsig_node::machine::{Event, LinkId, StateMachine};
 use nestsig_node::report::Reason;
 use nestsig_node::signer::{ACKNOWLEDGEMENT_TIMEOUT, MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT};
-use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, encode_frame};
+use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, ParentRecord, encode_frame};
 use nestsig_node::witness::{MAX_INCARNATIONS_PER_SIGNER, Witness, WitnessRequest};
 
 use crate::network::*;
@@ -23,8 +23,7 @@ fn start_with_paused_witness(is_reserved: bool) -> (Network, u64, Nonce) {
 fn signer_issues_no_nonce_without_a_witness() {
     let mut network = Network::start_without_witnesses();
     let header = network.create_header();
-    network
-        .send_records(&[nestsig_node::wire::ParentRecord::Commit { header, is_reserved: false }]);
+    network.send_records(&[ParentRecord::Commit { header, is_reserved: false }]);
     network.advance_clock(REQUEST_TIMEOUT);
     assert_eq!(network.get_reply(header.request_id), Some(Reply::Failed(Some(Reason::Timeout))));
     assert!(!network.signer.is_ready());
@@ -49,6 +48,25 @@ fn paused_witness_is_replaced_later_if_reserved_nonces_exist() {
         assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
         assert_eq!(network.get_reply(request_id), Some(NONCE_LOST));
     }
+}
+
+#[test]
+fn stalled_witness_withdraws_pooled_nonces_and_suspends_refills() {
+    let (mut network, request_id, reserved) = start_with_paused_witness(true);
+    let count_notices = |network: &Network| {
+        network.iter_records().filter(|record| matches!(record, ChildRecord::Notice { .. })).count()
+    };
+    let initial_count = count_notices(&network);
+    network.advance_clock(MIN_FAILOVER_TIMEOUT);
+    assert_eq!(count_notices(&network), initial_count + 1);
+    network.send_records(&[ParentRecord::Refill { count: 3, is_urgent: true }]);
+    assert_eq!(network.count_pooled_nonces(), 0);
+
+    network.witnesses[0].is_paused = false;
+    network.run_until_idle();
+    assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
+    assert_eq!(network.count_pooled_nonces(), 3);
+    assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), Reply::Signed);
 }
 
 #[test]
