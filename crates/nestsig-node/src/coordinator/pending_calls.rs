@@ -7,12 +7,9 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 
 use super::call::{Answer, CallError, Caller, Culprit, ErrorCode, Responder};
-use crate::fanout::{MIN_BLAME_TIMEOUT, scale_margin};
+use crate::fanout::{MIN_BLAME_TIMEOUT, RECORDING_MARGIN, scale_margin};
 use crate::machine::Metric;
 use crate::timers::Timers;
-
-/// The time left for recording is this, after [`scale_margin`], and at most a fifth of the timeout.
-const RECORDING_MARGIN: Duration = Duration::from_millis(200);
 
 /// Identifies a pending call. Answering a call twice has no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

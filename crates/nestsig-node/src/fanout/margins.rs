@@ -9,8 +9,9 @@ use crate::machine::PeerId;
 pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
 /// Margins grow in proportion to timeouts above this.
 const MARGIN_BASE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Not below any node's margin, so a later failure would miss its parent's or client's deadline.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(200);
+/// The time that the coordinator keeps for recording, after [`scale_margin`]. No node has a larger
+/// margin, so a failure that is later than this would miss its parent's or client's deadline.
+pub(crate) const RECORDING_MARGIN: Duration = Duration::from_millis(200);
 /// The margin between a node's deadline and that of a child without latency.
 const BASE_LEVEL_MARGIN: Duration = Duration::from_millis(40);
 
@@ -33,7 +34,7 @@ impl<T> Fanout<T> {
 /// Returns whether this node noticed `deadline` so late that it must have been stalled itself. The
 /// missing replies may then be unread in its sockets, so it cannot blame a child.
 pub(crate) fn was_stalled(now: Instant, started_at: Instant, deadline: Instant) -> bool {
-    now > deadline + scale_margin(MAX_TIMER_DELAY, deadline - started_at)
+    now > deadline + scale_margin(RECORDING_MARGIN, deadline - started_at)
 }
 
 /// Enlarges `margin` for a long `timeout`, so that a client can allow for slow links and disks.

@@ -18,7 +18,7 @@ use std::time::Instant;
 use nestsig_musig::{Contribution, GroupKey, PublicKey};
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::margins::{MIN_BLAME_TIMEOUT, scale_margin, was_stalled};
+pub(crate) use self::margins::{MIN_BLAME_TIMEOUT, RECORDING_MARGIN, scale_margin, was_stalled};
 pub(crate) use self::pools::MIN_POOL_SIZE;
 use self::replica::Replica;
 pub(crate) use self::rounds::{Fault, Outcome, RoundHeader, Signed};
