@@ -71,6 +71,10 @@ reached 18%, so CUBIC's gain is not established here. The batch interval had tre
 congestion; it now subtracts the minimum latency. Through a delaying proxy on one machine, p99 was
 116 ms, so the service itself has not regressed.
 
+A guess about the slow first second was wrong: urgent refills fill only half of a pool, which seemed too little for
+a long round trip. Exempting the round trip changed nothing. Through the proxy, a cold start had 570 and 656 sessions
+above 140 ms, against 592 and 601, all in its first 200 ms.
+
 When the site was cut off, 517 of 45,150 failures named `regions` instead of `regions/west`. All expired just
 after the link returned: the first successful probe erased the diagnosis while the queue was still draining. The
 single-machine fault harness found the same bug, and a queue now keeps its recent causes.

@@ -35,6 +35,30 @@ failover 250 to 270 ms after the pause, with slowest sessions of 500, 490 and 71
 every attempt in progress needs a sealed failure, and every pool starts empty. The shares of those two were not
 separated. [failure-reports.md](failure-reports.md) has the cost of sealing.
 
+## Backpressure during the wait
+
+With reserved nonces the wait is 750 ms. Signers kept issuing nonces during it, so at 4,500 calls/s each had about
+3,400 requests to fail, with a sealed report at every level. X25519 then took about a fifth of 16 cores in a profile,
+and throughput stayed below the offered rate for 0.7 s. The coordinator took that for overload.
+
+Single runs of `nestsig-faults run --topology topologies/custody.toml --rate 4000 --seed 32 --duration-s 100
+--fault-interval-ms 1000`, on 16 threads except the first row:
+
+| Design | `sign` calls rejected | Note |
+|---|---|---|
+| Before, 32 threads | 3,962 | |
+| Admission tolerates a long queue for 1 s, and admits 1.25 s of calls | 4,228 | Reservations completed during the stall, so that second had passed by its end. |
+| Also: only slow windows count, and a stalled signer withdraws its pooled nonces | 0 | A real overload of 3x then reached a latency of 3 s in the unit test. |
+| The same, but a queue is long only above the 1.25 s allowance | 0 | Chosen. |
+
+Two earlier changes to admission had treated the symptom. With the withdrawal, killing a witness under
+`nestsig bench --rate 4500` cost 1.03 attempts per session instead of 1.13 to 1.15, and the slowest session took
+0.82 s instead of 1.18 to 1.45 s. Sessions that had waited for an unavailable subtree also did not count as
+completions, so the limiter underestimated capacity while they drained.
+
+Keeping the old incarnation for reserved nonces beside a new one for pooled nonces would remove the wait. It was
+not built, because it gives up the rule that a timeout erases every nonce.
+
 ## What remains
 
 A planned restart of a witness still loses its signers' reservations. Handing a chain to another witness would

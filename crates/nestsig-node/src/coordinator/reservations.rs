@@ -167,7 +167,7 @@ impl Coordinator {
         lost_subtree: Option<Arc<str>>,
     ) {
         let Querying { call_id, permit, nonce_id, tree, record } = querying;
-        self.admission.signing.record_completion(now, permit);
+        self.admission.signing.record_completion(now, &permit);
         if let Some(subtree) = lost_subtree {
             return self.end_reservation(
                 call_id,
@@ -270,7 +270,7 @@ impl Coordinator {
         };
         if let Some(permit) = reserving.permit.replace(self.admission.recording.acquire_permit(now))
         {
-            self.admission.signing.record_completion(now, permit);
+            self.admission.signing.record_completion(now, &permit);
         }
         let record = ReservationRecord {
             tree: reserving.tree.name.clone(),
@@ -300,7 +300,7 @@ impl Coordinator {
             &record.clone(),
             move |coordinator, now, stored| {
                 if let Some(permit) = reserving.permit.take() {
-                    coordinator.admission.recording.record_completion(now, permit);
+                    coordinator.admission.recording.record_completion(now, &permit);
                 }
                 let answer = stored
                     .as_ref()

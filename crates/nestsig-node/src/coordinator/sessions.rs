@@ -66,7 +66,7 @@ pub(super) enum Phase {
 pub(super) struct Session {
     pub(super) request: Arc<SessionRequest>,
     pub(super) phase: Phase,
-    pub(super) permit: Option<Permit>,
+    pub(super) permit: Permit,
     pub(super) started_attempt_count: usize,
     pub(super) active_attempt_count: usize,
     pub(super) hedge_at: Option<Instant>,
@@ -167,7 +167,7 @@ impl Coordinator {
                 digest,
             }),
             phase: Phase::LookingUp,
-            permit: Some(permit),
+            permit,
             started_attempt_count: 0,
             active_attempt_count: 0,
             hedge_at: None,
@@ -230,9 +230,7 @@ impl Coordinator {
         outcome: SessionOutcome,
     ) {
         let Some(session) = self.sessions.get_undecided(index) else { return };
-        if let Some(permit) = session.permit.take() {
-            self.admission.signing.record_completion(now, permit);
-        }
+        self.admission.signing.record_completion(now, &session.permit);
         self.decide_session(now, index);
         self.record_outcome(index, outcome);
     }
@@ -265,7 +263,7 @@ impl Coordinator {
         self.leave_starvation(now, index);
         let Some(session) = self.sessions.by_index.get_mut(&index) else { return };
         session.phase = Phase::Recording;
-        session.permit = Some(self.admission.recording.acquire_permit(now));
+        session.permit = self.admission.recording.acquire_permit(now);
         self.hedging.set_timer(session, None);
         self.sessions.deadlines.remove(session.request.context.round_deadline, index);
     }
@@ -293,13 +291,8 @@ impl Coordinator {
             &request.call.session_id,
             &record,
             move |coordinator, now, stored| {
-                if let Some(permit) = coordinator
-                    .sessions
-                    .by_index
-                    .get_mut(&index)
-                    .and_then(|session| session.permit.take())
-                {
-                    coordinator.admission.recording.record_completion(now, permit);
+                if let Some(session) = coordinator.sessions.by_index.get(&index) {
+                    coordinator.admission.recording.record_completion(now, &session.permit);
                 }
                 coordinator.close_session(index, stored, true);
             },

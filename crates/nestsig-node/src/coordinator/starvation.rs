@@ -113,7 +113,7 @@ impl Coordinator {
         });
         queue.sessions.push_back(index);
         if queue.is_outage {
-            session.permit = None;
+            session.permit.release_unit();
         }
     }
 
@@ -189,11 +189,9 @@ impl Coordinator {
             if !queue.is_outage && queue.diagnosis.is_some() && waited >= OUTAGE_THRESHOLD {
                 queue.is_outage = true;
                 for index in &queue.sessions {
-                    drop(
-                        self.sessions
-                            .get_undecided(*index)
-                            .and_then(|session| session.permit.take()),
-                    );
+                    if let Some(session) = self.sessions.get_undecided(*index) {
+                        session.permit.release_unit();
+                    }
                 }
             }
             self.starvation.0.insert(child_id, queue);
