@@ -44,7 +44,18 @@ pub fn read_hex_secret(path: &Path) -> Result<SecretBytes> {
 
 /// Reads and parses a TOML file.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?).in_file(path)
+    parse_toml(&read_text(path)?).in_file(path)
+}
+
+/// A syntax error does not quote its line, because a mistyped path or a glob can name a secret key.
+pub(crate) fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
+    let document = toml::Deserializer::parse(text).map_err(|error| {
+        let prefix = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+        let line = prefix.split('\n').count();
+        let column = 1 + prefix.chars().rev().take_while(|character| *character != '\n').count();
+        invalid!("invalid TOML at line {line}, column {column}: {}", error.message())
+    })?;
+    T::deserialize(document).map_err(|error| invalid!("{error}"))
 }
 
 /// Encodes `value` as a TOML document.
@@ -67,9 +78,17 @@ pub fn create_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()>
     write_atomically(path, contents.as_ref(), PUBLIC_FILE_MODE, false).in_file(path)
 }
 
+/// Like [`create_public_file`], but also succeeds if `path` already has these contents.
+pub fn ensure_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    if has_contents(path, contents.as_ref()) {
+        return Ok(());
+    }
+    create_public_file(path, contents)
+}
+
 /// Creates or replaces a file with mode 0644. A reader sees the old or the new contents in full.
 pub fn replace_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
-    if fs::read(path).is_ok_and(|existing| existing == contents.as_ref()) {
+    if has_contents(path, contents.as_ref()) {
         return Ok(());
     }
     write_atomically(path, contents.as_ref(), PUBLIC_FILE_MODE, true).in_file(path)
@@ -78,6 +97,10 @@ pub fn replace_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()
 /// Returns the directory that contains `path`, which is `.` for a bare file name.
 pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn has_contents(path: &Path, contents: &[u8]) -> bool {
+    fs::read(path).is_ok_and(|existing| existing == contents)
 }
 
 fn write_atomically(path: &Path, contents: &[u8], mode: u32, overwrite: bool) -> io::Result<()> {

@@ -54,7 +54,7 @@ impl FromStr for Topology {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let mut file: TopologyFile = toml::from_str(text).map_err(|error| invalid!("{error}"))?;
+        let mut file: TopologyFile = files::parse_toml(text)?;
         file.groups.values_mut().chain(file.trees.values_mut()).for_each(|names| names.sort());
         let signers = validate_names(&file)?;
         let groups = sort_groups(&file.groups)?;

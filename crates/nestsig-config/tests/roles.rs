@@ -85,3 +85,19 @@ fn coordinator_errors_name_their_cause() {
         ],
     );
 }
+
+#[test]
+fn store_settings_are_checked_without_opening_the_store() {
+    let embedded = "\"embedded\"\ndirectory = \"store\"";
+    let replicated =
+        "'replicated'\ndirectory = 'store'\nmember_id = 0\nlisten = '127.0.0.1:1'\nmembers = []";
+    let postgres = "'postgres'\nurl_file = 'url'";
+    for (store, field, expected) in [
+        (replicated, "election_timeout_ms = 99", "expected 100 to 3600000, got 99"),
+        (replicated, "log_retention_s = 0", "store.log_retention_s: expected at least 1"),
+        (postgres, "connection_count = 257", "store.connection_count: expected 2 to 256"),
+    ] {
+        let case = (embedded, &*format!("{store}\n{field}"), expected);
+        assert_errors("Coordinator", CoordinatorConfig::load, &[case]);
+    }
+}

@@ -25,6 +25,7 @@ fn errors_name_their_cause() {
         ("a = ['b']", "t = ['a', 'c']", "`a` is both a signer and a group"),
         ("'g 1' = ['a']", "t = ['a', 'b']", "invalid name \"g 1\""),
         ("", "t = ['a', 'b']\n[group]", "unknown field `group`"),
+        ("", "t = ['a', b]", "invalid TOML at line 5, column 11"),
         ("", "", "trees: expected at least 1"),
     ] {
         let actual = parse_topology(groups, trees).unwrap_err();

@@ -4,11 +4,12 @@ use std::collections::HashSet;
 use std::fmt::Display;
 use std::hash::Hash;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Result, ensure};
+use crate::error::{Result, ensure, invalid};
 use crate::{Address, HexBytes, Name, files};
 
 const MAX_WORKER_THREADS: usize = 1024;
@@ -44,17 +45,8 @@ impl NodeConfig {
     }
 
     pub(super) fn validate(&self) -> Result<()> {
-        let thread_count = self.worker_threads.unwrap_or(0);
-        ensure!(
-            thread_count <= MAX_WORKER_THREADS,
-            "node.worker_threads: expected at most {MAX_WORKER_THREADS}, got {thread_count}"
-        );
-        let delay_us = self.max_batch_delay_us.unwrap_or(0);
-        ensure!(
-            delay_us <= MAX_BATCH_DELAY_US,
-            "node.max_batch_delay_us: expected at most {MAX_BATCH_DELAY_US}, got {delay_us}"
-        );
-        Ok(())
+        ensure_in_range("node.worker_threads", self.worker_threads, 0..=MAX_WORKER_THREADS)?;
+        ensure_in_range("node.max_batch_delay_us", self.max_batch_delay_us, 0..=MAX_BATCH_DELAY_US)
     }
 }
 
@@ -108,6 +100,21 @@ pub(super) fn validate_children(children: &[ChildConfig]) -> Result<()> {
         ensure_unique(format_args!("addresses of child `{name}`"), addresses)?;
     }
     Ok(())
+}
+
+/// Accepts an absent `value`. `T` is an unsigned integer.
+pub(super) fn ensure_in_range<T: Default + Display + PartialOrd>(
+    parameter: &str,
+    value: Option<T>,
+    range: RangeInclusive<T>,
+) -> Result<()> {
+    let Some(value) = value.filter(|value| !range.contains(value)) else { return Ok(()) };
+    Err(match range.into_inner() {
+        (min, max) if min == T::default() => {
+            invalid!("{parameter}: expected at most {max}, got {value}")
+        }
+        (min, max) => invalid!("{parameter}: expected {min} to {max}, got {value}"),
+    })
 }
 
 pub(super) fn ensure_unique<T: Copy + Display + Eq + Hash>(

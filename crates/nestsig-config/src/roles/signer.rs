@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use super::common::{NodeConfig, TlsFiles, ensure_unique, resolve_paths};
+use super::common::{NodeConfig, TlsFiles, ensure_in_range, ensure_unique, resolve_paths};
 use crate::error::{FileContext, Result, ensure};
 use crate::{Address, FormatVersion, HexBytes, KeyFile, Name, files};
 
@@ -123,13 +123,8 @@ impl NonceQuotas {
     }
 
     fn validate(&self) -> Result<()> {
-        let (pooled, reserved, limit) = (self.pooled, self.reserved.unwrap_or(0), Self::MAX_QUOTA);
-        ensure!(
-            (1..=limit).contains(&pooled),
-            "nonces.pooled: expected 1 to {limit}, got {pooled}"
-        );
-        ensure!(reserved <= limit, "nonces.reserved: expected at most {limit}, got {reserved}");
-        Ok(())
+        ensure_in_range("nonces.pooled", Some(self.pooled), 1..=Self::MAX_QUOTA)?;
+        ensure_in_range("nonces.reserved", self.reserved, 0..=Self::MAX_QUOTA)
     }
 }
 
@@ -167,10 +162,9 @@ impl SignerConfig {
                     );
                 }
             }
-            PolicyConfig::Approver { timeout_ms, .. } => ensure!(
-                (1..=60_000).contains(timeout_ms),
-                "policy.timeout_ms: expected 1 to 60000, got {timeout_ms}"
-            ),
+            PolicyConfig::Approver { timeout_ms, .. } => {
+                ensure_in_range("policy.timeout_ms", Some(*timeout_ms), 1..=60_000)?
+            }
         }
         Ok(())
     }

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use super::common::ensure_unique;
+use super::common::{ensure_in_range, ensure_unique};
 use crate::Address;
-use crate::error::Result;
+use crate::error::{Result, ensure};
 
 /// The record store, selected by its `kind`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,10 +81,20 @@ impl StoreConfig {
     }
 
     pub(super) fn validate(&self) -> Result<()> {
-        if let Self::Replicated { members, .. } = self {
-            ensure_unique("IDs of store.members", members.iter().map(|member| member.id))?;
-            ensure_unique("store.members", members.iter().map(|member| &member.address))?;
+        match self {
+            Self::Embedded { .. } => Ok(()),
+            Self::Replicated { members, election_timeout_ms, log_retention_s, .. } => {
+                ensure_unique("IDs of store.members", members.iter().map(|member| member.id))?;
+                ensure_unique("store.members", members.iter().map(|member| &member.address))?;
+                ensure!(
+                    *log_retention_s != Some(0),
+                    "store.log_retention_s: expected at least 1, got 0"
+                );
+                ensure_in_range("store.election_timeout_ms", *election_timeout_ms, 100..=3_600_000)
+            }
+            Self::Postgres { connection_count, .. } => {
+                ensure_in_range("store.connection_count", *connection_count, 2..=256)
+            }
         }
-        Ok(())
     }
 }
