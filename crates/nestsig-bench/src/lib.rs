@@ -6,8 +6,10 @@
 mod history;
 mod options;
 mod peer;
+mod progress;
 mod recorder;
 mod report;
+mod reservations;
 mod resources;
 mod sender;
 mod transport;
@@ -32,6 +34,8 @@ use crate::workload::Workload;
 
 /// The transports without batching need more than one core at high rates.
 const UNBATCHED_THREAD_COUNT: usize = 4;
+/// The number of concurrent calls before and after the run.
+const SETUP_CONCURRENCY: usize = 256;
 
 /// Sends the load that `options` describes to `cluster`. Must be called outside a Tokio runtime.
 pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Report> {
@@ -56,7 +60,7 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
     let workload = Workload::generate(options, rand::random())?;
     let recorder = Arc::new(Recorder::new(&workload));
     let keys = runtime.block_on(verifier::fetch_channel_keys(&workload, client))?;
-    runtime.block_on(sender::reserve_initial_nonces(&workload, client, &recorder))?;
+    runtime.block_on(reservations::reserve_initial_nonces(&workload, client, &recorder))?;
 
     peer.sample_idle();
     let before = runtime.block_on(Snapshot::capture(cluster));
@@ -66,14 +70,14 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
     peer.sample_idle();
 
     let outcomes = verifier::verify_sessions(&workload, &keys, &recorder);
-    let unused_indexes = (0..workload.get_reservation_count())
-        .filter(|index| outcomes.get(*index) != Some(&Outcome::Signed))
-        .filter(|index| recorder.wait_for_reservation(*index).is_some());
-    if let Err(error) =
-        runtime.block_on(sender::release_nonces(&workload, client, unused_indexes.collect()))
-    {
-        eprintln!("warning: {error:#}");
-    }
+    let reservation_indexes = 0..workload.get_reservation_count();
+    let failed_reservations = (reservation_indexes.clone())
+        .filter(|index| recorder.wait_for_reservation(*index).is_none())
+        .count();
+    // These include the failed ones, since a reservation with an unknown outcome may exist.
+    let unused_indexes =
+        reservation_indexes.filter(|index| outcomes.get(*index) != Some(&Outcome::Signed));
+    runtime.block_on(reservations::release_nonces(&workload, client, unused_indexes.collect()));
     if let Some(file) = history_file {
         history::write_history(file, &workload, &recorder, &outcomes)
             .context("cannot write the history")?;
@@ -87,9 +91,7 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
         duration_s: workload.options.duration_s,
         start_unix_ms,
         errors: recorder.list_errors(),
-        failed_reservations: (0..workload.get_reservation_count())
-            .filter(|index| recorder.wait_for_reservation(*index).is_none())
-            .count(),
+        failed_reservations,
         seconds: Statistics::compute_series(&workload, &recorder, &outcomes),
     })
 }

@@ -99,23 +99,8 @@ impl Usage {
             usage.cpu_ms_per_session =
                 usage.roles.values().map(|role| role.cpu_ms_per_session).sum();
         }
-        if !before.attempt_counts.is_empty() {
-            let attempt_count: Option<f64> = (before
-                .attempt_counts
-                .iter()
-                .zip(&after.attempt_counts))
-            .map(|(before, after)| Some((*after)? - (*before)?).filter(|count| *count >= 0.0))
-            .sum();
-            // A restart resets the counter, which would understate the result.
-            let is_complete =
-                (before.processes.values().zip(after.processes.values())).all(|(before, after)| {
-                    after.is_some()
-                        || before.as_ref().is_none_or(|sample| sample.role != Role::Coordinator)
-                });
-            usage.attempts_per_session = attempt_count
-                .filter(|_| is_complete)
-                .and_then(|count| compute_mean(count, admitted_count));
-        }
+        usage.attempts_per_session =
+            count_attempts(before, after).and_then(|count| compute_mean(count, admitted_count));
         [usage.peer_cpu_ms_per_session, usage.loaded_peer_cpu_ms_per_session] =
             [&peer.idle, &peer.loaded].map(|samples| {
                 compute_mean(samples.iter().sum::<Duration>().as_secs_f64() * 1e3, samples.len())
@@ -127,6 +112,18 @@ impl Usage {
         usage.bench_cpu_s = after.own_cpu_time.saturating_sub(before.own_cpu_time).as_secs_f64();
         usage
     }
+}
+
+/// Returns `None` if a coordinator did not answer, or restarted and so reset its counter.
+fn count_attempts(before: &Snapshot, after: &Snapshot) -> Option<f64> {
+    let has_restart = before.processes.values().zip(after.processes.values()).any(|samples| {
+        matches!(samples, (Some(ProcessSample { role: Role::Coordinator, .. }), None))
+    });
+    if has_restart || before.attempt_counts.is_empty() {
+        return None;
+    }
+    let counts = before.attempt_counts.iter().zip(&after.attempt_counts);
+    counts.map(|(&before, &after)| Some(after? - before?).filter(|count| *count >= 0.0)).sum()
 }
 
 fn compute_mean(total: f64, count: usize) -> Option<f64> {

@@ -3,11 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
-use indicatif::{ProgressBar, ProgressStyle};
-use nestsig_client::Client;
-
+use crate::progress::create_progress_bar;
 use crate::recorder::Recorder;
 use crate::transport::Transport;
 use crate::workload::Workload;
@@ -15,15 +11,6 @@ use crate::workload::Workload;
 /// Bounds the wake-ups per second. The delay that it adds counts toward the latency.
 const MIN_SLEEP: Duration = Duration::from_micros(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
-/// The number of concurrent calls before and after the run.
-pub(crate) const SETUP_CONCURRENCY: usize = 256;
-
-/// Returns a progress bar on stderr. It is hidden unless that is a terminal, and cleared on drop.
-pub(crate) fn create_progress_bar(phase: &'static str, length: usize) -> ProgressBar {
-    let style = ProgressStyle::with_template("{prefix:10} [{bar:30}] {pos}/{len} {msg}");
-    let style = style.expect("the template is valid").progress_chars("=> ");
-    ProgressBar::new(length as u64).with_style(style).with_prefix(phase)
-}
 
 /// Blocks until every session is answered. This runs outside the runtime, because Tokio's timers
 /// round up to a millisecond.
@@ -60,38 +47,4 @@ pub(crate) fn send_sessions(workload: &Workload, transport: &Transport, recorder
     for index in (0..workload.sessions.len()).rev() {
         recorder.wait_for_session(index);
     }
-}
-
-/// Makes the reservations that are outstanding when the run starts.
-pub(crate) async fn reserve_initial_nonces(
-    workload: &Workload,
-    client: &Client,
-    recorder: &Recorder,
-) -> Result<()> {
-    let count = workload.options.reservations.unwrap_or(0) as usize;
-    stream::iter(create_progress_bar("reserving", count).wrap_iter(0..count))
-        .map(Ok)
-        .try_for_each_concurrent(SETUP_CONCURRENCY, async |index| {
-            let result = client.execute_call(workload.build_reservation(index)).await;
-            let response =
-                result.with_context(|| format!("cannot reserve nonce {} of {count}", index + 1))?;
-            recorder.record_reservation(index, Some(response));
-            Ok(())
-        })
-        .await
-}
-
-/// Releases the reservations at `indexes`, which would otherwise occupy the signers' quota.
-pub(crate) async fn release_nonces(
-    workload: &Workload,
-    client: &Client,
-    indexes: Vec<usize>,
-) -> Result<()> {
-    stream::iter(create_progress_bar("releasing", indexes.len()).wrap_iter(indexes.into_iter()))
-        .map(Ok)
-        .try_for_each_concurrent(SETUP_CONCURRENCY, async |index| {
-            client.release_nonce(&workload.derive_nonce_id(index)).await.map(drop)
-        })
-        .await
-        .context("cannot release the remaining reservations")
 }

@@ -11,8 +11,9 @@ use secp256k1::musig::{AggregatedNonce, KeyAggCache, PartialSignature, PublicNon
 use secp256k1::{PublicKey, Scalar, schnorr};
 use sha2::{Digest, Sha256, Sha512};
 
+use crate::SETUP_CONCURRENCY;
+use crate::progress::create_progress_bar;
 use crate::recorder::{Answer, Recorder};
-use crate::sender::{SETUP_CONCURRENCY, create_progress_bar};
 use crate::workload::Workload;
 
 /// The final outcome of a session.

@@ -118,3 +118,12 @@ async fn reservation_beyond_the_quota_is_refused_and_evicts_nothing() {
     wait_for_reserved_count(&cluster, 7).await;
     channel.reserve_and_sign(&client, "nonce-8").await;
 }
+
+#[tokio::test]
+async fn bench_releases_its_reservations_after_exceeding_the_quota() {
+    let (cluster, _) = start_channel_cluster(&["--reserved-nonces", "300"]).await;
+    let bench = "bench --tree main --rate 1 --timeout-ms 30000 --counterparty --reservations 1000";
+    let error = cluster.run_cli(&Vec::from_iter(bench.split(' '))).await.unwrap_err();
+    assert!(error.to_string().contains("quota_exceeded"), "{error}");
+    wait_for_reserved_count(&cluster, 0).await;
+}
