@@ -129,3 +129,13 @@ async fn membership_mismatch_is_refused_by_name_at_connection_time() {
     };
     wait_until("the mismatch is logged", is_reported).await.unwrap();
 }
+
+#[tokio::test]
+async fn first_replica_with_an_empty_directory_gets_the_key_of_another() {
+    let arguments = ["--signer-replicas", "2"];
+    let mut cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
+    let signer_keys = cluster.file().signer_keys.clone();
+    std::fs::remove_dir_all(&cluster.get_process("alice", 0).unwrap().data_dir).unwrap();
+    cluster.restart_cluster(SMALL_TOPOLOGY, &arguments).await.unwrap();
+    assert_eq!(cluster.file().signer_keys, signer_keys);
+}

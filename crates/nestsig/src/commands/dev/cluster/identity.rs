@@ -30,6 +30,7 @@ pub(super) fn write_identities(plan: &Plan, cluster_directory: &Path) -> Result<
     let client_directory = NodeDirectory::new(cluster_directory.join(CLIENT_DIRECTORY));
     write_certificate(&authority, &client_directory, &plan.client_name, &[])?;
 
+    // Replica 0 goes first, so that only one replica generates a key that none of them has.
     let (first_replicas, other_replicas): (Vec<_>, Vec<_>) =
         plan.nodes.iter().partition(|node| node.replica == 0);
     for nodes in [first_replicas, other_replicas] {
@@ -38,8 +39,8 @@ pub(super) fn write_identities(plan: &Plan, cluster_directory: &Path) -> Result<
             let hosts: &[_] = if node.role == Role::Coordinator { &hosts } else { &[] };
             write_certificate(&authority, &node.directory, &node.name, hosts)?;
             match node.role {
-                Role::Signer => write_signer_key(node, plan.get_first_replica(&node.name)),
-                Role::Coordinator => write_audit_key(node, plan.get_first_replica(&node.name)),
+                Role::Signer => write_signer_key(node, plan),
+                Role::Coordinator => write_audit_key(node, plan),
                 Role::Group | Role::Witness => Ok(()),
             }
         })?;
@@ -60,7 +61,7 @@ fn write_certificate(
     write_generated_file(&directory.join(file_names::CA_CERTIFICATE), authority.certificate_pem())
 }
 
-fn write_signer_key(node: &Node, first_replica: &Node) -> Result<()> {
+fn write_signer_key(node: &Node, plan: &Plan) -> Result<()> {
     if node.directory.join(file_names::SIGNER_KEY).exists() {
         return Ok(());
     }
@@ -68,22 +69,26 @@ fn write_signer_key(node: &Node, first_replica: &Node) -> Result<()> {
     if !identity_path.exists() {
         KeyProtection::create_identity_file(&identity_path)?;
     }
-    if node.replica == 0 {
+    let Some(source) = find_replica_with_file(node, plan, file_names::SIGNER_KEY) else {
         return node.directory.generate_signer_key(&get_key_protection(node));
-    }
+    };
     let [source, destination] =
-        [first_replica, node].map(|node| node.directory.get_key_file(&get_key_protection(node)));
+        [source, node].map(|node| node.directory.get_key_file(&get_key_protection(node)));
     Ok(destination.write_secret_key(&source.read_secret_key()?)?)
 }
 
-fn write_audit_key(node: &Node, first_replica: &Node) -> Result<()> {
+fn write_audit_key(node: &Node, plan: &Plan) -> Result<()> {
     let path = node.directory.join(file_names::AUDIT_KEY);
     if path.exists() {
         return Ok(());
     }
-    if node.replica == 0 {
+    let Some(source) = find_replica_with_file(node, plan, file_names::AUDIT_KEY) else {
         return node.directory.generate_audit_key();
-    }
-    let key = files::read_secret_text(&first_replica.directory.join(file_names::AUDIT_KEY))?;
+    };
+    let key = files::read_secret_text(&source.directory.join(file_names::AUDIT_KEY))?;
     Ok(files::create_secret_file(&path, key.as_bytes())?)
+}
+
+fn find_replica_with_file<'a>(node: &Node, plan: &'a Plan, file_name: &str) -> Option<&'a Node> {
+    plan.get_replicas(&node.name).find(|replica| replica.directory.join(file_name).exists())
 }

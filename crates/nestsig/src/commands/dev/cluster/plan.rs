@@ -157,7 +157,7 @@ impl Plan {
         self.replica_indexes[name].iter().map(|&index| &self.nodes[index])
     }
 
-    /// Returns replica 0 of the node `name`, which generates the keys that all replicas share.
+    /// Returns replica 0 of the node `name`.
     pub(crate) fn get_first_replica(&self, name: &Name) -> &Node {
         &self.nodes[self.replica_indexes[name][0]]
     }
