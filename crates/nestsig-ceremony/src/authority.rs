@@ -28,6 +28,13 @@ pub struct CertificateAuthority {
 impl CertificateAuthority {
     /// Creates `ca.key` and `ca.crt` in `directory`. Fails if either exists.
     pub fn create(directory: &Path) -> Result<()> {
+        let certificate_path = directory.join(CA_CERTIFICATE);
+        // A key beside another CA's certificate would issue certificates that no peer accepts.
+        ensure!(
+            !certificate_path.exists() || directory.join(CA_KEY).exists(),
+            "{} belongs to another CA",
+            certificate_path.display()
+        );
         files::create_private_directory(directory)?;
         let key_pair = generate_key_pair(&directory.join(CA_KEY))?;
         let mut parameters = CertificateParams::default();
@@ -38,7 +45,7 @@ impl CertificateAuthority {
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         set_serial_and_validity(&mut parameters, CA_VALIDITY_DAYS)?;
         let certificate = parameters.self_signed(&key_pair)?;
-        Ok(files::create_public_file(&directory.join(CA_CERTIFICATE), certificate.pem())?)
+        Ok(files::create_public_file(&certificate_path, certificate.pem())?)
     }
 
     /// Reads the CA in `directory`.

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use nestsig_config::{HexBytes, Name, files};
+use nestsig_config::{HexBytes, Name, NodeConfig, TlsFiles, files};
 use nestsig_tls::{CredentialFiles, Credentials};
 use rcgen::{
     CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose, PublicKeyData,
@@ -12,8 +12,10 @@ use rcgen::{
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use crate::NodeDirectory;
-use crate::file_names::{CA_CERTIFICATE, NEXT_TLS_KEY, TLS_CERTIFICATE, TLS_KEY, TLS_REQUEST};
+use crate::file_names::{
+    CA_CERTIFICATE, DESCRIPTOR, NEXT_TLS_KEY, TLS_CERTIFICATE, TLS_KEY, TLS_REQUEST,
+};
+use crate::{NodeDirectory, WitnessDescriptor};
 
 impl NodeDirectory {
     /// Returns a certificate signing request for the node's TLS key, which is generated if absent.
@@ -38,7 +40,8 @@ impl NodeDirectory {
     }
 
     /// Installs a certificate that is valid now and matches `tls.key` or `tls.next.key`, and the
-    /// trusted CAs in `ca_path`. A superseded key is kept as `tls.PIN.key`.
+    /// trusted CAs in `ca_path`. A superseded key is kept as `tls.PIN.key`, and a witness's
+    /// descriptor gets the new pin.
     pub fn install_certificate(
         &self,
         certificate_path: &Path,
@@ -53,6 +56,11 @@ impl NodeDirectory {
                 "expected a certificate for `{expected}`, got one for `{actual}`"
             );
         }
+        ensure!(
+            ca_path.is_some() || self.join(CA_CERTIFICATE).exists(),
+            "--ca is required, because {} has no {CA_CERTIFICATE}",
+            self.path().display()
+        );
         let (key_path, next_key_path) = (self.join(TLS_KEY), self.join(NEXT_TLS_KEY));
         let uses_next_key = next_key_path.exists() && read_pin(&next_key_path)?.0 == identity.pin;
         let candidate = CredentialFiles {
@@ -72,11 +80,34 @@ impl NodeDirectory {
             &self.join(TLS_CERTIFICATE),
             files::read_text(certificate_path)?,
         )?;
+        self.update_witness_pin(HexBytes(identity.pin))?;
         Ok(files::replace_public_file(
             &self.join(CA_CERTIFICATE),
             files::read_text(&candidate.ca)?,
         )?)
     }
+
+    /// Does nothing in the directory of another role.
+    fn update_witness_pin(&self, pin: HexBytes<32>) -> Result<()> {
+        let path = self.join(DESCRIPTOR);
+        if let Ok(descriptor) = files::read_toml::<WitnessDescriptor>(&path)
+            && descriptor.pin != pin
+        {
+            let descriptor = WitnessDescriptor { pin, ..descriptor };
+            files::replace_public_file(&path, files::encode_toml(&descriptor)?)?;
+        }
+        Ok(())
+    }
+}
+
+/// Loads a node's TLS files. The key file must be private, and the certificate must name the node.
+pub fn load_credentials(node: &NodeConfig, tls: &TlsFiles) -> Result<Credentials> {
+    files::read_secret_text(&tls.key)?;
+    let TlsFiles { ca, certificate, key } = tls.clone();
+    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
+    let identity = credentials.get_identity();
+    identity.check_name(&node.name).with_context(|| tls.certificate.display().to_string())?;
+    Ok(credentials)
 }
 
 fn read_pin(key_path: &Path) -> Result<HexBytes<32>> {
@@ -84,7 +115,7 @@ fn read_pin(key_path: &Path) -> Result<HexBytes<32>> {
     Ok(HexBytes(Sha256::digest(key_pair.subject_public_key_info()).into()))
 }
 
-pub(crate) fn build_request(key_path: &Path, name: &Name, hosts: &[String]) -> Result<String> {
+fn build_request(key_path: &Path, name: &Name, hosts: &[String]) -> Result<String> {
     let key_pair =
         if key_path.exists() { read_key_pair(key_path) } else { generate_key_pair(key_path) }?;
     Ok(build_node_parameters(name, hosts)?.serialize_request(&key_pair)?.pem()?)

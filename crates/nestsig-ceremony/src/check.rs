@@ -4,47 +4,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use nestsig_config::{
-    CoordinatorConfig, GroupConfig, HexBytes, NodeConfig, SignerConfig, StoreConfig, TlsFiles,
-    Topology, WitnessConfig, files, read_enrollments,
+    CoordinatorConfig, GroupConfig, HexBytes, SignerConfig, StoreConfig, Topology, WitnessConfig,
+    files, read_enrollments,
 };
-use nestsig_tls::{CredentialFiles, Credentials};
-use serde::de::IgnoredAny;
 
-use crate::descriptor::parse_key;
+use crate::descriptor::{compute_group_key, parse_key};
 use crate::directory::{read_audit_public_key, read_public_key};
-use crate::enroll::compute_group_key;
-use crate::verify_enrollments;
-
-/// The kinds of TOML file that [`check_file`] accepts.
-#[derive(Clone, Copy)]
-pub(crate) enum FileKind {
-    Coordinator,
-    Signer,
-    Group,
-    Topology,
-    Witness,
-}
-
-impl FileKind {
-    /// Each kind has several marker fields, so that one misspelled field is reported as such.
-    pub(crate) fn detect(path: &Path) -> Result<Self> {
-        let markers: [(_, &[_]); _] = [
-            (Self::Coordinator, &["grpc_listen", "http_listen", "store"]),
-            (Self::Signer, &["key", "policy", "witnesses"]),
-            (Self::Group, &["children", "parents"]),
-            (Self::Witness, &["listen", "node"]),
-            (Self::Topology, &["signers", "trees"]),
-        ];
-        let fields: std::collections::HashMap<String, IgnoredAny> = files::read_toml(path)?;
-        let (kind, _) = markers
-            .into_iter()
-            .find(|(_, markers)| markers.iter().any(|marker| fields.contains_key(*marker)))
-            .with_context(|| {
-                format!("{}: expected a role's configuration or a topology", path.display())
-            })?;
-        Ok(kind)
-    }
-}
+use crate::file_kind::FileKind;
+use crate::{load_credentials, verify_enrollments};
 
 /// Validates a role's configuration or a topology, and returns a one-line summary of it.
 pub fn check_file(path: &Path) -> Result<String> {
@@ -59,7 +26,7 @@ pub fn check_file(path: &Path) -> Result<String> {
         FileKind::Group => {
             let config = GroupConfig::load(path)?;
             load_credentials(&config.node, &config.tls)?;
-            let key = compute_group_key(&config)
+            let key = compute_group_key(config.children.iter().map(|child| child.key))
                 .with_context(|| format!("{}: children", path.display()))?;
             Ok(format!(
                 "group `{}`, {}",
@@ -103,16 +70,6 @@ pub fn check_file(path: &Path) -> Result<String> {
             ))
         }
     }
-}
-
-/// Loads a node's TLS files. The key file must be private, and the certificate must name the node.
-pub fn load_credentials(node: &NodeConfig, tls: &TlsFiles) -> Result<Credentials> {
-    files::read_secret_text(&tls.key)?;
-    let TlsFiles { ca, certificate, key } = tls.clone();
-    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
-    let identity = credentials.get_identity();
-    identity.check_name(&node.name).with_context(|| tls.certificate.display().to_string())?;
-    Ok(credentials)
 }
 
 fn check_enrollments(path: &Path, own_key: HexBytes<33>) -> Result<String> {

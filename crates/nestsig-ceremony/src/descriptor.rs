@@ -22,9 +22,8 @@ pub struct Descriptor {
 impl Descriptor {
     /// Returns the descriptor of the group `name` whose members are `children`.
     pub fn combine(name: Name, addresses: Vec<Address>, children: &[Self]) -> Result<Self> {
-        let keys: Vec<_> = children.iter().map(|child| child.key).collect();
-        let group_key = aggregate_keys(&keys).with_context(|| format!("group `{name}`"))?;
-        let key = HexBytes(group_key.key().to_bytes());
+        let key = compute_group_key(children.iter().map(|child| child.key))
+            .with_context(|| format!("group `{name}`"))?;
         Ok(Self { version: FormatVersion, name, key, addresses })
     }
 
@@ -58,10 +57,12 @@ pub(crate) fn parse_key(key: &HexBytes<33>) -> Result<PublicKey> {
     PublicKey::from_bytes(&key.0).with_context(|| format!("invalid key {key}"))
 }
 
-pub(crate) fn parse_keys(keys: &[HexBytes<33>]) -> Result<Vec<PublicKey>> {
-    keys.iter().map(parse_key).collect()
+pub(crate) fn aggregate_keys(keys: &[HexBytes<33>]) -> Result<GroupKey> {
+    Ok(GroupKey::new(keys.iter().map(parse_key).collect::<Result<Vec<_>>>()?)?)
 }
 
-pub(crate) fn aggregate_keys(keys: &[HexBytes<33>]) -> Result<GroupKey> {
-    Ok(GroupKey::new(parse_keys(keys)?)?)
+pub(crate) fn compute_group_key(
+    child_keys: impl Iterator<Item = HexBytes<33>>,
+) -> Result<HexBytes<33>> {
+    Ok(HexBytes(aggregate_keys(&Vec::from_iter(child_keys))?.key().to_bytes()))
 }

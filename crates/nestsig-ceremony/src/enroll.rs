@@ -1,15 +1,16 @@
 //! An owner's review and acceptance of an invitation.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use nestsig_config::{
     GroupConfig, HexBytes, Name, SignerConfig, encode_enrollments, files, read_enrollments,
 };
 
-use crate::descriptor::{aggregate_keys, parse_key};
+use crate::descriptor::{compute_group_key, parse_key};
 use crate::directory::read_public_key;
-use crate::{FileKind, Invitation, NodeDirectory, file_names, verify_enrollments};
+use crate::file_kind::FileKind;
+use crate::{Invitation, NodeDirectory, file_names, verify_enrollments};
 
 /// A verified invitation that the node's owner may accept. It holds the directory's lock.
 pub struct Review {
@@ -20,7 +21,7 @@ pub struct Review {
     /// The tree key that results from the node's own key and the invitation's path.
     pub tree_key: HexBytes<33>,
     /// For a group, the invitation to pass to its children.
-    pub child_invitation: Option<Invitation>,
+    child_invitation: Option<Invitation>,
     directory: NodeDirectory,
     parents: Vec<Name>,
     enrollments_path: PathBuf,
@@ -41,8 +42,8 @@ impl NodeDirectory {
             FileKind::Group => {
                 let config = GroupConfig::load(&path)?;
                 let keys = config.children.iter().map(|child| child.key);
-                let extended = invitation.extend_path(&config.node.name, keys);
-                (compute_group_key(&config)?, config.parents, config.enrollments, Some(extended))
+                let extended = invitation.extend_path(&config.node.name, keys.clone());
+                (compute_group_key(keys)?, config.parents, config.enrollments, Some(extended))
             }
             _ => bail!("{}: expected the configuration of a signer or a group", path.display()),
         };
@@ -65,11 +66,18 @@ impl NodeDirectory {
 impl Review {
     /// Enrolls the path and authorizes the inviting parent, if the tree key is `expected_tree_key`.
     /// A repeat replaces the enrollment's options. An enrolled tree cannot change its key.
+    ///
+    /// A group, and only a group, writes the invitation for its children to `output_path`.
     pub fn accept_invitation(
         &self,
         expected_tree_key: &HexBytes<33>,
         allow_counterparty: bool,
+        output_path: Option<&Path>,
     ) -> Result<()> {
+        ensure!(
+            self.child_invitation.is_some() == output_path.is_some(),
+            "--output is required for a group and not accepted for a signer"
+        );
         let Invitation { tree, parent, .. } = &self.invitation;
         ensure!(
             *expected_tree_key == self.tree_key,
@@ -90,6 +98,9 @@ impl Review {
             enrollments.push(enrollment);
         }
         verify_enrollments(&enrollments, parse_key(&self.own_key)?)?;
+        if let Some((invitation, path)) = self.child_invitation.as_ref().zip(output_path) {
+            invitation.write_file(path)?;
+        }
         files::replace_public_file(&self.enrollments_path, encode_enrollments(&enrollments)?)?;
         if self.parents.contains(parent) {
             return Ok(());
@@ -102,9 +113,4 @@ impl Review {
             Ok(())
         })
     }
-}
-
-pub(crate) fn compute_group_key(config: &GroupConfig) -> Result<HexBytes<33>> {
-    let keys: Vec<_> = config.children.iter().map(|child| child.key).collect();
-    Ok(HexBytes(aggregate_keys(&keys)?.key().to_bytes()))
 }

@@ -1,7 +1,9 @@
 //! The public file that a parent's owner sends to the owners of its children.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
-use nestsig_config::{Enrollment, FormatVersion, HexBytes, Name};
+use nestsig_config::{Enrollment, FormatVersion, HexBytes, Name, files};
 use nestsig_musig::GroupKey;
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +76,11 @@ impl Invitation {
         let Self { version, tree, parent, audit_public_key, key_path } = self.clone();
         let parent = Some(parent);
         Ok(Enrollment { version, tree, parent, key_path, audit_public_key, allow_counterparty })
+    }
+
+    /// A mistyped `path` could name a key, so a file with other contents is never replaced.
+    pub(crate) fn write_file(&self, path: &Path) -> Result<()> {
+        Ok(files::ensure_public_file(path, files::encode_toml(self)?)?)
     }
 }
 

@@ -14,6 +14,7 @@ mod directory;
 mod edit;
 mod enroll;
 mod export;
+mod file_kind;
 mod init;
 mod invitation;
 mod key_paths;
@@ -21,8 +22,8 @@ mod tree;
 
 pub use authority::CertificateAuthority;
 pub use backup::RestoreOptions;
-use check::FileKind;
-pub use check::{check_file, load_credentials};
+pub use certificate::load_credentials;
+pub use check::check_file;
 pub use descriptor::{Descriptor, WitnessDescriptor};
 pub use directory::{NodeDirectory, file_names};
 pub use enroll::Review;

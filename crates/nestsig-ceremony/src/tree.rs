@@ -1,5 +1,7 @@
 //! Assembling a tree at the coordinator.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use nestsig_config::{CoordinatorConfig, Name};
 use toml_edit::{ArrayOfTables, DocumentMut, Item};
@@ -9,9 +11,14 @@ use crate::edit::encode_item;
 use crate::{Descriptor, Invitation, NodeDirectory, file_names};
 
 impl NodeDirectory {
-    /// Adds the tree `name` to a coordinator's configuration and returns the invitation for its
-    /// `children`. A repeat updates their addresses. No existing tree can change its key.
-    pub fn add_tree(&self, name: &Name, children: &[Descriptor]) -> Result<Invitation> {
+    /// Adds the tree `name` to a coordinator's configuration and writes the invitation for its
+    /// `children` to `output_path`. A repeat updates their addresses. No tree can change its key.
+    pub fn add_tree(
+        &self,
+        name: &Name,
+        children: &[Descriptor],
+        output_path: &Path,
+    ) -> Result<Invitation> {
         let _lock = self.lock_directory()?;
         let mut config = CoordinatorConfig::load(&self.join(file_names::CONFIG))?;
         let mut child_names: Vec<_> = children.iter().map(|child| child.name.clone()).collect();
@@ -42,6 +49,7 @@ impl NodeDirectory {
         let keys = children.iter().map(|child| child.key);
         let invitation = Invitation::new(name.clone(), &config.node.name, audit_public_key, keys);
         invitation.compute_tree_key()?;
+        invitation.write_file(output_path)?;
         self.edit_config(|document| {
             document["trees"].or_insert(toml_edit::table())[name.as_str()] =
                 encode_item(&child_names)?;

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use crate::commands::print_line;
+
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Validate a topology, or a role's configuration with its keys, certificate and enrollments.
@@ -14,7 +16,7 @@ pub(crate) enum Command {
 
 pub(crate) fn run(Command::Check { paths }: Command) -> anyhow::Result<()> {
     for path in paths {
-        println!("valid: {}", nestsig_ceremony::check_file(&path)?);
+        print_line(format!("valid: {}", nestsig_ceremony::check_file(&path)?))?;
     }
     Ok(())
 }

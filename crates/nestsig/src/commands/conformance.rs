@@ -14,6 +14,8 @@ use nestsig_musig::PublicKey;
 use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_tls::{CredentialFiles, Credentials, Target};
 
+use crate::commands::print_line;
+
 const DEVICE_NAME: &str = "device";
 const PARENT_NAME: &str = "parent";
 const CERTIFICATE_VALIDITY_DAYS: NonZeroU16 = NonZeroU16::new(365).unwrap();
@@ -79,12 +81,11 @@ fn write_test_files(key: PublicKey, output_directory: &Path) -> Result<()> {
         Ok(())
     })?;
     let directory = output_directory.display();
-    println!(
+    print_line(format!(
         "Start the signer with {directory}/{ENROLLMENTS}, the identity in {directory}/{DEVICE_NAME} \
          and the parent `{PARENT_NAME}`. Then run:\n  \
          nestsig conformance run --key {key} --tls-dir {directory}/{PARENT_NAME} --address HOST:PORT"
-    );
-    Ok(())
+    ))
 }
 
 fn encode_enrollment((tree, allow_counterparty): (&SyntheticTree, bool)) -> Result<Enrollment> {
@@ -116,14 +117,13 @@ async fn run_checks(arguments: RunArguments) -> Result<()> {
     let mut failure_count = 0;
     for (requirement, run_check) in &checks {
         match run_check(&device).await {
-            Ok(()) => println!("pass  {requirement}"),
+            Ok(()) => print_line(format!("pass  {requirement}"))?,
             Err(error) => {
                 failure_count += 1;
-                println!("FAIL  {requirement}: {error:#}");
+                print_line(format!("FAIL  {requirement}: {error:#}"))?;
             }
         }
     }
     ensure!(failure_count == 0, "{failure_count} of {} checks failed", checks.len());
-    println!("All {} checks passed.", checks.len());
-    Ok(())
+    print_line(format!("All {} checks passed.", checks.len()))
 }

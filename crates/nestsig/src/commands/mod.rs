@@ -1,4 +1,4 @@
-//! One module per command. Each has an `Arguments` type and a `run` function.
+//! The command line. Each module has the options of its commands and a `run` function.
 
 mod ceremony;
 mod client;
@@ -8,18 +8,17 @@ mod conformance;
 mod dev;
 mod store;
 
+use std::io::Write;
+
+use anyhow::{Context, Result};
+
 /// The top-level commands.
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    // Roles.
     #[command(flatten)]
     Role(crate::roles::Command),
-
-    // Client calls.
     #[command(flatten)]
     Client(client::Command),
-
-    // Setup and operation.
     #[command(flatten)]
     Ceremony(ceremony::Command),
     /// Check configuration files.
@@ -33,27 +32,28 @@ pub(crate) enum Command {
     Dev(dev::Command),
     /// Print a completion script for a shell.
     Completions(completions::Arguments),
-    /// Back up or restore the record store.
-    Store(store::Arguments),
+    /// Back up or restore the record store, or manage its members.
+    #[command(subcommand)]
+    Store(store::Command),
 }
 
 impl Command {
-    pub(crate) fn run(self) -> anyhow::Result<()> {
+    pub(crate) fn run(self) -> Result<()> {
         dev::bind_lifetime_to_supervisor()?;
         match self {
-            // Roles.
             Self::Role(command) => crate::roles::run(command),
-
-            // Client calls.
             Self::Client(command) => client::run(command),
-
-            // Setup and operation.
             Self::Ceremony(command) => ceremony::run(command),
             Self::Config(command) => config::run(command),
             Self::Conformance(command) => conformance::run(command),
             Self::Dev(command) => dev::run(command),
             Self::Completions(arguments) => completions::run(arguments),
-            Self::Store(arguments) => store::run(arguments),
+            Self::Store(command) => store::run(command),
         }
     }
+}
+
+/// Unlike `println!`, this does not panic on a closed pipe.
+fn print_line(line: impl std::fmt::Display) -> Result<()> {
+    writeln!(std::io::stdout().lock(), "{line}").context("cannot write to standard output")
 }

@@ -1,5 +1,8 @@
 //! Mistakes in the key ceremony are refused and change nothing.
 
+use nestsig_ceremony::WitnessDescriptor;
+use nestsig_config::files::read_toml;
+
 use crate::workspace::Workspace;
 
 const INIT_SIGNER: &str = "nestsig init signer --address 127.0.0.1:7101 --witness w/descriptor.toml \
@@ -75,6 +78,7 @@ fn certificate_is_bound_to_its_name_and_key() {
                 "is not for `b`",
             ),
             ("nestsig certificate install --dir a --certificate b.crt", "for `a`, got one for `b`"),
+            ("nestsig certificate install --dir w --certificate b.crt", "--ca is required"),
             ("nestsig certificate install --dir w --certificate b.crt --ca ca/ca.crt", "w/tls.key"),
         ],
     );
@@ -137,4 +141,60 @@ fn passphrase_protects_the_signer_key() {
             ("nestsig config check a/config.toml", "expected mode 600, got 644"),
         ],
     );
+}
+
+#[test]
+fn secret_file_given_as_toml_is_not_quoted_in_the_error() {
+    let workspace = prepare_workspace();
+    for path in ["top/audit.key", "a.identity"] {
+        let secret = String::from_utf8(workspace.read_file(path)).unwrap();
+        for command in
+            ["config check", "tree export --invitation", "dev up --data-dir d --topology"]
+        {
+            let actual =
+                workspace.run_script(".", &format!("! nestsig {command} {path} 2>&1")).unwrap();
+            assert!(!actual.contains(&secret), "{actual}");
+            assert!(actual.contains(&format!("{path}: invalid TOML at line 1")), "{actual}");
+        }
+    }
+}
+
+#[test]
+fn command_that_cannot_write_its_output_changes_nothing() {
+    let workspace = prepare_workspace();
+    let script = "nestsig init group --dir g --name g --address 127.0.0.1:7102 --child b/descriptor.toml
+        nestsig tree create --dir top --name u --child a/descriptor.toml --child g/descriptor.toml --output u.toml > u.hex";
+    workspace.run_script(".", script).unwrap();
+    assert_refusals(
+        &workspace,
+        &[
+            (
+                "nestsig tree create --dir top --name v --child a/descriptor.toml --child c/descriptor.toml --output t.toml",
+                "t.toml: File exists",
+            ),
+            (
+                "nestsig enroll --dir g --invitation u.toml --tree-key $(cat u.hex) --output t.toml",
+                "t.toml: File exists",
+            ),
+            ("nestsig ca create --dir a", "a/ca.crt"),
+            (
+                "(nestsig enroll --dir a --invitation t.toml > /dev/full)",
+                "error: cannot write to standard output",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn witness_descriptor_has_the_pin_of_a_rotated_key() {
+    let script = "nestsig ca issue --dir ca --name w --request w/tls.csr --output w.crt
+        nestsig certificate install --dir w --certificate w.crt --ca ca/ca.crt
+        nestsig certificate request --dir w --new-key
+        nestsig ca issue --dir ca --name w --request w/tls.csr --output w2.crt
+        nestsig certificate install --dir w --certificate w2.crt
+        nestsig config check w/config.toml";
+    let workspace = prepare_workspace();
+    let summary = workspace.run_script(".", script).unwrap();
+    let descriptor: WitnessDescriptor = read_toml(&workspace.join("w/descriptor.toml")).unwrap();
+    assert!(summary.contains(&format!("pin {}", descriptor.pin)), "{summary}");
 }

@@ -8,6 +8,8 @@ use nestsig_node::report::{
 };
 use nestsig_proto::v1::Culprit;
 
+use crate::commands::print_line;
+
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Create an audit key, and print its public key for `enroll --audit-key`.
@@ -32,11 +34,11 @@ pub(super) fn run(command: Command) -> Result<()> {
         Command::Create { directory } => {
             files::create_private_directory(directory.path())?;
             directory.generate_audit_key()?;
-            println!("{}", directory.read_audit_public_key()?);
+            print_line(directory.read_audit_public_key()?)?;
         }
         Command::Open { directory, report } => {
             let report = hex::decode(report.trim()).context("--report")?;
-            println!("{}", serde_json::to_string(&open_sealed_report(&directory, &report)?)?);
+            print_line(serde_json::to_string(&open_sealed_report(&directory, &report)?)?)?;
         }
     }
     Ok(())

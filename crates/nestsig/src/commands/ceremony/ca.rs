@@ -7,8 +7,6 @@ use anyhow::{Context, Result};
 use nestsig_ceremony::CertificateAuthority;
 use nestsig_config::{Name, files};
 
-use super::options::write_output;
-
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Create ca.key and the public ca.crt.
@@ -47,7 +45,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let certificate = CertificateAuthority::open(&directory)?
                 .issue_certificate(&files::read_text(&request)?, &name, &hosts, validity_days)
                 .with_context(|| request.display().to_string())?;
-            write_output(&output, &certificate)
+            Ok(files::create_public_file(&output, certificate)?)
         }
     }
 }

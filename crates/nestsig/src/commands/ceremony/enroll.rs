@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use nestsig_ceremony::{Invitation, NodeDirectory, Review};
 use nestsig_config::{HexBytes, files};
 
-use super::options::write_output;
+use crate::commands::print_line;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -35,32 +35,31 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let mut invitation: Invitation = files::read_toml(&arguments.invitation)?;
     invitation.audit_public_key = arguments.audit_key.unwrap_or(invitation.audit_public_key);
     let review = arguments.directory.review_invitation(invitation)?;
-    print_review(&review);
+    print_review(&review)?;
     let Some(tree_key) = arguments.tree_key else {
-        println!("Not enrolled. Compare the tree key with the other owners, then add --tree-key.");
+        print_line(
+            "Not enrolled. Compare the tree key with the other owners, then add --tree-key.",
+        )?;
         return Ok(());
     };
-    ensure!(
-        review.child_invitation.is_some() == arguments.output.is_some(),
-        "--output is required for a group and not accepted for a signer"
-    );
-    review.accept_invitation(&tree_key, arguments.allow_counterparty)?;
-    if let Some((invitation, output)) = review.child_invitation.zip(arguments.output) {
-        write_output(&output, &files::encode_toml(&invitation)?)?;
-    }
-    println!("Enrolled. A running node loads the change on SIGHUP.");
-    Ok(())
+    review.accept_invitation(
+        &tree_key,
+        arguments.allow_counterparty,
+        arguments.output.as_deref(),
+    )?;
+    print_line("Enrolled. A running node loads the change on SIGHUP.")
 }
 
-fn print_review(Review { invitation, own_key, tree_key, .. }: &Review) {
-    println!("tree:      {}", invitation.tree);
-    println!("tree key:  {tree_key}");
-    println!("parent:    {}", invitation.parent);
-    println!("audit key: {}", invitation.audit_public_key);
+fn print_review(Review { invitation, own_key, tree_key, .. }: &Review) -> Result<()> {
+    print_line(format!("tree:      {}", invitation.tree))?;
+    print_line(format!("tree key:  {tree_key}"))?;
+    print_line(format!("parent:    {}", invitation.parent))?;
+    print_line(format!("audit key: {}", invitation.audit_public_key))?;
     for (level, keys) in invitation.key_path.iter().enumerate() {
-        println!("children of level {level}:");
+        print_line(format!("children of level {level}:"))?;
         for key in keys {
-            println!("  {key}{}", if key == own_key { " (this node)" } else { "" });
+            print_line(format!("  {key}{}", if key == own_key { " (this node)" } else { "" }))?;
         }
     }
+    Ok(())
 }

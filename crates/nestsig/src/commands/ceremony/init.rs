@@ -9,6 +9,7 @@ use nestsig_client::{ClientTls, ClusterFile, CoordinatorUrls};
 use nestsig_config::{Address, CallKind, ClientConfig, Name, NodeConfig, PolicyConfig, files};
 
 use super::options::{ProtectionOptions, read_descriptors};
+use crate::commands::print_line;
 
 const CLIENT_CALLS: [CallKind; 4] =
     [CallKind::GetKey, CallKind::Sign, CallKind::GetSession, CallKind::Status];
@@ -174,10 +175,10 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 policy.into(),
                 &witnesses,
             );
-            println!(
+            print_line(format!(
                 "key: {}",
                 node.identity.directory.initialize_signer(&config, link.addresses)?.key
-            );
+            ))?;
             node.identity
         }
         Command::Group { node, link, children } => {
@@ -189,7 +190,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 &children,
                 link.addresses,
             )?;
-            println!("key: {}", descriptor.key);
+            print_line(format!("key: {}", descriptor.key))?;
             node.identity
         }
         Command::Coordinator { node, grpc_listen, http_listen, hosts, clients } => {
@@ -209,7 +210,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
     for file_name in [file_names::TLS_REQUEST, file_names::DESCRIPTOR] {
         let path = identity.directory.join(file_name);
         if path.exists() {
-            println!("public file: {}", path.display());
+            print_line(format!("public file: {}", path.display()))?;
         }
     }
     Ok(())

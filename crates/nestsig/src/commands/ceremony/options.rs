@@ -1,6 +1,6 @@
 //! Options and file handling that several ceremony commands share.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use nestsig_config::{KeyProtection, files};
@@ -33,12 +33,4 @@ impl ProtectionOptions {
 
 pub(super) fn read_descriptors<T: DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>> {
     paths.iter().map(|path| Ok(files::read_toml(path)?)).collect()
-}
-
-/// Writes an `--output` file. A mistyped path could name a key, so other contents are never replaced.
-pub(super) fn write_output(path: &Path, contents: &str) -> Result<()> {
-    if !files::read_text(path).is_ok_and(|existing| existing == contents) {
-        files::create_public_file(path, contents)?;
-    }
-    Ok(())
 }

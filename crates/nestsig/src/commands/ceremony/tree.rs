@@ -6,7 +6,8 @@ use anyhow::Result;
 use nestsig_ceremony::{Invitation, NodeDirectory, build_output_descriptor};
 use nestsig_config::{Name, files};
 
-use super::options::{read_descriptors, write_output};
+use super::options::read_descriptors;
+use crate::commands::print_line;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -49,17 +50,15 @@ pub(crate) enum ExportFormat {
 pub(crate) fn run(command: Command) -> Result<()> {
     let (invitation, format): (Invitation, _) = match command {
         Command::Create { directory, name, children, output } => {
-            let invitation = directory.add_tree(&name, &read_descriptors(&children)?)?;
-            write_output(&output, &files::encode_toml(&invitation)?)?;
+            let invitation = directory.add_tree(&name, &read_descriptors(&children)?, &output)?;
             (invitation, ExportFormat::Key)
         }
         Command::Export { invitation, format } => (files::read_toml(&invitation)?, format),
     };
     let tree_key = invitation.compute_tree_key()?;
     match format {
-        ExportFormat::Key => println!("{}", tree_key.key()),
-        ExportFormat::Xpub => println!("{}", tree_key.to_xpub()),
-        ExportFormat::Descriptor => println!("{}", build_output_descriptor(&tree_key)),
+        ExportFormat::Key => print_line(tree_key.key()),
+        ExportFormat::Xpub => print_line(tree_key.to_xpub()),
+        ExportFormat::Descriptor => print_line(build_output_descriptor(&tree_key)),
     }
-    Ok(())
 }

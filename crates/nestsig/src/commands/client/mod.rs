@@ -9,12 +9,13 @@ mod sign;
 mod status;
 mod verify;
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use nestsig_client::{Client, ClusterFile};
 use serde_json::{Value, json};
+
+use crate::commands::print_line;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -83,9 +84,4 @@ impl CommonArguments {
             value => print_line(format!("{name:width$}  {value}")),
         })
     }
-}
-
-/// Unlike `println!`, this does not panic on a closed pipe.
-fn print_line(line: impl std::fmt::Display) -> Result<()> {
-    Ok(writeln!(std::io::stdout().lock(), "{line}")?)
 }

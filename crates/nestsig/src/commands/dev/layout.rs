@@ -16,6 +16,7 @@ use nestsig_config::{Address, Topology, files};
 use super::LOG_FILE;
 use super::cluster::{CLIENT_DIRECTORY, ClusterOptions, Placement, Plan, write_cluster};
 use crate::commands::ceremony::build_client_tls;
+use crate::commands::print_line;
 
 const START_SCRIPT_HEADER: &str = include_str!("start.sh");
 
@@ -106,7 +107,7 @@ pub(crate) fn run(Arguments { output_dir, hosts, base_port, options }: Arguments
 
     for node in &plan.nodes {
         let host = &plan.processes[node.process_index].host;
-        println!("{host}\t{}\t{}\t{}", node.role.as_str(), node.name, node.replica);
+        print_line(format!("{host}\t{}\t{}\t{}", node.role.as_str(), node.name, node.replica))?;
     }
     Ok(())
 }

@@ -10,16 +10,11 @@ use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_store::backup::{create_backup, import_backup, restore_backup};
 use nestsig_store::{PostgresConfig, PostgresStore};
 
+use crate::commands::print_line;
 use crate::store_settings::create_admin_client;
 
-#[derive(clap::Args)]
-pub(crate) struct Arguments {
-    #[command(subcommand)]
-    command: StoreCommand,
-}
-
 #[derive(clap::Subcommand)]
-enum StoreCommand {
+pub(crate) enum Command {
     /// Write the records of a running or stopped coordinator to a new file.
     Backup(BackupArguments),
     /// Create a store from a backup. Sessions recorded after the backup are lost.
@@ -30,7 +25,7 @@ enum StoreCommand {
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("source").required(true))]
-struct BackupArguments {
+pub(crate) struct BackupArguments {
     /// The configuration of a coordinator on this machine. A replicated member must be running.
     #[arg(long, value_name = "FILE", group = "source")]
     config: Option<PathBuf>,
@@ -44,7 +39,7 @@ struct BackupArguments {
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("destination").required(true))]
-struct RestoreArguments {
+pub(crate) struct RestoreArguments {
     /// The backup file.
     #[arg(long, value_name = "FILE")]
     input: PathBuf,
@@ -59,11 +54,11 @@ struct RestoreArguments {
     postgres_ca_certificate: Option<PathBuf>,
 }
 
-pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    match arguments.command {
-        StoreCommand::Backup(arguments) => run_backup(&arguments),
-        StoreCommand::Restore(arguments) => run_restore(arguments),
-        StoreCommand::Replication(command) => replication::run(command),
+pub(crate) fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Backup(arguments) => run_backup(&arguments),
+        Command::Restore(arguments) => run_restore(arguments),
+        Command::Replication(command) => replication::run(command),
     }
 }
 
@@ -78,8 +73,7 @@ fn run_backup(arguments: &BackupArguments) -> Result<()> {
         );
     }
     let record_count = create_backup(&directory, &arguments.output)?;
-    println!("Wrote {record_count} records to {}.", arguments.output.display());
-    Ok(())
+    print_line(format!("Wrote {record_count} records to {}.", arguments.output.display()))
 }
 
 /// Returns the store's directory once it holds every record that was acknowledged before the call.
@@ -107,7 +101,7 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
             import_into_postgres(&arguments.input, config)?
         }
     };
-    println!("Restored {record_count} records.");
+    print_line(format!("Restored {record_count} records."))?;
     eprintln!(
         "warning: an ID recorded after the backup can be signed again, and a result erased after \
          the backup is readable again"

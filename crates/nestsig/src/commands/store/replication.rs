@@ -6,10 +6,11 @@ use anyhow::Result;
 use nestsig_config::{Address, CoordinatorConfig};
 use nestsig_raft::{AdminClient, MemberId, MemberReport, initialize_store, recover_store};
 
+use crate::commands::print_line;
 use crate::store_settings::{build_replication_config, create_admin_client};
 
 #[derive(clap::Subcommand)]
-pub(super) enum Command {
+pub(crate) enum Command {
     /// Create a replicated store, on one stopped coordinator. Keeps its embedded store's records.
     Init(ConfigFile),
     /// List the members of a replicated store.
@@ -56,14 +57,14 @@ pub(super) enum Command {
 }
 
 #[derive(clap::Args)]
-pub(super) struct ConfigFile {
+pub(crate) struct ConfigFile {
     /// A coordinator's configuration file.
     #[arg(long = "config", value_name = "FILE")]
     path: PathBuf,
 }
 
 #[derive(clap::Args)]
-pub(super) struct NewMember {
+pub(crate) struct NewMember {
     /// The `store.member_id` of the new coordinator.
     #[arg(long)]
     id: MemberId,
@@ -89,41 +90,41 @@ pub(super) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Init(config) => {
             initialize_store(&config.load_replication_config()?)?;
-            println!("Created the store. {START_ADVICE}");
+            print_line(format!("Created the store. {START_ADVICE}"))?;
         }
         Command::Recover { config, .. } => {
             recover_store(&config.load_replication_config()?)?;
-            println!("Created a new store from this member. {START_ADVICE}");
+            print_line(format!("Created a new store from this member. {START_ADVICE}"))?;
         }
         Command::Members { config, json } => {
             let members = config.create_client()?.list_members().await?;
             match json {
-                true => println!("{}", serde_json::to_string_pretty(&members)?),
-                false => print_members(&members),
+                true => print_line(serde_json::to_string_pretty(&members)?)?,
+                false => print_members(&members)?,
             }
         }
         Command::Add { config, member: NewMember { id, address } } => {
             config.create_client()?.add_member(id, &address).await?;
-            println!("Added member {id}. {UPDATE_ADVICE}");
+            print_line(format!("Added member {id}. {UPDATE_ADVICE}"))?;
         }
         Command::Remove { config, id } => {
             config.create_client()?.remove_member(id).await?;
-            println!("Removed member {id}. {UPDATE_ADVICE}");
+            print_line(format!("Removed member {id}. {UPDATE_ADVICE}"))?;
         }
         Command::Replace { config, old_id, member: NewMember { id, address } } => {
             config.create_client()?.replace_member(old_id, id, &address).await?;
-            println!("Replaced member {old_id} with member {id}. {UPDATE_ADVICE}");
+            print_line(format!("Replaced member {old_id} with member {id}. {UPDATE_ADVICE}"))?;
         }
     }
     Ok(())
 }
 
-fn print_members(members: &[MemberReport]) {
+fn print_members(members: &[MemberReport]) -> Result<()> {
     let width = members.iter().map(|member| member.address.len()).max().unwrap_or(0);
-    println!(
+    print_line(format!(
         "{:<4} {:width$}  {:<8} {:>6} {:>12}  STATE",
         "ID", "ADDRESS", "ROLE", "TERM", "INDEX"
-    );
+    ))?;
     for member in members {
         let role = if member.is_voter { "voter" } else { "learner" };
         let [term, index] = [member.last_log_term, member.last_log_index]
@@ -133,6 +134,7 @@ fn print_members(members: &[MemberReport]) {
             None => format!("unreachable: {}", member.error.as_deref().unwrap_or_default()),
         };
         let MemberReport { id, address, .. } = member;
-        println!("{id:<4} {address:width$}  {role:<8} {term:>6} {index:>12}  {state}");
+        print_line(format!("{id:<4} {address:width$}  {role:<8} {term:>6} {index:>12}  {state}"))?;
     }
+    Ok(())
 }
