@@ -2,6 +2,8 @@
 
 import asyncio
 import functools
+import queue
+import threading
 
 import pytest
 from coincurve import PublicKeyXOnly
@@ -90,6 +92,32 @@ def test_misuse_raises_an_error_that_names_the_cause(client: nestsig.Client) -> 
     client.close()
     with pytest.raises(RuntimeError, match="closed"):
         client.get_status()
+
+
+def test_batch_call_rejects_a_single_id(client: nestsig.Client) -> None:
+    with pytest.raises(TypeError, match="nonce_ids"):
+        client.release_nonces("12")
+
+
+def test_call_that_races_with_close_raises_an_error(cluster: DevCluster) -> None:
+    errors: queue.SimpleQueue[RuntimeError] = queue.SimpleQueue()
+
+    def repeat_call(client: nestsig.Client) -> None:
+        while True:
+            try:
+                client.get_key("main")
+            except nestsig.NestsigError:
+                continue
+            except RuntimeError as error:
+                errors.put(error)
+                return
+
+    for _ in range(50):
+        with nestsig.Client(cluster.config) as client:
+            for _ in range(8):
+                threading.Thread(target=repeat_call, args=[client], daemon=True).start()
+        for _ in range(8):
+            assert "the client is closed" in str(errors.get(timeout=TIMEOUT_MS / 1000))
 
 
 def test_failure_names_the_paused_signer(cluster: DevCluster, client: nestsig.Client) -> None:

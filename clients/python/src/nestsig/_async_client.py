@@ -245,6 +245,9 @@ def encode_taproot(taproot: Taproot | None) -> dict[str, bytes] | None:
 async def execute_batch(
     nonce_ids: Iterable[str], execute_call: Callable[[str], Awaitable[T]]
 ) -> dict[str, T | NestsigError]:
+    # A string is an iterable of its characters, which may be the IDs of other reservations.
+    if isinstance(nonce_ids, str):
+        raise TypeError(f"nonce_ids: expected a collection of IDs, got the string {nonce_ids!r}")
     results: dict[str, T | NestsigError] = {}
     ordered_ids = list(nonce_ids)
     remaining_ids = iter(ordered_ids)

@@ -33,6 +33,9 @@ class Client:
         self._async_client = AsyncClient(cluster, silence_timeout_s=silence_timeout_s)
         self._loop = asyncio.new_event_loop()
         self._close_requested = asyncio.Event()
+        # Orders each call before the close request or rejects it. A stopped loop would drop it.
+        self._submission_lock = threading.RLock()
+        self._is_closed = False
         self._thread = threading.Thread(target=self._run_loop, name="nestsig", daemon=True)
         self._thread.start()
 
@@ -45,16 +48,23 @@ class Client:
     def close(self) -> None:
         """Close all connections. Calls in progress raise `OutcomeUnknownError`."""
         if self._thread.is_alive():
-            self._loop.call_soon_threadsafe(self._close_requested.set)
+            with self._submission_lock:
+                if not self._is_closed:
+                    self._is_closed = True
+                    self._loop.call_soon_threadsafe(self._close_requested.set)
             self._thread.join()
 
     def _run_call(
         self, function: Callable[P, Coroutine[Any, Any, T]], /, *args: P.args, **kwargs: P.kwargs
     ) -> T:
-        # Without this check, a call after `close` or `fork` would wait forever.
+        # Without this check, a call after `fork` would wait forever.
         if not self._thread.is_alive():
             raise RuntimeError("the client is closed, or was created in another process")
-        return asyncio.run_coroutine_threadsafe(function(*args, **kwargs), self._loop).result()
+        with self._submission_lock:
+            if self._is_closed:
+                raise RuntimeError("the client is closed")
+            future = asyncio.run_coroutine_threadsafe(function(*args, **kwargs), self._loop)
+        return future.result()
 
     def _run_loop(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
