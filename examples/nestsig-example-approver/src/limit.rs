@@ -1,9 +1,10 @@
 //! A limit on the amount approved in any 24 hours.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use bitcoin::Amount;
+use bitcoin::{Amount, Txid};
 
 use crate::spend::Spend;
 
@@ -13,38 +14,38 @@ const MAX_SPENDS_PER_WINDOW: usize = 10_000;
 /// Its state is in memory, so a restart resets the limit.
 pub(crate) struct DailyLimit {
     limit: Amount,
-    spends: Vec<(Instant, Spend)>,
+    spends: HashMap<Txid, (Instant, Amount)>,
 }
 
 impl DailyLimit {
     pub(crate) fn new(limit: Amount) -> Self {
-        Self { limit, spends: Vec::new() }
+        Self { limit, spends: HashMap::new() }
     }
 
-    /// Counts a transaction once, however many inputs and attempts ask for it.
+    /// Counts a transaction once, with the largest amount that any of its inputs or attempts asks for.
     pub(crate) fn record_spend(&mut self, now: Instant, spend: Spend) -> Result<()> {
-        self.spends.retain(|(approved_at, _)| now - *approved_at < WINDOW);
-        if self.spends.iter().any(|(_, recorded)| *recorded == spend) {
+        self.spends.retain(|_, (approved_at, _)| now - *approved_at < WINDOW);
+        if self.spends.get(&spend.txid).is_some_and(|(_, amount)| *amount >= spend.amount) {
             return Ok(());
         }
-        let spent: Amount = self.spends.iter().map(|(_, recorded)| recorded.amount).sum();
+        let other_spends = self.spends.iter().filter(|(txid, _)| **txid != spend.txid);
+        let spent: Amount = other_spends.clone().map(|(_, (_, amount))| *amount).sum();
         let (actual, remaining) = (spend.amount.to_sat(), (self.limit - spent).to_sat());
         ensure!(
             actual <= remaining,
             "the transaction spends {actual} sat, expected at most {remaining}"
         );
         ensure!(
-            self.spends.len() < MAX_SPENDS_PER_WINDOW,
+            other_spends.count() < MAX_SPENDS_PER_WINDOW,
             "expected at most {MAX_SPENDS_PER_WINDOW} transactions in 24 hours"
         );
-        self.spends.push((now, spend));
+        self.spends.insert(spend.txid, (now, spend.amount));
         Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::Txid;
     use bitcoin::hashes::Hash;
 
     use super::*;
@@ -59,6 +60,17 @@ mod tests {
         limit.record_spend(now, create_spend(1, 60)).unwrap();
         assert!(limit.record_spend(now + WINDOW / 2, create_spend(2, 41)).is_err());
         limit.record_spend(now + WINDOW, create_spend(2, 100)).unwrap();
+    }
+
+    /// Change returns to the script of only one input, so the inputs' amounts differ.
+    #[test]
+    fn inputs_with_different_scripts_count_as_one_transaction() {
+        let (mut limit, now) = (DailyLimit::new(Amount::from_sat(100)), Instant::now());
+        for amount_sat in [50, 70, 60] {
+            limit.record_spend(now, create_spend(1, amount_sat)).unwrap();
+        }
+        assert!(limit.record_spend(now, create_spend(2, 31)).is_err());
+        limit.record_spend(now, create_spend(2, 30)).unwrap();
     }
 
     /// A txid does not cover the amounts of the inputs.
