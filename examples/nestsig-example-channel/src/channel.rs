@@ -43,8 +43,7 @@ impl<'a> Channel<'a> {
         let mut node = Node::new(client.clone(), channel_index, counterparty.get_funding_key());
         let tree_nonce = node.reserve_nonce().await?;
 
-        let bip86 = Some(Taproot { merkle_root: None });
-        let wallet_key = client.get_key(TREE, None, bip86.clone()).await?.public_key;
+        let wallet_key = client.get_key(TREE, None, Some(Taproot::BIP86)).await?.public_key;
         let wallet_utxo = Utxo {
             outpoint: OutPoint::new(Txid::from_byte_array(rand::random()), 0),
             output: create_taproot_output(&wallet_key, CAPACITY + FEE)?,
@@ -74,7 +73,7 @@ impl<'a> Channel<'a> {
         let request = SignRequest {
             session_id: format!("channel-{channel_index}:funding"),
             tree: TREE.into(),
-            taproot: bip86,
+            taproot: Some(Taproot::BIP86),
             message: funding_spend.compute_sighash(None)?.to_vec().into(),
             timeout_ms: Some(TIMEOUT_MS),
             ..SignRequest::default()

@@ -83,7 +83,7 @@ impl Node {
             session_id: self.allocate_id(),
             tree: TREE.into(),
             channel: Some(self.channel),
-            taproot: Some(Taproot { merkle_root: None }),
+            taproot: Some(Taproot::BIP86),
             message: sighash.to_vec().into(),
             counterparty_key: self.counterparty_key.to_vec().into(),
             counterparty_nonce: counterparty_nonce.to_vec().into(),
