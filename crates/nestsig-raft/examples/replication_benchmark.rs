@@ -24,6 +24,8 @@ use nix::sys::time::TimeValLike;
 use nix::unistd::Pid;
 use tokio::process::{Child, Command};
 
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
 /// The coordinator's allocator, so that memory figures carry over.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -43,9 +45,12 @@ struct Arguments {
     /// The member that this process runs. Without --initial-store, member 0 is the first leader.
     #[arg(long, default_value_t = 1)]
     member_id: MemberId,
-    /// What happens to member 0 after half of the duration.
-    #[arg(long, conflicts_with = "initial_store")]
+    /// What happens to member 0. Except for `wipe`, it must be the leader.
+    #[arg(long)]
     fault: Option<Fault>,
+    /// The time of the fault. The default is half of the duration.
+    #[arg(long, requires = "fault")]
+    fault_after_s: Option<u64>,
     /// Set in the other members' processes.
     #[arg(long, hide = true)]
     addresses: Vec<SocketAddr>,
@@ -163,8 +168,11 @@ async fn measure_store(arguments: &Arguments) -> Result<()> {
     let duration = Duration::from_secs(options.duration_s);
     let benchmark = tokio::spawn(run_benchmark(store.clone(), options));
     if let Some(fault) = arguments.fault {
-        tokio::time::sleep(duration / 2).await;
+        tokio::time::sleep(arguments.fault_after_s.map_or(duration / 2, Duration::from_secs)).await;
         inject_fault(fault, &mut children[0], arguments, &admin).await?;
+        if matches!(fault, Fault::Restart | Fault::Wipe) {
+            print_phase_changes(&admin, || benchmark.is_finished()).await?;
+        }
     }
     let report = benchmark.await?;
     let term_count = get_term(&admin.list_members().await?) - initial_term;
@@ -203,12 +211,29 @@ async fn inject_fault(
                 std::fs::remove_dir_all(arguments.build_config(0).database.directory)?;
             }
             tokio::time::sleep(Duration::from_secs(2)).await;
-            let start_time = Instant::now();
             *leader = arguments.spawn_member(0)?;
-            wait_until_ready(admin).await;
-            println!("member 0 is ready {} ms after its restart", start_time.elapsed().as_millis());
         }
     }
+    Ok(())
+}
+
+async fn print_phase_changes(admin: &AdminClient, is_finished: impl Fn() -> bool) -> Result<()> {
+    let (start_time, mut last_phase, mut longest_call) = (Instant::now(), None, Duration::ZERO);
+    while !is_finished() {
+        let call_time = Instant::now();
+        let phase = admin.list_members().await?[0].phase;
+        longest_call = longest_call.max(call_time.elapsed());
+        if let Some(phase) = phase
+            && last_phase.replace(phase) != Some(phase)
+        {
+            println!(
+                "member 0: {phase}, {} ms after its restart",
+                start_time.elapsed().as_millis()
+            );
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    println!("longest status call: {} ms", longest_call.as_millis());
     Ok(())
 }
 
@@ -219,7 +244,7 @@ async fn wait_until_ready(admin: &AdminClient) -> Vec<MemberReport> {
         {
             return members;
         }
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
