@@ -15,6 +15,10 @@ pub const MAX_MEMBERS: usize = 9;
 const ELECTION_TIMEOUT_RANGE: RangeInclusive<Duration> =
     Duration::from_millis(100)..=Duration::from_secs(3600);
 
+/// At this limit openraft's core stops answering the leader. Its default of 1,024 is about a second
+/// of commits, and the backlog after a snapshot takes longer. See journal/replicated-store.md.
+const MAX_UNAPPLIED_COMMITS: u64 = 1 << 18;
+
 /// Identifies a member within its store.
 pub type MemberId = u64;
 
@@ -87,8 +91,9 @@ impl ReplicationConfig {
             quorum_loss_probe_interval: Some(3 * lease_ms),
             // Safe only because of the rejoin guard.
             allow_log_reversion: Some(true),
+            state_machine_channel_size: Some(MAX_UNAPPLIED_COMMITS),
             backoff: Some("10ms ...100ms".to_owned()),
-            // `maintenance` purges the log by age.
+            // `compaction` purges the log by age.
             snapshot_policy: SnapshotPolicy::Never,
             max_in_snapshot_log_to_keep: u64::MAX,
             ..Default::default()

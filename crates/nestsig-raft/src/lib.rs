@@ -5,13 +5,15 @@
 //! its disk may be old or empty, and takes no part in consensus until `guard` allows it.
 
 mod admin;
+mod apply_lag;
 mod batcher;
+mod compaction;
 mod config;
 mod error;
 mod failure_detector;
 mod guard;
-mod maintenance;
 mod member;
+mod monitor;
 mod network;
 mod replica;
 mod router;

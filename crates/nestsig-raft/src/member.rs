@@ -9,11 +9,12 @@ use nestsig_store::StoreMetrics;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
+use crate::compaction::compact_log;
 use crate::config::ReplicationConfig;
 use crate::error::{ReplicationError, Result};
 use crate::failure_detector::detect_leader_failures;
 use crate::guard::{self, Floor};
-use crate::maintenance::{compact_log, monitor_replica};
+use crate::monitor::monitor_replica;
 use crate::network::Transport;
 use crate::network::message::{ConsensusState, Phase, Status};
 use crate::network::peers::Peers;

@@ -13,10 +13,10 @@ use openraft::type_config::alias::InstantOf;
 use openraft::{BasicNode, ChangeMembers, Instant as _, Raft, RaftMetrics, ReadPolicy};
 use parking_lot::Mutex;
 
+use crate::compaction::COMPACTIONS_PER_RETENTION;
 use crate::config::{MemberId, ReplicationConfig};
 use crate::error::{ReplicationError, Result};
 use crate::guard::{Floor, select_greater_vote};
-use crate::maintenance::COMPACTIONS_PER_RETENTION;
 use crate::network::message::{ConsensusState, Operation, Outcome, Phase};
 use crate::network::peers::Peers;
 use crate::network::raft_client::RaftClientFactory;
@@ -28,7 +28,7 @@ pub(crate) struct Replica {
     pub(crate) raft: Raft<Types, StateMachine>,
     pub(crate) state_machine: StateMachine,
     pub(crate) floor: Floor,
-    /// Updated by `maintenance`.
+    /// Updated by `monitor`.
     pub(crate) phase: Mutex<Phase>,
     pub(crate) last_snapshot_activity: Arc<Mutex<Option<Instant>>>,
     /// The floor's log ID, until the log has reached it.

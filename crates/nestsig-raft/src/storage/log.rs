@@ -11,7 +11,6 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
-use futures::{Stream, TryStreamExt, stream};
 use nestsig_store::{RocksConfig, StoreMetrics};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
@@ -107,30 +106,19 @@ impl RaftLogReader<Types> for LogReader {
         Ok(run_blocking(move || database.read_page(indexes)).await?)
     }
 
-    /// Reads page by page, because the entries to apply after a restart may not fit in memory.
-    async fn entries_stream<R: RangeBounds<u64> + Clone + Debug + Send>(
-        &mut self,
-        range: R,
-    ) -> impl Stream<Item = io::Result<LogEntry>> + Send {
-        let Range { start, end } = convert_bounds(&range);
-        let pages =
-            stream::try_unfold((self.clone(), start), move |(mut reader, start)| async move {
-                if start >= end {
-                    return io::Result::Ok(None);
-                }
-                let page = reader.limited_get_log_entries(start, end).await?;
-                let next_index = page.last().map(|entry| entry.log_id.index + 1);
-                Ok(next_index
-                    .map(|index| (stream::iter(page.into_iter().map(Ok)), (reader, index))))
-            });
-        Box::pin(pages.try_flatten())
-    }
-
     async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
         &mut self,
         range: R,
     ) -> io::Result<Vec<LogEntry>> {
-        self.entries_stream(range).await.try_collect().await
+        let Range { mut start, end } = convert_bounds(&range);
+        let mut entries = Vec::new();
+        while start < end {
+            let page = self.limited_get_log_entries(start, end).await?;
+            let Some(last_entry) = page.last() else { break };
+            start = last_entry.log_id.index + 1;
+            entries.extend(page);
+        }
+        Ok(entries)
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

@@ -55,6 +55,19 @@ impl Cluster {
         cluster
     }
 
+    /// Starts three members, and elects member 0 without waiting for `election_timeout`.
+    pub(super) async fn create_with_leader(election_timeout: Duration) -> Self {
+        let mut cluster = Self::new(3, 0);
+        cluster.config.election_timeout = election_timeout;
+        initialize_store(&cluster.get_config(0)).unwrap();
+        cluster.start_all().await;
+        let have_floors = async || (0..3).all(|id| cluster.get_replica(id).is_some());
+        wait_until("all members have a floor", have_floors).await;
+        cluster.get_replica(0).unwrap().raft.trigger().elect(false).await.unwrap();
+        cluster.wait_until_ready().await;
+        cluster
+    }
+
     pub(super) async fn bootstrap_store(&self) {
         initialize_store(&self.get_config(0)).unwrap();
         self.start_all().await;

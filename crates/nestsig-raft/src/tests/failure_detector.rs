@@ -7,22 +7,15 @@ use openraft::Instant as _;
 use openraft::raft::VoteRequest;
 
 use super::cluster::Cluster;
+use crate::MemberId;
 use crate::network::message::{Request, Response};
 use crate::types::Vote;
-use crate::{MemberId, initialize_store};
 
 const LEADER_LEASE: Duration = Duration::from_secs(12);
 
 /// Starts three members, of which member 0 is the leader.
 async fn start_cluster() -> Cluster {
-    let mut cluster = Cluster::new(3, 0);
-    cluster.config.election_timeout = 2 * LEADER_LEASE;
-    initialize_store(&cluster.get_config(0)).unwrap();
-    cluster.start_all().await;
-    let have_floors = async || (0..3).all(|member_id| cluster.get_replica(member_id).is_some());
-    wait_until("all members have a floor", have_floors).await;
-    cluster.get_replica(0).unwrap().raft.trigger().elect(false).await.unwrap();
-    cluster.wait_until_ready().await;
+    let cluster = Cluster::create_with_leader(2 * LEADER_LEASE).await;
     cluster.insert_records(0, 0..10).await;
     cluster.check_records(0..10).await;
     cluster

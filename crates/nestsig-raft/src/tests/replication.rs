@@ -8,21 +8,12 @@ use nestsig_store::testing::{
 use nestsig_store::{Entry, RecordStore};
 
 use super::cluster::Cluster;
-use crate::initialize_store;
 
 #[tokio::test]
 async fn leader_and_follower_pass_the_conformance_suite() {
     for member_id in [0, 1] {
-        let mut cluster = Cluster::new(3, 0);
         // The suite expects the member to stay ready, also on a loaded machine.
-        cluster.config.election_timeout = Duration::from_secs(8);
-        initialize_store(&cluster.get_config(0)).unwrap();
-        cluster.start_all().await;
-        wait_until("member 1 votes", async || cluster.get_replica(1).is_some()).await;
-        let replica = wait_for_value("member 0 votes", async || cluster.get_replica(0)).await;
-        replica.raft.trigger().elect(false).await.unwrap();
-        drop(replica);
-        cluster.wait_until_ready().await;
+        let cluster = Cluster::create_with_leader(Duration::from_secs(8)).await;
         run_conformance_suite(cluster.get_store(member_id)).await;
         cluster.crash_all().await;
     }
@@ -65,6 +56,26 @@ async fn member_rejoins_by_itself_after_raft_stops() {
     cluster.insert_records(leader_id, 0..10).await;
     cluster.check_records(0..10).await;
     cluster.wait_until_ready().await;
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn follower_acknowledges_entries_while_its_apply_is_blocked() {
+    // Above openraft's default `state_machine_channel_size` of 1,024.
+    const COMMIT_COUNT: u64 = 1500;
+    let cluster = Cluster::create_with_leader(Duration::from_secs(8)).await;
+    cluster.crash_members(&[2]).await;
+    let (unblock, blocked) = tokio::sync::oneshot::channel::<()>();
+    let raft = cluster.get_replica(1).unwrap().raft.clone();
+    raft.external_state_machine_request(|_| Box::pin(async { blocked.await.unwrap() }))
+        .await
+        .unwrap();
+
+    for index in 0..COMMIT_COUNT {
+        cluster.insert_records(0, index..index + 1).await;
+    }
+    unblock.send(()).unwrap();
+    cluster.check_records(0..COMMIT_COUNT).await;
     cluster.crash_all().await;
 }
 

@@ -1,25 +1,24 @@
-//! Periodic work of a running replica: tracking its health, and compacting its log.
+//! Tracks the leader, phase and readiness of a running replica.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use openraft::{Instant as _, RaftMetrics};
 
+use crate::apply_lag::ApplyLag;
 use crate::config::{MemberId, ReplicationConfig};
 use crate::error::ReplicationError;
 use crate::member::Member;
 use crate::network::message::Phase;
 use crate::replica::Replica;
 use crate::router::Leader;
-use crate::types::{LogId, Types};
+use crate::types::Types;
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(20);
-/// A leader that is behind by more than this for most of the time transfers its leadership.
+/// A leader that is behind by this much for most of the time transfers its leadership.
 const SLOW_APPLY_LAG: Duration = Duration::from_millis(40);
 /// Keeps leadership from circulating when every member is slow.
 const MIN_TRANSFER_INTERVAL: Duration = Duration::from_secs(5);
-pub(crate) const COMPACTIONS_PER_RETENTION: u32 = 10;
 
 /// Publishes the replica's leader, membership and phase until Raft stops, and returns the cause.
 pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> ReplicationError {
@@ -28,7 +27,7 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
     let mut last_ready_time = None;
     let mut last_transfer_time: Option<Instant> = None;
     let mut slow_duration = Duration::ZERO;
-    let mut apply_lag = ApplyLag { target: None, tick_count: 0 };
+    let mut apply_lag = ApplyLag::default();
     loop {
         let metrics = replica.get_metrics();
         if let Err(error) = &metrics.running_state {
@@ -51,8 +50,19 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
             }));
         }
 
-        let lag = apply_lag.measure_lag(&metrics);
-        let is_lagging = lag > config.election_timeout;
+        match leader_id {
+            // The nominal interval keeps a pause of the whole process out of the measurement.
+            Some(_) => {
+                apply_lag.add_sample(
+                    MONITOR_INTERVAL,
+                    metrics.last_applied,
+                    metrics.cluster_committed,
+                );
+            }
+            // `cluster_committed` may be arbitrarily old.
+            None => apply_lag = ApplyLag::default(),
+        }
+        let is_lagging = !apply_lag.is_within(config.election_timeout);
         let phase = match leader_id {
             _ if !is_current => Phase::CatchingUp,
             None => Phase::NoLeader,
@@ -67,7 +77,8 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
             last_ready_time.is_some_and(|time| time.elapsed() < config.election_timeout),
         );
         // Heartbeats continue while the record database is slow, so no follower would campaign.
-        slow_duration = match lag > SLOW_APPLY_LAG && leader_id == Some(config.member_id) {
+        let is_slow = apply_lag.get_pending_duration() >= SLOW_APPLY_LAG;
+        slow_duration = match is_slow && leader_id == Some(config.member_id) {
             true => slow_duration + MONITOR_INTERVAL,
             false => slow_duration.saturating_sub(MONITOR_INTERVAL),
         };
@@ -92,47 +103,4 @@ fn find_live_leader(metrics: &RaftMetrics<Types>, config: &ReplicationConfig) ->
         metrics.last_quorum_acked?
     };
     (contact_time.into_inner().elapsed() < config.get_leader_lease()).then_some(leader_id)
-}
-
-/// Tracks how long a committed entry has been waiting to be applied.
-struct ApplyLag {
-    target: Option<LogId>,
-    /// Counted in ticks, so that a pause of the whole process is not attributed to the database.
-    tick_count: u32,
-}
-
-impl ApplyLag {
-    fn measure_lag(&mut self, metrics: &RaftMetrics<Types>) -> Duration {
-        if metrics.last_applied >= self.target {
-            *self = Self { target: metrics.cluster_committed, tick_count: 0 };
-        }
-        self.tick_count = self.tick_count.saturating_add(1);
-        MONITOR_INTERVAL * self.tick_count
-    }
-}
-
-/// Purges entries that were applied more than `retention` ago, until Raft stops.
-///
-/// Purging by age, and not by count, bounds how long an erased value stays in the log.
-pub(crate) async fn compact_log(replica: &Replica, retention: Duration) -> ReplicationError {
-    let interval = retention / COMPACTIONS_PER_RETENTION;
-    let mut checkpoints = VecDeque::new();
-    loop {
-        tokio::time::sleep(interval).await;
-        // The receiver of a snapshot next needs the entries since the start of the transfer.
-        if replica.last_snapshot_activity.lock().is_some_and(|time| time.elapsed() < interval) {
-            continue;
-        }
-        checkpoints.push_back(replica.get_metrics().last_applied);
-        // Syncs the record database. openraft never purges beyond the last completed snapshot.
-        let mut result = replica.raft.trigger().snapshot().await;
-        if checkpoints.len() > COMPACTIONS_PER_RETENTION as usize
-            && let Some(Some(log_id)) = checkpoints.pop_front()
-        {
-            result = replica.raft.trigger().purge_log(log_id.index).await;
-        }
-        if let Err(error) = result {
-            return ReplicationError::from_storage(error);
-        }
-    }
 }
