@@ -79,3 +79,62 @@ limit. A leader that lags for most of the time now transfers leadership, which g
 
 None of the short runs without a fault changed leader. One run at 60,000 records/s and a load average
 of 130 did within 100 s; whether by election or by the transfer above was not recorded.
+
+## The backlog after a snapshot
+
+In a one-hour soak, a member received 15 million records in 34 s and reported ready. It had no leader
+from 2.7 to 4.4 s later, and 62 calls to it failed. There were two causes.
+
+| Cause | Fix |
+|---|---|
+| The lag was the age of one unapplied entry, and restarted at zero with the next. The member was ready with 34 s of entries to apply. | The last completed measurement must be within the limit too. Losing the leader discards it. |
+| openraft queues one apply command per commit, and its core blocks at 1,024. While the backlog was applied, new commits filled the queue, and the member answered nothing. | The limit is 262,144. |
+
+Slow file deletion, a second snapshot and the log purge were wrong guesses. The member's status call
+timed out in the reproduction, which pointed to the core. With one member down, the second cause stops
+all commits; `follower_acknowledges_entries_while_its_apply_is_blocked` fails with only the first fix.
+
+`--initial-store` with 25 million records and `--fault wipe --fault-after-s 2 --rate 4400 --batch-size 1`,
+on tmpfs. Old and new ran concurrently, on four cores each. In a third pair, neither member was ready
+when the run ended after 90 s.
+
+| | Old | New |
+|---|---|---|
+| Losses of readiness | 3, 2 | 0, 0 |
+| Longest time without a leader, s | 7.0, 5.3 | 0.15, 0.24, both before it was ready |
+| Longest status call, ms | 2,000 (the timeout), twice | 311, 264 |
+| From the restart to lasting readiness, s | 85, 77 | 82, 79 |
+
+On disk with 12 cores and 15 million records, one run each, the old version lost readiness once and
+the new one never.
+
+Applying 1 MiB per write instead of 16 entries, with one prefetch for all of them, gave 80 and 77 s.
+That is within the noise, so it was dropped.
+
+Both versions had commit gaps of up to 1.2 s on tmpfs, at about the times when a memtable fills. On
+ext4 the longest gap was 115 ms. RocksDB preallocates 35 MiB for each log file, which took up to 52 ms
+on tmpfs and 0.5 ms on ext4 in a run without a snapshot. That this explains the long gaps is a guess.
+
+## A stall that was not the store's
+
+In the same soak, one minute had a p99 of 886 ms and a maximum of 1,350 ms. A graceful restart of the
+leader in that minute was the wrong guess: the log grew by 818 entries in the 1.1 s of the restart,
+the usual rate.
+
+Earlier in that minute, a signer's replica was killed, and 39 ms later the witness of its other replica
+was paused. A signer with reserved nonces [leaves its witness](witness-failover.md) only after 750 ms.
+Of the soak's 45 witness pauses, only this one hit a signer whose other replica had a fault. The
+soak's history of that minute had been rotated away, so the sessions' own times were not checked.
+
+The fault harness with `--replicas --rate 1500 --duration-s 330 --fault-interval-ms 1500
+--max-fault-ms 1500 --seed 4` on 12 cores had 722 faults and no violation:
+
+| During | Slowest session, ms |
+|---|---|
+| 6 graceful restarts of the leader | 20 to 72 |
+| 17 kills of the leader | 74 to 135, and once 339 |
+| 7 pauses of the leader | 59 to 322 |
+| All 11 stalls above 400 ms; each overlapped a witness fault and a signer fault | 429 to 1,118 |
+
+An earlier run of that seed is void: the virtual machine was suspended for 88 s, and 13,435 sessions
+were not signed after it resumed.
