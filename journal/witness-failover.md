@@ -49,7 +49,12 @@ Single runs of `nestsig-faults run --topology topologies/custody.toml --rate 400
 | Before, 32 threads | 3,962 | |
 | Admission tolerates a long queue for 1 s, and admits 1.25 s of calls | 4,228 | Reservations completed during the stall, so that second had passed by its end. |
 | Also: only slow windows count, and a stalled signer withdraws its pooled nonces | 0 | A real overload of 3x then reached a latency of 3 s in the unit test. |
-| The same, but a queue is long only above the 1.25 s allowance | 0 | Chosen. |
+| The same, but a queue is long only above the 1.25 s allowance (`13bdfcb`) | 0 | See below. |
+| No allowance and no added tolerance: only the withdrawal, and only slow windows count | 0 | Chosen. |
+
+The allowance made real overload worse. When 6,500 sessions/s on three coordinators rose to 11,500, 827 sessions
+failed, against none before and none with the chosen design. In a reviewer's model of the limiter it could also
+prevent recovery: expired sessions kept the queue below the allowance, so nothing was ever rejected.
 
 Two earlier changes to admission had treated the symptom. With the withdrawal, killing a witness under
 `nestsig bench --rate 4500` cost 1.03 attempts per session instead of 1.13 to 1.15, and the slowest session took
