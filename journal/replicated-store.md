@@ -87,7 +87,7 @@ from 2.7 to 4.4 s later, and 62 calls to it failed. There were two causes.
 
 | Cause | Fix |
 |---|---|
-| The lag was the age of one unapplied entry, and restarted at zero with the next. The member was ready with 34 s of entries to apply. | The last completed measurement must be within the limit too. Losing the leader discards it. |
+| The lag was the age of one unapplied entry, and restarted at zero with the next. The member was ready with 34 s of entries to apply. | The last completed measurement must be within the limit too. An unready member without a leader discards it. |
 | openraft queues one apply command per commit, and its core blocks at 1,024. While the backlog was applied, new commits filled the queue, and the member answered nothing. | The limit is 262,144. |
 
 Slow file deletion, a second snapshot and the log purge were wrong guesses. The member's status call

@@ -25,7 +25,9 @@ impl ApplyLag {
             self.pending_duration += interval;
             return;
         }
-        let completed_duration = self.target.map(|_| self.pending_duration);
+        // openraft can report no commit until a new leader has committed its first entry.
+        let completed_duration =
+            self.target.map(|_| self.pending_duration).or(self.completed_duration);
         *self = Self { target: committed, pending_duration: Duration::ZERO, completed_duration };
     }
 
@@ -82,6 +84,17 @@ mod tests {
     fn blocked_apply_exceeds_the_limit_before_it_completes() {
         let results = classify_samples([(1, 1), (1, 2), (1, 3), (1, 4), (1, 5)]);
         assert_eq!(results, [false, true, true, true, false]);
+    }
+
+    #[test]
+    fn new_leader_without_a_commit_keeps_the_measurement() {
+        let log_id = Some(LogId::new(Vote::new(1, 0).leader_id, 1));
+        let mut lag = ApplyLag::default();
+        let results = [log_id, log_id, None, None, log_id].map(|committed| {
+            lag.add_sample(Duration::from_secs(1), log_id, committed);
+            lag.is_within(Duration::from_secs(2))
+        });
+        assert_eq!(results, [false, true, true, true, true]);
     }
 
     #[test]

@@ -28,6 +28,7 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
     let mut last_transfer_time: Option<Instant> = None;
     let mut slow_duration = Duration::ZERO;
     let mut apply_lag = ApplyLag::default();
+    let is_recent = |time: Instant| time.elapsed() < config.election_timeout;
     loop {
         let metrics = replica.get_metrics();
         if let Err(error) = &metrics.running_state {
@@ -59,6 +60,8 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
                     metrics.cluster_committed,
                 );
             }
+            // A new measurement might not complete before the member's readiness expires.
+            None if last_ready_time.is_some_and(is_recent) => {}
             // `cluster_committed` may be arbitrarily old.
             None => apply_lag = ApplyLag::default(),
         }
@@ -73,9 +76,7 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
         *replica.phase.lock() = phase;
         // The member stays ready during a normal election, so that its callers wait for it.
         last_ready_time = phase.is_ready().then(Instant::now).or(last_ready_time);
-        member.set_ready(
-            last_ready_time.is_some_and(|time| time.elapsed() < config.election_timeout),
-        );
+        member.set_ready(last_ready_time.is_some_and(is_recent));
         // Heartbeats continue while the record database is slow, so no follower would campaign.
         let is_slow = apply_lag.get_pending_duration() >= SLOW_APPLY_LAG;
         slow_duration = match is_slow && leader_id == Some(config.member_id) {

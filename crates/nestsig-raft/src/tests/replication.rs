@@ -8,6 +8,7 @@ use nestsig_store::testing::{
 use nestsig_store::{Entry, RecordStore};
 
 use super::cluster::Cluster;
+use crate::Phase;
 
 #[tokio::test]
 async fn leader_and_follower_pass_the_conformance_suite() {
@@ -77,6 +78,31 @@ async fn follower_acknowledges_entries_while_its_apply_is_blocked() {
     unblock.send(()).unwrap();
     cluster.check_records(0..COMMIT_COUNT).await;
     cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn follower_with_a_lag_within_the_limit_stays_ready_after_a_short_leader_loss() {
+    const ELECTION_TIMEOUT: Duration = Duration::from_secs(4);
+    let cluster = Cluster::create_with_leader(ELECTION_TIMEOUT).await;
+    let replica = cluster.get_replica(1).unwrap();
+    cluster.network.lock().blocked_links = [(0, 1)].into();
+    wait_until("member 1 has no leader", async || *replica.phase.lock() == Phase::NoLeader).await;
+    tokio::time::sleep(ELECTION_TIMEOUT / 4).await;
+    let (unblock, blocked) = tokio::sync::oneshot::channel::<()>();
+    (replica.raft)
+        .external_state_machine_request(|_| Box::pin(async { blocked.await.unwrap() }))
+        .await
+        .unwrap();
+    cluster.insert_records(0, 0..1).await;
+    cluster.network.lock().blocked_links.clear();
+
+    // Only the sum of the time without a leader and the lag exceeds `ELECTION_TIMEOUT`.
+    tokio::time::sleep(ELECTION_TIMEOUT * 7 / 8).await;
+    let is_ready = cluster.get_store(1).is_ready();
+    unblock.send(()).unwrap();
+    drop(replica);
+    cluster.crash_all().await;
+    assert!(is_ready);
 }
 
 #[tokio::test]
