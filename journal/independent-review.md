@@ -83,3 +83,28 @@ Read in the sources, not reproduced, and left as it is:
   reconnect on the next call.
 - hyper does not expose h2's budget for small DATA frames, so the API documents it as a limit.
 - The wait for a standby has no timeout. While no standby answers, timed-out connections keep their slots.
+
+## Third review
+
+A third model compared the readiness check and the apply queue with the source of openraft 0.10.2.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| One sample without a leader discarded the lag measurement, so the next one had to complete before readiness expired. | With a timeout of 4 s, a follower that had no leader for 1 s and then a lag of 3.5 s became unready. The test failed before the fix. | A ready member keeps the measurement. It also keeps it while `cluster_committed` is `None`, which `try_commit_quorum_accepted` allows at the start of a term. |
+
+The queue itself is small. An apply command holds two log IDs and a list of responders, but no entry,
+so 262,144 of them take about 20 MiB by calculation. An idle single member becomes ready after a restart.
+
+Reproduced once each with a blocked state machine, documented, and left as it is:
+
+- openraft's worker collects the whole range of one command in memory (`sm/worker/reader.rs`), and a
+  restart turns the backlog into one command. With 3,000 unapplied entries of 20 records, it read
+  16 MB in one call. The longer queue allows 256 times the former backlog. A lazy `entries_stream`
+  would not help; a bound needs the state machine to read the log itself.
+- Elections and `transfer_leadership` compare logs, not applied positions. A stopping leader
+  transferred to a member with 1,500 unapplied entries. An insert took 655 ms, until that member had
+  transferred leadership again.
+
+RocksDB's options and purge, the TLS configuration, the replication transport's message limits,
+PostgreSQL's durability checks, and the BIP-32, 86, 327, 328 and 341 tweaks were read without a
+finding. They were not compared with their sources again.
