@@ -13,6 +13,7 @@ import os
 import random
 import re
 import signal
+import statistics
 import time
 import tomllib
 from collections.abc import Callable
@@ -20,13 +21,14 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from cluster import ROOT, Cluster, Json, fetch_page, start_cluster
+from cluster import ROOT, Cluster, Json, fetch_page, restrict_cores, start_cluster
 from delay_proxy import start_delay_proxy
 
 CUSTODY = (ROOT / "topologies/custody.toml").read_text()
 LARGE = (ROOT / "topologies/large.toml").read_text()
 VECTOR = "--vector-nonce-generation"
 REPLICATED = "--signer-replicas 2 --group-replicas 2 --coordinators 3"
+MANY_CHANNELS = "--channels 1200000"
 PEAK_RATE = 4000
 DURATION_S = 10
 
@@ -244,6 +246,48 @@ def run_overload() -> None:
         print_seconds(steady.result())
 
 
+def measure_capacity(label: str, cluster: Cluster, initial_rate: int) -> None:
+    """Raises the rate until a tenth of it is missed, and prints the steady throughput there."""
+    rate = initial_rate
+    while True:
+        report = cluster.run_bench(rate, 8, f"{MANY_CHANNELS} --peer-signers 0")
+        throughput = statistics.mean(s["signed"] - s["late"] for s in report["seconds"][3:8])
+        if throughput < 0.9 * rate:
+            break
+        rate = rate * 3 // 2
+    print(f"{label} @{rate}: {throughput:.0f}/s")
+    print_roles(report)
+
+
+def run_cores() -> None:
+    """Capacity against the service's cores. The load generator has four others."""
+    cores = sorted(os.sched_getaffinity(0))
+    for options, count in itertools.product(("", VECTOR), range(7, len(cores) - 3, 7)):
+        with (
+            restrict_cores(cores[:count]),
+            start_cluster(LARGE, f"--coordinators 3 {options}") as cluster,
+            restrict_cores(cores[-4:]),
+        ):
+            measure_capacity(
+                f"{count} cores {options}", cluster, count * (1300 if options else 600)
+            )
+
+
+def run_replicas() -> None:
+    """Capacity of two signers against their replicas, each of which has one core."""
+    cores = sorted(os.sched_getaffinity(0))
+    topology = format_topology(["a", "b"], {}, {"pair": ["a", "b"]})
+    for count in (1, 2, 3, 4):
+        with (
+            restrict_cores(cores[8:]),
+            start_cluster(topology, f"--coordinators 3 --signer-replicas {count}") as cluster,
+        ):
+            for signer, core in zip(cluster.list_processes("signer"), cores, strict=False):
+                for thread in Path(f"/proc/{signer['pid']}/task").iterdir():
+                    os.sched_setaffinity(int(thread.name), [core])
+            measure_capacity(f"{count} replicas", cluster, count * 22000)
+
+
 def run_shapes() -> None:
     """Other trees, channel distributions, interfaces and the library back end."""
     signers = [f"s{index}" for index in range(30)]
@@ -308,6 +352,8 @@ SCENARIOS = {
         run_rolling,
         run_outage,
         run_overload,
+        run_cores,
+        run_replicas,
         run_shapes,
         run_counterparty,
     )
