@@ -1,6 +1,7 @@
 //! Mistakes in the key ceremony are refused and change nothing.
 
 use nestsig_ceremony::WitnessDescriptor;
+use nestsig_config::WitnessConfig;
 use nestsig_config::files::read_toml;
 
 use crate::workspace::Workspace;
@@ -197,4 +198,23 @@ fn witness_descriptor_has_the_pin_of_a_rotated_key() {
     let summary = workspace.run_script(".", script).unwrap();
     let descriptor: WitnessDescriptor = read_toml(&workspace.join("w/descriptor.toml")).unwrap();
     assert!(summary.contains(&format!("pin {}", descriptor.pin)), "{summary}");
+}
+
+#[test]
+fn only_a_loopback_address_binds_loopback() {
+    let workspace = Workspace::new();
+    for (host, expected_ip) in [
+        ("localhost", "127.0.0.1"),
+        ("w.LocalHost.", "127.0.0.1"),
+        ("127.0.0.2", "127.0.0.2"),
+        ("[::1]", "[::1]"),
+        ("localhost.invalid", "0.0.0.0"),
+        ("[2001:db8::1]", "[::]"),
+    ] {
+        let script =
+            format!("nestsig init witness --dir w --name w --signer a --address '{host}:7100'");
+        workspace.run_script(host, &script).unwrap();
+        let config = WitnessConfig::load(&workspace.join(host).join("w/config.toml")).unwrap();
+        assert_eq!(config.listen.to_string(), format!("{expected_ip}:7100"), "{host}");
+    }
 }

@@ -1,6 +1,6 @@
 //! `nestsig init`.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -114,7 +114,7 @@ pub(crate) struct LinkOptions {
     /// The address that peers connect to. Repeat it for each replica of a signer or group.
     #[arg(long = "address", value_name = "HOST:PORT", required = true)]
     addresses: Vec<Address>,
-    /// The address to bind [default: the first --address if it is loopback, else its port on all interfaces]
+    /// The address to bind [default: the first --address if it is loopback or localhost, else its port on all interfaces]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
 }
@@ -122,12 +122,20 @@ pub(crate) struct LinkOptions {
 impl LinkOptions {
     fn get_listen_address(&self) -> Result<SocketAddr> {
         let address = self.addresses.first().context("expected --address")?;
-        let port = address.rsplit(':').next().unwrap_or_default().parse()?;
-        Ok(self.listen.unwrap_or(match address.parse::<SocketAddr>() {
-            Ok(address) if address.ip().is_loopback() => address,
-            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
-            _ => (Ipv4Addr::UNSPECIFIED, port).into(),
-        }))
+        let (host, port) = address.rsplit_once(':').context("--address: expected HOST:PORT")?;
+        Ok(self.listen.unwrap_or((select_listen_ip(host), port.parse()?).into()))
+    }
+}
+
+/// Returns a loopback address for a loopback `host`, including the names of RFC 6761, and otherwise
+/// the address of all interfaces. It resolves no name, since the node may run on another machine.
+pub(crate) fn select_listen_ip(host: &str) -> IpAddr {
+    let top_level_label = host.trim_end_matches('.').rsplit('.').next().unwrap_or_default();
+    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        _ if host.starts_with('[') => Ipv6Addr::UNSPECIFIED.into(),
+        _ if top_level_label.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
     }
 }
 

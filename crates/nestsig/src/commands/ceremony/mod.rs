@@ -9,7 +9,7 @@ mod init;
 mod options;
 mod tree;
 
-pub(super) use init::build_client_tls;
+pub(super) use init::{build_client_tls, select_listen_ip};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fmt::Write;
 use std::fs::{self, Permissions};
-use std::net::Ipv4Addr;
 use std::num::NonZeroU16;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -15,7 +14,7 @@ use nestsig_config::{Address, Topology, files};
 
 use super::LOG_FILE;
 use super::cluster::{CLIENT_DIRECTORY, ClusterOptions, Placement, Plan, write_cluster};
-use crate::commands::ceremony::build_client_tls;
+use crate::commands::ceremony::{build_client_tls, select_listen_ip};
 use crate::commands::print_line;
 
 const START_SCRIPT_HEADER: &str = include_str!("start.sh");
@@ -60,10 +59,9 @@ pub(crate) fn run(Arguments { output_dir, hosts, base_port, options }: Arguments
             ports.len() == port_count,
             "--base-port {base_port} leaves too few ports on {host}"
         );
-        let loopback_ip = host.parse().ok().filter(Ipv4Addr::is_loopback);
         Ok(Placement {
             host: host.clone(),
-            listen_ip: loopback_ip.unwrap_or(Ipv4Addr::UNSPECIFIED).into(),
+            listen_ip: select_listen_ip(host),
             host_directory: get_host_directory(host),
             ports,
         })
