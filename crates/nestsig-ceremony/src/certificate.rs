@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use nestsig_config::{HexBytes, Name, NodeConfig, TlsFiles, files};
 use nestsig_tls::{CredentialFiles, Credentials};
+use pem::{EncodeConfig, LineEnding};
 use rcgen::{
     CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose, PublicKeyData,
 };
@@ -69,6 +70,8 @@ impl NodeDirectory {
             key: if uses_next_key { next_key_path.clone() } else { key_path.clone() },
         };
         Credentials::load(&candidate)?;
+        let chain = read_certificate_blocks(certificate_path)?;
+        let ca_certificates = read_certificate_blocks(&candidate.ca)?;
 
         if uses_next_key {
             if key_path.exists() {
@@ -76,15 +79,9 @@ impl NodeDirectory {
             }
             fs::rename(next_key_path, key_path)?;
         }
-        files::replace_public_file(
-            &self.join(TLS_CERTIFICATE),
-            files::read_text(certificate_path)?,
-        )?;
+        files::replace_public_file(&self.join(TLS_CERTIFICATE), chain)?;
         self.update_witness_pin(HexBytes(identity.pin))?;
-        Ok(files::replace_public_file(
-            &self.join(CA_CERTIFICATE),
-            files::read_text(&candidate.ca)?,
-        )?)
+        Ok(files::replace_public_file(&self.join(CA_CERTIFICATE), ca_certificates)?)
     }
 
     /// Does nothing in the directory of another role.
@@ -108,6 +105,14 @@ pub fn load_credentials(node: &NodeConfig, tls: &TlsFiles) -> Result<Credentials
     let identity = credentials.get_identity();
     identity.check_name(&node.name).with_context(|| tls.certificate.display().to_string())?;
     Ok(credentials)
+}
+
+/// Returns only the certificates of a PEM file, since a bundle may also contain a private key.
+fn read_certificate_blocks(path: &Path) -> Result<String> {
+    let mut blocks = pem::parse_many(files::read_text(path)?)
+        .with_context(|| format!("{}: expected PEM certificates", path.display()))?;
+    blocks.retain(|block| block.tag() == "CERTIFICATE");
+    Ok(pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF)))
 }
 
 fn read_pin(key_path: &Path) -> Result<HexBytes<32>> {

@@ -218,3 +218,14 @@ fn only_a_loopback_address_binds_loopback() {
         assert_eq!(config.listen.to_string(), format!("{expected_ip}:7100"), "{host}");
     }
 }
+
+#[test]
+fn private_keys_in_a_bundle_are_not_installed() {
+    let script = "cat a/tls.key a.crt > bundle.pem
+        cat ca/ca.crt ca/ca.key | sed 's/$/\r/' > ca-bundle.pem
+        nestsig certificate install --dir a --certificate bundle.pem --ca ca-bundle.pem
+        cmp a/tls.crt a.crt
+        cmp a/ca.crt ca/ca.crt
+        nestsig config check a/config.toml";
+    prepare_workspace().run_script(".", script).unwrap();
+}
