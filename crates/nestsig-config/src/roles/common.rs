@@ -12,8 +12,10 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Result, ensure, invalid};
 use crate::{Address, HexBytes, Name, files};
 
-const MAX_WORKER_THREADS: usize = 1024;
-const MAX_BATCH_DELAY_US: u64 = 100_000;
+/// The largest `node.worker_threads`.
+pub const MAX_WORKER_THREADS: usize = 1024;
+/// The largest `node.max_batch_delay_us`.
+pub const MAX_BATCH_DELAY_US: u64 = 100_000;
 
 /// The `[node]` table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,9 @@ mod signer;
 mod store;
 mod witness;
 
-pub use common::{Arithmetic, ChildConfig, NodeConfig, TlsFiles};
+pub use common::{
+    Arithmetic, ChildConfig, MAX_BATCH_DELAY_US, MAX_WORKER_THREADS, NodeConfig, TlsFiles,
+};
 pub use coordinator::{CallKind, ClientConfig, CoordinatorConfig, HedgingPolicy};
 pub use group::GroupConfig;
 pub use signer::{ChannelRange, NonceQuotas, PolicyConfig, SignerConfig, WitnessPeer};

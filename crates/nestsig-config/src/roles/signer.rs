@@ -115,7 +115,8 @@ impl NonceQuotas {
     const DEFAULT_POOLED: usize = 65_536;
     /// With the default pool this locks 6.9 MiB, below the usual `RLIMIT_MEMLOCK` of 8 MiB.
     const DEFAULT_RESERVED: usize = 160_000;
-    const MAX_QUOTA: usize = 1 << 23;
+    /// The largest `pooled` and `reserved`.
+    pub const MAX_QUOTA: usize = 1 << 23;
 
     /// Returns `reserved`, or its default: 160,000 if any enrollment allows counterparties, else 0.
     pub fn get_reserved_quota(&self, allows_counterparty: bool) -> usize {

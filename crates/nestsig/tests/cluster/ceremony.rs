@@ -229,3 +229,24 @@ fn private_keys_in_a_bundle_are_not_installed() {
         nestsig config check a/config.toml";
     prepare_workspace().run_script(".", script).unwrap();
 }
+
+#[test]
+fn layout_with_an_invalid_tuning_value_writes_nothing() {
+    let workspace = Workspace::new();
+    std::fs::write(workspace.join("t.toml"), "signers = ['a', 'b']\ntrees.t = ['a', 'b']").unwrap();
+    let layout = "nestsig dev layout --topology t.toml --output-dir layout --hosts localhost \
+        --allow-counterparty";
+    for (option, max) in [
+        ("--worker-threads", 1024),
+        ("--max-batch-delay-us", 100_000),
+        ("--reserved-nonces", 1 << 23),
+    ] {
+        assert_refusals(&workspace, &[(&format!("{layout} {option} {}", max + 1), option)]);
+        let script = format!(
+            "{layout} {option} {max}
+            nestsig config check $(find layout -name config.toml)
+            rm -r layout"
+        );
+        workspace.run_script(".", &script).unwrap();
+    }
+}

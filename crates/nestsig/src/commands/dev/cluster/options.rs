@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use clap::builder::RangedU64ValueParser;
-use nestsig_config::{Arithmetic, HedgingPolicy};
+use nestsig_config::{
+    Arithmetic, HedgingPolicy, MAX_BATCH_DELAY_US, MAX_WORKER_THREADS, NonceQuotas,
+};
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error, StrDeserializer};
 
@@ -30,6 +32,7 @@ pub(crate) struct ClusterOptions {
     pub allow_counterparty: bool,
     /// Each signer's quota of nonces reserved for counterparties [default: 160000]
     #[arg(long, value_name = "N", requires = "allow_counterparty")]
+    #[arg(value_parser = build_count_parser(0, NonceQuotas::MAX_QUOTA))]
     pub reserved_nonces: Option<usize>,
     /// Set `vector_nonce_generation` on every signer.
     #[arg(long)]
@@ -42,17 +45,18 @@ pub(crate) struct ClusterOptions {
     pub hedging: HedgingPolicy,
     /// The coordinators' longest wait for a fuller batch under load.
     #[arg(long, value_name = "MICROSECONDS")]
+    #[arg(value_parser = clap::value_parser!(u64).range(0..=MAX_BATCH_DELAY_US))]
     pub max_batch_delay_us: Option<u64>,
     /// Arithmetic threads per signer and group, where 0 means the I/O thread.
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = build_count_parser(0, MAX_WORKER_THREADS))]
     pub worker_threads: Option<usize>,
     /// Keep coordinator I's records in DIR/I instead of in its node directory.
     #[arg(long, value_name = "DIR")]
     pub store_dir: Option<PathBuf>,
 }
 
-fn build_count_parser(min: u64, max: u64) -> RangedU64ValueParser<usize> {
-    RangedU64ValueParser::new().range(min..=max)
+fn build_count_parser(min: usize, max: usize) -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(min as u64..=max as u64)
 }
 
 /// Parses an enum variant as it is spelled in a configuration file.
