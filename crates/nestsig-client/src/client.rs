@@ -12,10 +12,10 @@ use crate::connection::{CALL_OVERHEAD_BYTES, Connector};
 use crate::dispatcher::{Callback, MAX_COORDINATOR_COUNT};
 use crate::driver::Driver;
 use crate::{
-    ClientTls, ClusterFile, CoordinatorStatus, CounterpartySignRequest, Erasure, Error, ErrorCode,
-    FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest, GetStatusRequest, Key,
-    NonceEpoch, NonceRequest, NonceStatus, Request, Reservation, ReserveNonceRequest, Response,
-    Session, SessionRequest, SignRequest, Taproot,
+    Bytes, ClientTls, ClusterFile, CoordinatorStatus, CounterpartySignRequest, Erasure, Error,
+    ErrorCode, FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest,
+    GetStatusRequest, Key, NonceEpoch, NonceRequest, NonceStatus, Request, Reservation,
+    ReserveNonceRequest, Response, Session, SessionRequest, SignRequest, Taproot,
 };
 
 /// How many calls of one batch method are in progress at once: a coordinator's lowest limit.
@@ -90,6 +90,26 @@ fn create_stopped_error() -> Error {
     Error::new(ErrorCode::OutcomeUnknown, "the runtime that created the client has stopped")
 }
 
+fn get_expected_public_key(request: &Request) -> Option<Bytes> {
+    match request {
+        Request::Sign(request) => request.expected_public_key.clone(),
+        Request::SignWithCounterparty(request) => request.expected_public_key.clone(),
+        _ => None,
+    }
+}
+
+/// Repeats the coordinator's check, since callers verify the signature under the returned key.
+fn check_public_key(expected_key: Option<Bytes>, response: Response) -> Result<Response> {
+    if let (Some(expected), Response::Session(Session { public_key, .. })) =
+        (expected_key, &response)
+        && expected != public_key
+    {
+        let message = format!("public_key of the reply: expected {expected:x}, got {public_key:x}");
+        return Err(Error::new(ErrorCode::OutcomeUnknown, message));
+    }
+    Ok(response)
+}
+
 impl Client {
     /// Connects with the default options.
     pub async fn connect(cluster: &ClusterFile) -> Result<Self, ConnectError> {
@@ -139,9 +159,10 @@ impl Client {
             let message = "the client has reached its max_pending_call_count";
             return callback(Err(Error::new(ErrorCode::Overloaded, message)));
         };
+        let expected_key = get_expected_public_key(&request);
         let callback: Callback = Box::new(move |result| {
             drop(permit);
-            callback(result);
+            callback(result.and_then(|response| check_public_key(expected_key, response)));
         });
         if let Err(mpsc::error::SendError((_, callback))) =
             self.submissions.send((request, callback))
@@ -259,4 +280,29 @@ impl Client {
 
 async fn execute_batch<T, F: Future>(items: Vec<T>, execute: impl Fn(T) -> F) -> Vec<F::Output> {
     stream::iter(items).map(execute).buffered(BATCH_CONCURRENCY).collect().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reply_must_have_the_expected_public_key() {
+        let key = Some(Bytes::from_static(&[1; 32]));
+        for request in [
+            Request::Sign(SignRequest { expected_public_key: key.clone(), ..Default::default() }),
+            Request::SignWithCounterparty(CounterpartySignRequest {
+                expected_public_key: key,
+                ..Default::default()
+            }),
+        ] {
+            let error_codes = [1, 2].map(|byte| {
+                let session = Session { public_key: vec![byte; 32].into(), ..Default::default() };
+                let result =
+                    check_public_key(get_expected_public_key(&request), Response::Session(session));
+                result.err().map(|error| error.code())
+            });
+            assert_eq!(error_codes, [None, Some(ErrorCode::OutcomeUnknown)]);
+        }
+    }
 }

@@ -12,7 +12,7 @@ from . import _models as models
 from ._cluster import Cluster
 from ._connection import CHANNEL_OPTIONS, Connection
 from ._dispatcher import DEFAULT_TIMEOUT_MS, MIN_TIMEOUT_MS, Dispatcher
-from ._errors import InvalidRequestError, NestsigError
+from ._errors import InvalidRequestError, NestsigError, OutcomeUnknownError
 from ._messages import Message
 from ._models import (
     CounterpartySession,
@@ -102,6 +102,7 @@ class AsyncClient:
             policy_data=policy_data,
             timeout_ms=timeout_ms,
         )
+        check_public_key(expected_public_key, reply.session.public_key)
         return models.parse_session(reply.session)
 
     async def sign_with_counterparty(
@@ -136,6 +137,7 @@ class AsyncClient:
             policy_data=policy_data,
             timeout_ms=timeout_ms,
         )
+        check_public_key(expected_public_key, reply.session.public_key)
         return models.parse_counterparty_session(reply.session)
 
     async def get_session(
@@ -222,6 +224,14 @@ class AsyncClient:
         if self._dispatcher is None:
             self._dispatcher = Dispatcher(self._connections, self._silence_timeout_s)
         return self._dispatcher.submit_call(method, fields)
+
+
+def check_public_key(expected: bytes | None, actual: bytes) -> None:
+    # The coordinator checks this too, but callers verify the signature under the returned key.
+    if expected is not None and actual != expected:
+        raise OutcomeUnknownError(
+            f"public_key of the reply: expected {expected.hex()}, got {actual.hex()}"
+        )
 
 
 def encode_message(message: bytes) -> bytes:
