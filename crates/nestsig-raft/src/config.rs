@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use nestsig_config::StoreConfig;
 use nestsig_store::RocksConfig;
 use openraft::SnapshotPolicy;
 
@@ -13,7 +14,8 @@ use crate::error::{ReplicationError, Result};
 pub const MAX_MEMBERS: usize = 9;
 
 const ELECTION_TIMEOUT_RANGE: RangeInclusive<Duration> =
-    Duration::from_millis(100)..=Duration::from_secs(3600);
+    Duration::from_millis(*StoreConfig::ELECTION_TIMEOUT_RANGE_MS.start())
+        ..=Duration::from_millis(*StoreConfig::ELECTION_TIMEOUT_RANGE_MS.end());
 
 /// At this limit openraft's core stops answering the leader. Its default of 1,024 is about a second
 /// of commits, and the backlog after a snapshot takes longer. See journal/replicated-store.md.

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,11 @@ pub struct StoreMember {
 }
 
 impl StoreConfig {
+    /// The valid values of `election_timeout_ms`.
+    pub const ELECTION_TIMEOUT_RANGE_MS: RangeInclusive<u64> = 100..=3_600_000;
+    /// The valid values of `connection_count`.
+    pub const CONNECTION_COUNT_RANGE: RangeInclusive<usize> = 2..=256;
+
     /// Returns an embedded store with default settings.
     pub fn new_embedded(directory: PathBuf) -> Self {
         Self::Embedded { directory, cache_mib: None, erasure_purge_delay_s: None }
@@ -90,11 +96,17 @@ impl StoreConfig {
                     *log_retention_s != Some(0),
                     "store.log_retention_s: expected at least 1, got 0"
                 );
-                ensure_in_range("store.election_timeout_ms", *election_timeout_ms, 100..=3_600_000)
+                ensure_in_range(
+                    "store.election_timeout_ms",
+                    *election_timeout_ms,
+                    Self::ELECTION_TIMEOUT_RANGE_MS,
+                )
             }
-            Self::Postgres { connection_count, .. } => {
-                ensure_in_range("store.connection_count", *connection_count, 2..=256)
-            }
+            Self::Postgres { connection_count, .. } => ensure_in_range(
+                "store.connection_count",
+                *connection_count,
+                Self::CONNECTION_COUNT_RANGE,
+            ),
         }
     }
 }

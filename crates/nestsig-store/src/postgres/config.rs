@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nestsig_config::StoreConfig;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
@@ -13,7 +14,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::ConnectError;
 
-const CONNECTION_COUNT_RANGE: std::ops::RangeInclusive<usize> = 2..=256;
+const CONNECTION_COUNT_RANGE: std::ops::RangeInclusive<usize> = StoreConfig::CONNECTION_COUNT_RANGE;
 /// Applies per host, so that an unreachable host does not delay a failover for long.
 const DEFAULT_TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
