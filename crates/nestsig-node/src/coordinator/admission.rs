@@ -11,9 +11,9 @@ use super::call::{CallError, ErrorCode};
 use crate::machine::Metric;
 
 const WINDOW: Duration = Duration::from_millis(250);
-const MIN_LIMIT: f64 = 256.0;
+pub(super) const MIN_LIMIT: f64 = 256.0;
 /// Below the number of unanswered requests that a child accepts on one link.
-const MAX_LIMIT: f64 = 24_576.0;
+pub(super) const MAX_LIMIT: f64 = 24_576.0;
 
 /// One unit of work in progress. Dropping it frees the unit without counting a completion.
 #[derive(Debug)]
@@ -105,7 +105,7 @@ impl Limiter {
         is_full
     }
 
-    fn count_permits(&self) -> usize {
+    pub(super) fn count_permits(&self) -> usize {
         Arc::strong_count(&self.units) - 1
     }
 }

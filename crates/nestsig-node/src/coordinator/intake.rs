@@ -14,6 +14,7 @@ use super::call::{
 };
 use super::pending_calls::CallContext;
 use super::sessions::NewSession;
+use super::short_calls::SHORT_TIMEOUT_BOUND;
 use crate::estimators::{LatencyEstimate, RateEstimate};
 use crate::machine::{Action, start_batch_jobs};
 use crate::wire::{MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES};
@@ -79,7 +80,7 @@ impl Coordinator {
     /// which counts from `received_at`.
     pub fn submit(&mut self, received_at: Instant, request: Request) {
         let Request { call, caller, timeout, respond } = request;
-        match validate_call(&call, timeout).and_then(|()| self.admit_call(received_at)) {
+        match validate_call(&call, timeout).and_then(|()| self.admit_call(received_at, timeout)) {
             Ok(permit) => {
                 let context = self.calls.insert_call(received_at, caller, timeout, respond);
                 self.intake.queue.push(QueuedCall { call, context, permit });
@@ -111,7 +112,7 @@ impl Coordinator {
         start_batch_jobs(&mut new_sessions, actions, compute, Self::open_session);
     }
 
-    fn admit_call(&mut self, now: Instant) -> Result<Permit, CallError> {
+    fn admit_call(&mut self, now: Instant, timeout: Duration) -> Result<Permit, CallError> {
         if self.is_draining {
             return Err(CallError::new(ErrorCode::Overloaded, "the coordinator is shutting down"));
         }
@@ -124,6 +125,9 @@ impl Coordinator {
         if self.calls.count_calls() >= MAX_PENDING_CALLS {
             let message = format!("{MAX_PENDING_CALLS} calls are pending, which is the limit");
             return Err(CallError::new(ErrorCode::Overloaded, message));
+        }
+        if timeout < SHORT_TIMEOUT_BOUND {
+            self.calls.short_call_limit.admit_call(now, self.admission.signing.count_permits())?;
         }
         self.admission.admit_call(now)
     }

@@ -15,6 +15,7 @@ mod reservations;
 mod reserved_sessions;
 mod results;
 mod sessions;
+mod short_calls;
 mod starvation;
 mod status;
 mod store_queue;

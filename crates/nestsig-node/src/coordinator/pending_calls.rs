@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 
 use super::call::{Answer, CallError, Caller, Culprit, ErrorCode, Responder};
+use super::short_calls::{SHORT_TIMEOUT_BOUND, ShortCallLimit};
 use crate::fanout::{MIN_BLAME_TIMEOUT, RECORDING_MARGIN, scale_margin};
 use crate::machine::Metric;
 use crate::timers::Timers;
@@ -44,6 +45,7 @@ pub(super) fn create_lateness_error() -> CallError {
 struct PendingCall {
     respond: Responder,
     deadline: Instant,
+    is_short: bool,
     culprits: Vec<Culprit>,
 }
 
@@ -53,6 +55,7 @@ pub(super) struct PendingCalls {
     deadlines: Timers<CallId>,
     last_id: u64,
     answer_counts: BTreeMap<&'static str, u64>,
+    pub(super) short_call_limit: ShortCallLimit,
 }
 
 impl PendingCalls {
@@ -65,7 +68,8 @@ impl PendingCalls {
     ) -> CallContext {
         self.last_id += 1;
         let (id, deadline) = (CallId(self.last_id), now + timeout);
-        self.calls.insert(id, PendingCall { respond, deadline, culprits: Vec::new() });
+        let is_short = timeout < SHORT_TIMEOUT_BOUND;
+        self.calls.insert(id, PendingCall { respond, deadline, is_short, culprits: Vec::new() });
         self.deadlines.insert(deadline, id);
         CallContext {
             id,
@@ -81,6 +85,9 @@ impl PendingCalls {
                 ErrorCode::OutcomeUnknown => CallError { culprits: call.culprits, ..error },
                 _ => error,
             });
+            if call.is_short {
+                self.short_call_limit.record_answer(result.as_ref().err());
+            }
             self.send_answer(call.respond, result);
         }
     }
