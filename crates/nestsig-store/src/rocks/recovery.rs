@@ -1,4 +1,4 @@
-//! Verification that the write-ahead log still holds every synced commit.
+//! Verification that the write-ahead log and the table files still hold every synced commit.
 //!
 //! The check uses a read-only open, because a writable one deletes a corrupt log together with the
 //! intact records after the damage.
@@ -20,9 +20,10 @@ use super::write_marker::WriteMarker;
 const LOG_BLOCK_BYTES: usize = 32_768;
 const LOG_HEADER_BYTES: usize = 7;
 const LOG_RECORD_TYPES: std::ops::RangeInclusive<u8> = 1..=4;
+const RECYCLABLE_RECORD_TYPES: [u8; 6] = [5, 6, 7, 8, 11, 131];
 
-/// Opens `directory` without modifying it, and checks that it holds commit `synced_commit` and
-/// that its log has no gap.
+/// Opens `directory` without modifying it, and checks that it holds commit `synced_commit`, that
+/// its log has no gap, and that no table file is missing or truncated.
 pub(super) fn open_read_only(
     directory: &Path,
     options: &Options,
@@ -38,6 +39,7 @@ pub(super) fn open_read_only(
     let descriptors = build_descriptors(&list_column_families(directory)?, &options);
     let rocksdb = DB::open_cf_descriptors_read_only(&options, directory, descriptors, false)
         .map_err(convert_error)?;
+    check_table_files(&rocksdb, directory)?;
     let recovered_commit = read_commit_number(&rocksdb).map_err(convert_error)?;
     if recovered_commit < synced_commit {
         let directory = directory.into();
@@ -47,7 +49,40 @@ pub(super) fn open_read_only(
     Ok(rocksdb)
 }
 
+/// With `max_open_files` set, RocksDB checks only 16 table files. If the manifest has lost the
+/// record of a compaction, the inputs are missing, and a writable open would delete the outputs.
+fn check_table_files(rocksdb: &DB, directory: &Path) -> Result<(), OpenError> {
+    for file in rocksdb.live_files().map_err(|error| OpenError::from_rocksdb(directory, error))? {
+        let name = file.name.trim_start_matches('/');
+        let reason = match fs::metadata(directory.join(name)).map(|metadata| metadata.len()) {
+            Ok(size) if size == file.size as u64 => continue,
+            Ok(size) => format!("table file {name} has {size} bytes, expected {}", file.size),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                format!("the manifest lists table file {name}, which is missing")
+            }
+            Err(error) => return Err(OpenError::from_io(directory, error)),
+        };
+        return Err(OpenError::Corrupt { directory: directory.into(), reason });
+    }
+    Ok(())
+}
+
+/// The manifest has the format of the log, so RocksDB also loops forever at a "recyclable" type
+/// there. Other errors, such as an unreadable file, are left for RocksDB to report.
+fn check_manifest_headers(directory: &Path) -> Result<(), OpenError> {
+    if let Ok(name) = fs::read_to_string(directory.join("CURRENT"))
+        && let Ok(manifest) = fs::read(directory.join(name.trim_end()))
+        && let Some(offset) = find_invalid_header(&manifest)
+        && RECYCLABLE_RECORD_TYPES.contains(&manifest[offset + LOG_HEADER_BYTES - 1])
+    {
+        let reason = format!("{} has an invalid record type at offset {offset}", name.trim_end());
+        return Err(OpenError::Corrupt { directory: directory.into(), reason });
+    }
+    Ok(())
+}
+
 pub(super) fn list_column_families(directory: &Path) -> Result<Vec<String>, OpenError> {
+    check_manifest_headers(directory)?;
     DB::list_cf(&Options::default(), directory)
         .map_err(|error| OpenError::from_rocksdb(directory, error))
 }

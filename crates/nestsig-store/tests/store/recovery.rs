@@ -3,16 +3,21 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use nestsig_store::rocks::{Database, Durability};
+use nestsig_store::rocks::rocksdb::{BottommostLevelCompaction, CompactOptions};
+use nestsig_store::rocks::{Database, Durability, RECORDS_COLUMN_FAMILY};
 use nestsig_store::testing::generate_entry;
 use nestsig_store::{Consistency, OpenError, RecordStore, RocksConfig, RocksStore};
 use tempfile::{TempDir, tempdir};
 
-use crate::support::{assert_records_present, get_record, insert_records, open_store, read_files};
+use crate::support::{
+    assert_records_present, get_record, insert_records, is_value_on_disk, open_store, read_files,
+};
 
 const WATERMARK_FILE: &str = "NESTSIG_WATERMARK";
 /// Fills two 32 KiB log blocks and part of a third.
 const RECORD_COUNT: u64 = 400;
+/// RocksDB opens only 16 table files at start-up.
+const TABLE_FILE_COUNT: u64 = 40;
 
 async fn create_store() -> (TempDir, RocksStore) {
     let directory = tempdir().unwrap();
@@ -21,6 +26,34 @@ async fn create_store() -> (TempDir, RocksStore) {
         insert_records(&store, first_index..first_index + 20).await;
     }
     (directory, store)
+}
+
+/// Creates a database with one table file per record.
+fn create_table_files(directory: &Path) -> Database {
+    let database = Database::open(&RocksConfig::new(directory), &[]).unwrap();
+    for index in 0..TABLE_FILE_COUNT {
+        let mut batch = database.create_batch();
+        batch.insert_if_absent(&[generate_entry(index)]).unwrap();
+        batch.commit(Durability::Unlogged).unwrap();
+        database.flush().unwrap();
+        compact_record(&database, index);
+    }
+    database
+}
+
+/// Replaces the table file that holds record `index`.
+fn compact_record(database: &Database, index: u64) {
+    let records = database.get_column_family(RECORDS_COLUMN_FAMILY).unwrap();
+    let mut options = CompactOptions::default();
+    options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
+    let key = generate_entry(index).key;
+    database.as_raw().compact_range_cf_opt(records, Some(&key), Some(&key), &options);
+}
+
+fn read_manifest(directory: &Path) -> (PathBuf, Vec<u8>) {
+    let path = directory.join(fs::read_to_string(directory.join("CURRENT")).unwrap().trim());
+    let content = fs::read(&path).unwrap();
+    (path, content)
 }
 
 fn read_largest_file(directory: &Path, extension: &str) -> (PathBuf, Vec<u8>) {
@@ -158,6 +191,58 @@ async fn missing_file_stops_start_up() {
         fs::write(path, content).unwrap();
     }
     assert_records_present(&open_store(directory.path()), 0..RECORD_COUNT + 1).await;
+}
+
+#[tokio::test]
+async fn any_missing_or_truncated_table_file_stops_start_up() {
+    let directory = tempdir().unwrap();
+    let table_files = create_table_files(directory.path()).as_raw().live_files().unwrap();
+    assert_eq!(table_files.len() as u64, TABLE_FILE_COUNT);
+    for file in table_files {
+        let name = file.name.trim_start_matches('/');
+        let path = directory.path().join(name);
+        let content = fs::read(&path).unwrap();
+        let assert_open_fails = || {
+            let error = get_open_error(directory.path());
+            assert!(format!("{error:?}").contains(name), "{name}: {error:?}");
+        };
+        fs::remove_file(&path).unwrap();
+        assert_open_fails();
+        fs::write(&path, &content[..content.len() / 2]).unwrap();
+        assert_open_fails();
+        fs::write(&path, content).unwrap();
+    }
+    assert_records_present(&open_store(directory.path()), 0..TABLE_FILE_COUNT).await;
+}
+
+/// RocksDB ignores an incomplete last manifest record, and deletes the files that it added.
+#[test]
+fn truncated_manifest_does_not_delete_compaction_output() {
+    let directory = tempdir().unwrap();
+    let database = create_table_files(directory.path());
+    let initial_length = read_manifest(directory.path()).1.len();
+    compact_record(&database, TABLE_FILE_COUNT / 2);
+    drop(database);
+    let (manifest_path, manifest) = read_manifest(directory.path());
+    fs::write(manifest_path, &manifest[..initial_length + 10]).unwrap();
+
+    let error = get_open_error(directory.path());
+    assert!(is_value_on_disk(directory.path(), TABLE_FILE_COUNT / 2));
+    assert!(matches!(error, Some(OpenError::Corrupt { .. })), "{error:?}");
+}
+
+/// RocksDB loops forever at a record of a "recyclable" type.
+#[tokio::test]
+async fn invalid_manifest_record_type_stops_start_up() {
+    let (directory, _) = create_store().await;
+    let (manifest_path, intact_manifest) = read_manifest(directory.path());
+    for offset in find_header_offsets(&intact_manifest) {
+        let mut manifest = intact_manifest.clone();
+        manifest[offset + 6] ^= 4;
+        fs::write(&manifest_path, manifest).unwrap();
+        let error = get_open_error(directory.path());
+        assert!(matches!(error, Some(OpenError::Corrupt { .. })), "offset {offset}: {error:?}");
+    }
 }
 
 #[tokio::test]
