@@ -1,5 +1,7 @@
 //! The HTTP/JSON transport. `openapi.json` describes it.
 
+use std::time::Duration;
+
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Path, Query, State};
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
@@ -23,6 +25,8 @@ use crate::convert::create_invalid_request_error;
 
 /// The most nonces in one batch request.
 const MAX_BATCH_SIZE: usize = 1_000;
+/// hyper's timeout covers only the header of an HTTP/1.1 request.
+const BODY_TIMEOUT: Duration = Duration::from_secs(300);
 const OPENAPI_DOCUMENT: &str = include_str!("../openapi.json");
 
 pub(crate) fn build_router(api: Api) -> Router {
@@ -214,7 +218,12 @@ impl<T: DeserializeOwned> FromRequest<Api> for Input<T> {
 }
 
 async fn read_body(request: axum::extract::Request) -> Result<Bytes, HttpError> {
-    Bytes::from_request(request, &()).await.map_err(|rejection| {
+    let Ok(result) = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, &())).await
+    else {
+        let message = format!("body: expected its last byte within {BODY_TIMEOUT:?}");
+        return Err(HttpError(StatusCode::REQUEST_TIMEOUT, create_invalid_request_error(message)));
+    };
+    result.map_err(|rejection| {
         let message = match rejection.status() {
             StatusCode::PAYLOAD_TOO_LARGE => {
                 format!("body: expected at most {MAX_REQUEST_BYTES} bytes")

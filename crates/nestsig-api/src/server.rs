@@ -1,5 +1,6 @@
 //! Connection handling, common to both transports.
 
+use std::io::Cursor;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use nestsig_tls::{Connection, Listener};
+use tokio::io::AsyncReadExt;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
@@ -22,6 +24,8 @@ const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
 const FLOW_CONTROL_WINDOW_BYTES: u32 = 4 * 1024 * 1024;
 /// An HTTP/2 connection is closed after this much silence, and as much again without a pong.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+/// The length of the bytes with which a client starts an HTTP/2 connection.
+const PREFACE_BYTES: usize = 24;
 /// An HTTP/1.1 connection is closed if the next request's header takes longer.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a shutdown waits for the calls in progress.
@@ -92,6 +96,16 @@ async fn serve_connection(connection: Connection, router: Router, shutdown: Canc
     // Detecting the version from the first bytes would have no timeout.
     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
     let builder = if is_http2 { builder.http2_only() } else { builder.http1_only() };
+
+    // hyper starts its keepalive only after the preface, for which it would wait without a timeout.
+    let (mut reader, writer) = tokio::io::split(stream);
+    let mut preface = vec![0; if is_http2 { PREFACE_BYTES } else { 0 }];
+    let read_preface =
+        tokio::time::timeout(2 * KEEPALIVE_INTERVAL, reader.read_exact(&mut preface));
+    let Some(Ok(Ok(_))) = shutdown.run_until_cancelled(read_preface).await else {
+        return tracing::debug!(%remote_address, "an API connection sent no HTTP/2 preface");
+    };
+    let stream = tokio::io::join(Cursor::new(preface).chain(reader), writer);
 
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let result = match shutdown.run_until_cancelled(connection.as_mut()).await {
