@@ -134,7 +134,7 @@ impl Connection {
         let rows = self.client.query(&self.select_records, &[&key_slices]).await?;
         // A restart or a cancelled wait makes a commit visible before a standby has it. The log is
         // replicated in order, so a later commit proves that the standby has these rows. It also
-        // proves that the standby was not promoted, and thus has no newer rows.
+        // proves that the acknowledging standby was not promoted, and thus has no newer rows.
         let needs_barrier = !rows.is_empty() || consistency == Consistency::Linearizable;
         if needs_barrier && self.check_durability().await? == CommitScope::PrimaryAndStandbys {
             self.client.batch_execute(COMMIT_BARRIER).await?;

@@ -215,6 +215,23 @@ async fn former_primary_does_not_report_a_recorded_key_as_absent() {
     get_record().await.unwrap_err();
 }
 
+/// The reason why `docs/storage.md` requires that the primary is stopped before a promotion.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn former_primary_with_a_second_standby_still_commits() {
+    let primary = PostgresServer::start_primary().await;
+    let mut second_standby = primary.create_standby();
+    let standby = start_synchronous_standby(&primary).await;
+    let stale_store = connect_minimal_store(primary.get_config()).await;
+    second_standby.start_process().await;
+
+    standby.execute_sql("SELECT pg_promote()");
+    let store = connect_minimal_store(standby.get_config()).await;
+    for (store, value) in [(store, "first"), (stale_store, "second")] {
+        let values = store.insert_if_absent(vec![Entry::new("key", value)]).await;
+        assert_eq!(values, Ok(vec![value.into()]));
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn timed_out_call_does_not_leave_a_backend_waiting_for_a_lock() {
     let server = PostgresServer::start_primary().await;
@@ -287,6 +304,30 @@ async fn vacuum_full_removes_erased_value_from_table_files() {
     server.execute_sql("CHECKPOINT");
     assert!(!is_value_on_disk(&directory, 0));
     assert!(is_value_on_disk(&directory, 1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vacuum_full_keeps_erased_value_while_an_older_snapshot_is_open() {
+    let server = PostgresServer::start_primary().await;
+    let store = connect_minimal_store(server.get_config()).await;
+    insert_records(&store, 0..10).await;
+    let (client, connection) =
+        tokio_postgres::connect(&server.get_config().url, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await.unwrap();
+    erase_record(&store, 0).await;
+    let database_id = server.execute_sql("SELECT oid FROM pg_database WHERE datname = 'postgres'");
+    let directory = server.get_socket_directory().join("data/base").join(database_id);
+    let rewrite_table = || {
+        server.execute_sql("VACUUM FULL nestsig_records");
+        server.execute_sql("CHECKPOINT");
+    };
+
+    rewrite_table();
+    assert!(is_value_on_disk(&directory, 0));
+    client.batch_execute("COMMIT").await.unwrap();
+    rewrite_table();
+    assert!(!is_value_on_disk(&directory, 0));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
