@@ -108,3 +108,29 @@ Reproduced once each with a blocked state machine, documented, and left as it is
 RocksDB's options and purge, the TLS configuration, the replication transport's message limits,
 PostgreSQL's durability checks, and the BIP-32, 86, 327, 328 and 341 tweaks were read without a
 finding. They were not compared with their sources again.
+
+## Fourth review
+
+A fourth model read parts of RocksDB 11.8.1 (`version_builder.cc`, `log_reader.cc`, `options.h`), hyper
+1.13.1, tonic 0.14.11, rustls 0.23.49 with webpki, tokio-postgres 0.7.19, third-party copies of
+PostgreSQL's `syncrep.c` and table rewrite, and BIPs 32, 86, 327, 328, 340 and 341. Each row has a test.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| With `max_open_files` set, RocksDB checks only 16 table files at start-up. The earlier test had fewer. | A store of 40 files started without one. After its manifest was truncated within a compaction's record, start-up deleted that compaction's output, the only copy of a record. | The read-only open compares the size of every file with the manifest. |
+| The manifest shares the log's reader, and its endless loop at a "recyclable" type. | With one flipped bit, start-up had not returned after 19 s. | The types are checked first. |
+| hyper's keepalive starts after the HTTP/2 preface, and its HTTP/1.1 timeout ends with the header. | Connections that stopped within the preface or the body outlived the documented 40 s and 300 s. | Both reads have a timeout. |
+| PostgreSQL replaces a synchronous standby that disconnects, also if it was promoted. | With two standbys, both primaries acknowledged different values for one key. The manual promised timeouts. | The manual requires stopping the primary first. The store does not detect this. |
+| `VACUUM FULL` copies recently dead rows. | An erased value stayed in the table while an older snapshot was open. | Documented. |
+
+No mismatch was found in the BIPs' derivation, tweaks, aggregation, nonces and signing equations.
+
+Read in the sources, not reproduced, and left as it is:
+
+- RocksDB skips the rest of a manifest block at a zeroed header. That could hide a flush if the next
+  block starts with a whole record and no later record refers to the lost file.
+- The replication server and the example approver have no timeout for the preface.
+- hyper's keepalive timeout only queues a GOAWAY, which a full send buffer may delay.
+- rustls ignores the validity period of a trusted CA certificate.
+- tokio-postgres rejects `sslmode=verify-full`, naming the option. The addresses of one host name share
+  that host's timeout.
