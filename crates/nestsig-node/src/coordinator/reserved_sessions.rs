@@ -17,6 +17,9 @@ use crate::wire::AttemptId;
 
 /// How long a repeat waits for the run that consumed its nonce, at most.
 const MAX_EARLIER_RUN_DELAY: Duration = Duration::from_millis(250);
+/// The least time with which a reserved nonce is used during the coordinator's warm-up. A held call
+/// with less would lose the nonce, whereas its repeat can still use it.
+const MIN_WARM_UP_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Coordinator {
     /// Starts the only attempt of a session that names the reservation `nonce_id`.
@@ -99,7 +102,10 @@ impl Coordinator {
                 }
                 stored => match stored.and_then(|stored| {
                     check_claim(&nonce_id, &claim, &stored)?;
-                    request.context.check_remaining_time(now + MIN_ATTEMPT_TIMEOUT)?;
+                    let is_warming_up = coordinator.warm_up.is_in_progress(now);
+                    let min_timeout =
+                        if is_warming_up { MIN_WARM_UP_TIMEOUT } else { MIN_ATTEMPT_TIMEOUT };
+                    request.context.check_remaining_time(now + min_timeout)?;
                     Ok(stored)
                 }) {
                     Ok(stored) if stored == claim => coordinator.send_attempt(now, attempt, nonces),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestsig_node::coordinator::call::{
-    Answer, Call, ErrorCode, Reservation, ReservationState, SessionResult,
+    Answer, Call, ErrorCode, MIN_TIMEOUT, Reservation, ReservationState, SessionResult,
 };
 use nestsig_sim::{COORDINATOR, Fault, Simulation};
 
@@ -38,6 +38,23 @@ fn reservation_is_usable_once_right_after_the_coordinator_restarts() {
     );
     assert_eq!(simulation.execute_call(Call::Sign(second)).unwrap_err().code, ErrorCode::Conflict);
     simulation.check_quiescence();
+}
+
+#[test]
+fn call_held_during_a_store_outage_keeps_its_reserved_nonce() {
+    let simulation = &mut start_simulation(create_spec());
+    reserve_nonce(simulation, "n");
+    simulation.set_store_ready(0, false);
+    simulation.run_for(Duration::from_secs(3));
+    simulation.set_store_ready(0, true);
+    // Simulated jobs use no capacity, so this delay stands for the queuing behind other held calls.
+    simulation.inject_fault(COORDINATOR, 0, Fault::SlowNetwork(2 * MIN_TIMEOUT));
+    let call = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
+    let index = simulation.submit_call(call.clone(), 2 * MIN_TIMEOUT).unwrap();
+    let error = simulation.wait_for_result(index).unwrap_err();
+    assert_eq!((error.code, error.culprits), (ErrorCode::OutcomeUnknown, Vec::new()));
+    simulation.clear_faults(COORDINATOR, 0);
+    simulation.execute_call(call).unwrap();
 }
 
 #[test]
