@@ -82,7 +82,7 @@ pub(crate) fn build_router(api: Api) -> Router {
         .route("/v1/nonce-batches/reserve", reserve_nonces)
         .route("/v1/nonce-batches/query", get_nonces)
         .route("/v1/nonce-batches/release", release_nonces)
-        .route("/v1/ping", get(Json(serde_json::Map::new())))
+        .route("/v1/ping", get(answer_ping))
         .route("/v1/status", route_call(M::GET, |_, input| Request::GetStatus(input)))
         .route(
             "/v1/openapi.json",
@@ -215,6 +215,11 @@ impl<T: DeserializeOwned> FromRequest<Api> for Input<T> {
         };
         Ok(Self { peer, path_parameter, parameters })
     }
+}
+
+async fn answer_ping(uri: Uri) -> Result<Json<serde_json::Value>, HttpError> {
+    parse_query::<EmptyQuery>(&uri)?;
+    Ok(Json(serde_json::json!({})))
 }
 
 async fn read_body(request: axum::extract::Request) -> Result<Bytes, HttpError> {

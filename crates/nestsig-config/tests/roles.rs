@@ -92,7 +92,12 @@ fn store_settings_are_checked_without_opening_the_store() {
     let replicated =
         "'replicated'\ndirectory = 'store'\nmember_id = 0\nlisten = '127.0.0.1:1'\nmembers = []";
     let postgres = "'postgres'\nurl_file = 'url'";
+    let members: Vec<_> =
+        (1..=10).map(|id| format!("{{ id = {id}, address = '127.0.0.1:{id}' }}")).collect();
+    let oversized = replicated.replace("[]", &format!("[{}]", members.join(",")));
     for (store, field, expected) in [
+        (&*oversized, "", "number of store.members: expected at most 9, got 10"),
+        (replicated, "cache_mib = 0", "store.cache_mib: expected at least 1"),
         (replicated, "election_timeout_ms = 99", "expected 100 to 3600000, got 99"),
         (replicated, "log_retention_s = 0", "store.log_retention_s: expected at least 1"),
         (postgres, "connection_count = 257", "store.connection_count: expected 2 to 256"),

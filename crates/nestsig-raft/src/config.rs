@@ -11,7 +11,7 @@ use openraft::SnapshotPolicy;
 use crate::error::{ReplicationError, Result};
 
 /// Maximum number of members, learners included.
-pub const MAX_MEMBERS: usize = 9;
+pub const MAX_MEMBERS: usize = StoreConfig::MAX_MEMBERS;
 
 const ELECTION_TIMEOUT_RANGE: RangeInclusive<Duration> =
     Duration::from_millis(*StoreConfig::ELECTION_TIMEOUT_RANGE_MS.start())

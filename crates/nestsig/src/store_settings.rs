@@ -1,6 +1,5 @@
 //! Translates a coordinator's configuration for the replicated store and its database.
 
-use std::num::NonZeroU32;
 use std::path::Path;
 use std::time::Duration;
 
@@ -11,12 +10,12 @@ use nestsig_store::RocksConfig;
 
 pub(crate) fn build_rocks_config(
     directory: &Path,
-    cache_mib: Option<NonZeroU32>,
+    cache_mib: Option<u32>,
     erasure_purge_delay_s: Option<u32>,
 ) -> RocksConfig {
     let mut config = RocksConfig::new(directory);
     if let Some(cache_mib) = cache_mib {
-        config.cache_bytes = (cache_mib.get() as usize).saturating_mul(1 << 20);
+        config.cache_bytes = (cache_mib as usize).saturating_mul(1 << 20);
     }
     if let Some(delay_s) = erasure_purge_delay_s {
         config.erasure_purge_delay = Duration::from_secs(delay_s.into());

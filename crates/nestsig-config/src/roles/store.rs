@@ -1,7 +1,6 @@
 //! The coordinator's `[store]` table.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
@@ -9,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::common::{ensure_in_range, ensure_unique};
 use crate::Address;
-use crate::error::{Result, ensure};
+use crate::error::{Result, ensure, invalid};
 
 /// The record store, selected by its `kind`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +19,7 @@ pub enum StoreConfig {
         /// The database directory.
         directory: PathBuf,
         /// The size of the block cache. 256 if absent.
-        cache_mib: Option<NonZeroU32>,
+        cache_mib: Option<u32>,
         /// The time from an erasure to the purge of its bytes from disk. 3,600 if absent.
         erasure_purge_delay_s: Option<u32>,
     },
@@ -29,7 +28,7 @@ pub enum StoreConfig {
         /// The database directory.
         directory: PathBuf,
         /// The size of the block cache. 256 if absent.
-        cache_mib: Option<NonZeroU32>,
+        cache_mib: Option<u32>,
         /// The time from an erasure to the purge of its bytes from disk. 3,600 if absent.
         erasure_purge_delay_s: Option<u32>,
         /// This member's ID.
@@ -65,6 +64,8 @@ pub struct StoreMember {
 }
 
 impl StoreConfig {
+    /// The maximum number of members, including those that do not vote yet.
+    pub const MAX_MEMBERS: usize = 9;
     /// The valid values of `election_timeout_ms`.
     pub const ELECTION_TIMEOUT_RANGE_MS: RangeInclusive<u64> = 100..=3_600_000;
     /// The valid values of `connection_count`.
@@ -88,8 +89,17 @@ impl StoreConfig {
 
     pub(super) fn validate(&self) -> Result<()> {
         match self {
+            Self::Embedded { cache_mib: Some(0), .. }
+            | Self::Replicated { cache_mib: Some(0), .. } => {
+                Err(invalid!("store.cache_mib: expected at least 1, got 0"))
+            }
             Self::Embedded { .. } => Ok(()),
             Self::Replicated { members, election_timeout_ms, log_retention_s, .. } => {
+                ensure_in_range(
+                    "number of store.members",
+                    Some(members.len()),
+                    0..=Self::MAX_MEMBERS,
+                )?;
                 ensure_unique("IDs of store.members", members.iter().map(|member| member.id))?;
                 ensure_unique("store.members", members.iter().map(|member| &member.address))?;
                 ensure!(
