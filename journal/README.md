@@ -49,6 +49,6 @@ failed. Its figures are those at the time of the decision. [Performance](../docs
 |---|---|
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found |
 | [fault-harness](fault-harness.md) | The promises checked on real processes |
-| [promise-check](promise-check.md) | The second and third checks of the promises, the docs and the relaxed tests |
+| [promise-check](promise-check.md) | Independent checks of the promises, the docs and the relaxed tests |
 | [independent-review](independent-review.md) | A model's review of library assumptions, authorization and the public contract |
 | [test-cluster-start-up](test-cluster-start-up.md) | Starting large test clusters |

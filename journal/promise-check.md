@@ -151,3 +151,35 @@ Simulator seeds 0 to 999 pass at c873211.
   a soak of 1443d48 had four failures that were 2 to 33 ms late, each with a reserved nonce and a paused,
   correctly named node. Three overlapped a coordinator's recovery from an empty disk.
 - A resumed store member can exceed h2's limit of 20 reset streams, which costs a reconnection.
+
+## Fourth check
+
+A model that had written none of the service recorded 454,437 calls over HTTP, the Python library, the CLI
+and `nestsig bench`, during 112 kills, 109 pauses and 47 old or empty disks. Runs used a release build from
+about 12ff7bf, `custody.toml`, 50 to 400 sessions/s, and eight cores of a busy machine. Its own checker derived
+the keys, verified 242,451 signatures, and read every session from every coordinator. It detected each of
+12 planted violations. No signature was wrong, no visible nonce was reused, and no record was lost or changed.
+
+| Finding | Evidence |
+|---|---|
+| A coordinator's SIGKILL leaks the reservations in progress | Three kills during batches of 1,000 left 277 nonces of a quota of 1,000 in use, after every ID was repeated and released. |
+| A held session with a reserved nonce blames a healthy group after a store outage | Five recorded failures in 14 outages. The warm-up rule exempts such sessions, which the manual omits. |
+| A sudden overload records failures that name a healthy group | 1,234 of 59,636 sessions at 12,000 offered sessions/s, all from the first 2 s |
+| Input checks | `config check` accepts 10 members, its error for `cache_mib = 0` omits the field, and `/v1/ping` ignores unknown fields. |
+
+Witness pauses of up to 650 ms kept the reservations, and those from 750 ms lost them. A pause of all witnesses
+kept them for 6 s and lost them at 12 s. With one cluster running, every such failure was in time and named a leaf.
+
+With two clusters on the same cores, 209 failures were late, 411 failed the blame check (those read ended at
+a group above the faulty node), and one ordinary session blamed a healthy group after a store outage.
+The other results of about 180 probes of limits, errors, policies, commands and metric names matched the manual.
+
+Not run: promise 5, memory rollback, partitions, power loss, PostgreSQL, approvers, the ceremony, and
+snapshots above about 160,000 records, so no long apply backlog.
+
+The second and the last finding were fixed. The other two are now documented limits:
+
+- Finding a leaked reservation needs a durable record before each commit request. That adds a replicated write
+  and a permanent record to every reservation, and helps only if the client repeats the ID. Attempt IDs derived
+  from the nonce ID would instead let one coordinator's cancellation destroy another's recorded nonce.
+- A coordinator cannot tell a saturated subtree from a slow one, whose failure promise 4 requires it to record.
