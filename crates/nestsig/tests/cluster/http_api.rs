@@ -169,6 +169,7 @@ async fn invalid_input_is_rejected_by_name_and_records_nothing() {
         (&format!("PUT /v1/sessions/{}", "a".repeat(129)), request, invalid, "128"),
         ("POST /v1/sessions/a", request, (405, "invalid_request"), "POST"),
         ("GET /v1/trees/main/key?chanel=1", "", invalid, "chanel"),
+        ("GET /v1/ping?verbose=1", "", invalid, "verbose"),
         ("GET /v1/trees/main/key?channel=", "", invalid, "channel"),
         ("GET /v1/trees/main/key?channel=1&channel=2", "", invalid, "channel"),
         ("GET /v1/trees/main/key", r#"{"channel": 1}"#, invalid, "body"),
