@@ -35,6 +35,7 @@ failed. Its figures are those at the time of the decision. [Performance](../docs
 | Entry | Subject |
 |---|---|
 | [hedging](hedging.md) | Hedging policies, replica choice and batch size |
+| [short-timeouts](short-timeouts.md) | Keeping throughput when calls expire under overload |
 | [client-failover](client-failover.md) | Telling a paused coordinator from a slow session |
 | [store-rocksdb](store-rocksdb.md) | The embedded store |
 | [store-log-corruption](store-log-corruption.md) | Telling log corruption from a torn tail |

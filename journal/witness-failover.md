@@ -56,9 +56,9 @@ The allowance made real overload worse. When 6,500 sessions/s on three coordinat
 failed, against none before and none with the chosen design. In a reviewer's model of the limiter it could also
 prevent recovery: expired sessions kept the queue below the allowance, so nothing was ever rejected.
 
-Two earlier changes to admission had treated the symptom. With the withdrawal, killing a witness under
-`nestsig bench --rate 4500` cost 1.03 attempts per session instead of 1.13 to 1.15, and the slowest session took
-0.82 s instead of 1.18 to 1.45 s. Sessions that had waited for an unavailable subtree also did not count as
+Two earlier changes to admission had treated the symptom. In three alternating runs of `a1172f7` and `784d724` on 32 threads,
+killing a witness under `nestsig bench --rate 4500` cost 1.14 to 1.15 attempts per session before, and 1.01 to 1.03
+after. The slowest session went from 0.98 to 1.09 s to 0.86 to 0.88 s. Sessions that had waited for an unavailable subtree also did not count as
 completions, so the limiter underestimated capacity while they drained.
 
 Keeping the old incarnation for reserved nonces beside a new one for pooled nonces would remove the wait. It was
