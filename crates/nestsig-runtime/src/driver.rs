@@ -21,6 +21,8 @@ const MIN_DRAIN_DURATION: Duration = Duration::from_millis(200);
 /// A draining node stops after this long even if requests are in progress.
 pub const MAX_DRAIN_DURATION: Duration = Duration::from_secs(3);
 const MAX_COMMANDS_PER_STEP: usize = 4096;
+/// After a longer interval between two steps, the process may have been paused.
+const MAX_STEP_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What a driver needs besides its machine.
 #[derive(Clone, Debug)]
@@ -88,8 +90,15 @@ impl<M: StateMachine> Driver<M> {
 
     async fn run_until_drained(&mut self) {
         let (mut commands, mut actions) = (Vec::new(), Vec::new());
+        let mut now = Instant::now();
         loop {
-            let now = Instant::now();
+            let previous_step_at = std::mem::replace(&mut now, Instant::now());
+            if now - previous_step_at > MAX_STEP_INTERVAL
+                && self.machine.get_next_timeout().is_some_and(|timeout| timeout <= now)
+            {
+                self.read_sockets().await;
+                now = Instant::now();
+            }
             self.deliver_inputs(now, &mut commands);
             self.machine.advance(now, &mut actions);
             #[cfg(feature = "fault-injection")]
@@ -112,6 +121,13 @@ impl<M: StateMachine> Driver<M> {
             tracing::warn!("stopping with requests in progress after {MAX_DRAIN_DURATION:?}");
         }
         self.network.close_all_links().await;
+    }
+
+    /// Reads what arrived during a pause, so that no timeout blames a peer that has answered. Tokio
+    /// learns that a socket is readable only when its tasks yield.
+    async fn read_sockets(&mut self) {
+        tokio::task::yield_now().await;
+        self.network.poll_scheduled_links();
     }
 
     fn poll_inputs(

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use futures::future::join_all;
 use nestsig_client::{Client, Error, ErrorCode, SignRequest, Taproot};
@@ -95,6 +96,30 @@ async fn paused_leaf_is_named_and_its_silent_link_is_replaced() {
     cluster.resume_process("deep", 0).unwrap();
     sign_and_verify(&client, &build_request("main")).await;
     assert_eq!(client.sign(failed_request).await.unwrap_err(), failure);
+}
+
+#[tokio::test]
+async fn root_that_resumes_just_after_the_deadline_blames_no_child_that_answered() {
+    let topology = "signers = ['a', 'b']\ntrees = { main = ['a', 'b'] }";
+    let cluster = start_cluster(topology, &[]).await;
+    let client = cluster.connect_client().await.unwrap();
+    // No timeout has a culprit during the coordinator's warm-up.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    cluster.pause_process("b", 0).await.unwrap();
+    let request = SignRequest { timeout_ms: Some(3000), ..build_request("main") };
+    let round_expiry = tokio::time::sleep(Duration::from_millis(2750));
+    let pause_root = async {
+        let has_signed = || async { count_partial_signatures(&cluster, "a").await > 0.0 };
+        wait_until("`a` has signed", has_signed).await.unwrap();
+        cluster.pause_process("coordinator", 0).await.unwrap();
+        cluster.resume_process("b", 0).unwrap();
+        round_expiry.await;
+        cluster.resume_process("coordinator", 0).unwrap();
+    };
+    if let (Err(error), ()) = tokio::join!(client.sign(request.clone()), pause_root) {
+        assert_eq!(error.code(), ErrorCode::OutcomeUnknown, "{error}");
+    }
+    sign_and_verify(&client, &request).await;
 }
 
 #[tokio::test]
