@@ -108,9 +108,9 @@ async fn second_dev_up_on_one_directory_is_refused() {
 
 #[tokio::test]
 async fn start_up_failure_reports_the_log_of_the_process() {
-    let result = Cluster::start(BINARY, SMALL_TOPOLOGY, &["--worker-threads", "5000"]).await;
+    let result = Cluster::start(BINARY, SMALL_TOPOLOGY, &["--store-dir", "/dev/null"]).await;
     let error = result.err().unwrap().to_string();
-    assert!(error.contains("node.worker_threads: expected at most 1024, got 5000"), "{error}");
+    assert!(error.contains("cannot open record store /dev/null/0"), "{error}");
 }
 
 #[tokio::test]
