@@ -71,3 +71,13 @@ is not the fix's gain. Two causes remain, and the checker still reports both:
 - Calls that a client held during an outage of the only coordinator arrive together with little time
   left, and the slowest healthy subtree is blamed for the timeout. The [second check](promise-check.md)
   fixed this.
+
+## Timeouts after a pause
+
+One session of 14.5 million in a soak blamed a healthy group. Its coordinator had been paused until about 30 ms after
+the session's deadline, which is too short a delay for the rule that a stalled node blames nobody.
+
+Tokio learns that a socket is readable only between task polls, so the resumed driver fired the timeout with the
+reply unread. The simulator replaces the driver and could not show this. An end-to-end test with the same timing
+failed four of four runs, and passed four of four once the driver yields and reads its sockets first. It does so only
+if a timeout is due and its last step was more than 20 ms ago, so a busy node pays nothing.
