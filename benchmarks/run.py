@@ -315,7 +315,7 @@ def run_shapes() -> None:
         measure_load("30 leaves", cluster)
         measure_load("idle", cluster, 20)
         measure_load("hot channel", cluster, options="--channels 1")
-        measure_load("cold channels", cluster, options="--channels 1200000 --zipf-exponent 0")
+        measure_load("cold channels", cluster, options=f"{MANY_CHANNELS} --zipf-exponent 0")
         measure_load("bursts", cluster, 250, "--burst-size 500", duration_s=20)
         measure_load("unary gRPC", cluster, options="--transport grpc-unary")
         measure_load("HTTP", cluster, options="--transport http")

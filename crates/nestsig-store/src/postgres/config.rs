@@ -14,7 +14,6 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::ConnectError;
 
-const CONNECTION_COUNT_RANGE: std::ops::RangeInclusive<usize> = StoreConfig::CONNECTION_COUNT_RANGE;
 /// Applies per host, so that an unreachable host does not delay a failover for long.
 const DEFAULT_TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -53,9 +52,10 @@ impl TryFrom<&PostgresConfig> for ConnectionParameters {
     type Error = ConnectError;
 
     fn try_from(config: &PostgresConfig) -> Result<Self, ConnectError> {
-        if !CONNECTION_COUNT_RANGE.contains(&config.connection_count) {
+        let count_range = StoreConfig::CONNECTION_COUNT_RANGE;
+        if !count_range.contains(&config.connection_count) {
             return Err(ConnectError::InvalidConfig(format!(
-                "connection_count is {}, expected {CONNECTION_COUNT_RANGE:?}",
+                "connection_count is {}, expected {count_range:?}",
                 config.connection_count
             )));
         }
