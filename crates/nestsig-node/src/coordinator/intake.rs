@@ -150,7 +150,7 @@ impl Coordinator {
             }
             Call::GetNonceEpoch { tree } => {
                 return Ok(Some(Answer::NonceEpoch(
-                    self.fanout.combine_epochs(&find_tree(&tree)?.child_ids),
+                    self.fanout.replicas().combine_epochs(&find_tree(&tree)?.child_ids),
                 )));
             }
             Call::GetStatus => {

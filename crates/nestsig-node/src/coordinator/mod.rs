@@ -92,7 +92,7 @@ impl Coordinator {
     /// Creates a coordinator. `seed` must be fresh.
     pub fn new(config: CoordinatorConfig, seed: [u8; 32]) -> Result<Self, ConfigError> {
         let mut fanout = Fanout::new();
-        fanout.detects_overtaking = true;
+        fanout.enable_overtaking_detection();
         Ok(Self {
             trees: trees::Trees::default().rebuild(&config, &mut fanout)?,
             audit_key: config.audit_key,

@@ -136,7 +136,9 @@ impl Coordinator {
             move |coordinator, now, nonce_id, tree, record| {
                 let nonces = if tree.key_bytes == record.tree_key {
                     let nonces = coordinator.restore_nonces(&tree, &record);
-                    nonces.map_err(|child_id| coordinator.fanout.get_child_name(child_id).clone())
+                    nonces.map_err(|child_id| {
+                        coordinator.fanout.replicas().get_child_name(child_id).clone()
+                    })
                 } else {
                     Err(tree.name.clone())
                 };
@@ -252,7 +254,7 @@ impl Coordinator {
     ) {
         let Committed { mut reserving, nonces } = committed;
         let create_part = |nonce: &ChildNonce| {
-            let replica_index = self.fanout.find_replica_index(nonce)? as u32;
+            let replica_index = self.fanout.replicas().find_replica_index(nonce)? as u32;
             Some(ReservedPart {
                 replica_index,
                 nonce_id: nonce.id,
@@ -366,6 +368,7 @@ impl Coordinator {
         (tree.child_ids.iter().zip(&record.parts))
             .map(|(child_id, part)| {
                 self.fanout
+                    .replicas()
                     .restore_reserved_nonce(
                         *child_id,
                         part.replica_index as usize,

@@ -65,7 +65,7 @@ impl Coordinator {
         attempt_id: AttemptId,
         child_id: ChildId,
     ) {
-        let child = self.fanout.get_child_name(child_id).clone();
+        let child = self.fanout.replicas().get_child_name(child_id).clone();
         let loss = ConsumptionRecord { consumption: Consumption::Lost(child.clone()), attempt_id };
         self.store.insert_record(&nonce_id.clone(), &loss, move |coordinator, now, stored| {
             if !matches!(stored, Ok(ConsumptionRecord { consumption: Consumption::Lost(_), .. })) {

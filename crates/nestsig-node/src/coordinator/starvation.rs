@@ -138,7 +138,7 @@ impl Coordinator {
             return;
         };
         let culprit = cause.cloned().unwrap_or_else(|| Culprit {
-            path: vec![self.fanout.get_child_name(child_id).to_string()],
+            path: vec![self.fanout.replicas().get_child_name(child_id).to_string()],
             reason: Reason::Timeout.as_str().into(),
             sealed_report: None,
         });

@@ -21,9 +21,9 @@ impl Coordinator {
     }
 
     fn describe_child(&self, now: Instant, child_id: ChildId) -> ChildStatus {
-        let replicas = self.fanout.list_replicas(now, child_id);
+        let replicas = self.fanout.replicas().list_replicas(now, child_id);
         ChildStatus {
-            name: self.fanout.get_child_name(child_id).to_string(),
+            name: self.fanout.replicas().get_child_name(child_id).to_string(),
             pooled_nonce_count: self.fanout.count_nonces(child_id, true),
             fault: self.starvation.get_diagnosis(child_id).cloned(),
             replicas: replicas

@@ -2,9 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use super::Fanout;
-use crate::machine::PeerId;
-
 /// A child that had less time than this is not blamed for missing the deadline.
 pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
 /// Margins grow in proportion to timeouts above this.
@@ -15,20 +12,11 @@ pub(crate) const RECORDING_MARGIN: Duration = Duration::from_millis(200);
 /// The margin between a node's deadline and that of a child without latency.
 const BASE_LEVEL_MARGIN: Duration = Duration::from_millis(40);
 
-impl<T> Fanout<T> {
-    /// Returns the time that `peers` get. The margin lets the node nearest to a silent child time out
-    /// first, and covers the trip of its report over a distant or congested link.
-    pub(super) fn compute_child_timeout(
-        &self,
-        now: Instant,
-        deadline: Instant,
-        peers: impl Iterator<Item = PeerId>,
-    ) -> Duration {
-        let remaining = deadline.saturating_duration_since(now);
-        let latency = peers.map(|peer| self.get_replica(peer).latency.get_median()).max();
-        let margin = scale_margin(BASE_LEVEL_MARGIN, remaining) + latency.unwrap_or_default();
-        remaining - margin.min(remaining / 10)
-    }
+/// Returns the time that children with `latency` get. The margin lets the node nearest to a silent
+/// child time out first, and covers the trip of its report over a distant or congested link.
+pub(super) fn compute_child_timeout(remaining: Duration, latency: Duration) -> Duration {
+    let margin = scale_margin(BASE_LEVEL_MARGIN, remaining) + latency;
+    remaining - margin.min(remaining / 10)
 }
 
 /// Returns whether this node noticed `deadline` so late that it must have been stalled itself. The

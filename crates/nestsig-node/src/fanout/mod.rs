@@ -1,32 +1,34 @@
 //! The child-facing side of a node, shared by the group and the coordinator: links to replicas,
 //! nonce pools, and rounds of requests with their deadlines and blame.
 
-mod health;
-mod links;
 mod margins;
 mod overtaking;
-mod pools;
+mod pool;
 mod replica;
-mod reserved;
-mod rounds;
+mod replica_set;
+mod round;
+mod round_table;
 
 use std::borrow::Borrow;
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use nestsig_musig::{Contribution, GroupKey, PublicKey};
-use rustc_hash::FxHashMap;
+use nestsig_musig::{Contribution, GroupKey, PartialSignature, PublicKey, PublicNonce};
 
 pub(crate) use self::margins::{MIN_BLAME_TIMEOUT, RECORDING_MARGIN, scale_margin, was_stalled};
-pub(crate) use self::pools::MIN_POOL_SIZE;
-use self::replica::Replica;
-pub(crate) use self::rounds::{Fault, Outcome, RoundHeader, Signed};
+pub(crate) use self::pool::MIN_POOL_SIZE;
+use self::pool::Pools;
+use self::replica::{Health, LinkState};
+use self::replica_set::LinkCommand;
+pub(crate) use self::replica_set::ReplicaSet;
+pub(crate) use self::round::{Fault, Outcome, RoundHeader, Signed};
+use self::round_table::{Reply, RoundTable, UnsentSigning};
 use crate::ConfigError;
-use crate::estimators::RateEstimate;
-use crate::machine::{Action, PeerId, StateMachine};
-use crate::timers::Timers;
-use crate::wire::{KeyBytes, NonceId, NoticeKind};
+use crate::machine::{Action, Event, Metric, PeerId, StateMachine};
+use crate::report::Reason;
+use crate::wire::{
+    AttemptId, ChildRecord, Epoch, KeyBytes, NonceId, NoticeKind, ParentRecord, SigningContext,
+    decode_frame,
+};
 
 /// One child of a group or of a top node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,7 +41,7 @@ pub struct ChildConfig {
     pub addresses: Vec<String>,
 }
 
-/// An index into [`Fanout::children`]. Never reused.
+/// The index of a child. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChildId(usize);
 
@@ -71,72 +73,28 @@ pub(crate) struct Withdrawal {
     pub(crate) has_new_epoch: bool,
 }
 
-#[derive(Debug)]
-struct Child {
-    name: Arc<str>,
-    key: PublicKey,
-    parent_keys: Vec<KeyBytes>,
-    peers: Vec<PeerId>,
-    pool: VecDeque<ChildNonce>,
-    /// Withdrawn nonces that still sign. One is released for each replacement that arrives.
-    stale_pool: VecDeque<ChildNonce>,
-    /// Counts signing requests. Refills also replace withdrawn nonces, so pools that they sized
-    /// would grow with every withdrawal.
-    demand: RateEstimate,
-    /// The number of nonces that the owner is waiting for.
-    backlog: usize,
-    /// Whether the last refill was urgent.
-    is_urgent: bool,
-    /// The latest withdrawal, or request at a low rate.
-    ramp_started_at: Option<Instant>,
-    request_order: overtaking::RequestOrder,
-    virtual_time: f64,
-    /// The replica that was last asked for nonces, and how many it has been asked for in a row.
-    turn: Option<(PeerId, usize)>,
-}
-
-/// A change of the links that the driver must execute.
-enum LinkCommand {
-    Connect,
-    Disconnect,
-    Reset(String),
+/// What rounds draw on.
+#[derive(Default)]
+struct Children {
+    replicas: ReplicaSet,
+    pools: Pools,
 }
 
 /// The children of a node. `T` is the owner's state for one round.
 pub(crate) struct Fanout<T> {
-    children: Vec<Child>,
-    /// Indexed by [`PeerId`].
-    replicas: Vec<Replica>,
-    rounds: FxHashMap<u64, Box<rounds::Round<T>>>,
-    round_deadlines: Timers<u64>,
-    last_request_id: u64,
-    /// Each with the time at which it stops waiting, earliest first.
-    postponed_signings: VecDeque<(Instant, reserved::UnsentSigning<T>)>,
-    finished_rounds: VecDeque<(T, Outcome)>,
-    link_commands: Vec<(PeerId, LinkCommand)>,
-    withdrawal: Option<Withdrawal>,
-    trim_at: Option<Instant>,
+    children: Children,
+    rounds: RoundTable<T>,
     next_link_timeout: Option<Instant>,
-    /// Whether the owner uses [`Self::visit_overtaken_rounds`].
-    pub(crate) detects_overtaking: bool,
 }
 
 impl<T> Fanout<T> {
     pub(crate) fn new() -> Self {
-        Self {
-            children: Vec::new(),
-            replicas: Vec::new(),
-            rounds: FxHashMap::default(),
-            round_deadlines: Timers::default(),
-            last_request_id: 0,
-            postponed_signings: VecDeque::new(),
-            finished_rounds: VecDeque::new(),
-            link_commands: Vec::new(),
-            withdrawal: None,
-            trim_at: None,
-            next_link_timeout: None,
-            detects_overtaking: false,
-        }
+        Self { children: Children::default(), rounds: RoundTable::new(), next_link_timeout: None }
+    }
+
+    /// Obliges the owner to call [`Self::visit_overtaken_rounds`] in every `advance`.
+    pub(crate) fn enable_overtaking_detection(&mut self) {
+        self.rounds.enable_overtaking_detection();
     }
 
     /// Replaces the set of children, each with the keys of the nodes that it is a child of. Links
@@ -145,22 +103,34 @@ impl<T> Fanout<T> {
         &mut self,
         configs: impl Iterator<Item = (&'a ChildConfig, Vec<KeyBytes>)>,
     ) -> Vec<ChildId> {
-        let mut unmatched: BTreeMap<_, _> = (self.children.iter().enumerate())
-            .map(|(index, child)| ((child.name.clone(), child.key), ChildId(index)))
-            .collect();
-        let mut child_ids = Vec::new();
-        for (config, parent_keys) in configs {
-            let child_id = unmatched
-                .remove(&(config.name.as_str().into(), config.key))
-                .unwrap_or_else(|| self.add_child(config));
-            self.children[child_id.0].parent_keys = parent_keys;
-            self.configure_replicas(child_id, &config.addresses);
-            child_ids.push(child_id);
-        }
-        for child_id in unmatched.into_values() {
-            self.configure_replicas(child_id, &[]);
-        }
+        let child_ids = self.children.replicas.configure_children(configs);
+        self.children.pools.add_missing_pools(&self.children.replicas);
         child_ids
+    }
+
+    /// Consumes an outbound link's event, and ignores any other.
+    pub(crate) fn handle_event(&mut self, now: Instant, event: Event) {
+        match event {
+            Event::OutboundOpened { peer } => {
+                let parent_keys = self.children.replicas.get_parent_keys(peer).to_vec();
+                let replica = self.children.replicas.get_replica_mut(peer);
+                replica.reset_link(LinkState::AwaitingHello);
+                replica.outbox.push(now, &ParentRecord::Hello { parent_keys });
+            }
+            Event::OutboundFrame { peer, frame }
+                if self.children.replicas.get_replica(peer).link_state != LinkState::Closed =>
+            {
+                let result = decode_frame(frame).try_for_each(|record| {
+                    self.handle_record(now, peer, record.map_err(|error| error.to_string())?)
+                });
+                if let Err(error) = result {
+                    self.children.replicas.reset_link(peer, &error);
+                    self.close_link(now, peer);
+                }
+            }
+            Event::OutboundClosed { peer } => self.close_link(now, peer),
+            _ => {}
+        }
     }
 
     /// Applies link changes and fires the timers. The owner then drains the finished rounds.
@@ -169,12 +139,12 @@ impl<T> Fanout<T> {
         now: Instant,
         actions: &mut Vec<Action<M>>,
     ) {
-        for (peer, command) in std::mem::take(&mut self.link_commands) {
+        for (peer, command) in self.children.replicas.take_link_commands() {
             actions.push(match command {
                 LinkCommand::Connect => Action::Connect {
                     peer,
-                    name: self.get_peer_name(peer).clone(),
-                    address: self.get_replica(peer).address.clone(),
+                    name: self.children.replicas.get_peer_name(peer).clone(),
+                    address: self.children.replicas.get_replica(peer).address.clone(),
                 },
                 LinkCommand::Disconnect => {
                     self.close_link(now, peer);
@@ -183,10 +153,10 @@ impl<T> Fanout<T> {
                 LinkCommand::Reset(reason) => Action::ResetOutbound { peer, reason },
             });
         }
-        self.expire_postponed_signings(now);
-        self.expire_rounds(now);
-        self.withdraw_stalled_replicas(now);
-        self.trim_pools(now);
+        self.rounds.expire_postponed_signings(now, &mut self.children);
+        self.rounds.expire_rounds(now, &mut self.children);
+        self.children.pools.withdraw_stalled_replicas(now, &mut self.children.replicas);
+        self.children.pools.trim_pools(now, &mut self.children.replicas);
     }
 
     /// Tops up the pools and emits the frames that are due. A low pool is refilled urgently only
@@ -197,90 +167,291 @@ impl<T> Fanout<T> {
         allows_urgency: bool,
         actions: &mut Vec<Action<M>>,
     ) {
-        for index in 0..self.children.len() {
-            self.refill_pool(now, ChildId(index), allows_urgency);
+        for index in 0..self.children.replicas.count_children() {
+            self.children.pools.refill_pool(
+                now,
+                &mut self.children.replicas,
+                ChildId(index),
+                allows_urgency,
+            );
         }
-        self.next_link_timeout = None;
-        for (index, replica) in self.replicas.iter_mut().enumerate() {
-            let peer = PeerId(index as u32);
-            replica.outbox.flush(now, |frame| actions.push(Action::SendOutbound { peer, frame }));
-            // Slowness changes a decision only if there is another replica to choose.
-            let has_siblings = self.children[replica.child.0].peers.len() > 1;
-            let timeouts = [
-                self.next_link_timeout,
-                replica.outbox.get_next_timeout(),
-                replica.quarantine.as_ref().map(|quarantine| quarantine.ends_at),
-                replica.reply_due_at.filter(|_| has_siblings),
-                replica.nonce_due_at.filter(|_| has_siblings),
-            ];
-            self.next_link_timeout = timeouts.into_iter().flatten().filter(|at| *at > now).min();
-        }
+
+        self.next_link_timeout = self.children.replicas.flush_links(now, actions);
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
         let timeouts = [
             self.next_link_timeout,
-            self.round_deadlines.get_next_timeout(),
-            self.postponed_signings.front().map(|(expires_at, _)| *expires_at),
-            self.trim_at,
+            self.rounds.get_next_timeout(),
+            self.children.pools.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
 
+    pub(crate) fn collect_metrics(&self, now: Instant, metrics: &mut Vec<Metric>) {
+        self.children.pools.collect_metrics(&self.children.replicas, metrics);
+        self.children.replicas.collect_metrics(now, metrics);
+    }
+
+    pub(crate) fn replicas(&self) -> &ReplicaSet {
+        &self.children.replicas
+    }
+
+    /// Returns whether each of `child_ids` has a pooled nonce or is supplying them on time.
+    pub(crate) fn is_supplied(&self, now: Instant, child_ids: &[ChildId]) -> bool {
+        child_ids.iter().all(|child_id| {
+            let is_in_use = self.children.pools.is_in_use(now, *child_id);
+            self.count_nonces(*child_id, true) > 0
+                || is_in_use
+                    && self.children.replicas.get_child_health(now, *child_id) <= Health::Slow
+        })
+    }
+
+    /// Returns whether any of the pooled `nonces` was withdrawn since it was received.
+    pub(crate) fn is_any_withdrawn(&self, nonces: &[ChildNonce]) -> bool {
+        nonces.iter().any(|nonce| {
+            nonce.generation != Some(self.children.replicas.get_replica(nonce.peer).generation)
+        })
+    }
+
+    /// Returns the usual duration of a signing round with `nonces`.
+    pub(crate) fn estimate_round_latency(&self, nonces: &[ChildNonce]) -> Duration {
+        self.children.replicas.estimate_latency(nonces.iter().map(|nonce| nonce.peer))
+    }
+
     pub(crate) fn take_withdrawal(&mut self) -> Option<Withdrawal> {
-        self.withdrawal.take()
+        self.children.pools.take_withdrawal()
     }
 
-    pub(crate) fn get_child_name(&self, child_id: ChildId) -> &Arc<str> {
-        &self.children[child_id.0].name
+    pub(crate) fn count_nonces(&self, child_id: ChildId, accepts_stale: bool) -> usize {
+        self.children.pools.count_nonces(child_id, accepts_stale)
     }
 
-    fn add_child(&mut self, config: &ChildConfig) -> ChildId {
-        self.children.push(Child {
-            name: config.name.as_str().into(),
-            key: config.key,
-            parent_keys: Vec::new(),
-            peers: Vec::new(),
-            pool: VecDeque::new(),
-            stale_pool: VecDeque::new(),
-            demand: RateEstimate::default(),
-            backlog: 0,
-            is_urgent: false,
-            ramp_started_at: None,
-            request_order: overtaking::RequestOrder::default(),
-            virtual_time: 0.0,
-            turn: None,
-        });
-        ChildId(self.children.len() - 1)
+    pub(crate) fn take_nonces(
+        &mut self,
+        child_ids: &[ChildId],
+        accepts_stale: bool,
+    ) -> Result<Vec<ChildNonce>, ChildId> {
+        self.children.pools.take_nonces(child_ids, accepts_stale)
     }
 
-    fn configure_replicas(&mut self, child_id: ChildId, addresses: &[String]) {
-        let mut unmatched = std::mem::take(&mut self.children[child_id.0].peers);
-        for address in addresses {
-            let index =
-                unmatched.iter().position(|peer| *self.get_replica(*peer).address == **address);
-            let peer = index.map(|index| unmatched.remove(index)).unwrap_or_else(|| {
-                let peer = PeerId(self.replicas.len() as u32);
-                self.replicas.push(Replica::new(child_id, address.as_str().into()));
-                self.link_commands.push((peer, LinkCommand::Connect));
-                peer
+    pub(crate) fn get_backlog_mut(&mut self, child_id: ChildId) -> &mut usize {
+        self.children.pools.get_backlog_mut(child_id)
+    }
+
+    pub(crate) fn return_nonces(
+        &mut self,
+        now: Instant,
+        nonces: impl IntoIterator<Item = ChildNonce>,
+    ) {
+        self.children.pools.return_nonces(now, &mut self.children.replicas, nonces);
+    }
+
+    pub(crate) fn release_nonce(&mut self, now: Instant, nonce: ChildNonce) {
+        pool::release_nonce(now, &mut self.children.replicas, nonce);
+    }
+
+    /// Tells every replica of `child_ids` to discard the nonce reserved under `attempt_id`.
+    pub(crate) fn cancel_reservation(
+        &mut self,
+        now: Instant,
+        child_ids: &[ChildId],
+        attempt_id: AttemptId,
+    ) {
+        let last_request_id = self.rounds.get_last_request_id();
+        for child_id in child_ids {
+            self.children.replicas.visit_replicas(*child_id, |replica| {
+                replica.send_cancellation(now, attempt_id, last_request_id)
             });
-            self.children[child_id.0].peers.push(peer);
         }
-        self.link_commands
-            .extend(unmatched.into_iter().map(|peer| (peer, LinkCommand::Disconnect)));
     }
 
-    fn get_replica(&self, peer: PeerId) -> &Replica {
-        &self.replicas[peer.0 as usize]
+    pub(crate) fn start_commit(
+        &mut self,
+        now: Instant,
+        header: RoundHeader,
+        child_ids: &[ChildId],
+        is_reserved: bool,
+        state: T,
+    ) {
+        self.rounds.start_commit(now, &mut self.children, header, child_ids, is_reserved, state);
     }
 
-    fn get_replica_mut(&mut self, peer: PeerId) -> &mut Replica {
-        &mut self.replicas[peer.0 as usize]
+    /// Asks the replica behind each of `nonces` for a partial signature.
+    pub(crate) fn start_signing(
+        &mut self,
+        now: Instant,
+        header: RoundHeader,
+        nonces: Vec<ChildNonce>,
+        context: SigningContext,
+        state: T,
+    ) {
+        self.rounds.send_or_postpone_signing(
+            now,
+            &mut self.children,
+            UnsentSigning { header, nonces, context, state },
+        );
     }
 
-    fn get_peer_name(&self, peer: PeerId) -> &Arc<str> {
-        self.get_child_name(self.get_replica(peer).child)
+    pub(crate) fn start_query(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        nonces: &[ChildNonce],
+        state: T,
+    ) {
+        self.rounds.start_query(now, &mut self.children, deadline, nonces, state);
+    }
+
+    pub(crate) fn pop_finished_round(&mut self) -> Option<(T, Outcome)> {
+        self.rounds.pop_finished_round()
+    }
+
+    /// Visits each round that still waits for a child, `reordering_window` after that child answered
+    /// a request sent with or after it. Returns when to call again.
+    pub(crate) fn visit_overtaken_rounds(
+        &mut self,
+        now: Instant,
+        reordering_window: Duration,
+        mut visit_round: impl FnMut(&mut T),
+    ) -> Option<Instant> {
+        let timeouts = (0..self.children.replicas.count_children()).filter_map(|index| {
+            let order = self.children.replicas.get_request_order(ChildId(index));
+            self.rounds.visit_overtaken_rounds(now, order, reordering_window, &mut visit_round)
+        });
+        timeouts.min()
+    }
+
+    /// Quarantines the senders of wrong partial signatures, and returns the fault of the first.
+    pub(crate) fn blame_invalid_peers(&mut self, now: Instant, peers: &[PeerId]) -> Fault {
+        let reason = Reason::InvalidPartialSignature;
+        peers.iter().for_each(|peer| {
+            self.children.pools.quarantine_replica(now, &mut self.children.replicas, *peer, reason)
+        });
+        match peers.first() {
+            Some(peer) => self.children.replicas.create_quarantine_fault(now, *peer, reason),
+            None => Fault::new(None, Reason::InvalidContext, false),
+        }
+    }
+
+    fn close_link(&mut self, now: Instant, peer: PeerId) {
+        let replica = self.children.replicas.get_replica_mut(peer);
+        let was_connected = replica.is_connected();
+        replica.reset_link(LinkState::Closed);
+        if was_connected {
+            self.children.pools.withdraw_nonces(
+                now,
+                &mut self.children.replicas,
+                peer,
+                NoticeKind::Lost,
+            );
+            self.rounds.abort_rounds(now, &mut self.children, peer);
+        }
+    }
+
+    fn handle_record(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        record: ChildRecord,
+    ) -> Result<(), String> {
+        if matches!(record, ChildRecord::Hello { .. })
+            == self.children.replicas.get_replica(peer).is_connected()
+        {
+            return Err("expected a hello as the first record, and only there".into());
+        }
+        match record {
+            ChildRecord::Hello { key, epoch } => self.handle_hello(now, peer, &key, epoch)?,
+            ChildRecord::Notice { epoch, kind } => {
+                if kind == NoticeKind::Draining {
+                    self.children.replicas.get_replica_mut(peer).link_state = LinkState::Draining;
+                }
+                self.children.pools.withdraw_nonces(
+                    now,
+                    &mut self.children.replicas,
+                    peer,
+                    kind.min(NoticeKind::Lost),
+                );
+                self.record_epoch(peer, epoch);
+            }
+            ChildRecord::Nonce { request_id, nonce_id: id, nonce, digest } => {
+                let replica = self.children.replicas.get_replica_mut(peer);
+                if request_id == 0 && !replica.consume_credit(now) {
+                    return Err("sent a nonce that was not requested".into());
+                }
+                let generation = Some(replica.generation);
+                let nonce = PublicNonce::from_uncompressed(&nonce).map(|nonce| ChildNonce {
+                    peer,
+                    generation,
+                    id,
+                    contribution: Contribution { nonce, digest },
+                });
+                match nonce {
+                    Ok(nonce) if request_id == 0 => self.children.pools.receive_pooled_nonce(
+                        now,
+                        &mut self.children.replicas,
+                        nonce,
+                    ),
+                    Ok(nonce) => {
+                        self.handle_reply(now, peer, request_id, Reply::Nonce(Box::new(nonce)))
+                    }
+                    Err(_) => self.handle_reply(
+                        now,
+                        peer,
+                        request_id,
+                        Reply::Invalid(Reason::InvalidNonce),
+                    ),
+                }
+            }
+            ChildRecord::PartialSignature { request_id, signature } => {
+                let reply = PartialSignature::from_bytes(&signature)
+                    .map_or(Reply::Invalid(Reason::InvalidPartialSignature), Reply::Signature);
+                self.handle_reply(now, peer, request_id, reply);
+            }
+            ChildRecord::NonceState { request_id, state } => {
+                self.handle_reply(now, peer, request_id, Reply::State(state));
+            }
+            ChildRecord::Failure { request_id, failure } => {
+                self.handle_reply(now, peer, request_id, Reply::Failure(failure));
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_hello(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        key: &KeyBytes,
+        epoch: Epoch,
+    ) -> Result<(), String> {
+        let expected_key = self.children.replicas.get_peer_key(peer);
+        if *key != expected_key.to_bytes() {
+            let key = hex::encode(key);
+            return Err(format!("membership mismatch: its key is {key}, expected {expected_key}"));
+        }
+        self.children.replicas.get_replica_mut(peer).link_state = LinkState::Open;
+        self.record_epoch(peer, epoch);
+        self.children.replicas.get_replica_mut(peer).repeat_cancellations(now);
+        self.rounds.resume_postponed_signings(now, &mut self.children);
+        Ok(())
+    }
+
+    fn record_epoch(&mut self, peer: PeerId, epoch: Epoch) {
+        if self
+            .children
+            .replicas
+            .get_replica_mut(peer)
+            .epoch
+            .replace(epoch)
+            .is_some_and(|previous| previous != epoch)
+        {
+            self.children.pools.record_withdrawal(NoticeKind::Stale).has_new_epoch = true;
+        }
+    }
+
+    fn handle_reply(&mut self, now: Instant, peer: PeerId, request_id: u64, reply: Reply) {
+        self.rounds.handle_reply(now, &mut self.children, peer, request_id, reply);
     }
 }
 

@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use super::Fanout;
 use crate::machine::PeerId;
 
 /// The order of one child's signing requests.
@@ -38,36 +37,28 @@ impl RequestOrder {
             self.progress.push_back(Progress { sent_until, observed_at: now });
         }
     }
-}
 
-impl<T> Fanout<T> {
-    /// Visits each round that still waits for a child, `reordering_window` after that child answered
-    /// a request sent with or after it. Returns when to call again. The owner also calls this in
-    /// every `advance`.
-    pub(crate) fn visit_overtaken_rounds(
+    /// Removes the oldest request that `is_pending` although, `reordering_window` ago, the child
+    /// answered one sent with or after it. Otherwise returns when to call again.
+    pub(super) fn pop_overtaken(
         &mut self,
         now: Instant,
         reordering_window: Duration,
-        mut visit_round: impl FnMut(&mut T),
-    ) -> Option<Instant> {
-        let timeouts = self.children.iter_mut().filter_map(|child| {
-            let RequestOrder { requests, progress } = &mut child.request_order;
-            while let Some(&(sent_at, request_id, peer)) = requests.front() {
-                if let Some(round) = self.rounds.get_mut(&request_id)
-                    && round.list_pending_peers().any(|pending| pending == peer)
-                {
-                    while progress.pop_front_if(|step| step.sent_until < sent_at).is_some() {}
-                    let due_at = progress.front()?.observed_at + reordering_window;
-                    if now < due_at {
-                        return Some(due_at);
-                    }
-                    visit_round(&mut round.state);
+        is_pending: impl Fn(u64, PeerId) -> bool,
+    ) -> Result<u64, Option<Instant>> {
+        while let Some(&(sent_at, request_id, peer)) = self.requests.front() {
+            if is_pending(request_id, peer) {
+                while self.progress.pop_front_if(|step| step.sent_until < sent_at).is_some() {}
+                let due_at = self.progress.front().ok_or(None)?.observed_at + reordering_window;
+                if now < due_at {
+                    return Err(Some(due_at));
                 }
-                requests.pop_front();
+                self.requests.pop_front();
+                return Ok(request_id);
             }
-            progress.clear();
-            None
-        });
-        timeouts.min()
+            self.requests.pop_front();
+        }
+        self.progress.clear();
+        Err(None)
     }
 }

@@ -1,15 +1,18 @@
 //! The link to one replica of a child, and what the parent knows about its health.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::ChildId;
-use super::reserved::Cancellations;
+
 use crate::estimators::LatencyEstimate;
 use crate::outbox::Outbox;
 use crate::report::Reason;
-use crate::wire::{Epoch, ParentRecord};
+use crate::wire::{AttemptId, Epoch, ParentRecord};
 
+/// 3 MiB per replica. Further cancellations are sent once, if the link is open.
+const MAX_UNCONFIRMED_CANCELLATIONS: usize = 131_072;
 const MIN_STALL_ALLOWANCE: Duration = Duration::from_millis(4);
 /// Covers scheduling jitter. A withdrawal adds work at every ancestor, so mistaking a
 /// descheduled replica for a stalled one causes more of them. See `journal/hedging.md`.
@@ -67,7 +70,9 @@ pub(super) struct Replica {
     pub(super) address: Arc<str>,
     pub(super) link_state: LinkState,
     pub(super) outbox: Outbox,
-    pub(super) cancellations: Cancellations,
+    /// The cancellations that it may not have received, each with the last request ID before it. A
+    /// reserved nonce outlives its link, so a lost one would occupy a signer's quota until it restarts.
+    cancellations: VecDeque<(u64, AttemptId)>,
     pub(super) epoch: Option<Epoch>,
     /// Nonces received under an earlier value must not return to the pool.
     pub(super) generation: u64,
@@ -95,7 +100,7 @@ impl Replica {
             address,
             link_state: LinkState::Closed,
             outbox: Outbox::default(),
-            cancellations: Cancellations::default(),
+            cancellations: VecDeque::new(),
             epoch: None,
             generation: 0,
             credit_count: 0,
@@ -146,6 +151,35 @@ impl Replica {
     pub(super) fn send_deferred(&mut self, now: Instant, record: &ParentRecord) {
         if self.is_connected() {
             self.outbox.push_deferred(now, record);
+        }
+    }
+
+    /// Tells the replica to discard the nonce reserved under `attempt_id`, now or when it reconnects.
+    pub(super) fn send_cancellation(
+        &mut self,
+        now: Instant,
+        attempt_id: AttemptId,
+        last_request_id: u64,
+    ) {
+        self.send_deferred(now, &ParentRecord::Cancel { attempt_id });
+        if self.cancellations.len() < MAX_UNCONFIRMED_CANCELLATIONS {
+            self.cancellations.push_back((last_request_id, attempt_id));
+        }
+    }
+
+    /// A link is ordered, so a reply to `request_id` confirms all earlier records.
+    pub(super) fn confirm_cancellations(&mut self, request_id: u64) {
+        while self
+            .cancellations
+            .pop_front_if(|(previous_id, _)| *previous_id < request_id)
+            .is_some()
+        {}
+    }
+
+    /// Repeats the unconfirmed cancellations on a new link.
+    pub(super) fn repeat_cancellations(&mut self, now: Instant) {
+        for &(_, attempt_id) in &self.cancellations {
+            self.outbox.push_deferred(now, &ParentRecord::Cancel { attempt_id });
         }
     }
 

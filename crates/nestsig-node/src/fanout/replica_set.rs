@@ -1,0 +1,377 @@
+//! The replicas of every child: their configuration, their health, and the choice among them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nestsig_musig::{Contribution, PublicKey};
+use sha2::{Digest, Sha256};
+
+use super::overtaking::RequestOrder;
+use super::replica::{Health, Replica};
+use super::{ChildConfig, ChildId, ChildNonce, Fault};
+use crate::machine::{Action, Metric, PeerId, StateMachine};
+use crate::report::Reason;
+use crate::wire::{Epoch, KeyBytes, NonceId};
+
+/// A batch whose nonces come from two replicas splits in two, and again at each level below. Long
+/// runs of one replica's nonces keep most batches whole.
+const MIN_TURN_LENGTH: usize = 512;
+
+#[derive(Debug)]
+struct Child {
+    name: Arc<str>,
+    key: PublicKey,
+    parent_keys: Vec<KeyBytes>,
+    peers: Vec<PeerId>,
+    request_order: RequestOrder,
+    virtual_time: f64,
+    /// The replica that was last asked for nonces, and how many it has been asked for in a row.
+    turn: Option<(PeerId, usize)>,
+}
+
+/// A change of the links that the driver must execute.
+pub(super) enum LinkCommand {
+    Connect,
+    Disconnect,
+    Reset(String),
+}
+
+#[derive(Default)]
+pub(crate) struct ReplicaSet {
+    /// Indexed by [`ChildId`].
+    children: Vec<Child>,
+    /// Indexed by [`PeerId`].
+    replicas: Vec<Replica>,
+    link_commands: Vec<(PeerId, LinkCommand)>,
+}
+
+impl ReplicaSet {
+    pub(super) fn configure_children<'a>(
+        &mut self,
+        configs: impl Iterator<Item = (&'a ChildConfig, Vec<KeyBytes>)>,
+    ) -> Vec<ChildId> {
+        let mut unmatched: BTreeMap<_, _> = (self.children.iter().enumerate())
+            .map(|(index, child)| ((child.name.clone(), child.key), ChildId(index)))
+            .collect();
+        let mut child_ids = Vec::new();
+        for (config, parent_keys) in configs {
+            let child_id = unmatched
+                .remove(&(config.name.as_str().into(), config.key))
+                .unwrap_or_else(|| self.add_child(config));
+            self.children[child_id.0].parent_keys = parent_keys;
+            self.configure_replicas(child_id, &config.addresses);
+            child_ids.push(child_id);
+        }
+        for child_id in unmatched.into_values() {
+            self.configure_replicas(child_id, &[]);
+        }
+        child_ids
+    }
+
+    pub(super) fn reset_link(&mut self, peer: PeerId, error: &str) {
+        let reason = format!("child {}: {error}", self.get_peer_name(peer));
+        self.link_commands.push((peer, LinkCommand::Reset(reason)));
+    }
+
+    pub(super) fn take_link_commands(&mut self) -> Vec<(PeerId, LinkCommand)> {
+        std::mem::take(&mut self.link_commands)
+    }
+
+    /// Emits the frames that are due. Returns when a frame is due or a replica's health changes.
+    pub(super) fn flush_links<M: StateMachine>(
+        &mut self,
+        now: Instant,
+        actions: &mut Vec<Action<M>>,
+    ) -> Option<Instant> {
+        let mut next_timeout = None;
+        for (index, replica) in self.replicas.iter_mut().enumerate() {
+            let peer = PeerId(index as u32);
+            replica.outbox.flush(now, |frame| actions.push(Action::SendOutbound { peer, frame }));
+            // Slowness changes a decision only if there is another replica to choose.
+            let has_siblings = self.children[replica.child.0].peers.len() > 1;
+            let timeouts = [
+                next_timeout,
+                replica.outbox.get_next_timeout(),
+                replica.quarantine.as_ref().map(|quarantine| quarantine.ends_at),
+                replica.reply_due_at.filter(|_| has_siblings),
+                replica.nonce_due_at.filter(|_| has_siblings),
+            ];
+            next_timeout = timeouts.into_iter().flatten().filter(|at| *at > now).min();
+        }
+        next_timeout
+    }
+
+    /// Counts removed children too.
+    pub(super) fn count_children(&self) -> usize {
+        self.children.len()
+    }
+
+    /// Lists removed replicas too.
+    pub(super) fn list_peers(&self) -> impl Iterator<Item = PeerId> + use<> {
+        (0..self.replicas.len() as u32).map(PeerId)
+    }
+
+    pub(super) fn get_peers(&self, child_id: ChildId) -> &[PeerId] {
+        &self.children[child_id.0].peers
+    }
+
+    pub(super) fn visit_replicas(
+        &mut self,
+        child_id: ChildId,
+        mut visit: impl FnMut(&mut Replica),
+    ) {
+        self.children[child_id.0]
+            .peers
+            .iter()
+            .for_each(|peer| visit(&mut self.replicas[peer.0 as usize]));
+    }
+
+    pub(super) fn get_peer_key(&self, peer: PeerId) -> PublicKey {
+        self.children[self.get_replica(peer).child.0].key
+    }
+
+    /// Returns the keys of the nodes that `peer` is a child of.
+    pub(super) fn get_parent_keys(&self, peer: PeerId) -> &[KeyBytes] {
+        &self.children[self.get_replica(peer).child.0].parent_keys
+    }
+
+    pub(super) fn get_request_order(&mut self, child_id: ChildId) -> &mut RequestOrder {
+        &mut self.children[child_id.0].request_order
+    }
+
+    pub(super) fn get_replica(&self, peer: PeerId) -> &Replica {
+        &self.replicas[peer.0 as usize]
+    }
+
+    pub(super) fn get_replica_mut(&mut self, peer: PeerId) -> &mut Replica {
+        &mut self.replicas[peer.0 as usize]
+    }
+
+    pub(super) fn get_peer_name(&self, peer: PeerId) -> &Arc<str> {
+        self.get_child_name(self.get_replica(peer).child)
+    }
+
+    pub(crate) fn get_child_name(&self, child_id: ChildId) -> &Arc<str> {
+        &self.children[child_id.0].name
+    }
+
+    /// Returns the health and median latency of each replica of `child_id`.
+    pub(crate) fn list_replicas(
+        &self,
+        now: Instant,
+        child_id: ChildId,
+    ) -> impl Iterator<Item = (Health, Duration)> {
+        let replicas = self.children[child_id.0].peers.iter().map(|peer| self.get_replica(*peer));
+        replicas.map(move |replica| (replica.get_health(now), replica.latency.get_median()))
+    }
+
+    /// Returns the health of the best replica of `child_id`.
+    pub(super) fn get_child_health(&self, now: Instant, child_id: ChildId) -> Health {
+        self.list_replicas(now, child_id)
+            .map(|(health, _)| health)
+            .min()
+            .unwrap_or(Health::Disconnected)
+    }
+
+    /// Returns the usual duration of a signing round with `peers`.
+    pub(super) fn estimate_latency(&self, peers: impl Iterator<Item = PeerId>) -> Duration {
+        peers.map(|peer| self.get_replica(peer).latency.get_median()).max().unwrap_or_default()
+    }
+
+    /// Returns a digest of the last known epoch of every replica of `child_ids`.
+    pub(crate) fn combine_epochs(&self, child_ids: &[ChildId]) -> Epoch {
+        let mut hasher = Sha256::new();
+        for peer in child_ids.iter().flat_map(|child_id| &self.children[child_id.0].peers) {
+            hasher.update(self.get_replica(*peer).epoch.unwrap_or_default());
+        }
+        let digest = hasher.finalize();
+        std::array::from_fn(|index| digest[index])
+    }
+
+    /// Returns the index, among its child's replicas, of the replica that issued `nonce`.
+    pub(crate) fn find_replica_index(&self, nonce: &ChildNonce) -> Option<usize> {
+        let child = &self.children[self.get_replica(nonce.peer).child.0];
+        child.peers.iter().position(|peer| *peer == nonce.peer)
+    }
+
+    /// Rebuilds a reserved nonce from its stored form, unless its replica was removed.
+    pub(crate) fn restore_reserved_nonce(
+        &self,
+        child_id: ChildId,
+        replica_index: usize,
+        id: NonceId,
+        contribution: Contribution,
+    ) -> Option<ChildNonce> {
+        let peer = *self.children[child_id.0].peers.get(replica_index)?;
+        Some(ChildNonce { peer, generation: None, id, contribution })
+    }
+
+    /// Chooses the replica to ask for `count` nonces, by stride scheduling with shares inversely
+    /// proportional to latency. A replica keeps its turn for [`MIN_TURN_LENGTH`] nonces.
+    pub(super) fn select_replica(
+        &mut self,
+        now: Instant,
+        child_id: ChildId,
+        count: usize,
+    ) -> Option<PeerId> {
+        /// A slow replica keeps a small share, so that its recovery is observed.
+        const MAX_LATENCY_RATIO: f64 = 32.0;
+
+        let health =
+            Some(self.get_child_health(now, child_id)).filter(|health| *health <= Health::Slow)?;
+        let child = &mut self.children[child_id.0];
+        let candidates = (child.peers.iter().map(|peer| (*peer, &self.replicas[peer.0 as usize])))
+            .filter(|(_, replica)| replica.get_health(now) == health);
+        let min_latency =
+            candidates.clone().map(|(_, replica)| replica.latency.get_median()).min()?;
+        let ongoing_turn = child.turn.filter(|(current, length)| {
+            *length < MIN_TURN_LENGTH && candidates.clone().any(|(peer, _)| peer == *current)
+        });
+        let (next_peer, next) =
+            candidates.min_by(|(_, a), (_, b)| a.virtual_time.total_cmp(&b.virtual_time))?;
+        child.virtual_time = child.virtual_time.max(next.virtual_time);
+        let (peer, length) = ongoing_turn.unwrap_or((next_peer, 0));
+        child.turn = Some((peer, length + count));
+        let replica = &mut self.replicas[peer.0 as usize];
+        let stride =
+            replica.latency.get_median().div_duration_f64(min_latency).min(MAX_LATENCY_RATIO);
+        replica.virtual_time = replica.virtual_time.max(child.virtual_time) + stride * count as f64;
+        Some(peer)
+    }
+
+    /// Returns false if a quarantine is already in force.
+    pub(super) fn quarantine_replica(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        reason: Reason,
+    ) -> bool {
+        let is_failed_early_probe = self.get_replica(peer).is_in_early_probe(now);
+        let is_new = self.get_replica_mut(peer).begin_quarantine(now, reason);
+        if is_new {
+            let (child, address) = (self.get_peer_name(peer), &self.get_replica(peer).address);
+            tracing::warn!(%child, %address, reason = reason.as_str(), "quarantined a replica");
+            if !is_failed_early_probe {
+                self.probe_quarantined_siblings(now, peer);
+            }
+        }
+        is_new
+    }
+
+    /// Returns the fault that keeps `peer` from being asked to sign, if any.
+    pub(super) fn check_replica(&self, now: Instant, peer: PeerId) -> Option<Fault> {
+        let replica = self.get_replica(peer);
+        match replica.get_health(now) {
+            Health::Healthy | Health::Slow | Health::Draining => None,
+            Health::Quarantined => {
+                Some(self.create_quarantine_fault(now, peer, replica.quarantine.as_ref()?.reason))
+            }
+            Health::Disconnected => {
+                Some(Fault::new(Some(self.get_peer_name(peer)), Reason::Timeout, true))
+            }
+        }
+    }
+
+    pub(super) fn explain_missing_child(&self, now: Instant, child_id: ChildId) -> Fault {
+        let child = &self.children[child_id.0];
+        let best_peer =
+            child.peers.iter().min_by_key(|peer| self.get_replica(**peer).get_health(now));
+        let fault = best_peer.and_then(|peer| self.check_replica(now, *peer));
+        fault.unwrap_or_else(|| Fault::new(Some(&child.name), Reason::Timeout, true))
+    }
+
+    /// A session fails at once only if every replica of the child is quarantined.
+    pub(super) fn create_quarantine_fault(
+        &self,
+        now: Instant,
+        peer: PeerId,
+        reason: Reason,
+    ) -> Fault {
+        let mut replicas = self.list_replicas(now, self.get_replica(peer).child);
+        let is_retryable = replicas.any(|(health, _)| health != Health::Quarantined);
+        Fault::new(Some(self.get_peer_name(peer)), reason, is_retryable)
+    }
+
+    pub(super) fn collect_metrics(&self, now: Instant, metrics: &mut Vec<Metric>) {
+        for child in &self.children {
+            for (index, peer) in child.peers.iter().enumerate() {
+                let replica = self.get_replica(*peer);
+                let health = replica.get_health(now);
+                let samples = [
+                    (
+                        "child_latency_seconds",
+                        "Median latency of a replica's partial signatures.",
+                        replica.latency.get_median().as_secs_f64(),
+                    ),
+                    (
+                        "child_connected",
+                        "Whether the link to a replica is open.",
+                        f64::from(replica.is_connected()),
+                    ),
+                    (
+                        "child_slow",
+                        "Whether a replica is overdue.",
+                        f64::from(health == Health::Slow),
+                    ),
+                    (
+                        "child_quarantined",
+                        "Whether a replica is quarantined.",
+                        f64::from(health == Health::Quarantined),
+                    ),
+                    (
+                        "quarantines_total",
+                        "Quarantines of a replica.",
+                        replica.quarantine_count as f64,
+                    ),
+                ];
+                metrics.extend(samples.map(|(name, help, value)| {
+                    Metric::new(name, help, value)
+                        .with_label("child", &child.name)
+                        .with_label("replica", index)
+                }));
+            }
+        }
+    }
+
+    /// Ends the quarantines of the siblings of `peer` if no replica is left. Their faults may be
+    /// over, and sessions would otherwise fail at once.
+    fn probe_quarantined_siblings(&mut self, now: Instant, peer: PeerId) {
+        let child_id = self.get_replica(peer).child;
+        if self.list_replicas(now, child_id).all(|(health, _)| health == Health::Quarantined) {
+            for sibling in self.children[child_id.0].peers.iter().filter(|other| **other != peer) {
+                self.replicas[sibling.0 as usize].end_quarantine_early(now);
+            }
+        }
+    }
+
+    fn add_child(&mut self, config: &ChildConfig) -> ChildId {
+        self.children.push(Child {
+            name: config.name.as_str().into(),
+            key: config.key,
+            parent_keys: Vec::new(),
+            peers: Vec::new(),
+            request_order: RequestOrder::default(),
+            virtual_time: 0.0,
+            turn: None,
+        });
+        ChildId(self.children.len() - 1)
+    }
+
+    fn configure_replicas(&mut self, child_id: ChildId, addresses: &[String]) {
+        let mut unmatched = std::mem::take(&mut self.children[child_id.0].peers);
+        for address in addresses {
+            let index =
+                unmatched.iter().position(|peer| *self.get_replica(*peer).address == **address);
+            let peer = index.map(|index| unmatched.remove(index)).unwrap_or_else(|| {
+                let peer = PeerId(self.replicas.len() as u32);
+                self.replicas.push(Replica::new(child_id, address.as_str().into()));
+                self.link_commands.push((peer, LinkCommand::Connect));
+                peer
+            });
+            self.children[child_id.0].peers.push(peer);
+        }
+        self.link_commands
+            .extend(unmatched.into_iter().map(|peer| (peer, LinkCommand::Disconnect)));
+    }
+}

@@ -1,0 +1,82 @@
+//! A round: one request to every child of a node, ending with all replies or the first fault.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use nestsig_musig::{
+    PartialCheck, PartialSignature, PublicKey, SessionValues, verify_partial_signatures,
+};
+
+use super::ChildNonce;
+use crate::machine::PeerId;
+use crate::report::{Finding, Reason};
+use crate::wire::{AttemptId, KeyBytes, NonceState, Report};
+
+/// What every request of a round shares.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RoundHeader {
+    pub(crate) attempt_id: AttemptId,
+    pub(crate) tree_key: KeyBytes,
+    pub(crate) deadline: Instant,
+}
+
+/// Why a round failed.
+#[derive(Clone, Debug)]
+pub(crate) struct Fault {
+    pub(crate) finding: Finding,
+    /// The blamed child's own report, if it sent one.
+    pub(crate) report: Option<Report>,
+    pub(crate) is_retryable: bool,
+}
+
+impl Fault {
+    /// Creates a fault that this node observed. Without `child` it names no child.
+    pub(crate) fn new(child: Option<&Arc<str>>, reason: Reason, is_retryable: bool) -> Self {
+        Self {
+            finding: Finding { child: child.cloned(), reason: Some(reason) },
+            report: None,
+            is_retryable,
+        }
+    }
+}
+
+/// The unverified replies of a signing round, in the order of the children.
+#[derive(Debug)]
+pub(crate) struct Signed {
+    pub(super) nonces: Vec<ChildNonce>,
+    pub(super) signatures: Vec<PartialSignature>,
+}
+
+impl Signed {
+    pub(crate) fn sum_signatures(&self) -> PartialSignature {
+        self.signatures.iter().copied().sum()
+    }
+
+    /// Returns the replicas whose partial signatures are wrong.
+    pub(crate) fn find_invalid_peers(
+        &self,
+        child_keys: &[PublicKey],
+        get_child_values: impl Fn(usize) -> SessionValues,
+    ) -> Vec<PeerId> {
+        let checks: Vec<_> = (self.nonces.iter().zip(&self.signatures).zip(child_keys).enumerate())
+            .map(|(index, ((nonce, signature), key))| PartialCheck {
+                values: get_child_values(index),
+                key: *key,
+                nonce: nonce.contribution.nonce,
+                signature: *signature,
+            })
+            .collect();
+        let results = self.nonces.iter().zip(verify_partial_signatures(&checks));
+        results.filter(|(_, is_valid)| !is_valid).map(|(nonce, _)| nonce.peer).collect()
+    }
+}
+
+/// How a round ended.
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    Committed(Vec<ChildNonce>),
+    Signed(Signed),
+    /// The worst state, and the name of the child that reported a loss.
+    Queried(NonceState, Option<Arc<str>>),
+    Failed(Fault),
+}

@@ -1,0 +1,489 @@
+//! The rounds in progress: their requests, replies and deadlines.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use nestsig_musig::PartialSignature;
+use rustc_hash::FxHashMap;
+
+use super::margins::{MIN_BLAME_TIMEOUT, compute_child_timeout, was_stalled};
+use super::overtaking::RequestOrder;
+use super::pool::release_nonce;
+use super::{ChildId, ChildNonce, Children, Fault, Outcome, RoundHeader, Signed};
+use crate::machine::PeerId;
+use crate::report::{Finding, Reason};
+use crate::timers::Timers;
+use crate::wire::{Failure, NonceState, ParentRecord, RequestHeader, SignRequest, SigningContext};
+
+/// A child that serves no refill for this long is blamed even if it answers probes.
+const MAX_REFILL_DELAY: Duration = Duration::from_millis(500);
+/// Covers a redial. A longer wait would let the sessions of one outage fill the admission limit.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A signing round that has not been sent.
+pub(super) struct UnsentSigning<T> {
+    pub(super) header: RoundHeader,
+    pub(super) nonces: Vec<ChildNonce>,
+    pub(super) context: SigningContext,
+    pub(super) state: T,
+}
+
+pub(super) enum Reply {
+    Nonce(Box<ChildNonce>),
+    Signature(PartialSignature),
+    State(NonceState),
+    Failure(Failure),
+    /// The reply's value did not parse.
+    Invalid(Reason),
+}
+
+enum RoundKind {
+    Commit { is_reserved: bool },
+    Sign { nonces: Vec<ChildNonce> },
+    Query,
+}
+
+struct Round<T> {
+    state: T,
+    kind: RoundKind,
+    started_at: Instant,
+    deadline: Instant,
+    replies: Vec<(PeerId, Option<Reply>)>,
+}
+
+impl<T> Round<T> {
+    fn list_pending_peers(&self) -> impl Iterator<Item = PeerId> {
+        self.replies.iter().filter(|(_, reply)| reply.is_none()).map(|(peer, _)| *peer)
+    }
+}
+
+/// `T` is the owner's state for one round.
+pub(super) struct RoundTable<T> {
+    rounds: FxHashMap<u64, Box<Round<T>>>,
+    round_deadlines: Timers<u64>,
+    last_request_id: u64,
+    /// Each with the time at which it stops waiting, earliest first.
+    postponed_signings: VecDeque<(Instant, UnsentSigning<T>)>,
+    finished_rounds: VecDeque<(T, Outcome)>,
+    detects_overtaking: bool,
+}
+
+impl<T> RoundTable<T> {
+    pub(super) fn new() -> Self {
+        Self {
+            rounds: FxHashMap::default(),
+            round_deadlines: Timers::default(),
+            last_request_id: 0,
+            postponed_signings: VecDeque::new(),
+            finished_rounds: VecDeque::new(),
+            detects_overtaking: false,
+        }
+    }
+
+    pub(super) fn enable_overtaking_detection(&mut self) {
+        self.detects_overtaking = true;
+    }
+
+    /// Obtains a nonce of each of `child_ids` by a deadline. Unless `is_reserved`, a child with a
+    /// pooled nonce is not asked: it would be blamed if that pool had filled its quota.
+    pub(super) fn start_commit(
+        &mut self,
+        now: Instant,
+        children: &mut Children,
+        header: RoundHeader,
+        child_ids: &[ChildId],
+        is_reserved: bool,
+        state: T,
+    ) {
+        let mut replies = Vec::with_capacity(child_ids.len());
+        let mut fault = None;
+        for &child_id in child_ids {
+            let pooled = if is_reserved {
+                None
+            } else {
+                children.pools.take_nonces(&[child_id], false).ok()
+            };
+            if let Some(nonce) = pooled.into_iter().flatten().next() {
+                replies.push((nonce.peer, Some(Reply::Nonce(Box::new(nonce)))));
+            } else if let Some(peer) = children.replicas.select_replica(now, child_id, 1) {
+                replies.push((peer, None));
+            } else {
+                fault = Some(children.replicas.explain_missing_child(now, child_id));
+                break;
+            }
+        }
+        let request = ParentRecord::Commit {
+            header: self.allocate_header(
+                now,
+                children,
+                header,
+                replies.iter().map(|(peer, _)| *peer),
+            ),
+            is_reserved,
+        };
+        let is_finished = fault.is_some() || replies.iter().all(|(_, reply)| reply.is_some());
+        for (peer, _) in replies.iter().filter(|(_, reply)| reply.is_none() && !is_finished) {
+            children.replicas.get_replica_mut(*peer).send_request(now, &request);
+        }
+        self.insert_round(now, header.deadline, replies, RoundKind::Commit { is_reserved }, state);
+        if is_finished {
+            self.finish_round(now, children, self.last_request_id, fault);
+        }
+    }
+
+    /// Sends `signing`, unless it can wait for the link to the holder of a reserved nonce.
+    pub(super) fn send_or_postpone_signing(
+        &mut self,
+        now: Instant,
+        children: &mut Children,
+        signing: UnsentSigning<T>,
+    ) {
+        if needs_reconnection(children, &signing)
+            && now + 2 * RECONNECTION_TIMEOUT < signing.header.deadline
+        {
+            self.postponed_signings.push_back((now + RECONNECTION_TIMEOUT, signing));
+        } else {
+            self.send_signing(now, children, signing);
+        }
+    }
+
+    /// Sends the postponed rounds whose links are all open.
+    pub(super) fn resume_postponed_signings(&mut self, now: Instant, children: &mut Children) {
+        for (expires_at, signing) in std::mem::take(&mut self.postponed_signings) {
+            if needs_reconnection(children, &signing) {
+                self.postponed_signings.push_back((expires_at, signing));
+            } else {
+                self.send_signing(now, children, signing);
+            }
+        }
+    }
+
+    pub(super) fn expire_postponed_signings(&mut self, now: Instant, children: &mut Children) {
+        while let Some((_, signing)) =
+            self.postponed_signings.pop_front_if(|(expires_at, _)| *expires_at <= now)
+        {
+            self.send_signing(now, children, signing);
+        }
+    }
+
+    /// Asks the replica behind each of the reserved `nonces` whether it still holds it.
+    pub(super) fn start_query(
+        &mut self,
+        now: Instant,
+        children: &mut Children,
+        deadline: Instant,
+        nonces: &[ChildNonce],
+        state: T,
+    ) {
+        self.last_request_id += 1;
+        let latency = children.replicas.estimate_latency(nonces.iter().map(|nonce| nonce.peer));
+        let (request_id, timeout) =
+            (self.last_request_id, compute_child_timeout(deadline - now, latency));
+        let replies = nonces.iter().map(|nonce| (nonce.peer, None)).collect();
+        self.insert_round(now, deadline, replies, RoundKind::Query, state);
+        for nonce in nonces {
+            let replica = children.replicas.get_replica_mut(nonce.peer);
+            if replica.is_connected() {
+                replica.send_request(
+                    now,
+                    &ParentRecord::Query { request_id, timeout, nonce_id: nonce.id },
+                );
+            } else {
+                self.handle_reply(
+                    now,
+                    children,
+                    nonce.peer,
+                    request_id,
+                    Reply::State(NonceState::Unknown),
+                );
+            }
+        }
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        now: Instant,
+        children: &mut Children,
+        peer: PeerId,
+        request_id: u64,
+        mut reply: Reply,
+    ) {
+        if let Reply::Invalid(reason) = reply {
+            children.pools.quarantine_replica(now, &mut children.replicas, peer, reason);
+        }
+        let replica = children.replicas.get_replica_mut(peer);
+        // A signer that waits for its witness or approver still answers commits and queries.
+        if !(replica.is_signature_due && matches!(reply, Reply::Nonce(_) | Reply::State(_))) {
+            replica.record_reply();
+        }
+        // A query gets a substitute reply for a disconnected replica, which confirms nothing.
+        if replica.is_connected() {
+            replica.confirm_cancellations(request_id);
+        }
+        let pending = self.rounds.get_mut(&request_id).and_then(|round| {
+            let index = round
+                .replies
+                .iter()
+                .position(|(other, reply)| *other == peer && reply.is_none())?;
+            Some((round, index))
+        });
+        let Some((round, index)) = pending else {
+            if let Reply::Nonce(nonce) = reply {
+                release_nonce(now, &mut children.replicas, *nonce);
+            }
+            return;
+        };
+        match (&mut reply, &round.kind) {
+            (Reply::Signature(_), RoundKind::Sign { .. }) => {
+                replica.latency.record_sample(now - round.started_at);
+                let child_id = replica.child;
+                children.replicas.get_request_order(child_id).expect_replies(now, round.started_at);
+            }
+            (Reply::Nonce(nonce), RoundKind::Commit { is_reserved: true }) => {
+                nonce.generation = None
+            }
+            (Reply::Nonce(_), RoundKind::Commit { .. }) | (Reply::State(_), RoundKind::Query) => {}
+            (_, kind) => {
+                let reason = match kind {
+                    RoundKind::Sign { .. } => Reason::InvalidPartialSignature,
+                    RoundKind::Commit { .. } | RoundKind::Query => Reason::InvalidNonce,
+                };
+                let fault = explain_reply(now, children, peer, reply, reason);
+                return self.finish_round(now, children, request_id, Some(fault));
+            }
+        }
+        let is_decisive = matches!(reply, Reply::State(NonceState::Lost));
+        round.replies[index].1 = Some(reply);
+        if is_decisive || round.list_pending_peers().next().is_none() {
+            self.finish_round(now, children, request_id, None);
+        }
+    }
+
+    /// Fails the rounds that wait for `peer`, whose link closed.
+    pub(super) fn abort_rounds(&mut self, now: Instant, children: &mut Children, peer: PeerId) {
+        let waiting = self
+            .rounds
+            .iter()
+            .filter(|(_, round)| round.list_pending_peers().any(|other| other == peer));
+        let mut request_ids: Vec<_> = waiting.map(|(request_id, _)| *request_id).collect();
+        request_ids.sort_unstable();
+        for request_id in request_ids {
+            let fault = children.replicas.check_replica(now, peer);
+            self.finish_round(now, children, request_id, fault);
+        }
+    }
+
+    pub(super) fn expire_rounds(&mut self, now: Instant, children: &mut Children) {
+        while let Some(request_id) = self.round_deadlines.pop_expired(now) {
+            let Some(round) = self.rounds.get(&request_id) else { continue };
+            // Of several missing replicas, the one that has been silent longest is responsible.
+            let culprit = round.list_pending_peers().min_by_key(|peer| {
+                let due_at = children.replicas.get_replica(*peer).reply_due_at;
+                (due_at.is_none(), due_at)
+            });
+            // A signing round has the session's deadline, so no time is left for another attempt.
+            let is_retryable = !matches!(round.kind, RoundKind::Sign { .. });
+            let can_blame = round.deadline >= round.started_at + MIN_BLAME_TIMEOUT
+                && !was_stalled(now, round.started_at, round.deadline);
+            let fault = match culprit.filter(|_| can_blame) {
+                Some(peer) => Fault::new(
+                    Some(children.replicas.get_peer_name(peer)),
+                    Reason::Timeout,
+                    is_retryable,
+                ),
+                None => Fault::new(None, Reason::DeadlineTooShort, is_retryable),
+            };
+            self.finish_round(now, children, request_id, Some(fault));
+        }
+    }
+
+    pub(super) fn pop_finished_round(&mut self) -> Option<(T, Outcome)> {
+        self.finished_rounds.pop_front()
+    }
+
+    /// See [`Fanout::visit_overtaken_rounds`](super::Fanout::visit_overtaken_rounds).
+    pub(super) fn visit_overtaken_rounds(
+        &mut self,
+        now: Instant,
+        order: &mut RequestOrder,
+        reordering_window: Duration,
+        mut visit_round: impl FnMut(&mut T),
+    ) -> Option<Instant> {
+        loop {
+            let is_pending = |request_id, peer| {
+                self.rounds
+                    .get(&request_id)
+                    .is_some_and(|round| round.list_pending_peers().any(|other| other == peer))
+            };
+            match order.pop_overtaken(now, reordering_window, is_pending) {
+                Ok(request_id) => visit_round(&mut self.rounds.get_mut(&request_id)?.state),
+                Err(due_at) => return due_at,
+            }
+        }
+    }
+
+    pub(super) fn get_last_request_id(&self) -> u64 {
+        self.last_request_id
+    }
+
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
+        let postponed_until = self.postponed_signings.front().map(|(expires_at, _)| *expires_at);
+        self.round_deadlines.get_next_timeout().into_iter().chain(postponed_until).min()
+    }
+
+    /// Starts a signing round, or fails it if a replica cannot be asked.
+    fn send_signing(&mut self, now: Instant, children: &mut Children, signing: UnsentSigning<T>) {
+        let UnsentSigning { header, nonces, context, state } = signing;
+        if let Some(fault) =
+            nonces.iter().find_map(|nonce| children.replicas.check_replica(now, nonce.peer))
+        {
+            children.pools.return_nonces(now, &mut children.replicas, nonces);
+            return self.finished_rounds.push_back((state, Outcome::Failed(fault)));
+        }
+        let request = SignRequest {
+            header: self.allocate_header(
+                now,
+                children,
+                header,
+                nonces.iter().map(|nonce| nonce.peer),
+            ),
+            nonce_id: [0; 16],
+            context,
+        };
+        let mut record = ParentRecord::Sign(request);
+        for nonce in &nonces {
+            if let ParentRecord::Sign(request) = &mut record {
+                request.nonce_id = nonce.id;
+            }
+            let replica = children.replicas.get_replica_mut(nonce.peer);
+            replica.send_request(now, &record);
+            let child_id = replica.child;
+            if self.detects_overtaking {
+                children.replicas.get_request_order(child_id).record_request(
+                    now,
+                    self.last_request_id,
+                    nonce.peer,
+                );
+            }
+            if nonce.generation.is_some() {
+                children.pools.record_demand(now, child_id);
+            }
+        }
+        let replies = nonces.iter().map(|nonce| (nonce.peer, None)).collect();
+        self.insert_round(now, header.deadline, replies, RoundKind::Sign { nonces }, state);
+    }
+
+    fn finish_round(
+        &mut self,
+        now: Instant,
+        children: &mut Children,
+        request_id: u64,
+        fault: Option<Fault>,
+    ) {
+        let Some(round) = self.rounds.remove(&request_id) else { return };
+        self.round_deadlines.remove(round.deadline, request_id);
+        let (mut committed, mut signatures, mut nonce_state) =
+            (Vec::new(), Vec::new(), NonceState::Live);
+        let mut lost_child = None;
+        for (peer, reply) in round.replies {
+            if let Some(Reply::State(NonceState::Lost)) = reply {
+                lost_child = Some(children.replicas.get_peer_name(peer).clone());
+            }
+            match reply {
+                Some(Reply::Nonce(nonce)) => committed.push(*nonce),
+                Some(Reply::Signature(signature)) => signatures.push(signature),
+                Some(Reply::State(state)) => nonce_state = nonce_state.max(state),
+                _ => nonce_state = nonce_state.max(NonceState::Unknown),
+            }
+        }
+        let fault = match round.kind {
+            RoundKind::Commit { is_reserved: false } => {
+                fault.or_else(|| find_ignored_refills(now, children, &committed))
+            }
+            _ => fault,
+        };
+        let outcome = match (round.kind, fault) {
+            (RoundKind::Query, _) => Outcome::Queried(nonce_state, lost_child),
+            (_, Some(fault)) => {
+                children.pools.return_nonces(now, &mut children.replicas, committed);
+                Outcome::Failed(fault)
+            }
+            (RoundKind::Commit { .. }, None) => Outcome::Committed(committed),
+            (RoundKind::Sign { nonces }, None) => Outcome::Signed(Signed { nonces, signatures }),
+        };
+        self.finished_rounds.push_back((round.state, outcome));
+    }
+
+    fn allocate_header(
+        &mut self,
+        now: Instant,
+        children: &Children,
+        header: RoundHeader,
+        peers: impl Iterator<Item = PeerId>,
+    ) -> RequestHeader {
+        self.last_request_id += 1;
+        RequestHeader {
+            request_id: self.last_request_id,
+            timeout: compute_child_timeout(
+                header.deadline - now,
+                children.replicas.estimate_latency(peers),
+            ),
+            attempt_id: header.attempt_id,
+            tree_key: header.tree_key,
+        }
+    }
+
+    /// Registers the round of the most recently allocated request ID.
+    fn insert_round(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        replies: Vec<(PeerId, Option<Reply>)>,
+        kind: RoundKind,
+        state: T,
+    ) {
+        let round = Round { state, kind, started_at: now, deadline, replies };
+        self.rounds.insert(self.last_request_id, Box::new(round));
+        self.round_deadlines.insert(deadline, self.last_request_id);
+    }
+}
+
+fn needs_reconnection<T>(children: &Children, signing: &UnsentSigning<T>) -> bool {
+    let mut nonces = signing.nonces.iter();
+    nonces.any(|nonce| {
+        nonce.generation.is_none() && !children.replicas.get_replica(nonce.peer).is_connected()
+    })
+}
+
+/// Blames a child that answered a probe although it leaves its pool empty.
+fn find_ignored_refills(
+    now: Instant,
+    children: &Children,
+    committed: &[ChildNonce],
+) -> Option<Fault> {
+    let culprit = committed.iter().map(|nonce| children.replicas.get_replica(nonce.peer)).find(
+        |replica| {
+            replica.nonce_due_at.is_some_and(|due_at| due_at + MAX_REFILL_DELAY < now)
+                && children.pools.count_nonces(replica.child, false) == 0
+        },
+    )?;
+    Some(Fault::new(Some(children.replicas.get_child_name(culprit.child)), Reason::Timeout, true))
+}
+
+/// Returns the fault for a reply that does not complete its request. Any such reply but a
+/// failure is a protocol violation, which is blamed with `reason`.
+fn explain_reply(
+    now: Instant,
+    children: &mut Children,
+    peer: PeerId,
+    reply: Reply,
+    reason: Reason,
+) -> Fault {
+    if let Reply::Failure(Failure { is_retryable, report }) = reply {
+        let finding =
+            Finding { child: Some(children.replicas.get_peer_name(peer).clone()), reason: None };
+        return Fault { finding, report: Some(report), is_retryable };
+    }
+    children.pools.quarantine_replica(now, &mut children.replicas, peer, reason);
+    children.replicas.create_quarantine_fault(now, peer, reason)
+}
