@@ -11,6 +11,7 @@ mod fanout;
 pub mod group;
 mod hash;
 pub mod machine;
+pub mod metrics;
 pub mod outbox;
 pub mod parents;
 pub mod report;

@@ -5,6 +5,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 
+pub use crate::metrics::Metric;
+
 /// An accepted link: from a parent, or from a signer at a witness. Never reused in one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
@@ -69,32 +71,6 @@ pub fn create_job<M, T: Send + 'static>(
         let result = compute();
         Box::new(move |machine, now| apply(machine, now, result))
     })
-}
-
-/// One sample of a metric.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Metric {
-    /// Name without the `nestsig_` prefix. It ends in `_total` for a counter; others are gauges.
-    pub name: &'static str,
-    /// One-line description.
-    pub help: &'static str,
-    /// Label names and values.
-    pub labels: Vec<(&'static str, String)>,
-    /// Current value.
-    pub value: f64,
-}
-
-impl Metric {
-    /// Creates a sample without labels.
-    pub fn new(name: &'static str, help: &'static str, value: f64) -> Self {
-        Self { name, help, labels: Vec::new(), value }
-    }
-
-    /// Adds a label.
-    pub fn with_label(mut self, name: &'static str, value: impl ToString) -> Self {
-        self.labels.push((name, value.to_string()));
-        self
-    }
 }
 
 /// A node's logic.

@@ -13,6 +13,7 @@ mod handle;
 mod io_thread;
 mod jobs;
 mod link;
+pub mod logging;
 mod metrics;
 mod monitoring;
 mod network;

@@ -1,53 +1,71 @@
-//! The Prometheus text format, version 0.0.4.
+//! Converts samples to the data model of the `prometheus` crate, which encodes them.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use nestsig_node::machine::Metric;
+use prometheus::TextEncoder;
+use prometheus::proto::{self, LabelPair, MetricFamily, MetricType};
 
-pub(crate) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+pub(crate) const CONTENT_TYPE: &str = prometheus::TEXT_FORMAT;
 
-/// Groups `metrics` into families. Samples named `X_bucket`, `X_sum` and `X_count` form a histogram.
-pub(crate) fn encode_metrics(metrics: &[Metric]) -> String {
-    let histograms: HashSet<_> =
-        metrics.iter().filter_map(|metric| metric.name.strip_suffix("_bucket")).collect();
-    let mut families = BTreeMap::new();
+/// Groups `metrics` into families, and returns them in the text format.
+pub(crate) fn encode_metrics(metrics: Vec<Metric>) -> prometheus::Result<String> {
+    let mut families = BTreeMap::<_, MetricFamily>::new();
     for metric in metrics {
-        let (family, kind) = match metric.name.rsplit_once('_') {
-            Some((stem, "bucket" | "sum" | "count")) if histograms.contains(stem) => {
-                (stem, "histogram")
-            }
-            Some((_, "total")) => (metric.name, "counter"),
-            _ => (metric.name, "gauge"),
-        };
-        let text = families.entry(family).or_insert_with(|| {
-            format!("# HELP nestsig_{family} {}\n# TYPE nestsig_{family} {kind}\n", metric.help)
+        let (name, help) = (metric.name, metric.help);
+        let (kind, sample) = convert_metric(metric);
+        let family = families.entry(name).or_insert_with(|| {
+            let mut family = MetricFamily::default();
+            family.set_name(format!("nestsig_{name}"));
+            family.set_help(help.into());
+            family.set_field_type(kind);
+            family
         });
-        text.push_str(&encode_sample(metric));
+        family.mut_metric().push(sample);
     }
-    families.into_values().collect()
+    TextEncoder::new().encode_to_string(&Vec::from_iter(families.into_values()))
 }
 
-fn encode_sample(Metric { name, labels, value, .. }: &Metric) -> String {
-    if labels.is_empty() {
-        return format!("nestsig_{name} {value}\n");
-    }
-    let escape = |text: &str| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
-    let labels: Vec<_> =
-        labels.iter().map(|(label, text)| format!("{label}=\"{}\"", escape(text))).collect();
-    format!("nestsig_{name}{{{}}} {value}\n", labels.join(","))
+fn convert_metric(metric: Metric) -> (MetricType, proto::Metric) {
+    let convert_label = |(name, value): (&str, String)| {
+        let mut label = LabelPair::default();
+        label.set_name(name.into());
+        label.set_value(value);
+        label
+    };
+    let mut sample =
+        proto::Metric::from_label(metric.labels.into_iter().map(convert_label).collect());
+    let kind = if let Some(histogram) = metric.histogram {
+        sample.set_histogram(histogram);
+        MetricType::HISTOGRAM
+    } else if metric.name.ends_with("_total") {
+        let mut counter = proto::Counter::default();
+        counter.set_value(metric.value);
+        sample.set_counter(counter);
+        MetricType::COUNTER
+    } else {
+        let mut gauge = proto::Gauge::default();
+        gauge.set_value(metric.value);
+        sample.set_gauge(gauge);
+        MetricType::GAUGE
+    };
+    (kind, sample)
 }
 
 #[cfg(test)]
 mod tests {
+    use nestsig_node::metrics::Histogram;
+
     use super::*;
 
     #[test]
     fn samples_are_grouped_typed_and_escaped() {
-        let metrics = [
+        let histogram = Histogram::new("b", "B.", &[1.0]);
+        [0.5, 3.0].into_iter().for_each(|value| histogram.observe(value));
+        let metrics = vec![
             Metric::new("a_total", "A.", 1.0).with_label("x", "\"\\\n"),
-            Metric::new("b_bucket", "B.", 2.0).with_label("le", "+Inf"),
+            histogram.to_metric().with_label("x", 1),
             Metric::new("c_count", "C.", 0.5),
-            Metric::new("b_count", "B.", 2.0),
             Metric::new("a_total", "A.", 3.0).with_label("x", 1).with_label("y", 2),
         ];
         let expected = r#"# HELP nestsig_a_total A.
@@ -56,12 +74,14 @@ nestsig_a_total{x="\"\\\n"} 1
 nestsig_a_total{x="1",y="2"} 3
 # HELP nestsig_b B.
 # TYPE nestsig_b histogram
-nestsig_b_bucket{le="+Inf"} 2
-nestsig_b_count 2
+nestsig_b_bucket{x="1",le="1"} 1
+nestsig_b_bucket{x="1",le="+Inf"} 2
+nestsig_b_sum{x="1"} 3.5
+nestsig_b_count{x="1"} 2
 # HELP nestsig_c_count C.
 # TYPE nestsig_c_count gauge
 nestsig_c_count 0.5
 "#;
-        assert_eq!(encode_metrics(&metrics), expected);
+        assert_eq!(encode_metrics(metrics).unwrap(), expected);
     }
 }

@@ -69,14 +69,14 @@ impl<M: StateMachine> Monitor<M> {
         State(monitor): State<Arc<Self>>,
     ) -> Result<impl IntoResponse, Unavailable> {
         let mut samples = process::collect_metrics();
+        crate::logging::collect_metrics(&mut samples);
         for (name, node_samples) in monitor.query_nodes(Driver::collect_metrics).await? {
             samples.extend(node_samples.into_iter().map(|metric| metric.with_label("node", name)));
         }
         monitor.dependencies.iter().for_each(|dependency| dependency.collect_metrics(&mut samples));
-        Ok((
-            [(http::header::CONTENT_TYPE, metrics::CONTENT_TYPE)],
-            metrics::encode_metrics(&samples),
-        ))
+        let text = metrics::encode_metrics(samples)
+            .map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
+        Ok(([(http::header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text))
     }
 
     async fn get_health(State(monitor): State<Arc<Self>>) -> Result<&'static str, Unavailable> {

@@ -1,54 +1,27 @@
 //! Process-wide settings: logging, resource limits and signals.
 
-use std::io::IsTerminal;
 use std::time::Duration;
 
 use nestsig_node::machine::Metric;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::time::ClockId;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
-use crate::error::{Error, Result, describe_failure};
-
-/// openraft logs every failed RPC, so the replicated store reports its own state instead.
-const DEFAULT_LOG_FILTER: &str = "warn,nestsig=info,openraft=off";
+use crate::error::{Result, describe_failure};
+use crate::logging::{initialize_logging, log_panic};
 
 /// Prepares a long-running process. It logs to standard error as `NESTSIG_LOG` and
 /// `NESTSIG_LOG_FORMAT` select, may open as many files as its hard limit allows, and aborts on a
 /// panic in any thread instead of running on without that thread.
 pub fn initialize_process() -> Result<()> {
     initialize_logging()?;
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |information| {
-        print_panic(information);
+    std::panic::set_hook(Box::new(|information| {
+        log_panic(information);
         std::process::abort();
     }));
     getrlimit(Resource::RLIMIT_NOFILE)
         .and_then(|(_, hard_limit)| setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit))
         .map_err(describe_failure("raise RLIMIT_NOFILE"))
-}
-
-fn initialize_logging() -> Result<()> {
-    let filter = std::env::var("NESTSIG_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    let filter: Targets = filter.parse().map_err(|_| Error::Environment {
-        variable: "NESTSIG_LOG",
-        expected: "a filter such as `warn,nestsig=debug`",
-        actual: filter,
-    })?;
-    let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
-    let layer = match std::env::var("NESTSIG_LOG_FORMAT").as_deref() {
-        Ok("text") | Err(_) => layer.with_ansi(std::io::stderr().is_terminal()).boxed(),
-        Ok("json") => layer.json().flatten_event(true).with_current_span(false).boxed(),
-        Ok(actual) => {
-            let (variable, expected) = ("NESTSIG_LOG_FORMAT", "`text` or `json`");
-            return Err(Error::Environment { variable, expected, actual: actual.into() });
-        }
-    };
-    // A program that embeds a node may already have installed its own subscriber.
-    let _ = tracing_subscriber::registry().with(layer).with(filter).try_init();
-    Ok(())
 }
 
 /// Keeps the process's memory out of core dumps, and from debuggers without `CAP_SYS_PTRACE`.

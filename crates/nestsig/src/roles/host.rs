@@ -25,9 +25,10 @@ pub(super) fn run_process(
         _ => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,
     };
     // The handlers come first, so that a SIGHUP during a slow start does not end the process.
-    runtime.block_on(async { role(Signals::install()?).await })?;
-    tracing::info!("stopped");
-    Ok(())
+    let result = runtime.block_on(async { role(Signals::install()?).await });
+    let result = result.inspect(|()| tracing::info!("stopped"));
+    nestsig_runtime::logging::flush_log();
+    result
 }
 
 pub(super) fn count_cores() -> usize {

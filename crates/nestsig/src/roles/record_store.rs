@@ -112,15 +112,10 @@ impl Dependency for StoreAdapter {
     fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         let counters = self.0.get_metrics();
         let help = "Duration of a durable commit.";
-        let bounds = SYNC_DURATION_BOUNDS_SECONDS.map(|bound| bound.to_string());
-        let buckets = bounds.into_iter().zip(counters.sync_duration_buckets);
-        for (bound, count) in buckets.chain([("+Inf".into(), counters.sync_count)]) {
-            let metric = Metric::new("store_sync_duration_seconds_bucket", help, count as f64);
-            metrics.push(metric.with_label("le", bound));
-        }
+        let buckets = SYNC_DURATION_BOUNDS_SECONDS.into_iter().zip(counters.sync_duration_buckets);
+        let metric = Metric::new("store_sync_duration_seconds", help, counters.sync_count as f64);
+        metrics.push(metric.with_buckets(counters.sync_duration_sum.as_secs_f64(), buckets));
         let samples = [
-            ("store_sync_duration_seconds_sum", help, counters.sync_duration_sum.as_secs_f64()),
-            ("store_sync_duration_seconds_count", help, counters.sync_count as f64),
             (
                 "store_written_records_total",
                 "Records written.",
