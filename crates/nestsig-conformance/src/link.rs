@@ -53,6 +53,8 @@ pub struct ChildLink {
 fn describe_record(record: &ChildRecord) -> (&'static str, Option<u64>) {
     match *record {
         ChildRecord::Hello { .. } => ("a hello", None),
+        ChildRecord::Announcement(_) => ("an announcement", None),
+        ChildRecord::Bookmark(_) => ("a bookmark", None),
         ChildRecord::Notice { .. } => ("a notice", None),
         ChildRecord::Nonce { request_id, .. } => ("a nonce", Some(request_id)),
         ChildRecord::PartialSignature { request_id, .. } => {

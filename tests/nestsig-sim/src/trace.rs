@@ -116,7 +116,9 @@ fn format_child_record(record: &ChildRecord) -> String {
             format!("Failure {request_id} (retryable: {})", failure.is_retryable)
         }
         ChildRecord::Notice { kind, .. } => format!("Notice {kind:?}"),
-        ChildRecord::NonceState { .. } => format!("{record:?}"),
+        ChildRecord::Announcement(_) => "Announcement".into(),
+ChildRecord::Bookmark(_) => "Bookmark".into(),
+ChildRecord::NonceState { .. } => format!("{record:?}"),
         ChildRecord::Hello { .. } => format_variant(record),
     }
 }

@@ -362,6 +362,7 @@ impl<T> Fanout<T> {
         }
         match record {
             ChildRecord::Hello { key, epoch } => self.handle_hello(now, peer, &key, epoch)?,
+            ChildRecord::Announcement(_) | ChildRecord::Bookmark(_) => {}
             ChildRecord::Notice { epoch, kind } => {
                 if kind == NoticeKind::Draining {
                     self.children.replicas.get_replica_mut(peer).link_state = LinkState::Draining;

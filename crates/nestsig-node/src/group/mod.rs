@@ -114,6 +114,8 @@ impl Group {
                 None => self.parents.send_nonce_state(now, query, NonceState::Lost),
             },
             ParentItem::Released(aggregate) => self.fanout.return_nonces(now, aggregate.children),
+            // The fan-out finds an overdue reply sooner than the parent can.
+            ParentItem::Repeat(_) => {}
             ParentItem::Cancel(attempt_id) => {
                 // An earlier signing request may need the nonces that the children would discard.
                 self.start_signing(now);

@@ -6,12 +6,12 @@ use std::time::Instant;
 use bytes::Bytes;
 
 use super::failures::UnsealedFailure;
-use super::{ParentItem, Parents, Query, Request};
+use super::{ParentItem, Parents, Query, Request, RequestKey};
 use crate::enrollment::Enrollment;
 use crate::machine::LinkId;
 use crate::report::Reason;
 use crate::wire::{
-    ChildRecord, DecodeError, NonceState, NoticeKind, ParentRecord, RequestHeader, SignRequest,
+    ANNOUNCEMENT_REQUEST_KEY, ChildRecord, DecodeError, NonceState, NoticeKind, ParentRecord, RequestHeader, SignRequest,
     decode_frame,
 };
 
@@ -47,7 +47,7 @@ impl<T> Parents<T> {
         link_id: LinkId,
         record: ParentRecord,
     ) -> Result<(), LinkError> {
-        use ParentRecord::{Cancel, Commit, Hello, Refill, Release, Sign};
+        use ParentRecord::{Bookmark, Cancel, Commit, Hello, Refill, Release, Repeat, Sign};
 
         let Some(link) = self.links.get_mut(&link_id) else { return Ok(()) };
         let limit = self.quotas.limits.max_requests_per_link;
@@ -63,6 +63,12 @@ impl<T> Parents<T> {
             Hello { parent_keys } => {
                 if !parent_keys.iter().any(|key| self.enrollments.has_parent(key)) {
                     return Err(LinkError::NotMember(parent_keys.len()));
+                }
+                if parent_keys.contains(&ANNOUNCEMENT_REQUEST_KEY) {
+                    link.outbox.push(now, &ChildRecord::Announcement(self.announcement));
+                    for bookmark in self.bookmarks.iter(link.parent_index) {
+                        link.outbox.push(now, &ChildRecord::Bookmark(bookmark));
+                    }
                 }
                 link.announced_epoch = Some(self.epoch);
                 link.outbox.push(now, &ChildRecord::Hello { key: self.key, epoch: self.epoch });
@@ -107,6 +113,13 @@ impl<T> Parents<T> {
                     Some(_) => self.items.push_back(ParentItem::Query(query)),
                 }
             }
+            Repeat { request_id } => match link.replies.get_signature(now, request_id) {
+                Some(signature) => {
+                    link.outbox.push(now, &ChildRecord::PartialSignature { request_id, signature });
+                }
+                None => self.items.push_back(ParentItem::Repeat(RequestKey { link: link_id, request_id })),
+            },
+            Bookmark(bookmark) => self.bookmarks.insert(link.parent_index, link_id, bookmark),
             Cancel { attempt_id } => {
                 let account = link.get_account(true);
                 self.cancel_reservation(account, attempt_id);

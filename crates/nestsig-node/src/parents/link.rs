@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use super::pooled::NonceTable;
 use super::quota::Account;
+use super::replies::ReleasedReplies;
 use crate::outbox::Outbox;
 use crate::wire::{ChildRecord, Epoch, NonceId, NoticeKind};
 
@@ -46,6 +47,7 @@ pub(super) struct Link<T> {
     pub request_count: usize,
     pub refills: Refills,
     pub pooled: NonceTable<PooledNonce<T>>,
+    pub replies: ReleasedReplies,
     /// The strongest notice since the latest pooled nonce.
     notice_kind: Option<NoticeKind>,
     expiry_check_at: Option<Instant>,
@@ -64,6 +66,7 @@ impl<T> Link<T> {
             request_count: 0,
             refills: Refills::default(),
             pooled: NonceTable::new(),
+            replies: ReleasedReplies::default(),
             notice_kind: Some(NoticeKind::Lost),
             expiry_check_at: None,
             expiry_notice_at: None,
@@ -111,6 +114,7 @@ impl<T> Link<T> {
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        self.outbox.get_next_timeout().into_iter().chain(self.expiry_check_at).min()
+        let timeouts = [self.outbox.get_next_timeout(), self.replies.get_next_timeout(), self.expiry_check_at];
+timeouts.into_iter().flatten().min()
     }
 }

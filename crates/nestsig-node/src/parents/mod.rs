@@ -4,6 +4,7 @@
 //! of the two is the same by construction.
 
 mod admission;
+mod bookmarks;
 mod cancellations;
 mod eviction;
 mod failures;
@@ -11,6 +12,7 @@ mod link;
 mod nonces;
 mod pooled;
 mod quota;
+mod replies;
 mod request;
 mod reserved;
 
@@ -21,19 +23,20 @@ use std::time::Instant;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use self::bookmarks::Bookmarks;
 use self::cancellations::RecentCancellations;
 use self::failures::Failures;
 use self::link::Link;
 pub use self::link::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
 pub use self::quota::ParentLimits;
 use self::quota::Quotas;
-pub use self::request::{NonceTicket, ParentItem, Query, RefillCredit, RefillDemand, Request};
+pub use self::request::{NonceTicket, ParentItem, Query, RefillCredit, RefillDemand, Request, RequestKey};
 use self::reserved::ReservedNonces;
 use crate::enrollment::Enrollments;
 use crate::hash::hash_parts;
 use crate::machine::{Action, Event, LinkId, Metric, StateMachine};
 use crate::outbox::MAX_DEFERRAL;
-use crate::wire::{ChildRecord, Epoch, KeyBytes, NonceState, NoticeKind};
+use crate::wire::{Announcement, Capabilities, ChildRecord, Epoch, KeyBytes, NonceState, NoticeKind};
 
 /// The links from a node's parents and the nonces issued on them. `T` is what the node keeps per
 /// nonce.
@@ -43,6 +46,8 @@ pub(crate) struct Parents<T> {
     enrollments: Enrollments,
     rng: ChaCha20Rng,
     epoch: Epoch,
+    announcement: Announcement,
+    bookmarks: Bookmarks,
     /// Keys the prefixes of reserved nonce IDs.
     reservation_id_key: [u8; 32],
     is_draining: bool,
@@ -72,6 +77,11 @@ impl<T> Parents<T> {
             key,
             enrollments,
             epoch: rng.random(),
+            announcement: Announcement {
+                capabilities: Capabilities::SUPPORTED,
+                replica_id: ChaCha20Rng::from_seed(hash_parts("nestsig/replica-id", &[&seed])).random(),
+            },
+            bookmarks: Bookmarks::default(),
             reservation_id_key: rng.random(),
             rng,
             is_draining: false,
@@ -131,6 +141,9 @@ impl<T> Parents<T> {
     ) {
         self.quotas.release(request.account);
         let request_id = request.header.request_id;
+        if let Some(link) = self.links.get_mut(&request.link) {
+            link.replies.insert(request_id, request.deadline, signature);
+        }
         self.send_reply(
             now,
             request.link,
@@ -177,6 +190,7 @@ impl<T> Parents<T> {
                 self.quotas.release(link.get_account(false));
                 self.items.push_back(ParentItem::Released(value));
             }
+            link.replies.remove_expired(now);
             let due_by =
                 if std::mem::take(&mut link.must_flush) { now + MAX_DEFERRAL } else { now };
             link.outbox

@@ -27,6 +27,16 @@ pub enum ParentItem<T> {
     Released(T),
     /// The parent cancelled this attempt's reservation, whether or not the node held it.
     Cancel(AttemptId),
+    /// The parent finds the reply to this request overdue, and none is kept. The request may be in
+    /// progress, failed or unknown. It needs no answer, and a parent can send any number.
+    Repeat(RequestKey),
+}
+
+/// Names a request among those of all links, unless its parent reuses request IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestKey {
+    pub(super) link: LinkId,
+    pub(super) request_id: u64,
 }
 
 /// An admitted commit or signing request.
@@ -44,6 +54,11 @@ pub struct Request {
 }
 
 impl Request {
+    /// Returns the key by which [`ParentItem::Repeat`] names this request.
+    pub fn key(&self) -> RequestKey {
+        RequestKey { link: self.link, request_id: self.header.request_id }
+    }
+
     /// Returns whether the request creates or consumes a reserved nonce.
     pub fn is_reserved(&self) -> bool {
         self.account.is_reserved

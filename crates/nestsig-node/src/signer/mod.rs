@@ -142,7 +142,7 @@ impl Signer {
                     self.parents.send_nonce_state(now, query, state);
                 }
                 ParentItem::Released(nonce) => drop(nonce),
-                ParentItem::Cancel(_) => {}
+                ParentItem::Cancel(_) | ParentItem::Repeat(_) => {}
             }
         }
     }

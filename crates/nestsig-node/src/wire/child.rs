@@ -2,7 +2,7 @@
 
 use bytes::{BufMut, BytesMut};
 
-use super::{DecodeError, Epoch, KeyBytes, NonceId, Reader, Record, Report};
+use super::{Announcement, Bookmark, DecodeError, Epoch, KeyBytes, NonceId, Reader, Record, Report};
 
 /// A record from a child. Points and scalars stay encoded, so that the parent can blame the child
 /// for an invalid one.
@@ -21,6 +21,10 @@ pub enum ChildRecord {
     Failure { request_id: u64, failure: Failure },
     /// Pooled nonces sent before this record are to be released. Unserved refills stay due.
     Notice { epoch: Epoch, kind: NoticeKind },
+    /// The first record, if the parent's hello asks for it.
+    Announcement(Announcement),
+    /// A bookmark that the child keeps. All of them come between the announcement and the hello.
+    Bookmark(Bookmark),
 }
 
 /// Why a child withdraws its pooled nonces.
@@ -60,6 +64,8 @@ const PARTIAL_SIGNATURE: u8 = 3;
 const NONCE_STATE: u8 = 4;
 const FAILURE: u8 = 5;
 const NOTICE: u8 = 6;
+const ANNOUNCEMENT: u8 = 7;
+const BOOKMARK: u8 = 8;
 
 impl Record for ChildRecord {
     fn encode(&self, buffer: &mut BytesMut) {
@@ -96,6 +102,14 @@ impl Record for ChildRecord {
                 buffer.put_u8(NOTICE);
                 buffer.put_slice(epoch);
                 buffer.put_u8(*kind as u8);
+            }
+            Self::Announcement(announcement) => {
+                buffer.put_u8(ANNOUNCEMENT);
+                announcement.encode(buffer);
+            }
+            Self::Bookmark(bookmark) => {
+                buffer.put_u8(BOOKMARK);
+                bookmark.encode(buffer);
             }
         }
     }
@@ -138,6 +152,8 @@ impl Record for ChildRecord {
                     value => return Err(DecodeError::UnknownTag { field: "notice kind", value }),
                 },
             },
+            ANNOUNCEMENT => Self::Announcement(Record::decode(reader)?),
+            BOOKMARK => Self::Bookmark(Record::decode(reader)?),
             value => return Err(DecodeError::UnknownTag { field: "child record type", value }),
         })
     }

@@ -3,10 +3,12 @@
 //! Layouts are fixed and big-endian. Protobuf's variable-length integers would make the size of a
 //! child's record depend on its values, which promise 5 (`docs/security.md`) forbids.
 
+mod announcement;
 mod child;
 mod codec;
 mod parent;
 
+pub use announcement::{ANNOUNCEMENT_REQUEST_KEY, Announcement, BOOKMARK_PAYLOAD_BYTES, Bookmark, Capabilities, MAX_BOOKMARKS, ReplicaId};
 pub use child::{ChildRecord, Failure, NonceState, NoticeKind};
 pub(crate) use codec::put_bytes;
 pub use codec::{DecodeError, Reader, Record, decode_frame, encode_frame};

@@ -6,7 +6,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use nestsig_musig::{Counterparty, KeySelector, PublicKey, PublicNonce, Taproot};
 
 use super::{
-    AttemptId, DecodeError, KeyBytes, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceId, Reader,
+    AttemptId, Bookmark, DecodeError, KeyBytes, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceId, Reader,
     Record, put_bytes,
 };
 
@@ -20,6 +20,7 @@ const MAX_NONCE_PATH_BYTES: usize = 16 * 1024;
 pub enum ParentRecord {
     /// Opens a link with the aggregate keys of the nodes for which the sender acts as the parent.
     /// The child closes the link unless it is enrolled directly under one of them.
+    /// [`ANNOUNCEMENT_REQUEST_KEY`](super::ANNOUNCEMENT_REQUEST_KEY) may be among the keys.
     Hello { parent_keys: Vec<KeyBytes> },
     /// Asks for `count` more pooled nonces, without a deadline. Unless `is_urgent`, the child may
     /// delay them briefly to share a frame.
@@ -36,6 +37,11 @@ pub enum ParentRecord {
     /// Discards the reserved nonce that was committed under `attempt_id`. A group forwards it even
     /// if it restarted and lost its own part, so that no signer keeps an orphan. It has no reply.
     Cancel { attempt_id: AttemptId },
+    /// Asks for the partial signature of an earlier request on this link again. It names no nonce
+    /// and has no context, so it cannot cause another signature. It has no reply of its own.
+    Repeat { request_id: u64 },
+    /// Replaces the bookmark that the child keeps for its issuer. It has no reply.
+    Bookmark(Bookmark),
 }
 
 /// The fields of a request that can fail with a report.
@@ -82,6 +88,8 @@ const SIGN: u8 = 4;
 const QUERY: u8 = 5;
 const RELEASE: u8 = 6;
 const CANCEL: u8 = 7;
+const REPEAT: u8 = 8;
+const BOOKMARK: u8 = 9;
 
 impl Record for ParentRecord {
     fn encode(&self, buffer: &mut BytesMut) {
@@ -117,6 +125,14 @@ impl Record for ParentRecord {
                 buffer.put_u8(CANCEL);
                 buffer.put_slice(attempt_id);
             }
+            Self::Repeat { request_id } => {
+                buffer.put_u8(REPEAT);
+                buffer.put_u64(*request_id);
+            }
+            Self::Bookmark(bookmark) => {
+                buffer.put_u8(BOOKMARK);
+                bookmark.encode(buffer);
+            }
             Self::Release { nonce_id } => {
                 buffer.put_u8(RELEASE);
                 buffer.put_slice(nonce_id);
@@ -147,6 +163,8 @@ impl Record for ParentRecord {
             },
             CANCEL => Self::Cancel { attempt_id: reader.read_array()? },
             RELEASE => Self::Release { nonce_id: reader.read_array()? },
+            REPEAT => Self::Repeat { request_id: reader.read_u64()? },
+            BOOKMARK => Self::Bookmark(Record::decode(reader)?),
             value => return Err(DecodeError::UnknownTag { field: "parent record type", value }),
         })
     }

@@ -1,6 +1,7 @@
 //! Scenario tests of the signer, the witness and the parent-facing side, in virtual time.
 #![allow(clippy::unwrap_used, reason = "test support")]
 
+mod capabilities;
 mod network;
 mod parents;
 mod policy;

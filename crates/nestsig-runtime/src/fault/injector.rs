@@ -127,7 +127,7 @@ impl Injector {
                 self.random.fill(&mut signature[16..]);
             }
             match record {
-                ChildRecord::Hello { .. } => {}
+                ChildRecord::Announcement(_) | ChildRecord::Bookmark(_) | ChildRecord::Hello { .. } => {}
                 ChildRecord::Notice { .. } => self.flush_delayed_nonces(link, &mut buffer),
                 _ if self.delayed_records.len() < MAX_DELAYED_RECORDS
                     && self.random.random_bool(self.slow_probability) =>

@@ -1,6 +1,6 @@
 //! Promises 2 and 5 on the records of a node's links, decoded as `docs/signer-interface.md` says.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result, bail};
 use bytes::Buf;
@@ -19,6 +19,8 @@ pub enum ChildRecordType {
     NonceState,
     Failure,
     Notice,
+    Announcement,
+    Bookmark,
 }
 
 /// The captured records of all processes of one node.
@@ -26,6 +28,8 @@ pub enum ChildRecordType {
 pub struct Traffic {
     /// Signing requests received.
     pub sign_request_count: u64,
+    /// Partial signatures sent again on request. They are not in `sent_counts`.
+    pub repeated_signature_count: u64,
     /// Records sent. Each had the documented size of its type.
     pub sent_counts: BTreeMap<ChildRecordType, u64>,
 }
@@ -44,12 +48,26 @@ pub(super) struct ProcessState {
     unused_nonce_ids: HashSet<u128>,
     /// The link and ID of each unanswered request that was the first to name its nonce.
     first_uses: HashSet<(u64, u64)>,
+    /// The partial signature that answered each link and request ID.
+    signatures: HashMap<(u64, u64), [u8; 32]>,
+    /// The unanswered `Repeat` records for each link and request ID.
+    repeat_counts: HashMap<(u64, u64), u32>,
+}
+
+impl ProcessState {
+    /// Returns whether `signature` answered `request` before, and the parent asked for it again.
+    fn consume_repeat(&mut self, request: (u64, u64), signature: &[u8]) -> bool {
+        self.signatures.get(&request).is_some_and(|released| released == signature)
+            && (self.repeat_counts.get_mut(&request).filter(|count| **count > 0))
+                .map(|count| *count -= 1)
+                .is_some()
+    }
 }
 
 /// The state of one node, over all its replicas and restarts.
 ///
 /// If no public nonce is issued twice, and only the first request that names a nonce gets a partial
-/// signature, no secret nonce signs twice.
+/// signature, no secret nonce signs twice. A repeated reply must equal the first byte for byte.
 #[derive(Default)]
 pub(super) struct NodeState {
     pub(super) is_signer: bool,
@@ -85,7 +103,12 @@ impl NodeState {
                     0
                 }
                 7 => 16,
-                _ => bail!("parent record type: expected 1 to 7, got {record_type}"),
+                8 => {
+                    *process.repeat_counts.entry((link, frame.try_get_u64()?)).or_default() += 1;
+                    0
+                }
+                9 => 112,
+                _ => bail!("parent record type: expected 1 to 9, got {record_type}"),
             };
             take_bytes(&mut frame, remaining_size)?;
         }
@@ -107,11 +130,20 @@ impl NodeState {
                 4 => (ChildRecordType::NonceState, 10),
                 5 => (ChildRecordType::Failure, 922),
                 6 => (ChildRecordType::Notice, 18),
-                _ => bail!("child record type: expected 1 to 6, got {type_byte}"),
+                7 => (ChildRecordType::Announcement, 25),
+                8 => (ChildRecordType::Bookmark, 113),
+                _ => bail!("child record type: expected 1 to 8, got {type_byte}"),
             };
             let mut fields = take_bytes(&mut frame, size - 1)?;
-            *self.traffic.sent_counts.entry(record_type).or_default() += 1;
             let request_id = fields.get_u64();
+            if record_type == ChildRecordType::PartialSignature {
+                if process.consume_repeat((link, request_id), fields) {
+                    self.traffic.repeated_signature_count += 1;
+                    continue;
+                }
+                process.signatures.insert((link, request_id), fields.try_into()?);
+            }
+            *self.traffic.sent_counts.entry(record_type).or_default() += 1;
             match record_type {
                 ChildRecordType::Nonce => {
                     let (nonce_id, prefix) = (fields.get_u128(), fields.get_u64());

@@ -1,8 +1,10 @@
 //! Promise 5: a parent sees the same record types and sizes from a group as from a signer.
 
-/// The encoded size of the child record types 1 to 6, stated independently of the encoder.
-const RECORD_SIZES: [usize; 6] = [50, 185, 41, 10, 922, 18];
+/// The encoded size of the child record types 1 to 8, stated independently of the encoder.
+const RECORD_SIZES: [usize; 8] = [50, 185, 41, 10, 922, 18, 25, 113];
 const FAILURE_TYPE: u8 = 5;
+/// Its bytes are the parent's own.
+const BOOKMARK_TYPE: u8 = 8;
 /// A failure's header and first slot. The later slots may be a child's.
 const OWN_FAILURE_BYTES: usize = 10 + 114;
 /// No field but a request ID has a structure, so a longer run of one byte is visible padding.
@@ -23,7 +25,7 @@ pub(super) fn check_record_sizes(address: &str, mut frame: &[u8], may_forward_pa
         let is_forwarded = may_forward_padding && record_type == FAILURE_TYPE;
         let own_bytes = if is_forwarded { &record[..OWN_FAILURE_BYTES] } else { record };
         assert!(
-            own_bytes.chunk_by(u8::eq).all(|run| run.len() <= MAX_EQUAL_BYTES),
+            record_type == BOOKMARK_TYPE || own_bytes.chunk_by(u8::eq).all(|run| run.len() <= MAX_EQUAL_BYTES),
             "promise 5: {address} sent visible padding in record type {record_type}"
         );
         frame = remainder;

@@ -1,0 +1,99 @@
+use nestsig_musig::PublicKey;
+use nestsig_node::machine::{Event, LinkId};
+use nestsig_node::wire::{
+    ANNOUNCEMENT_REQUEST_KEY, Announcement, Bookmark, Capabilities, ChildRecord, MAX_BOOKMARKS,
+    ParentRecord,
+};
+
+use crate::network::*;
+
+/// Opens and selects a link whose hello asks for an announcement.
+fn request_announcement(network: &mut Network, link: u64, parent_name: &str) -> (Announcement, Vec<Bookmark>) {
+    network.link = LinkId(link);
+    network.deliver_event(Event::InboundOpened { link: LinkId(link), peer_name: parent_name.into() });
+    let parent_keys = vec![network.tree.parent_key(), ANNOUNCEMENT_REQUEST_KEY];
+    network.send_records(&[ParentRecord::Hello { parent_keys }]);
+    let records: Vec<_> = network.iter_records().collect();
+    let [ChildRecord::Announcement(announcement), bookmarks @ .., ChildRecord::Hello { .. }] = &records[..] else {
+        panic!("expected an announcement first and a hello last, got {records:?}");
+    };
+    let bookmarks = bookmarks.iter().map(|record| match record {
+        ChildRecord::Bookmark(bookmark) => *bookmark,
+        _ => panic!("expected a bookmark, got {record:?}"),
+    });
+    (*announcement, bookmarks.collect())
+}
+
+fn create_bookmark(issuer: u8, position: u8) -> Bookmark {
+    Bookmark { issuer: [issuer; 16], payload: [position; 96] }
+}
+
+#[test]
+fn only_a_parent_that_asks_gets_an_announcement() {
+    assert!(PublicKey::from_bytes(&ANNOUNCEMENT_REQUEST_KEY).is_ok());
+    let mut network = Network::start();
+    let (announcement, _) = request_announcement(&mut network, 2, "parent");
+    assert_eq!(announcement.capabilities, Capabilities::SUPPORTED);
+    network.send_records(&[ParentRecord::Bookmark(create_bookmark(1, 1))]);
+    network.open_link(LinkId(3), "parent");
+    assert!(matches!(Vec::from_iter(network.iter_records())[..], [ChildRecord::Hello { .. }]));
+}
+
+#[test]
+fn replica_id_outlasts_links_and_epochs() {
+    let mut network = Network::start_without_witnesses();
+    let (before, _) = request_announcement(&mut network, 2, "parent");
+    network.connect_witness(0);
+    assert_eq!(request_announcement(&mut network, 3, "parent").0, before);
+}
+
+#[test]
+fn latest_bookmark_of_each_issuer_returns_to_its_parent_identity() {
+    let mut network = Network::start();
+    request_announcement(&mut network, 2, "parent");
+    let bookmarks = [create_bookmark(1, 1), create_bookmark(2, 2), create_bookmark(1, 3)];
+    network.send_records(&bookmarks.map(ParentRecord::Bookmark));
+    network.link = LINK;
+    network.send_records(&[ParentRecord::Bookmark(create_bookmark(1, 0))]);
+    assert_eq!(request_announcement(&mut network, 3, "parent").1, bookmarks[1..]);
+    assert_eq!(request_announcement(&mut network, 4, "second-parent").1, []);
+}
+
+#[test]
+fn bookmark_limit_evicts_the_least_recently_updated_issuer() {
+    let mut network = Network::start();
+    let issuers = (0..MAX_BOOKMARKS as u8).chain([0, 100]);
+    let bookmarks: Vec<_> = issuers.map(|issuer| create_bookmark(issuer, 1)).collect();
+    network.send_records(&Vec::from_iter(bookmarks.iter().copied().map(ParentRecord::Bookmark)));
+    assert_eq!(request_announcement(&mut network, 2, "parent").1, bookmarks[2..]);
+}
+
+#[test]
+fn repeat_resends_the_same_bytes_on_its_own_link_until_the_deadline() {
+    let mut network = Network::start();
+    let nonce = network.commit_nonce(false);
+    let request_id = network.start_signing(nonce, TREE_KEY);
+    let released = network.frames.last().unwrap().clone();
+    network.open_link(LinkId(2), "parent");
+    network.frames.clear();
+
+    network.send_records(&[ParentRecord::Repeat { request_id }]);
+    network.link = LINK;
+    network.send_records(&[request_id, 99].map(|request_id| ParentRecord::Repeat { request_id }));
+    network.advance_clock(REQUEST_TIMEOUT);
+    network.send_records(&[ParentRecord::Repeat { request_id }]);
+    assert_eq!(network.frames, [released]);
+}
+
+#[test]
+fn repeat_releases_nothing_before_the_witness_acknowledges() {
+    let mut network = Network::start();
+    let nonce = network.commit_nonce(false);
+    network.witnesses[0].is_paused = true;
+    let request_id = network.start_signing(nonce, TREE_KEY);
+    network.send_records(&[ParentRecord::Repeat { request_id }]);
+    assert_eq!(network.get_replies(request_id), []);
+    network.witnesses[0].is_paused = false;
+    network.run_until_idle();
+    assert_eq!(network.get_replies(request_id), [Reply::Signed]);
+}
