@@ -4,6 +4,8 @@
 //! verified after it, so neither competes with the service for CPU.
 
 mod history;
+#[cfg(feature = "fault-injection")]
+mod link_delay;
 mod options;
 mod peer;
 mod progress;
@@ -62,6 +64,8 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
     let keys = runtime.block_on(verifier::fetch_channel_keys(&workload, client))?;
     runtime.block_on(reservations::reserve_initial_nonces(&workload, client, &recorder))?;
 
+    #[cfg(feature = "fault-injection")]
+    let _link_delay = link_delay::LinkDelay::apply(&runtime, cluster, workload.options.link_delay)?;
     peer.sample_idle();
     let before = runtime.block_on(Snapshot::capture(cluster));
     let start_unix_ms = report::convert_to_ms(UNIX_EPOCH.elapsed()?);

@@ -50,6 +50,10 @@ pub struct Options {
     /// 0 skips it [default: the number of signer_keys in the cluster file]
     #[arg(long, value_name = "N")]
     pub peer_signers: Option<u16>,
+    /// The delay on the cluster's links.
+    #[cfg(feature = "fault-injection")]
+    #[command(flatten)]
+    pub link_delay: crate::link_delay::LinkDelayOptions,
     /// Write one JSON line per session to this file.
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,

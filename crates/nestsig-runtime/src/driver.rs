@@ -160,9 +160,12 @@ impl<M: StateMachine> Driver<M> {
                 Command::Control(control) => control(self, now),
             }
         }
+        #[cfg(feature = "fault-injection")]
+        while let Some(event) = self.injector.pop_event(now, &mut self.network) {
+            self.machine.handle_event(now, event);
+        }
+        #[cfg(not(feature = "fault-injection"))]
         while let Some(event) = self.network.pop_event() {
-            #[cfg(feature = "fault-injection")]
-            self.injector.observe_event(&event);
             self.machine.handle_event(now, event);
         }
     }

@@ -60,7 +60,7 @@ impl<M: StateMachine> Monitor<M> {
             .route("/health", get(Self::get_health))
             .route("/ready", get(Self::get_readiness));
         #[cfg(feature = "fault-injection")]
-        let router = router.route("/faults/{node}", axum::routing::put(crate::fault::put_fault));
+        let router = router.merge(crate::fault::create_router());
         tokio::spawn(serve_connections(listener, router.with_state(self)));
         Ok(local_address)
     }

@@ -5,19 +5,18 @@ use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
-use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tonic::transport::{Channel, Endpoint};
 
-use crate::{Credentials, Error, HANDSHAKE_TIMEOUT, Identity, PublicKeyPin, Result, get_dns_name};
+use crate::{
+    ClientStream, Credentials, Error, HANDSHAKE_TIMEOUT, Identity, PublicKeyPin, Result,
+    get_dns_name,
+};
 
 const FLOW_CONTROL_WINDOW_BYTES: u32 = 16 * 1024 * 1024;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// The client side of an established connection.
-pub type ClientStream = tokio_rustls::client::TlsStream<BufReader<TcpStream>>;
 
 /// A server's address and what its certificate must prove.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,7 +81,8 @@ pub async fn connect(credentials: &Credentials, target: &Target) -> Result<Clien
     };
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)
         .await
-        .map_err(|_| Error::HandshakeTimeout)??;
+        .map_err(|_| Error::HandshakeTimeout)??
+        .into();
     target.check_peer(&stream)?;
     Ok(stream)
 }

@@ -8,13 +8,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::Stream;
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
-use crate::{Credentials, Error, HANDSHAKE_TIMEOUT, Identity, Result};
+use crate::{Credentials, Error, HANDSHAKE_TIMEOUT, Identity, Result, ServerStream};
 
 /// Connections beyond this many handshakes wait in the kernel's backlog.
 pub const MAX_CONCURRENT_HANDSHAKES: usize = 512;
@@ -23,9 +23,6 @@ const BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Unauthenticated peers must not be able to fill the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
-
-/// The server side of an established connection.
-pub type ServerStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
 
 /// A listening socket that requires a client certificate from a trusted CA.
 #[derive(Debug)]
@@ -108,12 +105,12 @@ async fn perform_handshake(
     socket: TcpStream,
     remote_address: SocketAddr,
 ) -> Result<Connection> {
-    let socket = crate::prepare_socket(socket)?;
+    let socket = crate::socket::prepare_accepted_socket(socket)?;
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket))
         .await
         .map_err(|_| Error::HandshakeTimeout)??;
     let peer = Identity::from_chain(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
-    Ok(Connection { stream, peer, remote_address })
+    Ok(Connection { stream: stream.into(), peer, remote_address })
 }
 
 /// An accepted connection. Under tonic, each request has the peer's [`Identity`] as an extension.

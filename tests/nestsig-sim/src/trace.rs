@@ -117,8 +117,8 @@ fn format_child_record(record: &ChildRecord) -> String {
         }
         ChildRecord::Notice { kind, .. } => format!("Notice {kind:?}"),
         ChildRecord::Announcement(_) => "Announcement".into(),
-ChildRecord::Bookmark(_) => "Bookmark".into(),
-ChildRecord::NonceState { .. } => format!("{record:?}"),
+        ChildRecord::Bookmark(_) => "Bookmark".into(),
+        ChildRecord::NonceState { .. } => format!("{record:?}"),
         ChildRecord::Hello { .. } => format_variant(record),
     }
 }

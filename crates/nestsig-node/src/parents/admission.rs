@@ -11,8 +11,8 @@ use crate::enrollment::Enrollment;
 use crate::machine::LinkId;
 use crate::report::Reason;
 use crate::wire::{
-    ANNOUNCEMENT_REQUEST_KEY, ChildRecord, DecodeError, NonceState, NoticeKind, ParentRecord, RequestHeader, SignRequest,
-    decode_frame,
+    ANNOUNCEMENT_REQUEST_KEY, ChildRecord, DecodeError, NonceState, NoticeKind, ParentRecord,
+    RequestHeader, SignRequest, decode_frame,
 };
 
 /// Why a node closes a parent's link.
@@ -117,7 +117,9 @@ impl<T> Parents<T> {
                 Some(signature) => {
                     link.outbox.push(now, &ChildRecord::PartialSignature { request_id, signature });
                 }
-                None => self.items.push_back(ParentItem::Repeat(RequestKey { link: link_id, request_id })),
+                None => self
+                    .items
+                    .push_back(ParentItem::Repeat(RequestKey { link: link_id, request_id })),
             },
             Bookmark(bookmark) => self.bookmarks.insert(link.parent_index, link_id, bookmark),
             Cancel { attempt_id } => {

@@ -114,7 +114,8 @@ impl<T> Link<T> {
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        let timeouts = [self.outbox.get_next_timeout(), self.replies.get_next_timeout(), self.expiry_check_at];
-timeouts.into_iter().flatten().min()
+        let timeouts =
+            [self.outbox.get_next_timeout(), self.replies.get_next_timeout(), self.expiry_check_at];
+        timeouts.into_iter().flatten().min()
     }
 }

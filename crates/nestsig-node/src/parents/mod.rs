@@ -30,13 +30,17 @@ use self::link::Link;
 pub use self::link::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
 pub use self::quota::ParentLimits;
 use self::quota::Quotas;
-pub use self::request::{NonceTicket, ParentItem, Query, RefillCredit, RefillDemand, Request, RequestKey};
+pub use self::request::{
+    NonceTicket, ParentItem, Query, RefillCredit, RefillDemand, Request, RequestKey,
+};
 use self::reserved::ReservedNonces;
 use crate::enrollment::Enrollments;
 use crate::hash::hash_parts;
 use crate::machine::{Action, Event, LinkId, Metric, StateMachine};
 use crate::outbox::MAX_DEFERRAL;
-use crate::wire::{Announcement, Capabilities, ChildRecord, Epoch, KeyBytes, NonceState, NoticeKind};
+use crate::wire::{
+    Announcement, Capabilities, ChildRecord, Epoch, KeyBytes, NonceState, NoticeKind,
+};
 
 /// The links from a node's parents and the nonces issued on them. `T` is what the node keeps per
 /// nonce.
@@ -79,7 +83,8 @@ impl<T> Parents<T> {
             epoch: rng.random(),
             announcement: Announcement {
                 capabilities: Capabilities::SUPPORTED,
-                replica_id: ChaCha20Rng::from_seed(hash_parts("nestsig/replica-id", &[&seed])).random(),
+                replica_id: ChaCha20Rng::from_seed(hash_parts("nestsig/replica-id", &[&seed]))
+                    .random(),
             },
             bookmarks: Bookmarks::default(),
             reservation_id_key: rng.random(),

@@ -2,7 +2,9 @@
 
 use bytes::{BufMut, BytesMut};
 
-use super::{Announcement, Bookmark, DecodeError, Epoch, KeyBytes, NonceId, Reader, Record, Report};
+use super::{
+    Announcement, Bookmark, DecodeError, Epoch, KeyBytes, NonceId, Reader, Record, Report,
+};
 
 /// A record from a child. Points and scalars stay encoded, so that the parent can blame the child
 /// for an invalid one.

@@ -8,7 +8,10 @@ mod child;
 mod codec;
 mod parent;
 
-pub use announcement::{ANNOUNCEMENT_REQUEST_KEY, Announcement, BOOKMARK_PAYLOAD_BYTES, Bookmark, Capabilities, MAX_BOOKMARKS, ReplicaId};
+pub use announcement::{
+    ANNOUNCEMENT_REQUEST_KEY, Announcement, BOOKMARK_PAYLOAD_BYTES, Bookmark, Capabilities,
+    MAX_BOOKMARKS, ReplicaId,
+};
 pub use child::{ChildRecord, Failure, NonceState, NoticeKind};
 pub(crate) use codec::put_bytes;
 pub use codec::{DecodeError, Reader, Record, decode_frame, encode_frame};

@@ -6,8 +6,8 @@ use bytes::{BufMut, Bytes, BytesMut};
 use nestsig_musig::{Counterparty, KeySelector, PublicKey, PublicNonce, Taproot};
 
 use super::{
-    AttemptId, Bookmark, DecodeError, KeyBytes, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceId, Reader,
-    Record, put_bytes,
+    AttemptId, Bookmark, DecodeError, KeyBytes, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceId,
+    Reader, Record, put_bytes,
 };
 
 /// Above the longest nonce path of a tree with 256 signers and depth 8.

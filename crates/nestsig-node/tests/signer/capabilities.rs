@@ -8,13 +8,20 @@ use nestsig_node::wire::{
 use crate::network::*;
 
 /// Opens and selects a link whose hello asks for an announcement.
-fn request_announcement(network: &mut Network, link: u64, parent_name: &str) -> (Announcement, Vec<Bookmark>) {
+fn request_announcement(
+    network: &mut Network,
+    link: u64,
+    parent_name: &str,
+) -> (Announcement, Vec<Bookmark>) {
     network.link = LinkId(link);
-    network.deliver_event(Event::InboundOpened { link: LinkId(link), peer_name: parent_name.into() });
+    network
+        .deliver_event(Event::InboundOpened { link: LinkId(link), peer_name: parent_name.into() });
     let parent_keys = vec![network.tree.parent_key(), ANNOUNCEMENT_REQUEST_KEY];
     network.send_records(&[ParentRecord::Hello { parent_keys }]);
     let records: Vec<_> = network.iter_records().collect();
-    let [ChildRecord::Announcement(announcement), bookmarks @ .., ChildRecord::Hello { .. }] = &records[..] else {
+    let [ChildRecord::Announcement(announcement), bookmarks @ .., ChildRecord::Hello { .. }] =
+        &records[..]
+    else {
         panic!("expected an announcement first and a hello last, got {records:?}");
     };
     let bookmarks = bookmarks.iter().map(|record| match record {

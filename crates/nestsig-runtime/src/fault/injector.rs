@@ -1,4 +1,4 @@
-//! Applies a node's faults to the records that it sends to its parents.
+//! Applies a node's faults to the records that it exchanges with its parents.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -11,8 +11,10 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 
 use super::capture::CaptureWriter;
+use super::hold::HeldRequests;
 use super::{CAPTURE_DIRECTORY_VARIABLE, CaptureKind, Fault};
 use crate::Result;
+use crate::network::Network;
 
 /// Further records are sent without a delay.
 const MAX_DELAYED_RECORDS: usize = 1 << 18;
@@ -24,6 +26,7 @@ pub(crate) struct Injector {
     /// Keyed by the time to send and a sequence number.
     delayed_records: BTreeMap<(Instant, u64), (LinkId, ChildRecord)>,
     sequence_number: u64,
+    held_requests: HeldRequests,
     random: SmallRng,
     capture: Option<CaptureWriter>,
 }
@@ -38,6 +41,7 @@ impl Injector {
             corrupt_probability: 0.0,
             delayed_records: BTreeMap::new(),
             sequence_number: 0,
+            held_requests: HeldRequests::default(),
             random: rand::make_rng(),
             capture: capture.transpose()?,
         })
@@ -50,8 +54,12 @@ impl Injector {
                 (self.slow_probability, self.delay) =
                     (probability, Duration::from_millis(delay_ms));
             }
+            Fault::Hold { probability, delay_ms } => {
+                self.held_requests.configure(probability, Duration::from_millis(delay_ms));
+            }
             Fault::Corrupt { probability } => self.corrupt_probability = probability,
             Fault::Clear {} => {
+                self.held_requests.configure(0.0, Duration::ZERO);
                 (self.slow_probability, self.corrupt_probability) = (0.0, 0.0);
                 let records = std::mem::take(&mut self.delayed_records).into_iter();
                 self.delayed_records =
@@ -61,10 +69,34 @@ impl Injector {
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
-        self.delayed_records.first_key_value().map(|((time, _), _)| *time)
+        let reply_due_at = self.delayed_records.first_key_value().map(|((time, _), _)| *time);
+        reply_due_at.into_iter().chain(self.held_requests.get_next_timeout()).min()
     }
 
-    pub(crate) fn observe_event(&mut self, event: &Event) {
+    /// Returns the machine's next input: a held request that is due, or else what remains of the
+    /// next event of `network`.
+    pub(crate) fn pop_event(&mut self, now: Instant, network: &mut Network) -> Option<Event> {
+        let event = self.held_requests.pop_due_event(now).or_else(|| {
+            let mut event = network.pop_event()?;
+            match &mut event {
+                Event::InboundFrame { link, frame } => {
+                    *frame = self.held_requests.filter_frame(
+                        now,
+                        *link,
+                        std::mem::take(frame),
+                        &mut self.random,
+                    );
+                }
+                Event::InboundClosed { link } => self.held_requests.remove_link(*link),
+                _ => {}
+            }
+            Some(event)
+        })?;
+        self.capture_event(&event);
+        Some(event)
+    }
+
+    fn capture_event(&mut self, event: &Event) {
         let Some(capture) = &mut self.capture else { return };
         match event {
             Event::InboundOpened { link, peer_name } => {
@@ -127,7 +159,9 @@ impl Injector {
                 self.random.fill(&mut signature[16..]);
             }
             match record {
-                ChildRecord::Announcement(_) | ChildRecord::Bookmark(_) | ChildRecord::Hello { .. } => {}
+                ChildRecord::Announcement(_)
+                | ChildRecord::Bookmark(_)
+                | ChildRecord::Hello { .. } => {}
                 ChildRecord::Notice { .. } => self.flush_delayed_nonces(link, &mut buffer),
                 _ if self.delayed_records.len() < MAX_DELAYED_RECORDS
                     && self.random.random_bool(self.slow_probability) =>

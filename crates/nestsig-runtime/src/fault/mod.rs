@@ -1,12 +1,15 @@
 //! Fault injection and traffic capture on a node's inbound links, for tests.
 
 mod capture;
+mod hold;
 mod injector;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Path, State};
+use axum::routing::put;
+use axum::{Json, Router};
 use http::StatusCode;
 use nestsig_node::machine::StateMachine;
 use serde::{Deserialize, Serialize};
@@ -16,6 +19,8 @@ pub use capture::{CAPTURE_DIRECTORY_VARIABLE, CaptureEntry, CaptureKind, Capture
 pub(crate) use injector::Injector;
 
 const MAX_DELAY_MS: u64 = 3_600_000;
+/// A longer round trip would time out the keepalives.
+const MAX_LINK_DELAY_MS: u64 = 1000;
 
 /// A change to the faults of a signer or group: the JSON body of `PUT /faults/{node}`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,9 +29,12 @@ const MAX_DELAY_MS: u64 = 3_600_000;
 pub enum Fault {
     /// Delays each reply record by `delay_ms`, independently with `probability`.
     Slow { probability: f64, delay_ms: u64 },
+    /// Holds each signing request for `delay_ms` before the node sees it, independently with
+    /// `probability`.
+    Hold { probability: f64, delay_ms: u64 },
     /// Alters each outgoing partial signature, independently with `probability`.
     Corrupt { probability: f64 },
-    /// Removes both faults and sends the delayed records.
+    /// Removes all faults and passes on the delayed records.
     Clear {},
 }
 
@@ -34,12 +42,16 @@ impl Fault {
     /// Checks the ranges of the parameters.
     pub fn validate(&self) -> Result<(), String> {
         match *self {
-            Self::Slow { probability, .. } | Self::Corrupt { probability }
+            Self::Slow { probability, .. }
+            | Self::Hold { probability, .. }
+            | Self::Corrupt { probability }
                 if !(0.0..=1.0).contains(&probability) =>
             {
                 Err(format!("probability: expected 0 to 1, got {probability}"))
             }
-            Self::Slow { delay_ms, .. } if delay_ms > MAX_DELAY_MS => {
+            Self::Slow { delay_ms, .. } | Self::Hold { delay_ms, .. }
+                if delay_ms > MAX_DELAY_MS =>
+            {
                 Err(format!("delay_ms: expected at most {MAX_DELAY_MS}, got {delay_ms}"))
             }
             _ => Ok(()),
@@ -47,7 +59,24 @@ impl Fault {
     }
 }
 
-pub(crate) async fn put_fault<M: StateMachine>(
+pub(crate) fn create_router<M: StateMachine>() -> Router<Arc<Monitor<M>>> {
+    Router::new()
+        .route("/faults/{node}", put(put_fault))
+        .route("/link-delay/{round_trip_ms}", put(put_link_delay))
+}
+
+async fn put_link_delay(Path(round_trip_ms): Path<u64>) -> Result<(), (StatusCode, String)> {
+    if round_trip_ms > MAX_LINK_DELAY_MS {
+        let reason =
+            format!("round_trip_ms: expected 0 to {MAX_LINK_DELAY_MS}, got {round_trip_ms}");
+        return Err((StatusCode::BAD_REQUEST, reason));
+    }
+    tracing::warn!(round_trip_ms, "link delay changed");
+    nestsig_tls::set_link_delay(Duration::from_millis(round_trip_ms));
+    Ok(())
+}
+
+async fn put_fault<M: StateMachine>(
     State(monitor): State<Arc<Monitor<M>>>,
     Path(name): Path<String>,
     Json(fault): Json<Fault>,

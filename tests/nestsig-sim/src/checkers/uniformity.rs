@@ -25,7 +25,8 @@ pub(super) fn check_record_sizes(address: &str, mut frame: &[u8], may_forward_pa
         let is_forwarded = may_forward_padding && record_type == FAILURE_TYPE;
         let own_bytes = if is_forwarded { &record[..OWN_FAILURE_BYTES] } else { record };
         assert!(
-            record_type == BOOKMARK_TYPE || own_bytes.chunk_by(u8::eq).all(|run| run.len() <= MAX_EQUAL_BYTES),
+            record_type == BOOKMARK_TYPE
+                || own_bytes.chunk_by(u8::eq).all(|run| run.len() <= MAX_EQUAL_BYTES),
             "promise 5: {address} sent visible padding in record type {record_type}"
         );
         frame = remainder;

@@ -28,17 +28,22 @@ pub(crate) struct Arguments {
     fault: FaultCommand,
 }
 
+#[derive(clap::Args)]
+struct Delay {
+    /// The probability of a delay, from 0 to 1.
+    #[arg(long, value_name = "P")]
+    probability: f64,
+    /// The delay in milliseconds.
+    #[arg(long, value_name = "D")]
+    delay_ms: u64,
+}
+
 #[derive(clap::Subcommand)]
 enum FaultCommand {
     /// Delay each reply independently.
-    Slow {
-        /// The probability that a reply is delayed, from 0 to 1.
-        #[arg(long, value_name = "P")]
-        probability: f64,
-        /// The delay in milliseconds.
-        #[arg(long, value_name = "D")]
-        delay_ms: u64,
-    },
+    Slow(Delay),
+    /// Hold each signing request independently, before it is signed.
+    Hold(Delay),
     /// Corrupt each outgoing partial signature independently.
     Corrupt {
         /// The probability that a partial signature is corrupted, from 0 to 1.
@@ -52,7 +57,12 @@ enum FaultCommand {
 #[tokio::main(flavor = "current_thread")]
 pub(crate) async fn run(Arguments { cluster, node, replica, fault }: Arguments) -> Result<()> {
     let fault = match fault {
-        FaultCommand::Slow { probability, delay_ms } => Fault::Slow { probability, delay_ms },
+        FaultCommand::Slow(Delay { probability, delay_ms }) => {
+            Fault::Slow { probability, delay_ms }
+        }
+        FaultCommand::Hold(Delay { probability, delay_ms }) => {
+            Fault::Hold { probability, delay_ms }
+        }
         FaultCommand::Corrupt { probability } => Fault::Corrupt { probability },
         FaultCommand::Clear => Fault::Clear {},
     };
