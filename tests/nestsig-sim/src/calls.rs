@@ -24,7 +24,8 @@ pub struct CallEntry {
     pub result: Option<Result<Answer, CallError>>,
     /// The time until the answer.
     pub latency: Duration,
-    pub(crate) submitted_at: Duration,
+    /// The virtual time at which the client sent it.
+    pub submitted_at: Duration,
     pub(crate) timeout: Duration,
     pub(crate) coordinator: ProcessId,
 }

@@ -34,6 +34,8 @@ pub struct ClusterSpec {
     pub self_audited_groups: BTreeSet<String>,
     /// The signers that ask an external approver.
     pub approver_signers: BTreeSet<String>,
+    /// The round trip that distance adds to the links from the parents of each name. It is no fault.
+    pub link_delays: BTreeMap<String, Duration>,
     /// The coordinators' hedging policy.
     pub hedging: HedgingPolicy,
     /// The limits of every signer and group.
@@ -48,6 +50,7 @@ impl ClusterSpec {
             replica_counts: BTreeMap::new(),
             self_audited_groups: BTreeSet::new(),
             approver_signers: BTreeSet::new(),
+            link_delays: BTreeMap::new(),
             hedging: HedgingPolicy::default(),
             // All simulated signers share one RLIMIT_MEMLOCK.
             limits: ParentLimits {

@@ -5,6 +5,7 @@
 //! cluster, a workload and a fault schedule from one number; scenario tests script their own.
 
 mod calls;
+mod capacity;
 mod checkers;
 mod cluster;
 mod driver;
@@ -20,8 +21,9 @@ mod trace;
 mod workload;
 
 pub use calls::{CallEntry, CallIndex};
+pub use capacity::Capacity;
 pub use cluster::{COORDINATOR, ClusterSpec, WITNESS};
-pub use faults::{Fault, FrameEdit, Misbehavior};
+pub use faults::{Fault, FrameEdit, Misbehavior, RecordDelay};
 pub use planted_bugs::PlantedBug;
 pub use seeded_run::{RunSummary, run_seed, run_seeds};
 pub use simulation::{Options, Simulation, Timing};

@@ -117,9 +117,18 @@ impl Simulation {
 
     pub(crate) fn send_frame(&mut self, id: ProcessId, socket: Socket, frame: Bytes) {
         (self.now, id, &frame).hash(&mut self.traffic_hasher);
-        let Some(&connection_id) = self.processes[id].connections.get(&socket) else { return };
+        if !self.processes[id].connections.contains_key(&socket) {
+            return;
+        }
         let frame = self.apply_misbehavior(id, socket, frame);
         let frame = self.apply_frame_edit(id, socket, frame);
+        let frame = self.delay_replies(id, socket, frame);
+        self.transmit_frame(id, socket, frame);
+    }
+
+    /// Sends `frame` past the faults that rewrite records.
+    pub(crate) fn transmit_frame(&mut self, id: ProcessId, socket: Socket, frame: Bytes) {
+        let Some(&connection_id) = self.processes[id].connections.get(&socket) else { return };
         self.transmit_segment(connection_id, 1 - socket.get_side(), Segment::Frame(frame));
     }
 
@@ -215,6 +224,10 @@ impl Simulation {
         let faults = (connection.endpoints.each_ref())
             .map(|endpoint| Some(&self.processes[endpoint.owner?.0].faults));
         let delay = latency + faults[1 - side].map_or(Duration::ZERO, |sender| sender.send_delay);
+        let acceptor_name =
+            connection.endpoints[ACCEPTOR].owner.map(|(id, _)| &self.processes[id].name);
+        let round_trip = acceptor_name.and_then(|name| self.cluster.spec.link_delays.get(name));
+        let delay = delay + round_trip.copied().unwrap_or_default() / 2;
         let arrival_at = &mut connection.endpoints[side].last_arrival_at;
         *arrival_at = (self.now + delay).max(*arrival_at);
         let delay = *arrival_at - self.now;
@@ -269,7 +282,9 @@ impl Simulation {
         }
         let event = match (segment, socket) {
             (Segment::Close, _) => return self.close_socket(id, socket),
-            (Segment::Frame(frame), Socket::Inbound(link)) => Event::InboundFrame { link, frame },
+            (Segment::Frame(frame), Socket::Inbound(link)) => {
+                Event::InboundFrame { link, frame: self.intercept_requests(id, link, frame) }
+            }
             (Segment::Frame(frame), Socket::Outbound(peer)) => Event::OutboundFrame { peer, frame },
         };
         self.deliver_input(id, Input::Event(event));

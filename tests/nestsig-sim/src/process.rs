@@ -8,6 +8,7 @@ use nestsig_node::machine::PeerId;
 use rand::RngExt;
 
 use crate::Simulation;
+use crate::capacity::JobQueue;
 use crate::checkers::IssuedNonces;
 use crate::cluster::{Role, format_address};
 use crate::driver::{Driver, Input, NodeConfig, Output, Socket, create_driver};
@@ -40,6 +41,7 @@ pub(crate) struct Process {
     pub drain_started_at: Option<Duration>,
     pub resumed_at: Duration,
     pub issued_nonces: IssuedNonces,
+    pub job_queue: JobQueue,
     pub step_count: u64,
     inbox: Vec<Input>,
     step_at: Option<Duration>,
@@ -111,6 +113,7 @@ impl Simulation {
             drain_started_at: None,
             resumed_at: self.now,
             issued_nonces: IssuedNonces::default(),
+            job_queue: JobQueue::default(),
             step_count: 0,
             inbox: Vec::new(),
             step_at: None,
@@ -179,6 +182,7 @@ impl Simulation {
     }
 
     pub(crate) fn execute_output(&mut self, id: ProcessId, output: Output) {
+        self.charge_output(id, &output);
         match output {
             Output::Connect(peer, address) => {
                 self.processes[id].dialed_addresses.insert(peer, address);
@@ -193,9 +197,7 @@ impl Simulation {
                 self.close_socket(id, socket);
             }
             Output::Send(socket, frame) => self.send_frame(id, socket, frame),
-            Output::StartJob(serial_number) => {
-                self.deliver_after_job_delay(id, Input::FinishJob(serial_number))
-            }
+            Output::StartJob(serial_number) => self.start_job(id, serial_number),
             Output::RequestApproval(approval_id) => {
                 self.deliver_after_job_delay(id, Input::Approve(approval_id))
             }
@@ -206,7 +208,7 @@ impl Simulation {
         }
     }
 
-    fn deliver_after_job_delay(&mut self, id: ProcessId, input: Input) {
+    pub(crate) fn deliver_after_job_delay(&mut self, id: ProcessId, input: Input) {
         let delay = self.draw_delay(self.timing.job + self.processes[id].faults.job_delay);
         self.schedule_task(delay, move |simulation| simulation.deliver_input(id, input));
     }

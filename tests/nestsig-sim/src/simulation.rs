@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::calls::CallEntry;
+use crate::capacity::Capacity;
 use crate::checkers::Checkers;
 use crate::cluster::{Cluster, ClusterSpec};
 use crate::driver::Input;
@@ -60,6 +61,8 @@ pub struct Simulation {
     pub(crate) cluster: Cluster,
     pub(crate) reference_trees: BTreeMap<String, ReferenceTree>,
     pub(crate) processes: Vec<Process>,
+    /// A process whose name is absent runs any number of jobs at once, at no cost.
+    pub(crate) capacities: BTreeMap<String, Capacity>,
     pub(crate) network: Network,
     pub(crate) store: StoreModel,
     pub(crate) calls: Vec<CallEntry>,
@@ -84,6 +87,7 @@ impl Simulation {
             cluster: Cluster::new(spec, seed),
             reference_trees: BTreeMap::new(),
             processes: Vec::new(),
+            capacities: BTreeMap::new(),
             network: Network::default(),
             store: StoreModel::default(),
             calls: Vec::new(),

@@ -31,6 +31,8 @@ pub enum StoreFault {
     LostAcknowledgements,
     /// Operations take up to 3 s.
     SlowDisk,
+    /// Writes and linearizable reads wait until the fault ends, as without a quorum.
+    Outage,
 }
 
 impl StoreFault {
@@ -48,6 +50,8 @@ pub(crate) struct StoreModel {
     /// Each value that a key has held, with the time at which it became durable.
     versions: BTreeMap<Bytes, Vec<(Duration, Bytes)>>,
     fault: Option<StoreFault>,
+    /// The operations that wait for the end of an outage.
+    stalled_operations: Vec<(ProcessId, u64, StoreOperation)>,
     term: u64,
     election_ends_at: Duration,
 }
@@ -107,6 +111,9 @@ impl Simulation {
             self.store.term += 1;
             self.store.election_ends_at = self.now + self.draw_delay(MAX_ELECTION_DURATION);
         }
+        for (id, serial_number, operation) in std::mem::take(&mut self.store.stalled_operations) {
+            self.start_store_operation(id, serial_number, operation);
+        }
     }
 
     pub(crate) fn start_store_operation(
@@ -124,6 +131,9 @@ impl Simulation {
             };
             let values = self.store.apply_operation(self.now.saturating_sub(lag), &operation);
             return self.finish_store_operation(id, serial_number, Ok(values));
+        }
+        if self.store.fault == Some(StoreFault::Outage) {
+            return self.store.stalled_operations.push((id, serial_number, operation));
         }
         let delay = self.store.election_ends_at.saturating_sub(self.now)
             + self.draw_store_delay(self.timing.sync);

@@ -17,7 +17,9 @@ type PublicNonce = [u8; 128];
 #[derive(Default)]
 struct SigningRequests {
     nonce_ids: BTreeSet<NonceId>,
-    signature_count: usize,
+    signatures: Vec<[u8; 32]>,
+    /// The `Repeat` records that have not been answered.
+    repeat_count: usize,
 }
 
 /// What the traffic of one process shows about its nonces. A rollback also rolls this back.
@@ -27,16 +29,24 @@ pub(crate) struct IssuedNonces {
     signing_requests: HashMap<(LinkId, u64), SigningRequests>,
     /// The attempt of each request for a reserved nonce.
     pub(super) reservation_attempts: Vec<AttemptId>,
+    /// The partial signatures of the latest step, without repeated ones.
+    pub new_signature_count: u32,
 }
 
 impl IssuedNonces {
     pub(crate) fn record_input(&mut self, input: &Input) {
+        self.new_signature_count = 0;
         let Input::Event(Event::InboundFrame { link, frame }) = input else { return };
         for record in decode_frame(frame.clone()).flatten() {
             match record {
                 ParentRecord::Sign(request) => {
                     let entry = self.signing_requests.entry((*link, request.header.request_id));
                     entry.or_default().nonce_ids.insert(request.nonce_id);
+                }
+                ParentRecord::Repeat { request_id } => {
+                    if let Some(requests) = self.signing_requests.get_mut(&(*link, request_id)) {
+                        requests.repeat_count += 1;
+                    }
                 }
                 ParentRecord::Commit { header, is_reserved: true } => {
                     self.reservation_attempts.push(header.attempt_id)
@@ -77,10 +87,18 @@ impl Simulation {
                 }
                 ChildRecord::PartialSignature { request_id, signature } => {
                     let nonce = match issued.signing_requests.get_mut(&(link, request_id)) {
-                        Some(SigningRequests { nonce_ids, signature_count })
-                            if *signature_count < nonce_ids.len() =>
+                        Some(requests)
+                            if requests.repeat_count > 0
+                                && requests.signatures.contains(&signature) =>
                         {
-                            *signature_count += 1;
+                            requests.repeat_count -= 1;
+                            continue;
+                        }
+                        Some(SigningRequests { nonce_ids, signatures, .. })
+                            if signatures.len() < nonce_ids.len() =>
+                        {
+                            signatures.push(signature);
+                            issued.new_signature_count += 1;
                             // The reply does not show which nonce it used, so only the count is checked.
                             if nonce_ids.len() > 1 {
                                 continue;

@@ -28,7 +28,7 @@ pub enum Misbehavior {
     WithheldRefills,
     /// A child supplies nonces, but never signs.
     WithheldSignatures,
-    /// A child withholds one in 20 partial signatures. Only scenarios use it.
+    /// A child withholds one in 20 partial signatures, and their repeats. Only scenarios use it.
     SkippedSignatures,
     /// A child answers signing requests with random bytes as a failure report.
     ForgedReports,
@@ -170,8 +170,8 @@ impl Simulation {
             (Misbehavior::SubstitutedNonces, Nonce { nonce, .. }) => nonce.rotate_left(64),
             (Misbehavior::WithheldRefills, Nonce { request_id: 0, .. })
             | (Misbehavior::WithheldSignatures, PartialSignature { .. }) => return Vec::new(),
-            (Misbehavior::SkippedSignatures, PartialSignature { .. })
-                if rng.random_ratio(1, 20) =>
+            (Misbehavior::SkippedSignatures, PartialSignature { signature, .. })
+                if signature[31] % 20 == 0 =>
             {
                 return Vec::new();
             }

@@ -3,6 +3,7 @@
 mod frame_edit;
 mod misbehavior;
 mod rollback;
+mod slow_leaves;
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use rand::seq::IndexedRandom;
 pub use self::frame_edit::FrameEdit;
 pub use self::misbehavior::Misbehavior;
 pub(crate) use self::misbehavior::rewrite_frame;
+pub use self::slow_leaves::RecordDelay;
 use crate::Simulation;
 use crate::cluster::{Role, format_address};
 use crate::driver::{Input, NodeConfig, Socket};
@@ -42,6 +44,12 @@ pub enum Fault {
     SlowNetwork(Duration),
     /// Each of its jobs takes up to this much longer.
     SlowJobs(Duration),
+    /// Some of its partial signatures leave late.
+    DelayedReplies(RecordDelay),
+    /// Some of its signing requests wait before it signs them.
+    HeldRequests(RecordDelay),
+    /// It claims that each signing request has no time left. Only scenarios use it.
+    ZeroTimeouts,
     /// It deviates from the protocol.
     Dishonest(Misbehavior),
     /// A further parent requests all the nonces that it can get, and never uses them.
@@ -83,7 +91,10 @@ impl Fault {
     pub(crate) fn applies_to(self, role: Role) -> bool {
         match self {
             Self::Freeze | Self::MemoryRollback | Self::MemoryClone => role == Role::Signer,
-            Self::AbandonedNonces => role.is_child(),
+            Self::AbandonedNonces
+            | Self::DelayedReplies(_)
+            | Self::HeldRequests(_)
+            | Self::ZeroTimeouts => role.is_child(),
             Self::OldDisk => role == Role::Coordinator,
             Self::Dishonest(misbehavior) => misbehavior.applies_to(role),
             _ => true,
@@ -108,6 +119,9 @@ pub(crate) struct ActiveFaults {
     pub send_delay: Duration,
     pub job_delay: Duration,
     pub replication_lag: Duration,
+    reply_delay: Option<RecordDelay>,
+    request_delay: Option<RecordDelay>,
+    has_zero_timeouts: bool,
     misbehavior: Option<Misbehavior>,
     frame_edit: Option<FrameEdit>,
     is_frozen: bool,
@@ -154,6 +168,9 @@ impl Simulation {
             }
             Fault::SlowNetwork(delay) => faults.send_delay = delay,
             Fault::SlowJobs(delay) => faults.job_delay = delay,
+            Fault::DelayedReplies(delay) => faults.reply_delay = Some(delay),
+            Fault::HeldRequests(delay) => faults.request_delay = Some(delay),
+            Fault::ZeroTimeouts => faults.has_zero_timeouts = true,
             Fault::Dishonest(misbehavior) => {
                 faults.misbehavior = Some(misbehavior);
                 self.checkers.dishonest_nodes.insert(name.into());
@@ -188,6 +205,7 @@ impl Simulation {
         if faults.is_paused {
             self.processes[id].resumed_at = self.now;
             self.request_step(id, self.now);
+            self.dispatch_jobs(id);
         }
         if faults.is_frozen {
             self.deliver_input(id, Input::Reconfigure(Box::new(self.cluster.create_config(name))));

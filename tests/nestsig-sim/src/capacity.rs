@@ -1,0 +1,141 @@
+//! A limit on the work that a process can do per second.
+//!
+//! A job is an opaque closure, so its cost is taken from the records that it leads to. The cost
+//! occupies the cores of the process, and later jobs queue behind it. Work that a node drops or
+//! refuses is therefore cheap, as it is in reality.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nestsig_node::wire::{ChildRecord, ParentRecord, decode_frame};
+
+use crate::Simulation;
+use crate::cluster::Role;
+use crate::driver::{Input, Output, Socket};
+use crate::process::ProcessId;
+
+/// The cores of one process and the cost of its work.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    /// The number of jobs that run at once.
+    pub core_count: u32,
+    /// The CPU time for each nonce that the process issues.
+    pub nonce_cost: Duration,
+    /// The CPU time for each partial signature or failure that it sends, or at a coordinator for
+    /// each attempt.
+    pub signing_cost: Duration,
+}
+
+impl Capacity {
+    /// Returns the capacity at which `core_count` cores serve `rate_per_s` attempts per second.
+    pub fn from_rate(rate_per_s: u32, core_count: u32) -> Self {
+        let cost = Duration::from_secs(core_count.into()) / rate_per_s;
+        Self { core_count, nonce_cost: cost / 2, signing_cost: cost / 2 }
+    }
+}
+
+/// The jobs of one process that wait for a core.
+#[derive(Default)]
+pub(crate) struct JobQueue {
+    serial_numbers: VecDeque<u64>,
+    /// The time until which the charged work occupies every core.
+    busy_until: Duration,
+    running_count: u32,
+    is_dispatch_scheduled: bool,
+    last_charged_request_id: u64,
+}
+
+impl Simulation {
+    /// Limits every process of `name`, also after a restart.
+    pub fn set_capacity(&mut self, name: &str, capacity: Capacity) {
+        self.capacities.insert(name.into(), capacity);
+    }
+
+    /// Gives each signer `capacity`, and each group and coordinator four times as much.
+    pub fn set_cluster_capacity(&mut self, capacity: Capacity) {
+        for (name, role) in self.cluster.roles.clone() {
+            let core_count = capacity.core_count * if role == Role::Signer { 1 } else { 4 };
+            self.set_capacity(&name, Capacity { core_count, ..capacity });
+        }
+    }
+
+    /// Makes all further work free.
+    pub fn clear_capacities(&mut self) {
+        self.capacities.clear();
+    }
+
+    pub(crate) fn start_job(&mut self, id: ProcessId, serial_number: u64) {
+        if !self.capacities.contains_key(&self.processes[id].name) {
+            return self.deliver_after_job_delay(id, Input::FinishJob(serial_number));
+        }
+        self.processes[id].job_queue.serial_numbers.push_back(serial_number);
+        self.dispatch_jobs(id);
+    }
+
+    /// Charges the process `id` for the work behind `output`.
+    pub(crate) fn charge_output(&mut self, id: ProcessId, output: &Output) {
+        let process = &mut self.processes[id];
+        let (Some(capacity), Output::Send(socket, frame)) =
+            (self.capacities.get(&process.name), output)
+        else {
+            return;
+        };
+        let (queue, mut cost) = (&mut process.job_queue, Duration::ZERO);
+        if process.role == Role::Coordinator {
+            for record in decode_frame(frame.clone()).flatten() {
+                if let ParentRecord::Sign(request) = record
+                    && request.header.request_id > queue.last_charged_request_id
+                {
+                    queue.last_charged_request_id = request.header.request_id;
+                    cost += capacity.signing_cost;
+                }
+            }
+        } else if process.role.is_child() && matches!(socket, Socket::Inbound(_)) {
+            for record in decode_frame(frame.clone()).flatten() {
+                match record {
+                    ChildRecord::Nonce { .. } => cost += capacity.nonce_cost,
+                    ChildRecord::Failure { .. } => cost += capacity.signing_cost,
+                    _ => {}
+                }
+            }
+            cost += capacity.signing_cost
+                * std::mem::take(&mut process.issued_nonces.new_signature_count);
+        }
+        queue.busy_until = queue.busy_until.max(self.now) + cost / capacity.core_count;
+    }
+
+    /// Starts the queued jobs for which a core is free.
+    pub(crate) fn dispatch_jobs(&mut self, id: ProcessId) {
+        loop {
+            let process = &mut self.processes[id];
+            let core_count =
+                self.capacities.get(&process.name).map_or(u32::MAX, |capacity| capacity.core_count);
+            let queue = &mut process.job_queue;
+            if process.faults.is_paused
+                || queue.running_count >= core_count
+                || queue.is_dispatch_scheduled
+            {
+                return;
+            }
+            let Some(&serial_number) = queue.serial_numbers.front() else { return };
+            if queue.busy_until > self.now {
+                queue.is_dispatch_scheduled = true;
+                let delay = queue.busy_until - self.now;
+                return self.schedule_task(delay, move |simulation| {
+                    simulation.processes[id].job_queue.is_dispatch_scheduled = false;
+                    simulation.dispatch_jobs(id);
+                });
+            }
+            queue.serial_numbers.pop_front();
+            queue.running_count += 1;
+            // The core stays taken until the job's records, which may need a witness, are charged.
+            let timing = self.timing;
+            let occupancy = timing.job + 2 * timing.network + 3 * timing.wakeup;
+            self.deliver_after_job_delay(id, Input::FinishJob(serial_number));
+            self.schedule_task(occupancy, move |simulation| {
+                simulation.processes[id].job_queue.running_count -= 1;
+                simulation.dispatch_jobs(id);
+            });
+        }
+    }
+}
