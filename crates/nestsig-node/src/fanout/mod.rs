@@ -1,9 +1,11 @@
 //! The child-facing side of a node, shared by the group and the coordinator: links to replicas,
 //! nonce pools, and rounds of requests with their deadlines and blame.
 
+mod handshake;
 mod margins;
 mod overtaking;
 mod pool;
+mod repeat;
 mod replica;
 mod replica_set;
 mod round;
@@ -26,8 +28,8 @@ use crate::ConfigError;
 use crate::machine::{Action, Event, Metric, PeerId, StateMachine};
 use crate::report::Reason;
 use crate::wire::{
-    AttemptId, ChildRecord, Epoch, KeyBytes, NonceId, NoticeKind, ParentRecord, SigningContext,
-    decode_frame,
+    ANNOUNCEMENT_REQUEST_KEY, AttemptId, Bookmark, ChildRecord, Epoch, KeyBytes, NonceId,
+    NoticeKind, ParentRecord, SigningContext, decode_frame,
 };
 
 /// One child of a group or of a top node.
@@ -112,7 +114,8 @@ impl<T> Fanout<T> {
     pub(crate) fn handle_event(&mut self, now: Instant, event: Event) {
         match event {
             Event::OutboundOpened { peer } => {
-                let parent_keys = self.children.replicas.get_parent_keys(peer).to_vec();
+                let mut parent_keys = self.children.replicas.get_parent_keys(peer).to_vec();
+                parent_keys.push(ANNOUNCEMENT_REQUEST_KEY);
                 let replica = self.children.replicas.get_replica_mut(peer);
                 replica.reset_link(LinkState::AwaitingHello);
                 replica.outbox.push(now, &ParentRecord::Hello { parent_keys });
@@ -251,6 +254,26 @@ impl<T> Fanout<T> {
         pool::release_nonce(now, &mut self.children.replicas, nonce);
     }
 
+    /// Returns the bookmarks of each link that opened since the last call, even if it had none. They
+    /// precede the link's nonces.
+    #[expect(dead_code, reason = "the coordinator does not check bookmarks yet")]
+    pub(crate) fn take_bookmarks(&mut self) -> impl Iterator<Item = (ChildId, Vec<Bookmark>)> {
+        self.children.replicas.list_peers().filter_map(|peer| {
+            let replica = self.children.replicas.get_replica_mut(peer);
+            let bookmarks =
+                replica.is_connected().then(|| replica.handshake.take_bookmarks())??;
+            Some((replica.child, bookmarks))
+        })
+    }
+
+    /// Gives `bookmark` to every connected replica that keeps bookmarks.
+    #[expect(dead_code, reason = "the coordinator does not issue bookmarks yet")]
+    pub(crate) fn send_bookmark(&mut self, now: Instant, bookmark: Bookmark) {
+        for peer in self.children.replicas.list_peers() {
+            self.children.replicas.get_replica_mut(peer).send_bookmark(now, bookmark);
+        }
+    }
+
     /// Tells every replica of `child_ids` to discard the nonce reserved under `attempt_id`.
     pub(crate) fn cancel_reservation(
         &mut self,
@@ -355,14 +378,15 @@ impl<T> Fanout<T> {
         peer: PeerId,
         record: ChildRecord,
     ) -> Result<(), String> {
-        if matches!(record, ChildRecord::Hello { .. })
-            == self.children.replicas.get_replica(peer).is_connected()
-        {
-            return Err("expected a hello as the first record, and only there".into());
-        }
+        let replica = self.children.replicas.get_replica_mut(peer);
         match record {
-            ChildRecord::Hello { key, epoch } => self.handle_hello(now, peer, &key, epoch)?,
-            ChildRecord::Announcement(_) | ChildRecord::Bookmark(_) => {}
+            ChildRecord::Hello { key, epoch } if !replica.is_connected() => {
+                self.handle_hello(now, peer, &key, epoch)?
+            }
+            _ if !replica.is_connected() => replica.handshake.receive_record(record)?,
+            ChildRecord::Hello { .. } | ChildRecord::Announcement(_) | ChildRecord::Bookmark(_) => {
+                return Err("sent a hello, announcement or bookmark after its hello".into());
+            }
             ChildRecord::Notice { epoch, kind } => {
                 if kind == NoticeKind::Draining {
                     self.children.replicas.get_replica_mut(peer).link_state = LinkState::Draining;
@@ -452,6 +476,7 @@ impl<T> Fanout<T> {
     }
 
     fn handle_reply(&mut self, now: Instant, peer: PeerId, request_id: u64, reply: Reply) {
+        self.children.replicas.get_replica_mut(peer).repeats.record_reply(request_id);
         self.rounds.handle_reply(now, &mut self.children, peer, request_id, reply);
     }
 }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::ChildId;
-
+use super::handshake::Handshake;
+use super::repeat::RepeatScheduler;
 use crate::estimators::LatencyEstimate;
 use crate::outbox::Outbox;
 use crate::report::Reason;
-use crate::wire::{AttemptId, Epoch, ParentRecord};
+use crate::wire::{AttemptId, Bookmark, Capabilities, Epoch, ParentRecord};
 
 /// 3 MiB per replica. Further cancellations are sent once, if the link is open.
 const MAX_UNCONFIRMED_CANCELLATIONS: usize = 131_072;
@@ -70,6 +71,9 @@ pub(super) struct Replica {
     pub(super) address: Arc<str>,
     pub(super) link_state: LinkState,
     pub(super) outbox: Outbox,
+    pub(super) handshake: Handshake,
+    pub(super) repeats: RepeatScheduler,
+    pub(super) repeat_count: u64,
     /// The cancellations that it may not have received, each with the last request ID before it. A
     /// reserved nonce outlives its link, so a lost one would occupy a signer's quota until it restarts.
     cancellations: VecDeque<(u64, AttemptId)>,
@@ -100,6 +104,9 @@ impl Replica {
             address,
             link_state: LinkState::Closed,
             outbox: Outbox::default(),
+            handshake: Handshake::default(),
+            repeats: RepeatScheduler::default(),
+            repeat_count: 0,
             cancellations: VecDeque::new(),
             epoch: None,
             generation: 0,
@@ -133,6 +140,8 @@ impl Replica {
     pub(super) fn reset_link(&mut self, link_state: LinkState) {
         self.link_state = link_state;
         self.outbox = Outbox::default();
+        self.handshake = Handshake::default();
+        self.repeats = RepeatScheduler::default();
         self.credit_count = 0;
         self.nonce_due_at = None;
         self.record_reply();
@@ -141,9 +150,28 @@ impl Replica {
     /// Sends a record that has a reply.
     pub(super) fn send_request(&mut self, now: Instant, request: &ParentRecord) {
         self.outbox.push(now, request);
+        if let ParentRecord::Sign(request) = request
+            && self.handshake.supports(Capabilities::REPEAT)
+        {
+            self.repeats.record_request(now, request.header.request_id, request.header.timeout);
+        }
         self.is_signature_due |= matches!(request, ParentRecord::Sign(_));
         if self.reply_due_at.is_none() {
             self.reply_due_at = Some(now + self.get_stall_threshold());
+        }
+    }
+
+    /// Asks again for the partial signatures that are overdue.
+    pub(super) fn send_repeats(&mut self, now: Instant) {
+        while let Some(request_id) = self.repeats.pop_due_request(now, self.latency.get_median()) {
+            self.outbox.push(now, &ParentRecord::Repeat { request_id });
+            self.repeat_count += 1;
+        }
+    }
+
+    pub(super) fn send_bookmark(&mut self, now: Instant, bookmark: Bookmark) {
+        if self.handshake.supports(Capabilities::BOOKMARKS) {
+            self.send_deferred(now, &ParentRecord::Bookmark(bookmark));
         }
     }
 

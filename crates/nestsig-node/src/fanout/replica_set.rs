@@ -87,12 +87,14 @@ impl ReplicaSet {
         let mut next_timeout = None;
         for (index, replica) in self.replicas.iter_mut().enumerate() {
             let peer = PeerId(index as u32);
+            replica.send_repeats(now);
             replica.outbox.flush(now, |frame| actions.push(Action::SendOutbound { peer, frame }));
             // Slowness changes a decision only if there is another replica to choose.
             let has_siblings = self.children[replica.child.0].peers.len() > 1;
             let timeouts = [
                 next_timeout,
                 replica.outbox.get_next_timeout(),
+                replica.repeats.get_next_timeout(replica.latency.get_median()),
                 replica.quarantine.as_ref().map(|quarantine| quarantine.ends_at),
                 replica.reply_due_at.filter(|_| has_siblings),
                 replica.nonce_due_at.filter(|_| has_siblings),
@@ -323,6 +325,11 @@ impl ReplicaSet {
                         "quarantines_total",
                         "Quarantines of a replica.",
                         replica.quarantine_count as f64,
+                    ),
+                    (
+                        "repeats_total",
+                        "Requests to a replica to repeat an overdue reply.",
+                        replica.repeat_count as f64,
                     ),
                 ];
                 metrics.extend(samples.map(|(name, help, value)| {
