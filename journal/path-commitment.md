@@ -64,6 +64,8 @@ The chosen option leaves the draft's signing function intact, so it is no weaker
 
 ## What remains
 
+- The draft's footnotes say that the paper's bound (Theorem 2) weakens exponentially with depth, which agrees with the attack, and that its variant
+  MerkleNestedMuSig2 (Theorem 4) has a polynomial bound. The paper was not available, so that variant has not been compared with this one.
 - With a counterparty, the input of `b0` includes a nonce that the parent can invent. Two independent factors remain, so the estimate is 2^86,
   though the search is now specific to one signer nonce through its digest. An unmodified BIP-327 counterparty leaves no way to bind `b0`.
 - Equal sibling keys would make a digest's index ambiguous. BIP-327 allows them; `GroupKey::new` and `KeyPath::new` reject them.

@@ -18,6 +18,9 @@ pub(crate) static GROUP_DIGEST: Tag = Tag::new("nestsig/group-digest");
 pub(crate) static PATH_COMMITMENT: Tag = Tag::new("nestsig/path-commitment");
 pub(crate) static CHANNEL_PARTICIPANT: Tag = Tag::new("nestsig/channel-participant");
 pub(crate) static BATCH_VERIFICATION: Tag = Tag::new("nestsig/batch-verification");
+pub(crate) static SELF_VERIFICATION: Tag = Tag::new("nestsig/self-verification");
+pub(crate) static SIGNATURE_BATCH: Tag = Tag::new("nestsig/signature-batch");
+pub(crate) static NONCE_OFFSET: Tag = Tag::new("nestsig/nonce-offset");
 pub(crate) static BATCH_WEIGHT: Tag = Tag::new("nestsig/batch-weight");
 pub(crate) static KEY_CACHE: Tag = Tag::new("nestsig/key-cache");
 

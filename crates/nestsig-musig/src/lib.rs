@@ -6,13 +6,15 @@
 //!
 //! | Role | Setup | Round 1 | Round 2 |
 //! |---|---|---|---|
-//! | Signer | [`KeyPath`] | [`generate_nonces`] | [`derive_sessions`], [`sign`] |
-//! | Group | [`GroupKey`], [`KeyPath`] | [`aggregate_contributions`] | [`check_nonce_paths`], [`derive_sessions`], [`verify_partial_signatures`] |
-//! | Top node | [`GroupKey`] | [`compute_funding_nonces`] | [`derive_keys`], [`begin_top_sessions`] |
+//! | Signer | [`KeyPath`] | [`generate_nonces`] | [`sign_sessions`], or [`derive_sessions`] and [`sign`] |
+//! | Group | [`GroupKey`], [`KeyPath`] | [`aggregate_contributions`] | [`check_nonce_paths`], [`verify_sums`], [`verify_partial_signatures`] |
+//! | Top node | [`GroupKey`] | [`compute_funding_nonces`] | [`derive_keys`], [`begin_top_sessions`], [`complete_signatures`] |
 //!
 //! The path commitment has had no review by a cryptographer.
 
 mod batch;
+mod bip340;
+mod combination;
 mod derivation;
 mod error;
 mod funding;
@@ -33,6 +35,7 @@ mod tweak;
 mod vector_tests;
 mod verification;
 
+pub use bip340::{verify_signature, verify_signatures};
 pub use derivation::{SessionKey, derive_keys};
 pub use error::{Error, Result};
 pub use key_aggregation::GroupKey;
@@ -40,16 +43,19 @@ pub use key_cache::KEY_CACHE_CAPACITY;
 pub use key_path::{KeyPath, MAX_DEPTH};
 pub use keys::{PublicKey, SecretKey};
 pub use nonce::{Contribution, InternalNonce, PublicNonce};
-pub use nonce_aggregation::{GroupNonce, aggregate_contributions, get_level_size};
+pub use nonce_aggregation::{
+    GroupNonce, NonceOffset, aggregate_contributions, aggregate_with_offsets, get_level_size,
+};
 pub use selector::{Counterparty, KeySelector, MAX_CHANNEL, Taproot};
 pub use session::{
-    SessionInput, SessionValues, check_nonce_path, check_nonce_paths, derive_sessions,
+    CheckedPath, SessionInput, SessionValues, SigningInput, check_nonce_path, check_nonce_paths,
+    derive_sessions,
 };
-pub use signer::{NonceInput, SecretNonce, generate_nonces, sign};
+pub use signer::{NonceInput, SecretNonce, SignedSessions, generate_nonces, sign, sign_sessions};
 pub use top::{
     TopInput, TopSession, begin_top_sessions, combine_signatures, complete_partial_signatures,
-    compute_funding_nonces,
+    complete_signatures, compute_funding_nonces,
 };
 pub use verification::{
-    PartialCheck, PartialSignature, verify_partial_signatures, verify_signature,
+    PartialCheck, PartialSignature, SumInput, VerifiedSum, verify_partial_signatures, verify_sums,
 };

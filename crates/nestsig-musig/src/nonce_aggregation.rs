@@ -3,11 +3,16 @@
 use std::borrow::Borrow;
 use std::iter::zip;
 
-use nestsig_curve::{Scalar, multiply_points, sum_point_lists};
+use nestsig_curve::{Scalar, multiply_generator_secret, multiply_points, sum_point_lists};
+use zeroize::Zeroizing;
 
 use crate::batch::map_batch;
 use crate::nonce::compute_group_bindings;
-use crate::{Contribution, Error, GroupKey, InternalNonce, PublicNonce, Result, hash};
+use crate::tweak::negate_if;
+use crate::{
+    Contribution, Error, GroupKey, InternalNonce, PartialSignature, PublicNonce, Result,
+    SessionValues, hash,
+};
 
 /// The size in bytes of the summed nonce at the start of a level.
 pub(crate) const LEVEL_NONCE_SIZE: usize = 128;
@@ -60,12 +65,51 @@ pub(crate) fn encode_level(
     }
 }
 
+/// The secret `(u, v)` by which a group shifts its summed nonce when it reuses children's nonces,
+/// so that its contribution is unrelated to any earlier one. It protects no key, only the fact
+/// that the sender is a group.
+pub struct NonceOffset(Zeroizing<[Scalar; 2]>);
+
+impl NonceOffset {
+    /// Derives an offset from a secret `seed` and a `counter` that does not repeat under it.
+    pub fn derive(seed: &[u8; 32], counter: u64) -> Self {
+        Self(Zeroizing::new([0, 1].map(|index| {
+            hash::NONCE_OFFSET
+                .chain(seed)
+                .chain(counter.to_be_bytes())
+                .chain([index])
+                .finalize_scalar()
+        })))
+    }
+
+    /// Returns `e * (u + B*v)` with the children's `B`, given the group's own `values`.
+    pub(crate) fn compute_term(
+        &self,
+        nonce: &GroupNonce,
+        values: &SessionValues,
+    ) -> PartialSignature {
+        let [u, v] = &*self.0;
+        PartialSignature(negate_if(values.negates_nonce, values.binding * nonce.binding * v + u))
+    }
+}
+
 /// Aggregates each list, which has one contribution per child in [`GroupKey::child_keys`] order.
 pub fn aggregate_contributions(
     group_key: &GroupKey,
     lists: &[&[impl Borrow<Contribution>]],
 ) -> Vec<Result<GroupNonce>> {
-    let (key, sums) = (group_key.key().to_x_only_bytes(), sum_nonces(lists));
+    aggregate_with_offsets(group_key, lists, &[])
+}
+
+/// Like [`aggregate_contributions`], but adds `(u*G, v*G)` to the sum of each list for whose index
+/// `offsets` has a value. Pass the same offset to [`verify_sums`](crate::verify_sums).
+pub fn aggregate_with_offsets(
+    group_key: &GroupKey,
+    lists: &[&[impl Borrow<Contribution>]],
+    offsets: &[Option<&NonceOffset>],
+) -> Vec<Result<GroupNonce>> {
+    let (key, mut sums) = (group_key.key().to_x_only_bytes(), sum_nonces(lists));
+    add_offsets(&mut sums, offsets);
     let bindings = compute_group_bindings(&sums.iter().map(|sum| (sum, key)).collect::<Vec<_>>());
     let levels: Vec<_> = zip(&sums, lists.iter().copied()).collect();
     let digests = compute_group_digests(&levels);
@@ -85,6 +129,22 @@ pub fn aggregate_contributions(
             })
         },
     )
+}
+
+fn add_offsets(sums: &mut [InternalNonce], offsets: &[Option<&NonceOffset>]) {
+    let scalars: Zeroizing<Vec<_>> =
+        Zeroizing::new(offsets.iter().flatten().flat_map(|offset| *offset.0).collect());
+    if scalars.is_empty() {
+        return;
+    }
+    let points: Vec<_> = zip(sums, offsets)
+        .filter(|(_, offset)| offset.is_some())
+        .flat_map(|(sum, _)| &mut sum.0)
+        .collect();
+    let operands: Vec<_> = zip(&points, multiply_generator_secret(&scalars))
+        .map(|(point, offset)| [**point, offset])
+        .collect();
+    zip(points, sum_point_lists(&operands)).for_each(|(point, sum)| *point = sum);
 }
 
 pub(crate) fn check_contribution_count(

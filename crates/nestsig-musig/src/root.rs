@@ -8,6 +8,7 @@ use nestsig_curve::{
 };
 
 use crate::batch::update_batch;
+use crate::combination::HintClaim;
 use crate::{
     Counterparty, Error, InternalNonce, KeySelector, Result, SessionKey, SessionValues, hash,
 };
@@ -23,6 +24,8 @@ pub(crate) struct RootSession<'a> {
     pub(crate) commitment: Scalar,
     /// The product of the binding values below the root.
     pub(crate) lower_binding: Scalar,
+    /// A finite point to use as `R`. The caller must then verify [`Self::get_hint_claim`].
+    pub(crate) hint: Option<Point>,
     pub(crate) values: RootValues,
 }
 
@@ -57,7 +60,21 @@ impl<'a> RootSession<'a> {
             final_nonce: Point::INFINITY,
             challenge: Scalar::ZERO,
         };
-        Ok(Self { key, counterparty, message, nonce, commitment, lower_binding, values })
+        Ok(Self {
+            key,
+            counterparty,
+            message,
+            nonce,
+            commitment,
+            lower_binding,
+            hint: None,
+            values,
+        })
+    }
+
+    /// Returns what must hold for `values` to be right, if they were derived from a hint.
+    pub(crate) fn get_hint_claim(&self) -> Option<HintClaim> {
+        Some(HintClaim { nonce: self.nonce, binding: self.values.binding, final_nonce: self.hint? })
     }
 }
 
@@ -140,43 +157,29 @@ fn set_nonce_point<const INDEX: usize>(session: &mut RootSession<'_>, point: Poi
 
 /// BIP-327 `GetSessionValues`.
 pub(crate) fn compute_challenges(sessions: &mut [Result<RootSession<'_>>]) {
-    update_batch(
-        sessions,
-        |session| {
-            Ok(Some((session.nonce, session.key.public_key().to_x_only_bytes(), session.message)))
-        },
-        compute_root_values,
-        |session, values| {
-            session.values = values;
-            Ok(())
-        },
-    );
-}
-
-/// Returns the values for each `(aggnonce, x(Q), message)`.
-fn compute_root_values(items: &[(InternalNonce, [u8; 32], &[u8])]) -> Vec<RootValues> {
-    let bindings = hash::ROOT_BINDING.hash_to_scalars(items, |(nonce, key, message), input| {
-        nonce.append_bytes(input);
-        input.extend_from_slice(key);
-        input.extend_from_slice(message);
+    let mut sessions: Vec<_> = sessions.iter_mut().flatten().collect();
+    let append_key_and_message = |session: &RootSession<'_>, input: &mut Vec<u8>| {
+        input.extend_from_slice(&session.key.public_key().to_x_only_bytes());
+        input.extend_from_slice(session.message);
+    };
+    let bindings = hash::ROOT_BINDING.hash_to_scalars(&sessions, |session, input| {
+        session.nonce.append_bytes(input);
+        append_key_and_message(session, input);
     });
-    let operands: Vec<_> = zip(items, &bindings)
-        .map(|((nonce, ..), binding)| (nonce.0[0], *binding, nonce.0[1]))
+    let operands: Vec<_> = zip(&sessions, &bindings)
+        .filter(|(session, _)| session.hint.is_none())
+        .map(|(session, binding)| (session.nonce.0[0], *binding, session.nonce.0[1]))
         .collect();
-    let mut final_nonces = add_point_multiples(&operands);
-    for point in final_nonces.iter_mut().filter(|point| point.is_infinity()) {
-        *point = Point::GENERATOR;
+    let mut computed_nonces = add_point_multiples(&operands).into_iter();
+    for (session, binding) in zip(&mut sessions, bindings) {
+        let final_nonce = session.hint.or_else(|| computed_nonces.next());
+        session.values.binding = binding;
+        session.values.final_nonce =
+            final_nonce.filter(|point| !point.is_infinity()).unwrap_or(Point::GENERATOR);
     }
-    let challenge_items: Vec<_> = zip(&final_nonces, items).collect();
-    let challenges = hash::CHALLENGE.hash_to_scalars(
-        &challenge_items,
-        |(final_nonce, (_, key, message)), input| {
-            input.extend_from_slice(&final_nonce.to_x_only());
-            input.extend_from_slice(key);
-            input.extend_from_slice(message);
-        },
-    );
-    zip(final_nonces, zip(bindings, challenges))
-        .map(|(final_nonce, (binding, challenge))| RootValues { binding, final_nonce, challenge })
-        .collect()
+    let challenges = hash::CHALLENGE.hash_to_scalars(&sessions, |session, input| {
+        input.extend_from_slice(&session.values.final_nonce.to_x_only());
+        append_key_and_message(session, input);
+    });
+    zip(sessions, challenges).for_each(|(session, challenge)| session.values.challenge = challenge);
 }

@@ -1,16 +1,20 @@
 //! Round 2 at a signer or a group: admission of a request, and the values derived from it.
 
 use std::iter::zip;
-use std::ops::{Mul, Range};
+use std::ops::Mul;
 
-use nestsig_curve::{Scalar, parse_raw_points, serialize_scalar};
+use nestsig_curve::{Point, Scalar, parse_raw_points, serialize_scalar};
 
-use crate::key_path::{PathGroup, PathLevel};
+use crate::combination::HintClaim;
+use crate::key_path::PathGroup;
 use crate::nonce::compute_group_bindings;
 use crate::nonce_aggregation::{compute_group_digests, compute_path_commitments};
 use crate::root::{RootSession, derive_root_values};
 use crate::tweak::negate_if;
-use crate::{Error, GroupKey, GroupNonce, KeyPath, KeySelector, Result, derive_keys};
+use crate::{
+    Error, GroupKey, GroupNonce, InternalNonce, KeyPath, KeySelector, PublicNonce, Result,
+    derive_keys,
+};
 
 /// A round 2 request. `key_path` and `digest` are the participant's own; the other fields come
 /// from its parent and are untrusted.
@@ -26,6 +30,18 @@ pub struct SessionInput<'a> {
     pub nonce_path: &'a [u8],
     /// The digest of the participant's round 1 contribution.
     pub digest: &'a [u8; 32],
+}
+
+/// A round 2 request, with what is needed to verify the participant's answer.
+#[derive(Clone, Copy, Debug)]
+pub struct SigningInput<'a> {
+    /// The request.
+    pub session: SessionInput<'a>,
+    /// The nonce of the participant's round 1 contribution.
+    pub public_nonce: &'a PublicNonce,
+    /// The parent's untrusted [`TopSession::final_nonce`](crate::TopSession::final_nonce), which is
+    /// cheaper to verify than to compute. It never affects a result: a wrong hint only costs time.
+    pub final_nonce_hint: Option<&'a [u8; 64]>,
 }
 
 /// The public factors of one participant's `s = e*(k1 + B*k2) + c*A*g*gacc*d`.
@@ -91,24 +107,22 @@ impl SessionValues {
 /// It does no curve multiplication. [`derive_sessions`] accepts the same inputs, except with
 /// negligible probability, so honest children accept what a group forwards after this check.
 pub fn check_nonce_path(input: &SessionInput<'_>) -> Result<()> {
-    check_nonce_paths(&[*input]).remove(0)
+    check_nonce_paths(&[*input]).remove(0).map(drop)
+}
+
+/// Everything that a session's values take from a nonce path that passed [`check_nonce_paths`].
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct CheckedPath {
+    /// The top node's summed nonce.
+    sum: InternalNonce,
+    /// The path commitment `t`.
+    commitment: Scalar,
+    /// The product of the binding values below the top node.
+    binding: Scalar,
 }
 
 /// Runs [`check_nonce_path`] on each input, hashing several at once.
-pub fn check_nonce_paths(inputs: &[SessionInput<'_>]) -> Vec<Result<()>> {
-    admit_inputs(inputs).0.into_iter().map(|path| path.map(drop)).collect()
-}
-
-struct AdmittedPath<'a> {
-    top: PathLevel<'a>,
-    /// The indexes of its other levels among those of the batch.
-    group_indexes: Range<usize>,
-}
-
-/// Returns the result for each input, and the levels below the top node of all inputs.
-fn admit_inputs<'a>(
-    inputs: &[SessionInput<'a>],
-) -> (Vec<Result<AdmittedPath<'a>>>, Vec<PathGroup<'a>>) {
+pub fn check_nonce_paths(inputs: &[SessionInput<'_>]) -> Vec<Result<CheckedPath>> {
     let level_count: usize = inputs.iter().map(|input| input.key_path.depth()).sum();
     let mut encodings = Vec::with_capacity(2 * level_count);
     for input in inputs {
@@ -116,8 +130,9 @@ fn admit_inputs<'a>(
     }
     let all_points = parse_raw_points(&encodings);
     let mut remaining_points = all_points.as_slice();
+    // The levels below the top node, of all inputs.
     let mut groups = Vec::with_capacity(level_count - inputs.len());
-    let mut paths: Vec<_> = inputs
+    let paths: Vec<_> = inputs
         .iter()
         .map(|input| {
             let points;
@@ -135,51 +150,71 @@ fn admit_inputs<'a>(
             if input.selector.counterparty.is_some() && top.sum.0[1].is_infinity() {
                 return Err(Error::InvalidPathNonce { level: 0 });
             }
-            Ok(AdmittedPath { top, group_indexes: start..groups.len() })
+            Ok((top, start..groups.len()))
         })
         .collect();
     let digests = compute_group_digests(&groups);
-    for result in &mut paths {
-        if let Ok(path) = result
-            && let Err(error) = path
-                .group_indexes
-                .clone()
-                .try_for_each(|index| groups[index].check_digest(&digests[index]))
-        {
-            *result = Err(error);
-        }
-    }
-    (paths, groups)
+    let bindings = compute_group_bindings(
+        &groups.iter().map(PathGroup::get_nonce_and_key).collect::<Vec<_>>(),
+    );
+    let tops: Vec<_> = paths.iter().flatten().map(|(top, _)| top).collect();
+    let mut commitments = compute_path_commitments(&tops).into_iter();
+    paths
+        .iter()
+        .map(|path| {
+            let (top, indexes) = path.as_ref().map_err(|error| *error)?;
+            let commitment = commitments.next().expect("each parsed path has a commitment");
+            indexes.clone().try_for_each(|index| groups[index].check_digest(&digests[index]))?;
+            let binding = bindings[indexes.clone()].iter().copied().reduce(Mul::mul);
+            Ok(CheckedPath { sum: top.sum, commitment, binding: binding.unwrap_or(Scalar::ONE) })
+        })
+        .collect()
 }
 
 /// Runs [`check_nonce_path`] on each input and derives the participant's values.
 pub fn derive_sessions(inputs: &[SessionInput<'_>]) -> Vec<Result<SessionValues>> {
+    derive_values(inputs, &check_nonce_paths(inputs), &[]).0
+}
+
+/// Returns each hint that is a finite point.
+pub(crate) fn parse_hints<'a>(
+    hints: impl Iterator<Item = Option<&'a [u8; 64]>>,
+) -> Vec<Option<Point>> {
+    let encodings: Vec<_> = hints.map(|hint| hint.unwrap_or(&[0; 64])).collect();
+    let points = parse_raw_points(&encodings).into_iter();
+    points.map(|point| point.ok().filter(|point| !point.is_infinity())).collect()
+}
+
+/// Derives the values of each input, taking `R` from `hints` where it has a point for that index.
+/// The values are right only if all of the returned claims hold.
+pub(crate) fn derive_values(
+    inputs: &[SessionInput<'_>],
+    paths: &[Result<CheckedPath>],
+    hints: &[Option<Point>],
+) -> (Vec<Result<SessionValues>>, Vec<HintClaim>) {
     let key_requests: Vec<_> =
         inputs.iter().map(|input| (input.key_path.top(), input.selector)).collect();
-    let (paths, groups) = admit_inputs(inputs);
-    let bindings = compute_group_bindings(
-        &groups.iter().map(PathGroup::get_nonce_and_key).collect::<Vec<_>>(),
-    );
-    let tops: Vec<_> = paths.iter().flatten().map(|path| &path.top).collect();
-    let mut commitments = compute_path_commitments(&tops).into_iter();
     let mut sessions: Vec<_> = zip(zip(inputs, paths), derive_keys(&key_requests))
         .map(|((input, path), key)| {
-            let AdmittedPath { top, group_indexes } = path?;
-            let commitment = commitments.next().expect("each admitted path has a commitment");
-            let binding =
-                bindings[group_indexes].iter().copied().reduce(Mul::mul).unwrap_or(Scalar::ONE);
-            RootSession::new(key?, input.selector, input.message, top.sum, commitment, binding)
+            let CheckedPath { sum, commitment, binding } = (*path)?;
+            RootSession::new(key?, input.selector, input.message, sum, commitment, binding)
         })
         .collect();
+    for (session, hint) in zip(&mut sessions, hints) {
+        if let Ok(session) = session {
+            session.hint = *hint;
+        }
+    }
     derive_root_values(&mut sessions);
-    zip(inputs, sessions)
-        .map(|(input, session)| {
-            let RootSession { key, lower_binding, values, .. } = session?;
-            Ok(values.get_participant_values(
-                &key,
-                lower_binding,
-                input.key_path.compute_coefficient(&key),
-            ))
-        })
-        .collect()
+    let mut claims = Vec::with_capacity(hints.len());
+    let values = zip(inputs, &sessions).map(|(input, session)| {
+        let session = session.as_ref().map_err(|error| *error)?;
+        claims.extend(session.get_hint_claim());
+        Ok(session.values.get_participant_values(
+            &session.key,
+            session.lower_binding,
+            input.key_path.compute_coefficient(&session.key),
+        ))
+    });
+    (values.collect(), claims)
 }

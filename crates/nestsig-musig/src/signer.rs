@@ -1,14 +1,20 @@
 //! The two steps that use secrets: BIP-327 `NonceGen` and `Sign`.
 
 use std::fmt;
+use std::iter::zip;
 
-use nestsig_curve::{Scalar, multiply_generator_secret};
+use nestsig_curve::{
+    Scalar, compute_linear_combination, derive_public_key, multiply_generator_secret,
+    serialize_scalar,
+};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
+use crate::combination::{Combination, HintClaim, SignatureClaim};
+use crate::session::{derive_values, parse_hints};
 use crate::tweak::negate_if;
 use crate::{
     Contribution, Error, PartialSignature, PublicKey, PublicNonce, Result, SecretKey,
-    SessionValues, hash,
+    SessionValues, SigningInput, check_nonce_paths, hash,
 };
 
 /// The random input `rand'` of BIP-327 `NonceGen`, from which `k1` and `k2` are derived in both
@@ -75,6 +81,16 @@ impl SecretNonce {
         }
         Ok(seed)
     }
+
+    /// Returns the `(k1, k2)` of round 1.
+    fn into_scalars(
+        self,
+        secret_key: &SecretKey,
+        extra_in: &[u8],
+    ) -> Result<Zeroizing<[Scalar; 2]>> {
+        let seed = self.derive_seed(secret_key)?;
+        derive_nonce_scalars(&seed, &secret_key.public_key(), ABSENT_KEY_AND_MESSAGE, extra_in)
+    }
 }
 
 impl fmt::Debug for SecretNonce {
@@ -134,7 +150,7 @@ pub fn generate_nonces(
 ) -> Vec<Result<Contribution>> {
     // The capacity is exact, so no reallocation leaves a copy of a secret behind.
     let mut scalars = Zeroizing::new(vec![[Scalar::ZERO; 2]; inputs.len()]);
-    let digests: Vec<_> = std::iter::zip(inputs, scalars.iter_mut())
+    let digests: Vec<_> = zip(inputs, scalars.iter_mut())
         .map(|(input, pair)| {
             let seed = input.secret_nonce.derive_seed(secret_key)?;
             let public_key = secret_key.public_key();
@@ -144,37 +160,117 @@ pub fn generate_nonces(
         })
         .collect();
     let points = multiply_generator_secret(scalars.as_flattened());
-    std::iter::zip(digests, points.as_chunks().0)
+    zip(digests, points.as_chunks().0)
         .map(|(digest, &points)| {
             Ok(Contribution { digest: digest?, nonce: PublicNonce::from_points(points)? })
         })
         .collect()
 }
 
-/// Returns the signer's partial signature. `secret_key` and `extra_in` are those of round 1, and
-/// `values` is the result of the signer's own [`derive_sessions`](crate::derive_sessions) call.
+/// Returns the signer's partial signature, after verifying it. `secret_key` and `extra_in` are
+/// those of round 1, and `values` is the result of the signer's own
+/// [`derive_sessions`](crate::derive_sessions) call. [`sign_sessions`] is faster for many requests.
 pub fn sign(
     secret_key: &SecretKey,
     secret_nonce: SecretNonce,
     extra_in: &[u8],
     values: &SessionValues,
 ) -> Result<PartialSignature> {
-    let seed = secret_nonce.derive_seed(secret_key)?;
-    let scalars =
-        derive_nonce_scalars(&seed, &secret_key.public_key(), ABSENT_KEY_AND_MESSAGE, extra_in)?;
-    sign_with_scalars(secret_key, scalars, values)
+    sign_with_scalars(secret_key, secret_nonce.into_scalars(secret_key, extra_in)?, values)
 }
 
-/// Returns `s = e*(k1 + B*k2) + c*A*g*gacc*d`.
+/// BIP-327 `Sign`.
 pub(crate) fn sign_with_scalars(
     secret_key: &SecretKey,
     scalars: Zeroizing<[Scalar; 2]>,
     values: &SessionValues,
 ) -> Result<PartialSignature> {
-    let [k1, k2] = &*scalars;
-    if (k1.is_zero() | k2.is_zero()).into() {
+    let nonce = &PublicNonce::from_points(scalars.each_ref().map(derive_public_key))
+        .map_err(|_| Error::InvalidSecretNonce)?;
+    let signatures = Zeroizing::new([compute_signature(secret_key, &scalars, values)]);
+    let claim = SignatureClaim { values, key: &secret_key.public_key(), nonce };
+    verify_own_signatures(&[claim], &*signatures, &[])?;
+    Ok(PartialSignature(signatures[0]))
+}
+
+/// The result of [`sign_sessions`].
+pub struct SignedSessions {
+    /// The values under which each input was signed, or why it was refused.
+    pub values: Vec<Result<SessionValues>>,
+    /// One verified partial signature for each `Ok` in `values`, in the same order.
+    pub signatures: Zeroizing<Vec<[u8; 32]>>,
+}
+
+/// Runs a signer's round 2 for a batch: checks each path, derives the values, signs, and verifies
+/// the signatures against the published nonces. `secrets` yields the secret nonce and `extra_in` of
+/// each input, and a refused input consumes its nonce too.
+///
+/// If a signature does not verify, the computation or the stored nonce was faulty. The whole batch
+/// then fails with [`Error::InvalidPartialSignature`].
+pub fn sign_sessions(
+    secret_key: &SecretKey,
+    inputs: &[SigningInput<'_>],
+    secrets: impl IntoIterator<Item = (SecretNonce, impl AsRef<[u8]>)>,
+) -> Result<SignedSessions> {
+    // Each capacity suffices, so no reallocation leaves a copy of a secret behind.
+    let mut scalars = Zeroizing::new(Vec::with_capacity(inputs.len()));
+    for (secret_nonce, extra_in) in secrets.into_iter().take(inputs.len()) {
+        scalars.extend(secret_nonce.into_scalars(secret_key, extra_in.as_ref()).as_deref());
+    }
+    if scalars.len() < inputs.len() {
         return Err(Error::InvalidSecretNonce);
     }
+    let sessions: Vec<_> = inputs.iter().map(|input| input.session).collect();
+    let (paths, key) = (check_nonce_paths(&sessions), &secret_key.public_key());
+    let sign_verified = |values: &[Result<SessionValues>], hint_claims: &[HintClaim]| {
+        let mut claims = Vec::with_capacity(inputs.len());
+        let mut signatures = Zeroizing::new(Vec::with_capacity(inputs.len()));
+        for ((input, pair), values) in zip(zip(inputs, scalars.iter()), values) {
+            if let Ok(values) = values {
+                claims.push(SignatureClaim { values, key, nonce: input.public_nonce });
+                signatures.push(compute_signature(secret_key, pair, values));
+            }
+        }
+        verify_own_signatures(&claims, &signatures, hint_claims)
+            .map(|()| Zeroizing::new(signatures.iter().map(serialize_scalar).collect()))
+    };
+    let hints = parse_hints(inputs.iter().map(|input| input.final_nonce_hint));
+    let (hinted_values, hint_claims) = derive_values(&sessions, &paths, &hints);
+    if let Ok(signatures) = sign_verified(&hinted_values, &hint_claims) {
+        return Ok(SignedSessions { values: hinted_values, signatures });
+    }
+    // Those signatures are zeroized, and only constant-time code has read them. Unless a wrong
+    // hint explains the mismatch, it is this signer's fault.
+    let (values, _) = derive_values(&sessions, &paths, &[]);
+    if values == hinted_values {
+        return Err(Error::InvalidPartialSignature);
+    }
+    Ok(SignedSessions { signatures: sign_verified(&values, &[])?, values })
+}
+
+/// Returns `s = e*(k1 + B*k2) + c*A*g*gacc*d`.
+fn compute_signature(
+    secret_key: &SecretKey,
+    [k1, k2]: &[Scalar; 2],
+    values: &SessionValues,
+) -> Scalar {
     let nonce_term = Zeroizing::new(negate_if(values.negates_nonce, values.binding * k2 + k1));
-    Ok(PartialSignature(values.compute_key_factor() * secret_key.scalar() + *nonce_term))
+    values.compute_key_factor() * secret_key.scalar() + *nonce_term
+}
+
+/// Verifies signatures that are still secret: a second one under the same nonce may be released
+/// instead. They therefore stay out of the variable-time arithmetic, and out of its weights.
+/// libsecp256k1 multiplies their weighted sum, which also checks the back end that made the nonces.
+fn verify_own_signatures(
+    claims: &[SignatureClaim<'_>],
+    signatures: &[Scalar],
+    hint_claims: &[HintClaim],
+) -> Result<()> {
+    // A parent chooses only the request, whose every field is hashed into `B`, and the hint.
+    let mut transcript = hash::SELF_VERIFICATION.chain([]);
+    transcript.chain_all(claims.iter().map(|claim| serialize_scalar(&claim.values.binding)));
+    let combination = Combination::new(transcript, claims, hint_claims);
+    let signature = Zeroizing::new(combination.combine_signatures(signatures));
+    let is_valid = derive_public_key(&signature) == compute_linear_combination(&combination.terms);
+    is_valid.then_some(()).ok_or(Error::InvalidPartialSignature)
 }

@@ -2,9 +2,10 @@
 
 use std::iter::zip;
 
-use nestsig_curve::{Scalar, add_generator_multiples, sum_point_lists, verify_bip340_with_point};
+use nestsig_curve::{Scalar, add_generator_multiples, sum_point_lists};
 
 use crate::batch::{map_batch, update_batch};
+use crate::bip340::{SignatureCheck, verify_checks};
 use crate::derivation::sort_key_pair;
 use crate::funding::derive_funding_keys;
 use crate::key_aggregation::KeyCoefficients;
@@ -171,17 +172,9 @@ impl TopSession {
         self.root_values.get_participant_values(&self.key, self.lower_binding, coefficient)
     }
 
-    /// Converts the sum of the children's partial signatures to a BIP-340 signature, and verifies
-    /// it with libsecp256k1. The session must have no counterparty.
+    /// Runs [`complete_signatures`] for this session alone.
     pub fn complete_signature(&self, sum: PartialSignature, message: &[u8]) -> Result<[u8; 64]> {
-        if self.counterparty.is_some() {
-            return Err(Error::UnexpectedCounterparty);
-        }
-        let signature =
-            self.root_values.encode_signature(&self.key, sum.0 + self.get_commitment_term());
-        verify_bip340_with_point(&self.key.public_key().point(), message, &signature)
-            .then_some(signature)
-            .ok_or(Error::InvalidSignature)
+        complete_signatures(&[(self, sum, message)]).remove(0)
     }
 
     /// Runs [`complete_partial_signatures`] for this session alone.
@@ -233,6 +226,33 @@ impl TopSession {
     fn get_commitment_term(&self) -> Scalar {
         negate_if(!self.root_values.final_nonce.has_even_y(), self.commitment)
     }
+}
+
+/// Converts each `(session, sum of the children's partial signatures, message)` to a BIP-340
+/// signature, and verifies it with other arithmetic than that which derived it. No session may
+/// have a counterparty.
+pub fn complete_signatures(
+    items: &[(&TopSession, PartialSignature, &[u8])],
+) -> Vec<Result<[u8; 64]>> {
+    let checks = items.iter().map(|&(session, sum, message)| {
+        if session.counterparty.is_some() {
+            return Err(Error::UnexpectedCounterparty);
+        }
+        let TopSession { key, root_values, .. } = session;
+        let signature = root_values.encode_signature(key, sum.0 + session.get_commitment_term());
+        Ok(SignatureCheck {
+            key: key.public_key(),
+            message,
+            signature,
+            nonce: root_values.final_nonce,
+        })
+    });
+    map_batch(
+        checks.collect(),
+        |&check| check,
+        |checks| verify_checks(checks, |_| None),
+        |check, is_valid| is_valid.then_some(check.signature).ok_or(Error::InvalidSignature),
+    )
 }
 
 /// Converts each sum of the children's partial signatures to the BIP-327 partial signature of the

@@ -1,16 +1,21 @@
 //! Partial signatures and their verification.
 
-use std::collections::HashMap;
 use std::iter::{Sum, zip};
 use std::ops::{Add, AddAssign};
 
 use nestsig_curve::{
     Point, Scalar, add_generator_multiples, add_point_multiples, is_linear_combination_infinity,
-    parse_scalar, serialize_scalar, verify_bip340,
+    parse_scalar, serialize_scalar,
 };
 
+use crate::batch::map_batch;
+use crate::combination::{Combination, HintClaim, SignatureClaim};
+use crate::session::{derive_values, parse_hints};
 use crate::tweak::negate_if;
-use crate::{Error, PublicKey, PublicNonce, Result, SessionValues, hash};
+use crate::{
+    CheckedPath, Error, GroupNonce, NonceOffset, PublicKey, PublicNonce, Result, SessionInput,
+    SessionValues, hash,
+};
 
 /// The scalar `s` of a signer, or the sum of a group's children. The default is zero.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -68,8 +73,7 @@ pub struct PartialCheck {
 }
 
 impl PartialCheck {
-    /// Returns `(u, v)` such that the claim is `R1 + B*R2 + u*P + v*G = 0`. With the factor 1 on
-    /// `R1`, its weighted scalar stays at 128 bits, which halves its cost.
+    /// Returns `(u, v)` such that the claim is `R1 + B*R2 + u*P + v*G = 0`.
     fn compute_factors(&self) -> (Scalar, Scalar) {
         let negates_nonce = self.values.negates_nonce;
         (
@@ -84,47 +88,86 @@ impl PartialCheck {
 /// A batch of valid claims costs one multi-scalar multiplication. A batch with an invalid claim
 /// passes that step with probability 2^-128, and is otherwise verified item by item.
 pub fn verify_partial_signatures(checks: &[PartialCheck]) -> Vec<bool> {
-    if checks.is_empty() || verify_linear_combination(checks) {
+    if verify_linear_combination(checks.iter(), &[]) {
         vec![true; checks.len()]
     } else {
         verify_each_item(checks)
     }
 }
 
-fn verify_linear_combination(checks: &[PartialCheck]) -> bool {
-    // The weights depend on every input, so no participant can choose errors that cancel.
-    let mut transcript = hash::BATCH_VERIFICATION.chain([]);
-    for check in checks {
-        transcript.chain(check.values.to_bytes()).chain(check.key.to_bytes());
-        transcript.chain(check.nonce.to_bytes()).chain(check.signature.to_bytes());
-    }
-
-    let mut terms = Vec::with_capacity(2 * checks.len() + 2);
-    let mut key_term_indices = HashMap::new();
-    let mut generator_scalar = Scalar::ZERO;
-    for (check, weight) in zip(checks, derive_weights(transcript.finalize())) {
-        let (key_factor, generator_factor) = check.compute_factors();
-        let [r1, r2] = *check.nonce.points();
-        terms.extend([(weight, r1), (weight * check.values.binding, r2)]);
-        let term_index = *key_term_indices.entry(check.key).or_insert_with(|| {
-            terms.push((Scalar::ZERO, check.key.point()));
-            terms.len() - 1
-        });
-        terms[term_index].0 += weight * key_factor;
-        generator_scalar += weight * generator_factor;
-    }
-    terms.push((generator_scalar, Point::GENERATOR));
-    is_linear_combination_infinity(&terms)
+/// What a group has once all of its children have answered a request.
+#[derive(Clone, Copy)]
+pub struct SumInput<'a> {
+    /// The request.
+    pub session: SessionInput<'a>,
+    /// The result of [`check_nonce_paths`](crate::check_nonce_paths) for `session`.
+    pub path: &'a CheckedPath,
+    /// As [`SigningInput::final_nonce_hint`](crate::SigningInput::final_nonce_hint).
+    pub final_nonce_hint: Option<&'a [u8; 64]>,
+    /// The group's round 1 result.
+    pub nonce: &'a GroupNonce,
+    /// The offset with which `nonce` was aggregated.
+    pub offset: Option<&'a NonceOffset>,
+    /// The sum of the children's partial signatures.
+    pub sum: PartialSignature,
 }
 
-/// Returns the weights of a random linear combination: 1, then 128-bit hashes of `seed`.
-fn derive_weights(seed: [u8; 32]) -> impl Iterator<Item = Scalar> {
-    let random_weights = (0u64..).flat_map(move |counter| {
-        let bytes = hash::BATCH_WEIGHT.chain(seed).chain(counter.to_be_bytes()).finalize();
-        let (halves, _) = bytes.as_chunks();
-        [halves[0], halves[1]].map(|half| Scalar::from(u128::from_be_bytes(half)))
-    });
-    std::iter::once(Scalar::ONE).chain(random_weights)
+/// The result of [`verify_sums`] for one request.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct VerifiedSum {
+    /// The group's values, from which [`SessionValues::descend`] gives those of its children.
+    pub values: SessionValues,
+    /// The group's partial signature, or `None` if a child's was wrong.
+    pub signature: Option<PartialSignature>,
+}
+
+/// Derives a group's values for each request, and completes and verifies its partial signature.
+pub fn verify_sums(inputs: &[SumInput<'_>]) -> Vec<Result<VerifiedSum>> {
+    let sessions: Vec<_> = inputs.iter().map(|input| input.session).collect();
+    let paths: Vec<_> = inputs.iter().map(|input| Ok(*input.path)).collect();
+    let create_checks = |hints: &[Option<Point>]| {
+        let (values, claims) = derive_values(&sessions, &paths, hints);
+        let checks = zip(inputs, values).map(|(input, values)| {
+            let values = values?;
+            let term = input.offset.map(|offset| offset.compute_term(input.nonce, &values));
+            Ok(PartialCheck {
+                values,
+                key: input.session.key_path.own_key(),
+                nonce: input.nonce.contribution().nonce,
+                signature: input.sum + term.unwrap_or_default(),
+            })
+        });
+        (checks.collect::<Vec<_>>(), claims)
+    };
+    let create_result = |check: PartialCheck, is_valid: bool| {
+        Ok(VerifiedSum { values: check.values, signature: is_valid.then_some(check.signature) })
+    };
+    let (checks, claims) =
+        create_checks(&parse_hints(inputs.iter().map(|input| input.final_nonce_hint)));
+    if verify_linear_combination(checks.iter().flatten(), &claims) {
+        return checks.into_iter().map(|check| create_result(check?, true)).collect();
+    }
+    map_batch(create_checks(&[]).0, |&check| check, verify_each_item, create_result)
+}
+
+fn verify_linear_combination<'a>(
+    checks: impl Iterator<Item = &'a PartialCheck> + Clone,
+    hint_claims: &[HintClaim],
+) -> bool {
+    let mut transcript = hash::BATCH_VERIFICATION.chain([]);
+    let mut claims = Vec::new();
+    for PartialCheck { values, key, nonce, signature } in checks.clone() {
+        transcript.chain(values.to_bytes()).chain(key.to_bytes());
+        transcript.chain(nonce.to_bytes()).chain(signature.to_bytes());
+        claims.push(SignatureClaim { values, key, nonce });
+    }
+    if claims.is_empty() {
+        return true;
+    }
+    let mut combination = Combination::new(transcript, &claims, hint_claims);
+    let signature = combination.combine_signatures(checks.map(|check| &check.signature.0));
+    combination.terms.push((-signature, Point::GENERATOR));
+    is_linear_combination_infinity(&combination.terms)
 }
 
 fn verify_each_item(checks: &[PartialCheck]) -> Vec<bool> {
@@ -140,9 +183,4 @@ fn verify_each_item(checks: &[PartialCheck]) -> Vec<bool> {
         .map(|(sum, (_, generator_factor))| (sum, generator_factor))
         .collect();
     add_generator_multiples(&operands).iter().map(Point::is_infinity).collect()
-}
-
-/// Verifies a BIP-340 signature under an x-only key, with libsecp256k1.
-pub fn verify_signature(public_key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> Result<()> {
-    verify_bip340(public_key, message, signature).then_some(()).ok_or(Error::InvalidSignature)
 }

@@ -86,7 +86,7 @@ fn verify_case(file: &Value, case: &Value, signature: &Value) -> Result<bool, Fa
 
 #[test]
 fn key_order_matches_bip327() {
-    let Some(file) = read_json("bip327/key_sort_vectors.json") else { return };
+    let Some(file) = read_json("bip327-1.0.5/key_sort_vectors.json") else { return };
     let mut keys = parse_key_array(&file["pubkeys"]);
     assert_eq!(keys.len(), 6);
     keys.sort();
@@ -95,8 +95,8 @@ fn key_order_matches_bip327() {
 
 #[test]
 fn key_aggregation_matches_bip327() {
-    let Some(file) = read_json("bip327/key_agg_vectors.json") else { return };
-    for case in get_cases(&file, "valid_test_cases", 4) {
+    let Some(file) = read_json("bip327-1.0.5/key_agg_vectors.json") else { return };
+    for case in get_cases(&file, "valid_test_cases", 5) {
         let key = derive_case_key(&file, case).unwrap().public_key();
         assert_eq!(key.to_x_only_bytes(), decode_array(&case["expected"]), "{case}");
     }
@@ -107,8 +107,8 @@ fn key_aggregation_matches_bip327() {
 
 #[test]
 fn nonce_generation_matches_bip327() {
-    let Some(file) = read_json("bip327/nonce_gen_vectors.json") else { return };
-    for case in get_cases(&file, "test_cases", 4) {
+    let Some(file) = read_json("bip327-1.0.5/nonce_gen_vectors.json") else { return };
+    for case in get_cases(&file, "test_cases", 7) {
         let decode_optional = |name| case[name].is_string().then(|| decode_hex(&case[name]));
         let mut seed = decode_array(&case["rand_"]);
         if case["sk"].is_string() {
@@ -134,7 +134,7 @@ fn nonce_generation_matches_bip327() {
 
 #[test]
 fn nonce_aggregation_matches_bip327() {
-    let Some(file) = read_json("bip327/nonce_agg_vectors.json") else { return };
+    let Some(file) = read_json("bip327-1.0.5/nonce_agg_vectors.json") else { return };
     for case in get_cases(&file, "valid_test_cases", 2) {
         let sum = aggregate_nonces(&parse_nonces(&file, &case["pnonce_indices"]).unwrap());
         assert_eq!(sum.to_bytes(), decode_array(&case["expected"]), "{case}");
@@ -157,12 +157,12 @@ fn assert_valid_signing_cases(file: &Value, expected_count: usize) {
 
 #[test]
 fn signing_and_verification_match_bip327() {
-    let Some(file) = read_json("bip327/sign_verify_vectors.json") else { return };
-    assert_valid_signing_cases(&file, 6);
+    let Some(file) = read_json("bip327-1.0.5/sign_verify_vectors.json") else { return };
+    assert_valid_signing_cases(&file, 7);
 
     // Membership of the signer's key is checked once, at enrollment.
     let (membership_case, error_cases) =
-        get_cases(&file, "sign_error_test_cases", 6).split_first().unwrap();
+        get_cases(&file, "sign_error_test_cases", 11).split_first().unwrap();
     let key = SecretKey::from_bytes(&decode_array(&file["sk"])).unwrap().public_key();
     let key_path = KeyPath::new(&[parse_keys(&file, membership_case).unwrap()], key);
     assert_eq!(key_path, Err(Error::KeyNotInLevel { level: 0, key }));
@@ -180,8 +180,8 @@ fn signing_and_verification_match_bip327() {
 
 #[test]
 fn tweaked_signing_matches_bip327() {
-    let Some(file) = read_json("bip327/tweak_vectors.json") else { return };
-    assert_valid_signing_cases(&file, 5);
+    let Some(file) = read_json("bip327-1.0.5/tweak_vectors.json") else { return };
+    assert_valid_signing_cases(&file, 6);
     for case in get_cases(&file, "error_test_cases", 1) {
         assert_failure(sign_case(&file, case), case);
     }
@@ -189,12 +189,12 @@ fn tweaked_signing_matches_bip327() {
 
 #[test]
 fn signature_aggregation_matches_bip327() {
-    let Some(file) = read_json("bip327/sig_agg_vectors.json") else { return };
+    let Some(file) = read_json("bip327-1.0.5/sig_agg_vectors.json") else { return };
     let parse_signatures = |case: &Value| {
         parse_entries(&file["psigs"], &case["psig_indices"], PartialSignature::from_bytes, "psig")
     };
     let message = decode_hex(&file["msg"]);
-    for case in get_cases(&file, "valid_test_cases", 4) {
+    for case in get_cases(&file, "valid_test_cases", 6) {
         let key = derive_case_key(&file, case).unwrap();
         let nonce = aggregate_nonces(&parse_nonces(&file, &case["nonce_indices"]).unwrap());
         assert_eq!(nonce.to_bytes(), decode_array(&case["aggnonce"]), "{case}");

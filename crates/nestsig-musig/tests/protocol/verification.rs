@@ -50,3 +50,41 @@ fn errors_that_cancel_in_an_unweighted_sum_are_reported() {
         }
     }
 }
+
+#[test]
+fn batch_of_complete_signatures_rejects_exactly_the_invalid_ones() {
+    let rng = &mut create_rng(24);
+    let tree = Group::generate(rng, 1);
+    let transcripts: Vec<_> = (0..20)
+        .map(|index| {
+            let selector = generate_selector(rng);
+            tree.run_session(rng, selector, &vec![7; index])
+        })
+        .collect();
+    let mut items: Vec<_> =
+        transcripts.iter().map(|item| (&item.top, item.sum, item.message.as_slice())).collect();
+    let signatures: Vec<_> = complete_signatures(&items).into_iter().flatten().collect();
+    let expected: Vec<_> = (0..20).map(|index| index != 3 && index != 4).collect();
+    (items[3].1, items[4].1) = (items[4].1, items[3].1);
+    assert!(complete_signatures(&items).iter().map(Result::is_ok).eq(expected.iter().copied()));
+
+    let verify_all = |signatures: &[[u8; 64]]| {
+        let items = std::iter::zip(&transcripts, signatures).map(|(item, signature)| {
+            (tree.key.derive_key(&item.selector).unwrap(), item.message.as_slice(), signature)
+        });
+        verify_signatures(&items.collect::<Vec<_>>())
+    };
+    assert_eq!(verify_all(&signatures), [true; 20]);
+    // Exchanged halves cancel in an unweighted sum; the others are zero or out of range.
+    for range in [0..32, 32..64] {
+        for fill_byte in [None, Some(0), Some(0xFF)] {
+            let mut altered = signatures.clone();
+            for (index, other_index) in [(3, 4), (4, 3)] {
+                let half = &mut altered[index][range.clone()];
+                half.copy_from_slice(&signatures[other_index][range.clone()]);
+                fill_byte.inspect(|byte| half.fill(*byte));
+            }
+            assert_eq!(verify_all(&altered), expected);
+        }
+    }
+}

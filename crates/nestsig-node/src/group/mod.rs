@@ -9,7 +9,7 @@ use std::time::Instant;
 use nestsig_musig::{GroupKey, PublicKey};
 
 use self::aggregation::{Aggregate, PendingAggregate};
-use self::signing::{PendingSignature, ReceivedRequest, Session, SigningRound};
+use self::signing::{PendingSignature, SigningRequest, SigningRound};
 use crate::ConfigError;
 use crate::enrollment::Enrollments;
 use crate::fanout::{
@@ -35,7 +35,7 @@ pub struct GroupConfig {
 /// The request that a round answers.
 enum Round {
     Commit(Request),
-    Sign(SigningRound),
+    Sign(Box<SigningRound>),
     Query(Query),
 }
 
@@ -47,8 +47,7 @@ pub struct Group {
     parents: Parents<Box<Aggregate>>,
     fanout: Fanout<Round>,
     pending_aggregates: Vec<PendingAggregate>,
-    received_requests: Vec<ReceivedRequest>,
-    pending_derivations: Vec<Arc<Session>>,
+    received_requests: Vec<SigningRequest>,
     pending_signatures: Vec<PendingSignature>,
     advanced_at: Option<Instant>,
 }
@@ -71,7 +70,6 @@ impl Group {
             fanout,
             pending_aggregates: Vec::new(),
             received_requests: Vec::new(),
-            pending_derivations: Vec::new(),
             pending_signatures: Vec::new(),
             advanced_at: None,
         })
@@ -102,7 +100,7 @@ impl Group {
         match item {
             ParentItem::Commit(request) => self.start_commit(now, request),
             ParentItem::Sign { request, context, nonce } => {
-                self.queue_signing(request, context, nonce)
+                self.received_requests.push(SigningRequest { request, context, aggregate: nonce })
             }
             ParentItem::Query(query) => match self.parents.get_queried_nonce(&query) {
                 Some(aggregate) => self.fanout.start_query(
@@ -144,7 +142,9 @@ impl Group {
                 }
                 self.send_fault(request, fault);
             }
-            (Round::Sign(round), Outcome::Failed(fault)) => self.send_fault(round.request, fault),
+            (Round::Sign(round), Outcome::Failed(fault)) => {
+                self.send_fault(round.received.request, fault)
+            }
             (_, outcome) => {
                 unreachable!("a round cannot end with the outcome of another kind: {outcome:?}")
             }
@@ -185,7 +185,6 @@ impl StateMachine for Group {
         self.fanout.flush_links(now, self.parents.has_urgent_refills(), actions);
         self.parents.advance(now, actions, |group| &mut group.parents);
         self.start_verification_jobs(actions);
-        self.start_derivation_jobs(actions);
         self.start_aggregation_jobs(actions);
     }
 

@@ -1,42 +1,33 @@
 //! Round 2 at a group: admits the context, asks the children, and verifies their sum.
 
-use std::sync::{Arc, OnceLock};
+use std::iter::zip;
 use std::time::Instant;
 
 use nestsig_musig::{
-    GroupKey, PartialCheck, PartialSignature, SessionInput, SessionValues, check_nonce_paths,
-    derive_sessions, get_level_size, verify_partial_signatures,
+    CheckedPath, GroupKey, PartialSignature, SessionInput, SumInput, VerifiedSum,
+    check_nonce_paths, get_level_size, verify_sums,
 };
 
 use super::aggregation::Aggregate;
 use super::{Group, Round, create_round_header};
-use crate::enrollment::Enrollment;
 use crate::fanout::{ChildNonce, Signed};
 use crate::machine::{Action, PeerId, start_batch_jobs};
 use crate::parents::Request;
 use crate::report::Reason;
 use crate::wire::SigningContext;
 
-/// A parent's signing request.
-pub(super) struct SigningRound {
+/// A parent's signing request, with the nonce that it consumes.
+pub(super) struct SigningRequest {
     pub(super) request: Request,
-    session: Arc<Session>,
+    pub(super) context: Box<SigningContext>,
+    /// Its `children` move to the fan-out when the request is admitted.
+    pub(super) aggregate: Box<Aggregate>,
 }
 
-/// What the jobs of one signing request share.
-pub(super) struct Session {
-    enrollment: Arc<Enrollment>,
-    context: Box<SigningContext>,
-    /// Without its `children`, which the fan-out holds.
-    aggregate: Box<Aggregate>,
-    /// Derived while the children sign, or else by the verification. `None` if that failed.
-    values: OnceLock<Option<SessionValues>>,
-}
-
-impl Session {
+impl SigningRequest {
     fn get_input(&self) -> SessionInput<'_> {
         SessionInput {
-            key_path: &self.enrollment.key_path,
+            key_path: &self.request.enrollment.key_path,
             selector: &self.context.selector,
             message: &self.context.message,
             nonce_path: &self.context.nonce_path,
@@ -45,28 +36,28 @@ impl Session {
     }
 
     fn create_child_context(&self, children: &[ChildNonce]) -> SigningContext {
-        let SigningContext { selector, message, policy_data, nonce_path } = &*self.context;
-        let mut child_path = Vec::with_capacity(nonce_path.len() + get_level_size(children.len()));
-        child_path.extend_from_slice(nonce_path);
-        self.aggregate.nonce.encode_level(children, &mut child_path);
+        let parent_path = &self.context.nonce_path;
+        let mut nonce_path = Vec::with_capacity(parent_path.len() + get_level_size(children.len()));
+        nonce_path.extend_from_slice(parent_path);
+        self.aggregate.nonce.encode_level(children, &mut nonce_path);
         SigningContext {
-            selector: *selector,
-            message: message.clone(),
-            policy_data: policy_data.clone(),
-            nonce_path: child_path.into(),
+            message: self.context.message.clone(),
+            policy_data: self.context.policy_data.clone(),
+            nonce_path: nonce_path.into(),
+            ..*self.context
         }
     }
 }
 
-/// A signing request that awaits the admission check.
-pub(super) struct ReceivedRequest {
-    round: SigningRound,
-    children: Vec<ChildNonce>,
+/// A request that passed the admission check.
+pub(super) struct SigningRound {
+    pub(super) received: SigningRequest,
+    path: CheckedPath,
 }
 
 /// Children's partial signatures that await verification.
 pub(super) struct PendingSignature {
-    pub(super) round: SigningRound,
+    pub(super) round: Box<SigningRound>,
     pub(super) signed: Signed,
 }
 
@@ -74,53 +65,30 @@ pub(super) struct PendingSignature {
 type VerificationResult = Result<PartialSignature, Vec<PeerId>>;
 
 impl Group {
-    pub(super) fn queue_signing(
-        &mut self,
-        request: Request,
-        context: Box<SigningContext>,
-        mut aggregate: Box<Aggregate>,
-    ) {
-        let children = std::mem::take(&mut aggregate.children);
-        let enrollment = request.enrollment.clone();
-        let session = Arc::new(Session { enrollment, context, aggregate, values: OnceLock::new() });
-        self.received_requests
-            .push(ReceivedRequest { round: SigningRound { request, session }, children });
-    }
-
     /// Checks the received requests as one batch, and forwards the valid ones.
     pub(super) fn start_signing(&mut self, now: Instant) {
         if self.received_requests.is_empty() {
             return;
         }
-        let sessions = self.received_requests.iter().map(|received| &received.round.session);
-        let results =
-            check_nonce_paths(&sessions.map(|session| session.get_input()).collect::<Vec<_>>());
-        for (ReceivedRequest { round, children }, result) in
-            self.received_requests.drain(..).zip(results)
-        {
-            if result.is_err() {
+        let inputs: Vec<_> = self.received_requests.iter().map(SigningRequest::get_input).collect();
+        let paths = check_nonce_paths(&inputs);
+        for (mut received, path) in self.received_requests.drain(..).zip(paths) {
+            let children = std::mem::take(&mut received.aggregate.children);
+            let Ok(path) = path else {
                 self.fanout.return_nonces(now, children);
-                self.parents.reject_request(round.request, Reason::InvalidContext);
+                self.parents.reject_request(received.request, Reason::InvalidContext);
                 continue;
-            }
-            let header = create_round_header(&round.request);
-            let context = round.session.create_child_context(&children);
-            self.pending_derivations.push(round.session.clone());
-            self.fanout.start_signing(now, header, children, context, Round::Sign(round));
+            };
+            let header = create_round_header(&received.request);
+            let context = received.create_child_context(&children);
+            let round = Round::Sign(Box::new(SigningRound { received, path }));
+            self.fanout.start_signing(now, header, children, context, round);
         }
-    }
-
-    pub(super) fn start_derivation_jobs(&mut self, actions: &mut Vec<Action<Self>>) {
-        let compute = |batch: &[Arc<Session>]| {
-            derive_missing_values(batch.iter());
-            vec![(); batch.len()]
-        };
-        start_batch_jobs(&mut self.pending_derivations, actions, compute, |_, _, _, ()| {});
     }
 
     pub(super) fn start_verification_jobs(&mut self, actions: &mut Vec<Action<Self>>) {
         let key = self.key.clone();
-        let compute = move |batch: &[PendingSignature]| verify_sums(&key, batch);
+        let compute = move |batch: &[PendingSignature]| verify_batch(&key, batch);
         start_batch_jobs(&mut self.pending_signatures, actions, compute, Self::handle_verification);
     }
 
@@ -130,7 +98,7 @@ impl Group {
         pending: PendingSignature,
         result: VerificationResult,
     ) {
-        let request = pending.round.request;
+        let request = pending.round.received.request;
         match result {
             Ok(sum) => self.parents.send_partial_signature(now, request, sum.to_bytes()),
             Err(peers) => {
@@ -141,45 +109,26 @@ impl Group {
     }
 }
 
-fn derive_missing_values<'a>(sessions: impl Iterator<Item = &'a Arc<Session>>) {
-    let sessions: Vec<_> = sessions.filter(|session| session.values.get().is_none()).collect();
-    if sessions.is_empty() {
-        return;
-    }
-    let inputs: Vec<_> = sessions.iter().map(|session| session.get_input()).collect();
-    for (session, values) in sessions.iter().zip(derive_sessions(&inputs)) {
-        session.values.get_or_init(|| values.ok());
-    }
-}
-
 /// Verifies all sums at once, and each child only where a sum is wrong.
-fn verify_sums(key: &GroupKey, batch: &[PendingSignature]) -> Vec<VerificationResult> {
-    derive_missing_values(batch.iter().map(|item| &item.round.session));
-    let (mut indexes, mut checks) =
-        (Vec::with_capacity(batch.len()), Vec::with_capacity(batch.len()));
-    for (index, PendingSignature { round, signed }) in batch.iter().enumerate() {
-        let Some(&Some(values)) = round.session.values.get() else { continue };
-        let nonce = round.session.aggregate.nonce.contribution().nonce;
-        indexes.push(index);
-        checks.push(PartialCheck {
-            values,
-            key: key.key(),
-            nonce,
-            signature: signed.sum_signatures(),
-        });
-    }
-    let mut verdicts = vec![Err(Vec::new()); batch.len()];
-    for ((index, check), is_valid) in
-        indexes.into_iter().zip(&checks).zip(verify_partial_signatures(&checks))
-    {
-        let PendingSignature { round, signed } = &batch[index];
-        let get_child_values =
-            |child_index| check.values.descend(key, &round.session.aggregate.nonce, child_index);
-        verdicts[index] = if is_valid {
-            Ok(check.signature)
-        } else {
-            Err(signed.find_invalid_peers(key.child_keys(), get_child_values))
-        };
-    }
-    verdicts
+fn verify_batch(key: &GroupKey, batch: &[PendingSignature]) -> Vec<VerificationResult> {
+    let inputs: Vec<_> = batch
+        .iter()
+        .map(|PendingSignature { round, signed }| SumInput {
+            session: round.received.get_input(),
+            path: &round.path,
+            final_nonce_hint: None,
+            nonce: &round.received.aggregate.nonce,
+            offset: None,
+            sum: signed.sum_signatures(),
+        })
+        .collect();
+    zip(zip(batch, &inputs), verify_sums(&inputs))
+        .map(|((pending, input), result)| {
+            let VerifiedSum { values, signature } = result.map_err(|_| Vec::new())?;
+            let get_child_values = |child_index| values.descend(key, input.nonce, child_index);
+            signature.ok_or_else(|| {
+                pending.signed.find_invalid_peers(key.child_keys(), get_child_values)
+            })
+        })
+        .collect()
 }
