@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use nestsig_config::{HexBytes, Name, NodeConfig, TlsFiles, files};
+use nestsig_config::{HexBytes, Name, files};
 use nestsig_tls::{CredentialFiles, Credentials};
 use pem::{EncodeConfig, LineEnding};
 use rcgen::{
@@ -95,16 +95,6 @@ impl NodeDirectory {
         }
         Ok(())
     }
-}
-
-/// Loads a node's TLS files. The key file must be private, and the certificate must name the node.
-pub fn load_credentials(node: &NodeConfig, tls: &TlsFiles) -> Result<Credentials> {
-    files::read_secret_text(&tls.key)?;
-    let TlsFiles { ca, certificate, key } = tls.clone();
-    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
-    let identity = credentials.get_identity();
-    identity.check_name(&node.name).with_context(|| tls.certificate.display().to_string())?;
-    Ok(credentials)
 }
 
 /// Returns only the certificates of a PEM file, since a bundle may also contain a private key.

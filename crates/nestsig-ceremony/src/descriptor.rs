@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result};
 use nestsig_config::{Address, ChildConfig, FormatVersion, HexBytes, Name, WitnessPeer};
-use nestsig_musig::{GroupKey, PublicKey};
+pub(crate) use nestsig_host::settings::parse_key;
+use nestsig_musig::GroupKey;
 use serde::{Deserialize, Serialize};
 
 /// What a parent learns about a child. A signer's and a group's have the same fields.
@@ -51,10 +52,6 @@ impl WitnessDescriptor {
     pub(crate) fn to_peer(&self) -> WitnessPeer {
         WitnessPeer { name: self.name.clone(), address: self.address.clone(), pin: self.pin }
     }
-}
-
-pub(crate) fn parse_key(key: &HexBytes<33>) -> Result<PublicKey> {
-    PublicKey::from_bytes(&key.0).with_context(|| format!("invalid key {key}"))
 }
 
 pub(crate) fn aggregate_keys(keys: &[HexBytes<33>]) -> Result<GroupKey> {

@@ -17,16 +17,15 @@ mod export;
 mod file_kind;
 mod init;
 mod invitation;
-mod key_paths;
 mod tree;
 
 pub use authority::CertificateAuthority;
 pub use backup::RestoreOptions;
-pub use certificate::load_credentials;
 pub use check::check_file;
 pub use descriptor::{Descriptor, WitnessDescriptor};
 pub use directory::{NodeDirectory, file_names};
 pub use enroll::Review;
 pub use export::build_output_descriptor;
 pub use invitation::Invitation;
-pub use key_paths::verify_enrollments;
+use nestsig_host::settings::load_credentials;
+use nestsig_host::verify_enrollments;

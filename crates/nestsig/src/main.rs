@@ -22,11 +22,5 @@ struct Cli {
 
 /// Synchronous, because each command builds a runtime with the thread count that it needs.
 fn main() -> ExitCode {
-    match Cli::parse().command.run() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    nestsig_host::process::report_result(Cli::parse().command.run())
 }

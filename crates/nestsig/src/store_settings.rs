@@ -47,6 +47,6 @@ pub(crate) fn build_replication_config(store: &StoreConfig) -> Result<Replicatio
 }
 
 pub(crate) fn create_admin_client(config: &CoordinatorConfig) -> Result<AdminClient> {
-    let credentials = nestsig_ceremony::load_credentials(&config.node, &config.tls)?;
+    let credentials = nestsig_host::settings::load_credentials(&config.node, &config.tls)?;
     Ok(AdminClient::new(build_replication_config(&config.store)?.members, &credentials))
 }

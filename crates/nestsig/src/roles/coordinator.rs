@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nestsig_api::Api;
-use nestsig_ceremony::load_credentials;
 use nestsig_config::{CoordinatorConfig, HedgingPolicy};
 use nestsig_node::coordinator::{self, Coordinator, DEFAULT_MAX_BATCH_DELAY, TreeConfig};
 use nestsig_node::report::AuditSecretKey;
@@ -17,10 +16,10 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
-use super::host::{configure_arithmetic, count_cores, run_process, serve_nodes};
+use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
 use super::record_store::StoreAdapter;
-use super::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
-use super::settings::{convert_children, generate_seed};
+use nestsig_host::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
+use nestsig_host::settings::{convert_children, generate_seed, load_credentials};
 
 /// Threads for the API servers and the store's network traffic.
 const MAX_SERVER_THREADS: usize = 4;

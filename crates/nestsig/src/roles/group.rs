@@ -4,16 +4,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use nestsig_ceremony::{load_credentials, verify_enrollments};
+use nestsig_host::verify_enrollments;
 use nestsig_config::{GroupConfig, read_enrollments};
 use nestsig_musig::GroupKey;
 use nestsig_node::group::{self, Group};
 use nestsig_node::parents::ParentLimits;
 use nestsig_runtime::{IoThread, NodeOptions, WorkerPool};
 
-use super::host::{configure_arithmetic, count_cores, run_process, serve_nodes};
-use super::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
-use super::settings::{build_access_policy, convert_children, generate_seed};
+use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
+use nestsig_host::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
+use nestsig_host::settings::{build_access_policy, convert_children, generate_seed, load_credentials};
 
 /// A group locks no memory, and each of its reservations needs one from every signer below it, so
 /// the signers' quotas are the effective limit.

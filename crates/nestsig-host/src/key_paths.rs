@@ -8,7 +8,7 @@ use nestsig_musig::{GroupKey, KeyPath, PublicKey};
 use nestsig_node::enrollment::{self, Enrollments};
 use nestsig_node::report::AuditPublicKey;
 
-use crate::descriptor::parse_key;
+use crate::settings::parse_key;
 
 /// Verifies that each path leads from `own_key` to a tree key, and that no two conflict.
 pub fn verify_enrollments(enrollments: &[Enrollment], own_key: PublicKey) -> Result<Enrollments> {

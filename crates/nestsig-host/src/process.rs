@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::num::NonZero;
+use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -11,11 +13,26 @@ use nestsig_runtime::process::{SignalRequest, Signals, initialize_process};
 use nestsig_runtime::{Dependency, Handle, Monitor, WorkerPool};
 use tokio::runtime::Builder;
 
-use super::reload::{ReloadStatus, RunningNode};
+use crate::reload::{ReloadStatus, RunningNode};
+
+/// The arguments of a role that runs one node.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The TOML configuration. SIGHUP reloads it.
+    #[arg(long = "config", value_name = "FILE")]
+    pub config_path: PathBuf,
+}
+
+/// Prints the error in a command's `result`, and returns the exit code for it.
+pub fn report_result(result: Result<()>) -> ExitCode {
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
+}
 
 /// Runs `role` on a runtime for everything except the state machines, which have I/O threads.
 /// With a `thread_count` of 0, that runtime uses only the main thread.
-pub(super) fn run_process(
+pub fn run_process(
     thread_count: usize,
     role: impl AsyncFnOnce(Signals) -> Result<()>,
 ) -> Result<()> {
@@ -31,12 +48,13 @@ pub(super) fn run_process(
     result
 }
 
-pub(super) fn count_cores() -> usize {
+/// Returns the number of cores that the process may use.
+pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
 /// Selects the process's curve back end and returns its worker pool.
-pub(super) fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
+pub fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
     nestsig_curve::set_backend(match config.arithmetic {
         Arithmetic::Auto => nestsig_curve::Backend::Auto,
         Arithmetic::Portable => nestsig_curve::Backend::Portable,
@@ -47,7 +65,7 @@ pub(super) fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
 
 /// Serves the monitoring endpoints and reloads on SIGHUP. On SIGTERM or SIGINT, awaits
 /// `stop_intake` and then drains the nodes.
-pub(super) async fn serve_nodes<M: StateMachine>(
+pub async fn serve_nodes<M: StateMachine>(
     mut signals: Signals,
     nodes: &[RunningNode<M>],
     mut dependencies: Vec<Arc<dyn Dependency>>,

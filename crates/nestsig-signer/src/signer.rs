@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use nestsig_ceremony::{load_credentials, verify_enrollments};
+use nestsig_host::verify_enrollments;
 use nestsig_config::{PolicyConfig, SignerConfig, WitnessPeer, read_enrollments};
 use nestsig_musig::{PublicKey, SecretKey};
 use nestsig_node::enrollment::Enrollments;
@@ -15,9 +15,9 @@ use nestsig_runtime::process::disable_core_dumps;
 use nestsig_runtime::{AccessPolicy, IoThread, NodeOptions};
 
 use super::approver::Approver;
-use super::host::{configure_arithmetic, run_process, serve_nodes};
-use super::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
-use super::settings::{build_access_policy, generate_seed};
+use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
+use nestsig_host::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
+use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
 
 pub(super) fn run(config_path: PathBuf) -> Result<()> {
     disable_core_dumps()?;

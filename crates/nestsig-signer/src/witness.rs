@@ -4,14 +4,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
-use nestsig_ceremony::load_credentials;
 use nestsig_config::WitnessConfig;
 use nestsig_node::witness::Witness;
 use nestsig_runtime::{IoThread, NodeOptions, WorkerPool};
 
-use super::host::{run_process, serve_nodes};
-use super::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
-use super::settings::{build_access_policy, generate_seed};
+use nestsig_host::process::{run_process, serve_nodes};
+use nestsig_host::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
+use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
 
 pub(super) fn run(config_path: PathBuf) -> Result<()> {
     run_process(0, async |signals| {

@@ -4,23 +4,29 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use nestsig_ceremony::load_credentials;
 use nestsig_config::{NodeConfig, TlsFiles};
 use nestsig_node::machine::{Metric, StateMachine};
 use nestsig_runtime::{AccessPolicy, Dependency, Handle};
 
+use crate::settings::load_credentials;
+
 type MachineChange<M> = Box<dyn FnOnce(&mut M) -> Result<()> + Send>;
 
 /// A node's new settings.
-pub(super) struct Reconfiguration<M> {
+pub struct Reconfiguration<M> {
+    /// The `[node]` table.
     pub node: NodeConfig,
+    /// The `[tls]` table.
     pub tls: TlsFiles,
+    /// The peers that the node accepts.
     pub access_policy: AccessPolicy,
     /// Must leave the machine unchanged if it fails.
     pub change_machine: MachineChange<M>,
 }
 
-pub(super) struct RunningNode<M: StateMachine> {
+/// A node that was started from configuration files.
+pub struct RunningNode<M: StateMachine> {
+    /// The running machine.
     pub handle: Handle<M>,
     /// The settings with which the node started.
     pub config: NodeConfig,
@@ -47,6 +53,7 @@ impl<M: StateMachine> RunningNode<M> {
 
 /// Warns about each listed field that differs from its value at start-up. It is not an error, so
 /// that a change waiting for a restart cannot block an urgent one, such as freezing a signer.
+#[macro_export]
 macro_rules! warn_about_fixed_fields {
     ($initial:expr, $current:expr, [$($field:ident),+]) => {
         $(if $initial.$field != $current.$field {
@@ -54,16 +61,16 @@ macro_rules! warn_about_fixed_fields {
         })+
     };
 }
-pub(super) use warn_about_fixed_fields;
+pub use warn_about_fixed_fields;
 
 #[derive(Default)]
-pub(super) struct ReloadStatus {
+pub(crate) struct ReloadStatus {
     finished_count: AtomicU64,
     has_last_failed: AtomicBool,
 }
 
 impl ReloadStatus {
-    pub(super) async fn reload_nodes<M: StateMachine>(&self, nodes: &[RunningNode<M>]) {
+    pub(crate) async fn reload_nodes<M: StateMachine>(&self, nodes: &[RunningNode<M>]) {
         let mut has_failed = false;
         for running_node in nodes {
             let node = running_node.handle.get_name();

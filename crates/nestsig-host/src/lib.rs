@@ -1,0 +1,8 @@
+//! The wiring that all roles share, between their configuration files and the runtime.
+
+mod key_paths;
+pub mod process;
+pub mod reload;
+pub mod settings;
+
+pub use key_paths::verify_enrollments;

@@ -1,0 +1,50 @@
+//! Conversions from configuration files that several roles share.
+
+use anyhow::{Context, Result};
+use nestsig_config::{ChildConfig, HexBytes, Name, NodeConfig, TlsFiles, files};
+use nestsig_musig::PublicKey;
+use nestsig_runtime::AccessPolicy;
+use nestsig_tls::{CredentialFiles, Credentials};
+use zeroize::Zeroizing;
+
+/// Loads a node's TLS files. The key file must be private, and the certificate must name the node.
+pub fn load_credentials(node: &NodeConfig, tls: &TlsFiles) -> Result<Credentials> {
+    files::read_secret_text(&tls.key)?;
+    let TlsFiles { ca, certificate, key } = tls.clone();
+    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
+    let identity = credentials.get_identity();
+    identity.check_name(&node.name).with_context(|| tls.certificate.display().to_string())?;
+    Ok(credentials)
+}
+
+/// Parses a compressed public key.
+pub fn parse_key(key: &HexBytes<33>) -> Result<PublicKey> {
+    PublicKey::from_bytes(&key.0).with_context(|| format!("invalid key {key}"))
+}
+
+/// Returns the policy that accepts links from `inbound_names`.
+pub fn build_access_policy(inbound_names: &[Name]) -> AccessPolicy {
+    AccessPolicy {
+        inbound_names: inbound_names.iter().map(Name::to_string).collect(),
+        outbound_pins: None,
+    }
+}
+
+/// Returns `children` in the form that a state machine uses.
+pub fn convert_children(children: &[ChildConfig]) -> Result<Vec<nestsig_node::ChildConfig>> {
+    let convert_child = |ChildConfig { name, key, addresses }: &ChildConfig| {
+        Ok(nestsig_node::ChildConfig {
+            name: name.to_string(),
+            key: PublicKey::from_bytes(&key.0).with_context(|| format!("key of child `{name}`"))?,
+            addresses: addresses.iter().map(ToString::to_string).collect(),
+        })
+    };
+    children.iter().map(convert_child).collect()
+}
+
+/// Draws a state machine's seed from the operating system.
+pub fn generate_seed() -> Result<Zeroizing<[u8; 32]>> {
+    let mut seed = Zeroizing::new([0; 32]);
+    getrandom::fill(&mut *seed).context("cannot read the system's random number generator")?;
+    Ok(seed)
+}
