@@ -1,5 +1,6 @@
 //! A signer's secret key at rest: 32 bytes in an [age](https://age-encryption.org/v1) file.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use age::secrecy::{ExposeSecret, SecretString};
@@ -68,12 +69,11 @@ impl KeyProtection {
             Self::PassphraseFile(_) => {
                 let mut identity = age::scrypt::Identity::new(read_passphrase(secret_path)?);
                 identity.set_max_work_factor(MAX_SCRYPT_LOG_N);
-                age::decrypt(&identity, &ciphertext)
+                decrypt(&identity, &ciphertext)
             }
-            Self::IdentityFile(_) => age::decrypt(&read_identity(secret_path)?, &ciphertext),
+            Self::IdentityFile(_) => decrypt(&read_identity(secret_path)?, &ciphertext),
         };
         plaintext
-            .map(Zeroizing::new)
             .map_err(|error| format!("cannot decrypt with {}: {error}", secret_path.display()))
             .in_file(path)
     }
@@ -98,6 +98,17 @@ impl KeyFile {
             .map_err(|_| format!("expected a key of 32 bytes, got {}", plaintext.len()))
             .in_file(&self.file)
     }
+}
+
+/// Unlike `age::decrypt`, this never grows its buffer, which would leave a copy in freed memory.
+fn decrypt(
+    identity: &dyn age::Identity,
+    ciphertext: &[u8],
+) -> Result<Zeroizing<Vec<u8>>, age::DecryptError> {
+    let mut plaintext = Zeroizing::new(Vec::with_capacity(ciphertext.len()));
+    let mut reader = age::Decryptor::new_buffered(ciphertext)?.decrypt([identity].into_iter())?;
+    reader.read_to_end(&mut plaintext)?;
+    Ok(plaintext)
 }
 
 fn read_passphrase(path: &Path) -> Result<SecretString> {
