@@ -1,5 +1,6 @@
 //! The wiring that all roles share, between their configuration files and the runtime.
 
+pub mod audit_log;
 mod key_paths;
 pub mod process;
 pub mod reload;

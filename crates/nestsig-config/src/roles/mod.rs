@@ -1,5 +1,6 @@
 //! The TOML configuration of each role.
 
+mod audit_log;
 mod common;
 mod coordinator;
 mod group;
@@ -7,6 +8,7 @@ mod signer;
 mod store;
 mod witness;
 
+pub use audit_log::AuditLogConfig;
 pub use common::{
     Arithmetic, ChildConfig, MAX_BATCH_DELAY_US, MAX_WORKER_THREADS, NodeConfig, TlsFiles,
 };

@@ -1,0 +1,233 @@
+//! Appends JSON Lines to an audit log, on a thread of its own.
+//!
+//! Each write goes to the file that has the configured name at that moment, so renaming the file
+//! rotates the log.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+
+use anyhow::{Context, Result};
+use nestsig_config::{AuditLogConfig, files};
+use nestsig_node::machine::Metric;
+use nestsig_runtime::Dependency;
+use serde::Serialize;
+use time::UtcDateTime;
+use time::format_description::well_known::Iso8601;
+
+/// The `version` of every line.
+const FORMAT_VERSION: u32 = 1;
+/// While this many entries wait for the disk, further ones fail.
+pub const MAX_QUEUED_ENTRIES: usize = 131_072;
+
+/// A handle to the log's thread. `E` serializes as a JSON object.
+pub struct AuditLog<E> {
+    batches: mpsc::Sender<Batch<E>>,
+    status: Arc<Status>,
+}
+
+struct Batch<E> {
+    time: UtcDateTime,
+    entries: Vec<E>,
+    report_result: Box<dyn FnOnce(bool) + Send>,
+}
+
+#[derive(Serialize)]
+struct Line<'a, E> {
+    version: u32,
+    time: &'a str,
+    #[serde(flatten)]
+    entry: &'a E,
+}
+
+#[derive(Default)]
+struct Status {
+    queued_count: AtomicUsize,
+    /// Indexed by whether the entries were written.
+    finished_counts: [AtomicU64; 2],
+    has_last_failed: AtomicBool,
+}
+
+impl Status {
+    fn finish_batch<E>(&self, batch: Batch<E>, is_written: bool) {
+        self.queued_count.fetch_sub(batch.entries.len(), Relaxed);
+        self.finished_counts[usize::from(is_written)]
+            .fetch_add(batch.entries.len() as u64, Relaxed);
+        self.has_last_failed.store(!is_written, Relaxed);
+        (batch.report_result)(is_written);
+    }
+}
+
+impl<E: Serialize + Send + 'static> AuditLog<E> {
+    /// Opens or creates the file, and starts the thread.
+    pub fn open(config: &AuditLogConfig) -> Result<Arc<Self>> {
+        let mut writer = Writer { config: config.clone(), file: None };
+        writer
+            .prepare_file()
+            .with_context(|| format!("audit_log.file {}", config.file.display()))?;
+        let (batches, receiver) = mpsc::channel();
+        let log = Self { batches, status: Arc::default() };
+        let status = log.status.clone();
+        let thread = std::thread::Builder::new().name("audit-log".into());
+        thread.spawn(move || writer.write_batches(&receiver, &status))?;
+        Ok(Arc::new(log))
+    }
+
+    /// Queues one line per entry, with the current time. `report_result` receives whether all of
+    /// them were written, and must not block.
+    pub fn append_entries(
+        &self,
+        entries: Vec<E>,
+        report_result: impl FnOnce(bool) + Send + 'static,
+    ) {
+        let is_full =
+            self.status.queued_count.fetch_add(entries.len(), Relaxed) >= MAX_QUEUED_ENTRIES;
+        let batch =
+            Batch { time: UtcDateTime::now(), entries, report_result: Box::new(report_result) };
+        let result = if is_full { Err(mpsc::SendError(batch)) } else { self.batches.send(batch) };
+        if let Err(mpsc::SendError(batch)) = result {
+            self.status.finish_batch(batch, false);
+        }
+    }
+
+    /// Waits until all earlier entries are written or have failed.
+    pub async fn flush(&self) {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.append_entries(Vec::new(), |is_written| _ = sender.send(is_written));
+        let _ = receiver.await;
+    }
+}
+
+impl<E: Send + 'static> Dependency for AuditLog<E> {
+    fn get_name(&self) -> &str {
+        "audit log"
+    }
+
+    /// Only a further request can show that the disk has recovered.
+    fn is_ready(&self) -> bool {
+        true
+    }
+
+    fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let [failed_count, written_count] =
+            self.status.finished_counts.each_ref().map(|count| count.load(Relaxed) as f64);
+        let has_failed = self.status.has_last_failed.load(Relaxed).into();
+        metrics.extend([
+            Metric::new("audit_log_entries_total", "Audit log entries written.", written_count),
+            Metric::new("audit_log_failures_total", "Audit log entries not written.", failed_count),
+            Metric::new("audit_log_failing", "1 if the last audit log write failed.", has_failed),
+        ]);
+    }
+}
+
+struct Writer {
+    config: AuditLogConfig,
+    /// The open file, with its device and inode numbers.
+    file: Option<(File, (u64, u64))>,
+}
+
+impl Writer {
+    /// All batches that arrive during one write share the next.
+    fn write_batches<E: Serialize>(mut self, receiver: &mpsc::Receiver<Batch<E>>, status: &Status) {
+        let (mut batches, mut lines) = (Vec::new(), Vec::new());
+        for first in receiver {
+            batches.extend(std::iter::once(first).chain(receiver.try_iter()));
+            lines.clear();
+            let result = encode_lines(&batches, &mut lines).and_then(|()| self.write_lines(&lines));
+            if let Err(error) = &result {
+                let file = self.config.file.display();
+                tracing::error!(%file, %error, "cannot write the audit log");
+            }
+            batches.drain(..).for_each(|batch| status.finish_batch(batch, result.is_ok()));
+        }
+    }
+
+    fn write_lines(&mut self, lines: &[u8]) -> io::Result<()> {
+        let needs_sync = self.config.sync;
+        let (mut file, length) = self.prepare_file()?;
+        let result =
+            file.write_all(lines).and_then(|()| if needs_sync { file.sync_data() } else { Ok(()) });
+        if result.is_err() {
+            // If this fails too, opening the file again terminates the incomplete line.
+            let _ = file.set_len(length);
+            self.file = None;
+        }
+        result
+    }
+
+    /// Returns the file that now has the configured name, and its length.
+    fn prepare_file(&mut self) -> io::Result<(&File, u64)> {
+        let path = &self.config.file;
+        if let (Some((file, id)), Ok(metadata)) = (self.file.take(), fs::metadata(path))
+            && id == (metadata.dev(), metadata.ino())
+        {
+            return Ok((&self.file.insert((file, id)).0, metadata.len()));
+        }
+        let mut file =
+            File::options().read(true).append(true).create(true).mode(0o600).open(path)?;
+        File::open(files::get_parent_directory(path))?.sync_all()?;
+        // A crash can leave an incomplete line, which must not absorb the next entry.
+        let mut last_byte = *b"\n";
+        file.read_at(&mut last_byte, file.metadata()?.len().saturating_sub(1))?;
+        if last_byte != *b"\n" {
+            file.write_all(b"\n")?;
+        }
+        let metadata = file.metadata()?;
+        Ok((&self.file.insert((file, (metadata.dev(), metadata.ino()))).0, metadata.len()))
+    }
+}
+
+fn encode_lines<E: Serialize>(batches: &[Batch<E>], lines: &mut Vec<u8>) -> io::Result<()> {
+    for batch in batches {
+        let time = &batch.time.format(&Iso8601::DEFAULT).map_err(io::Error::other)?;
+        for entry in &batch.entries {
+            serde_json::to_writer(&mut *lines, &Line { version: FORMAT_VERSION, time, entry })?;
+            lines.push(b'\n');
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn append_number(log: &AuditLog<Value>, number: u64) -> bool {
+        let (sender, receiver) = mpsc::channel();
+        let entries = vec![json!({ "number": number, "text": "a\nb" })];
+        log.append_entries(entries, move |is_written| sender.send(is_written).unwrap());
+        receiver.recv().unwrap()
+    }
+
+    fn read_numbers(path: &Path) -> Vec<Option<u64>> {
+        let parse_line = |line| serde_json::from_str::<Value>(line).ok()?["number"].as_u64();
+        fs::read_to_string(path).unwrap().lines().map(parse_line).collect()
+    }
+
+    #[test]
+    fn log_continues_after_an_incomplete_line_a_rotation_and_a_failure() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, rotated) = (root.path().join("logs"), root.path().join("audit.1"));
+        let file = directory.join("audit.jsonl");
+        fs::create_dir(&directory).unwrap();
+        fs::write(&file, "{\"version\":1,\"ti").unwrap();
+        let log = AuditLog::open(&AuditLogConfig { file: file.clone(), sync: true }).unwrap();
+        assert!(append_number(&log, 1));
+        fs::rename(&file, &rotated).unwrap();
+        assert!(append_number(&log, 2));
+        assert_eq!(read_numbers(&rotated), [None, Some(1)]);
+        assert_eq!(read_numbers(&file), [Some(2)]);
+
+        fs::remove_dir_all(&directory).unwrap();
+        assert!(!append_number(&log, 3));
+        fs::create_dir(&directory).unwrap();
+        assert!(append_number(&log, 4));
+        assert_eq!(read_numbers(&file), [Some(4)]);
+    }
+}
