@@ -5,6 +5,7 @@
 
 mod enrollment;
 mod error;
+mod fields;
 pub mod files;
 mod key_file;
 mod roles;
@@ -13,6 +14,7 @@ mod values;
 
 pub use enrollment::{Enrollment, encode_enrollments, read_enrollments};
 pub use error::{Error, Result};
+pub use fields::ConfigFields;
 pub use key_file::{KeyFile, KeyProtection, SecretBytes};
 pub use roles::*;
 pub use topology::Topology;

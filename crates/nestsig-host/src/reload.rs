@@ -1,10 +1,14 @@
-//! Applies changed files to running nodes. A node with any invalid file keeps all of its old state.
+//! Applies changed files to running nodes.
+//!
+//! A fault in one file or setting must not keep a peer authorized or a signer signing. The TLS files
+//! and each setting that restricts access therefore take effect even if the rest is invalid.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use nestsig_config::{NodeConfig, TlsFiles};
+use nestsig_config::{ConfigFields, NodeConfig};
 use nestsig_node::machine::{Metric, StateMachine};
 use nestsig_runtime::{AccessPolicy, Dependency, Handle};
 
@@ -16,13 +20,21 @@ type MachineChange<M> = Box<dyn FnOnce(&mut M) -> Result<()> + Send>;
 pub struct Reconfiguration<M> {
     /// The `[node]` table.
     pub node: NodeConfig,
-    /// The `[tls]` table.
-    pub tls: TlsFiles,
     /// The peers that the node accepts.
     pub access_policy: AccessPolicy,
     /// Must leave the machine unchanged if it fails.
     pub change_machine: MachineChange<M>,
 }
+
+/// The valid access settings of a configuration that is invalid as a whole.
+pub struct Restrictions<M> {
+    /// The peers that the node accepts, or `None` to keep them.
+    pub access_policy: Option<AccessPolicy>,
+    /// Applies the role's own settings.
+    pub change_machine: Box<dyn FnOnce(&mut M) + Send>,
+}
+
+type RestrictionReader<M> = Arc<dyn Fn(&ConfigFields) -> Restrictions<M> + Send + Sync>;
 
 /// A node that was started from configuration files.
 pub struct RunningNode<M: StateMachine> {
@@ -30,23 +42,50 @@ pub struct RunningNode<M: StateMachine> {
     pub handle: Handle<M>,
     /// The settings with which the node started.
     pub config: NodeConfig,
+    /// The configuration file.
+    pub config_path: PathBuf,
+    /// Runs after a failed reconfiguration. It may block.
+    pub read_restrictions: RestrictionReader<M>,
     /// Reads the node's files again. It may block.
     pub read_reconfiguration: Arc<dyn Fn() -> Result<Reconfiguration<M>> + Send + Sync>,
 }
 
 impl<M: StateMachine> RunningNode<M> {
     async fn reload_files(&self) -> Result<()> {
+        let result = self.apply_reconfiguration().await;
+        let fields = ConfigFields::read(&self.config_path)?;
+        let tls = fields.get_tls_files();
+        if result.is_err() {
+            self.apply_restrictions(fields).await?;
+        }
+        let credentials = tls.map(|tls| load_credentials(&self.config, &tls)).transpose();
+        if let Ok(Some(credentials)) = &credentials {
+            self.handle.get_credentials().replace(credentials);
+        }
+        result.and(credentials.map(drop))
+    }
+
+    async fn apply_reconfiguration(&self) -> Result<()> {
         let read_reconfiguration = self.read_reconfiguration.clone();
-        let Reconfiguration { node, tls, access_policy, change_machine } =
+        let Reconfiguration { node, access_policy, change_machine } =
             tokio::task::spawn_blocking(move || read_reconfiguration()).await??;
         let (expected, actual) = (&self.config.name, &node.name);
         ensure!(actual == expected, "node.name: expected `{expected}`, got `{actual}`");
         warn_about_fixed_fields!(self.config, node, [metrics_listen, worker_threads, arithmetic]);
-        let credentials = load_credentials(&node, &tls)?;
         let result = self.handle.call_machine(|machine, _| change_machine(machine)).await;
         result.context("the node has stopped")??;
-        self.handle.get_credentials().replace(&credentials);
         self.handle.set_access_policy(access_policy).await;
+        Ok(())
+    }
+
+    async fn apply_restrictions(&self, fields: ConfigFields) -> Result<()> {
+        let read_restrictions = self.read_restrictions.clone();
+        let Restrictions { access_policy, change_machine } =
+            tokio::task::spawn_blocking(move || read_restrictions(&fields)).await?;
+        self.handle.call_machine(|machine, _| change_machine(machine)).await;
+        if let Some(access_policy) = access_policy {
+            self.handle.set_access_policy(access_policy).await;
+        }
         Ok(())
     }
 }
@@ -82,7 +121,7 @@ impl ReloadStatus {
                     tracing::error!(
                         node,
                         error,
-                        "reload failed; keeping the previous configuration"
+                        "reload failed; the valid access settings were applied"
                     );
                 }
             }

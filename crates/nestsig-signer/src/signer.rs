@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use nestsig_host::verify_enrollments;
 use nestsig_config::{PolicyConfig, SignerConfig, WitnessPeer, read_enrollments};
+use nestsig_host::verify_enrollments;
 use nestsig_musig::{PublicKey, SecretKey};
 use nestsig_node::enrollment::Enrollments;
 use nestsig_node::parents::ParentLimits;
@@ -16,7 +16,7 @@ use nestsig_runtime::{AccessPolicy, IoThread, NodeOptions};
 
 use super::approver::Approver;
 use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
-use nestsig_host::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
+use nestsig_host::reload::{Reconfiguration, Restrictions, RunningNode, warn_about_fixed_fields};
 use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
 
 pub(super) fn run(config_path: PathBuf) -> Result<()> {
@@ -73,6 +73,11 @@ fn start_signer(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<S
             approver.request_approval(request, signer)
         })?,
         config: initial.config.node.clone(),
+        config_path: config_path.clone(),
+        read_restrictions: Arc::new(|_| Restrictions {
+            access_policy: None,
+            change_machine: Box::new(|_| {}),
+        }),
         read_reconfiguration: Arc::new(move || read_reconfiguration(&config_path, &initial)),
     })
 }
@@ -107,7 +112,6 @@ fn read_reconfiguration(
     Ok(Reconfiguration {
         access_policy: build_signer_access_policy(&config),
         node: config.node,
-        tls: config.tls,
         change_machine: Box::new(move |signer| {
             approver.set_policy(&config.policy);
             signer.reload(enrollments, policy, parent_count);

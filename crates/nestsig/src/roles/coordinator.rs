@@ -6,25 +6,26 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nestsig_api::Api;
-use nestsig_config::{CoordinatorConfig, HedgingPolicy};
+use nestsig_config::{ConfigFields, CoordinatorConfig, HedgingPolicy};
 use nestsig_node::coordinator::{self, Coordinator, DEFAULT_MAX_BATCH_DELAY, TreeConfig};
 use nestsig_node::report::AuditSecretKey;
-use nestsig_runtime::process::Signals;
+use nestsig_runtime::process::{Signals, disable_core_dumps};
 use nestsig_runtime::{AccessPolicy, Handle, IoThread, MAX_DRAIN_DURATION, NodeOptions};
 use nestsig_tls::Listener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
-use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
 use super::record_store::StoreAdapter;
-use nestsig_host::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
+use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
+use nestsig_host::reload::{Reconfiguration, Restrictions, RunningNode, warn_about_fixed_fields};
 use nestsig_host::settings::{convert_children, generate_seed, load_credentials};
 
 /// Threads for the API servers and the store's network traffic.
 const MAX_SERVER_THREADS: usize = 4;
 
 pub(super) fn run(config_path: PathBuf) -> Result<()> {
+    disable_core_dumps()?;
     let thread_count = count_cores().min(MAX_SERVER_THREADS);
     run_process(thread_count, |signals| serve_coordinator(signals, config_path))
 }
@@ -55,9 +56,14 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
         Listener::bind(initial.grpc_listen, &credentials)?,
         Listener::bind(initial.http_listen, &credentials)?,
     );
+    let restricted_api = api.clone();
     let node = RunningNode {
         handle,
         config: initial.node.clone(),
+        config_path: config_path.clone(),
+        read_restrictions: Arc::new(move |fields| {
+            read_restrictions(fields, restricted_api.clone())
+        }),
         read_reconfiguration: Arc::new(move || {
             read_reconfiguration(&config_path, &initial, api.clone())
         }),
@@ -108,13 +114,18 @@ fn read_reconfiguration(
     Ok(Reconfiguration {
         access_policy: AccessPolicy::default(),
         node: config.node,
-        tls: config.tls,
         change_machine: Box::new(move |coordinator| {
             coordinator.reconfigure(machine_config)?;
             api.set_clients(&config.clients);
             Ok(())
         }),
     })
+}
+
+fn read_restrictions(fields: &ConfigFields, api: Api) -> Restrictions<Coordinator> {
+    let clients: Option<Vec<_>> = fields.get("clients");
+    let set_clients = move |_: &mut _| clients.iter().for_each(|clients| api.set_clients(clients));
+    Restrictions { access_policy: None, change_machine: Box::new(set_clients) }
 }
 
 fn build_machine_config(config: &CoordinatorConfig) -> Result<coordinator::CoordinatorConfig> {

@@ -4,16 +4,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use nestsig_host::verify_enrollments;
 use nestsig_config::{GroupConfig, read_enrollments};
+use nestsig_host::verify_enrollments;
 use nestsig_musig::GroupKey;
 use nestsig_node::group::{self, Group};
 use nestsig_node::parents::ParentLimits;
 use nestsig_runtime::{IoThread, NodeOptions, WorkerPool};
 
 use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
-use nestsig_host::reload::{Reconfiguration, RunningNode, warn_about_fixed_fields};
-use nestsig_host::settings::{build_access_policy, convert_children, generate_seed, load_credentials};
+use nestsig_host::reload::{Reconfiguration, Restrictions, RunningNode, warn_about_fixed_fields};
+use nestsig_host::settings::{
+    build_access_policy, convert_children, generate_seed, load_credentials,
+};
 
 /// A group locks no memory, and each of its reservations needs one from every signer below it, so
 /// the signers' quotas are the effective limit.
@@ -66,6 +68,11 @@ fn start_group(
     Ok(RunningNode {
         handle: thread.spawn_node(group, options, |effect, _| match effect {})?,
         config: initial.node.clone(),
+        config_path: config_path.clone(),
+        read_restrictions: Arc::new(|fields| Restrictions {
+            access_policy: fields.get::<Vec<_>>("parents").as_deref().map(build_access_policy),
+            change_machine: Box::new(|_| {}),
+        }),
         read_reconfiguration: Arc::new(move || read_reconfiguration(&config_path, &initial)),
     })
 }
@@ -80,7 +87,6 @@ fn read_reconfiguration(
     Ok(Reconfiguration {
         access_policy: build_access_policy(&config.parents),
         node: config.node,
-        tls: config.tls,
         change_machine: Box::new(|group| Ok(group.reconfigure(machine_config)?)),
     })
 }

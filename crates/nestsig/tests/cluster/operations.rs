@@ -24,7 +24,7 @@ fn get_config_path(cluster: &Cluster) -> std::path::PathBuf {
 }
 
 #[tokio::test]
-async fn reload_applies_all_changes_or_none() {
+async fn freeze_applies_although_the_tls_files_are_invalid() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     let client = cluster.connect_client().await.unwrap();
     let original = std::fs::read_to_string(get_config_path(&cluster)).unwrap();
@@ -32,10 +32,8 @@ async fn reload_applies_all_changes_or_none() {
 
     let without_certificate = frozen.replace("certificate = \"", "certificate = \"absent/");
     assert!(!reload_alice(&cluster, &without_certificate).await);
-    assert!(cluster.read_log("alice", 0).unwrap().contains("absent/"));
-    sign_and_verify(&client, &build_request("main")).await;
-
-    assert!(reload_alice(&cluster, &frozen).await);
+    let has_logged = || async { cluster.read_log("alice", 0).unwrap().contains("absent/") };
+    wait_until("the log names the file", has_logged).await.unwrap();
     let error = client.sign(build_request("main")).await.unwrap_err().to_string();
     assert!(error.contains("alice") && error.contains("refused"), "{error}");
 
