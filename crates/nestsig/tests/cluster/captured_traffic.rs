@@ -175,7 +175,7 @@ async fn leaf_and_depth_3_group_send_the_same_record_types_and_sizes() {
         tokio::join!(capture_failures("alice", "alice"), capture_failures("deep", "region"));
     assert_eq!(leaf_formats, group_formats);
     let type_bytes: Vec<_> = leaf_formats.iter().map(|(type_byte, _)| *type_byte).collect();
-    assert_eq!(type_bytes, [1, 2, 3, 4, 5, 6], "expected every record type, with one size each");
+    assert_eq!(type_bytes, [1, 2, 3, 4, 5, 6, 7], "expected every record type, with one size each");
 }
 
 #[tokio::test]
