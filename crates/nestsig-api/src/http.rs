@@ -283,7 +283,7 @@ impl From<Error> for HttpError {
             ErrorCode::Unauthorized => StatusCode::FORBIDDEN,
             ErrorCode::NotFound => StatusCode::NOT_FOUND,
             ErrorCode::Conflict => StatusCode::CONFLICT,
-            ErrorCode::Erased => StatusCode::GONE,
+            ErrorCode::Erased | ErrorCode::Expired => StatusCode::GONE,
             ErrorCode::Failed | ErrorCode::NonceLost => StatusCode::FAILED_DEPENDENCY,
             ErrorCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             ErrorCode::OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,

@@ -38,7 +38,9 @@ impl From<Error> for Status {
         let code = match error.code() {
             ErrorCode::OutcomeUnknown => Code::Unavailable,
             ErrorCode::Failed => Code::Aborted,
-            ErrorCode::NonceLost | ErrorCode::Erased => Code::FailedPrecondition,
+            ErrorCode::NonceLost | ErrorCode::Erased | ErrorCode::Expired => {
+                Code::FailedPrecondition
+            }
             ErrorCode::Conflict => Code::AlreadyExists,
             ErrorCode::NotFound => Code::NotFound,
             ErrorCode::InvalidRequest => Code::InvalidArgument,
