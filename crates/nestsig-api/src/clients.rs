@@ -9,6 +9,8 @@ use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::{Error, ErrorCode};
 use nestsig_tls::Identity;
 
+use crate::queries::ClientQueries;
+
 pub(crate) struct ClientTable(HashMap<Arc<str>, Arc<Client>>);
 
 impl ClientTable {
@@ -18,13 +20,14 @@ impl ClientTable {
             let trees =
                 config.trees.as_ref().map(|trees| trees.iter().map(ToString::to_string).collect());
             let caller = Arc::new(Caller { name: name.clone(), trees });
-            (name, Arc::new(Client { caller, calls: config.calls.clone() }))
+            let (config, queries) = (config.clone(), ClientQueries::default());
+            (name, Arc::new(Client { caller, config, queries }))
         });
         Self(clients.collect())
     }
 
-    pub(crate) fn find_client(&self, peer: Option<&Identity>) -> Result<Arc<Client>, Error> {
-        let name = peer.map_or("", |peer| &peer.name);
+    pub(crate) fn find_client(&self, identity: &Identity) -> Result<Arc<Client>, Error> {
+        let name = &identity.name;
         self.0.get(name).cloned().ok_or_else(|| {
             let message = format!("the identity `{name}` is not in the coordinator's `clients`");
             Error::new(ErrorCode::Unauthorized, message)
@@ -33,22 +36,46 @@ impl ClientTable {
 }
 
 pub(crate) struct Client {
-    caller: Arc<Caller>,
-    calls: Vec<CallKind>,
+    pub(crate) caller: Arc<Caller>,
+    pub(crate) queries: ClientQueries,
+    config: ClientConfig,
 }
 
 impl Client {
-    pub(crate) fn authorize_call(&self, kind: CallKind) -> Result<Arc<Caller>, Error> {
-        if self.calls.contains(&kind) {
-            return Ok(self.caller.clone());
+    pub(crate) fn authorize_call(&self, request: &Request) -> Result<(), Error> {
+        let ClientConfig { name, calls, channels, id_prefix, .. } = &self.config;
+        let reject = |message| Err(Error::new(ErrorCode::Unauthorized, message));
+        let kind = get_call_kind(request);
+        if !calls.contains(&kind) {
+            let kind = serde_json::json!(kind);
+            return reject(format!("the `calls` of the client `{name}` do not include {kind}"));
         }
-        let (name, kind) = (&self.caller.name, serde_json::json!(kind));
-        let message = format!("the `calls` of the client `{name}` do not include {kind}");
-        Err(Error::new(ErrorCode::Unauthorized, message))
+        match (channels, request.get_channel()) {
+            (Some(ranges), Some(channel))
+                if !ranges.iter().any(|range| (range.first..=range.last).contains(&channel)) =>
+            {
+                return reject(format!(
+                    "the `channels` of the client `{name}` do not include {channel}"
+                ));
+            }
+            (Some(_), None) if kind == CallKind::Sign => {
+                return reject(format!(
+                    "the client `{name}` has `channels`, so it may not sign under the tree key"
+                ));
+            }
+            _ => {}
+        }
+        let mut ids = [request.get_session_id(), request.get_nonce_id()].into_iter().flatten();
+        match id_prefix {
+            Some(prefix) if ids.any(|id| !id.starts_with(prefix)) => reject(format!(
+                "every ID of the client `{name}` must start with its `id_prefix` {prefix:?}"
+            )),
+            _ => Ok(()),
+        }
     }
 }
 
-pub(crate) fn get_call_kind(request: &Request) -> CallKind {
+fn get_call_kind(request: &Request) -> CallKind {
     match request {
         Request::GetKey(_) | Request::GetFundingKey(_) => CallKind::GetKey,
         Request::Sign(_) => CallKind::Sign,

@@ -63,8 +63,9 @@ fn parse_sign(request: v1::SignRequest) -> Result<SignCall> {
         session_id: request.session_id,
         tree: request.tree,
         selector: parse_selector(request.channel, request.taproot)?,
-        message: request.message,
-        policy_data: request.policy_data.unwrap_or_default(),
+        // A slice would keep the whole batch in memory.
+        message: copy_bytes(request.message),
+        policy_data: request.policy_data.map(copy_bytes).unwrap_or_default(),
         expected_public_key: (request.expected_public_key.as_deref())
             .map(|key| parse_array("expected_public_key", key))
             .transpose()?,
@@ -228,6 +229,6 @@ fn convert_child(child: ChildStatus) -> v1::ChildStatus {
     }
 }
 
-fn copy_bytes(bytes: impl AsRef<[u8]>) -> Bytes {
+pub(crate) fn copy_bytes(bytes: impl AsRef<[u8]>) -> Bytes {
     Bytes::copy_from_slice(bytes.as_ref())
 }

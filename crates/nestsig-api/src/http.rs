@@ -1,6 +1,6 @@
 //! The HTTP/JSON transport. `openapi.json` describes it.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Path, Query, State};
@@ -16,17 +16,16 @@ use nestsig_proto::v1::{
     CounterpartySignRequest, Error, ErrorCode, GetFundingKeyRequest, GetKeyRequest,
     GetNonceEpochRequest, NonceRequest, ReserveNonceRequest, SessionRequest, SignRequest,
 };
-use nestsig_tls::Identity;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Api;
 use crate::convert::create_invalid_request_error;
+use crate::metering::{RoutePolicy, Transport, meter_request};
+use crate::origin::Origin;
 
 /// The most nonces in one batch request.
 const MAX_BATCH_SIZE: usize = 1_000;
-/// hyper's timeout covers only the header of an HTTP/1.1 request.
-const BODY_TIMEOUT: Duration = Duration::from_secs(300);
 const OPENAPI_DOCUMENT: &str = include_str!("../openapi.json");
 
 pub(crate) fn build_router(api: Api) -> Router {
@@ -72,6 +71,14 @@ pub(crate) fn build_router(api: Api) -> Router {
         Request::ReleaseNonce(NonceRequest { nonce_id, timeout_ms })
     });
 
+    let transport = Transport {
+        get_route_policy: |path| RoutePolicy {
+            is_public: matches!(path, "/v1/ping" | "/v1/openapi.json"),
+            stream_buffer_bytes: None,
+        },
+        encode_error: HttpError::into_response,
+    };
+
     Router::new()
         .route("/v1/trees/{tree}/key", key)
         .route("/v1/trees/{tree}/funding-key", funding_key)
@@ -91,6 +98,7 @@ pub(crate) fn build_router(api: Api) -> Router {
         .fallback(reject_route)
         .method_not_allowed_fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .layer(middleware::from_fn_with_state((api.clone(), transport), meter_request))
         .layer(middleware::map_response_with_state(api.clone(), report_unavailability))
         .with_state(api)
 }
@@ -116,7 +124,7 @@ where
 {
     on(method, move |State(api): State<Api>, input: Input<T>| async move {
         let request = build_request(input.path_parameter, input.parameters);
-        match api.execute_call(input.peer.as_ref(), request).await {
+        match api.execute_call(&input.origin, request).await {
             Response::Error(error) => Err(HttpError::from(error)),
             response => Ok(Json(response)),
         }
@@ -137,7 +145,7 @@ where
         }
         let calls = nonces
             .into_iter()
-            .map(|item| api.execute_call(input.peer.as_ref(), build_request(item, timeout_ms)));
+            .map(|item| api.execute_call(&input.origin, build_request(item, timeout_ms)));
         let results = join_all(calls).await.into_iter().map(|response| match response {
             Response::Error(error) => ResultBody::Failure { error },
             response => ResultBody::Success(response),
@@ -185,7 +193,7 @@ enum ResultBody {
 
 /// A parsed request. `PUT` and `POST` take `parameters` from the body, others from the query.
 struct Input<T> {
-    peer: Option<Identity>,
+    origin: Arc<Origin>,
     path_parameter: String,
     parameters: T,
 }
@@ -195,9 +203,8 @@ impl<T: DeserializeOwned> FromRequest<Api> for Input<T> {
 
     async fn from_request(request: axum::extract::Request, api: &Api) -> Result<Self, HttpError> {
         let (mut parts, body) = request.into_parts();
-        let peer = parts.extensions.remove();
-        // Every node has a valid certificate, but only a client may make the server buffer a body.
-        api.find_client(peer.as_ref())?;
+        let origin = (parts.extensions.remove())
+            .ok_or_else(|| Error::new(ErrorCode::Unauthorized, "expected an origin"))?;
         let path_parameter = Option::<Path<String>>::from_request_parts(&mut parts, api)
             .await
             .map_err(|rejection| create_invalid_request_error(rejection.body_text()))?
@@ -213,7 +220,7 @@ impl<T: DeserializeOwned> FromRequest<Api> for Input<T> {
             let message = format!("body: expected none, because {method} takes query parameters");
             return Err(create_invalid_request_error(message).into());
         };
-        Ok(Self { peer, path_parameter, parameters })
+        Ok(Self { origin, path_parameter, parameters })
     }
 }
 
@@ -223,12 +230,7 @@ async fn answer_ping(uri: Uri) -> Result<Json<serde_json::Value>, HttpError> {
 }
 
 async fn read_body(request: axum::extract::Request) -> Result<Bytes, HttpError> {
-    let Ok(result) = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, &())).await
-    else {
-        let message = format!("body: expected its last byte within {BODY_TIMEOUT:?}");
-        return Err(HttpError(StatusCode::REQUEST_TIMEOUT, create_invalid_request_error(message)));
-    };
-    result.map_err(|rejection| {
+    Bytes::from_request(request, &()).await.map_err(|rejection| {
         let message = match rejection.status() {
             StatusCode::PAYLOAD_TOO_LARGE => {
                 format!("body: expected at most {MAX_REQUEST_BYTES} bytes")
@@ -273,7 +275,7 @@ async fn reject_method(method: Method, uri: Uri) -> HttpError {
     HttpError(StatusCode::METHOD_NOT_ALLOWED, create_invalid_request_error(message))
 }
 
-struct HttpError(StatusCode, Error);
+pub(crate) struct HttpError(pub(crate) StatusCode, pub(crate) Error);
 
 impl From<Error> for HttpError {
     fn from(error: Error) -> Self {

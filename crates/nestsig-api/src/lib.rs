@@ -7,8 +7,12 @@ mod clients;
 mod convert;
 mod grpc;
 mod http;
+mod metering;
+mod origin;
+mod queries;
+mod quota;
 mod server;
 mod service;
 mod stream;
 
-pub use service::{Api, MAX_PENDING_CALL_COUNT, MAX_PENDING_POLL_COUNT};
+pub use service::Api;

@@ -1,31 +1,32 @@
 //! The path that every call takes from either transport to the coordinator.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use nestsig_config::ClientConfig;
-use nestsig_node::coordinator::call::{Caller, Request as CoordinatorRequest};
+use nestsig_node::coordinator::call::Request as CoordinatorRequest;
 use nestsig_proto::limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS};
 use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::reply::Response;
 use nestsig_proto::v1::{Error, ErrorCode, GetNonceEpochRequest};
 use nestsig_tls::Identity;
-use tokio::sync::oneshot;
+use parking_lot::RwLock;
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::clients::{Client, ClientTable, get_call_kind};
+use crate::clients::{Client, ClientTable};
 use crate::convert::{
-    convert_funding_key, convert_result, create_invalid_request_error, parse_request,
+    convert_funding_key, convert_result, copy_bytes, create_invalid_request_error, parse_request,
 };
+use crate::origin::{Origin, Pools};
+use crate::queries::{MAX_CONCURRENT_QUERY_COUNT, QueryRunner, count_listed_children, is_query};
+use crate::quota::Lease;
 
-/// The most calls that were passed to the sink and are not answered yet. This bounds memory when
-/// the coordinator stalls. In an ordinary overload its own admission control rejects much earlier.
-pub const MAX_PENDING_CALL_COUNT: usize = 262_144;
-/// The most concurrent long polls of a nonce epoch.
-pub const MAX_PENDING_POLL_COUNT: usize = 1_024;
-const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// What a call is charged beside its encoded request, until its reply is encoded.
+pub(crate) const CALL_OVERHEAD_BYTES: usize = 1 << 10;
+/// The memory of one child in a status reply.
+const STATUS_BYTES_PER_CHILD: usize = 512;
 
 /// The state that the gRPC and HTTP servers of one coordinator share. Cloning is cheap.
 #[derive(Clone)]
@@ -34,31 +35,11 @@ pub struct Api(Arc<Shared>);
 struct Shared {
     sink: Box<dyn Fn(Vec<CoordinatorRequest>) + Send + Sync>,
     clients: RwLock<ClientTable>,
-    pending_call_count: Arc<AtomicUsize>,
-    pending_poll_count: Arc<AtomicUsize>,
+    client_pools: Pools,
+    unlisted_pools: Pools,
+    query_permits: Arc<Semaphore>,
     shutdown: CancellationToken,
-    is_store_ready: AtomicBool,
-}
-
-/// One unit of a limited counter, returned on drop.
-struct Permit(Arc<AtomicUsize>);
-
-impl Permit {
-    fn acquire(counter: &Arc<AtomicUsize>, limit: usize, unit: &str) -> Result<Self, Error> {
-        let previous_count = counter.fetch_add(1, Ordering::Relaxed);
-        let permit = Self(counter.clone());
-        if previous_count >= limit {
-            let message = format!("the coordinator is at its limit of {limit} pending {unit}");
-            return Err(Error::new(ErrorCode::Overloaded, message));
-        }
-        Ok(permit)
-    }
-}
-
-impl Drop for Permit {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
+    is_store_ready: watch::Sender<bool>,
 }
 
 impl Api {
@@ -70,151 +51,180 @@ impl Api {
         Self(Arc::new(Shared {
             sink: Box::new(sink),
             clients: RwLock::new(ClientTable::new(clients)),
-            pending_call_count: Arc::default(),
-            pending_poll_count: Arc::default(),
+            client_pools: Pools::for_clients(),
+            unlisted_pools: Pools::for_unlisted_identities(),
+            query_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERY_COUNT as usize)),
             shutdown: CancellationToken::new(),
-            is_store_ready: AtomicBool::new(true),
+            is_store_ready: watch::Sender::new(true),
         }))
     }
 
     /// Replaces the authorized clients. This applies to the next call on open connections too.
     pub fn set_clients(&self, clients: &[ClientConfig]) {
-        *self.0.clients.write().unwrap_or_else(PoisonError::into_inner) = ClientTable::new(clients);
+        *self.0.clients.write() = ClientTable::new(clients);
     }
 
     /// Tells clients whether the record store is reachable. While it is not, they move their
     /// calls to other coordinators, or hold them until one is ready.
     pub fn set_store_ready(&self, is_ready: bool) {
-        self.0.is_store_ready.store(is_ready, Ordering::Release);
+        self.0.is_store_ready.send_replace(is_ready);
     }
 
     pub(crate) fn is_store_ready(&self) -> bool {
-        self.0.is_store_ready.load(Ordering::Acquire)
+        *self.0.is_store_ready.borrow()
     }
 
-    pub(crate) fn find_client(&self, peer: Option<&Identity>) -> Result<Arc<Client>, Error> {
-        self.0.clients.read().unwrap_or_else(PoisonError::into_inner).find_client(peer)
+    pub(crate) fn watch_store_readiness(&self) -> watch::Receiver<bool> {
+        self.0.is_store_ready.subscribe()
+    }
+
+    pub(crate) fn find_client(&self, identity: &Identity) -> Result<Arc<Client>, Error> {
+        self.0.clients.read().find_client(identity)
+    }
+
+    pub(crate) fn get_pools(&self, is_client: bool) -> &Pools {
+        if is_client { &self.0.client_pools } else { &self.0.unlisted_pools }
+    }
+
+    pub(crate) fn get_query_permits(&self) -> Arc<Semaphore> {
+        self.0.query_permits.clone()
     }
 
     pub(crate) fn get_shutdown_token(&self) -> &CancellationToken {
         &self.0.shutdown
     }
 
-    /// Like [`Self::find_client`], but rejects everyone during shutdown.
-    pub(crate) fn admit_client(&self, peer: Option<&Identity>) -> Result<Arc<Client>, Error> {
-        if self.0.shutdown.is_cancelled() {
-            return Err(Error::new(ErrorCode::Overloaded, "the coordinator is shutting down"));
-        }
-        self.find_client(peer)
-    }
-
-    /// Executes one call.
-    pub(crate) async fn execute_call(&self, peer: Option<&Identity>, request: Request) -> Response {
+    /// Executes one call. Dropping the future cancels a query.
+    pub(crate) async fn execute_call(&self, origin: &Arc<Origin>, request: Request) -> Response {
         let (sender, receiver) = oneshot::channel();
-        let respond = move |response| drop(sender.send(response));
-        let mut batch = Vec::new();
-        let started = self
-            .admit_client(peer)
-            .and_then(|client| self.start_call(&client, request, respond, &mut batch));
-        self.submit_batch(batch);
-        receive_response(started, receiver).await
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.drop_guard_ref();
+        let mut batch = self.begin_batch(origin, &cancellation);
+        let started = batch.start_call(request, move |response, _| drop(sender.send(response)));
+        batch.submit();
+        match started {
+            Ok(()) => receive_response(receiver).await,
+            Err(error) => Response::Error(error),
+        }
     }
 
-    /// Rejects a call, or arranges that `respond` gets its response once `batch` is submitted.
-    pub(crate) fn start_call(
+    /// Begins a batch of calls. `cancellation` tells that nobody waits for their replies.
+    pub(crate) fn begin_batch<'a>(
+        &'a self,
+        origin: &'a Arc<Origin>,
+        cancellation: &'a CancellationToken,
+    ) -> Batch<'a> {
+        let client = if self.0.shutdown.is_cancelled() {
+            Err(Error::new(ErrorCode::Overloaded, "the coordinator is shutting down"))
+        } else {
+            self.find_client(&origin.identity)
+        };
+        Batch { api: self, origin, cancellation, client, requests: Vec::new() }
+    }
+
+    /// Passes an authorized query to the coordinator.
+    pub(crate) fn submit_query(
         &self,
         client: &Client,
         request: Request,
-        respond: impl FnOnce(Response) + Send + 'static,
-        batch: &mut Vec<CoordinatorRequest>,
-    ) -> Result<(), Error> {
-        let caller = client.authorize_call(get_call_kind(&request))?;
-        match request {
-            Request::GetNonceEpoch(request) => self.start_long_poll(caller, request, respond)?,
-            request => batch.push(self.build_request(caller, request, respond)?),
-        }
-        Ok(())
-    }
-
-    pub(crate) fn submit_batch(&self, batch: Vec<CoordinatorRequest>) {
-        if !batch.is_empty() {
-            (self.0.sink)(batch);
-        }
-    }
-
-    fn build_request(
-        &self,
-        caller: Arc<Caller>,
-        request: Request,
-        respond: impl FnOnce(Response) + Send + 'static,
-    ) -> Result<CoordinatorRequest, Error> {
-        let permit = Permit::acquire(&self.0.pending_call_count, MAX_PENDING_CALL_COUNT, "calls")?;
-        let is_funding_key = matches!(request, Request::GetFundingKey(_));
-        let (call, timeout) = parse_request(request)?;
-        let respond = Box::new(move |result| {
-            drop(permit);
-            let response = convert_result(result);
-            respond(if is_funding_key { convert_funding_key(response) } else { response });
-        });
-        Ok(CoordinatorRequest { call, caller, timeout, respond })
-    }
-
-    fn start_long_poll(
-        &self,
-        caller: Arc<Caller>,
-        request: GetNonceEpochRequest,
-        respond: impl FnOnce(Response) + Send + 'static,
-    ) -> Result<(), Error> {
-        let wait_ms = request.wait_ms.unwrap_or(DEFAULT_WAIT_MS);
-        if wait_ms > MAX_WAIT_MS {
-            return Err(create_invalid_request_error(format!(
-                "wait_ms: expected 0 to {MAX_WAIT_MS}, got {wait_ms}"
-            )));
-        }
-        let permit = Permit::acquire(&self.0.pending_poll_count, MAX_PENDING_POLL_COUNT, "polls")?;
-        let deadline = Instant::now() + Duration::from_millis(wait_ms.into());
-        let api = self.clone();
-        tokio::spawn(async move {
-            let response = api.wait_for_epoch_change(caller, request, deadline).await;
-            drop(permit);
-            respond(response);
-        });
-        Ok(())
-    }
-
-    async fn wait_for_epoch_change(
-        &self,
-        caller: Arc<Caller>,
-        request: GetNonceEpochRequest,
-        deadline: Instant,
-    ) -> Response {
-        loop {
-            let (sender, receiver) = oneshot::channel();
-            let respond = move |response| drop(sender.send(response));
-            let query = self.build_request(
-                caller.clone(),
-                Request::GetNonceEpoch(request.clone()),
-                respond,
-            );
-            let started = query.map(|query| self.submit_batch(vec![query]));
-            let response = receive_response(started, receiver).await;
-            let Response::NonceEpoch(current) = &response else { return response };
-            let has_changed = Some(&current.epoch) != request.known_epoch.as_ref();
-            if has_changed || Instant::now() >= deadline || self.0.shutdown.is_cancelled() {
-                return response;
-            }
-            tokio::time::sleep(EPOCH_POLL_INTERVAL).await;
-        }
+    ) -> Result<impl Future<Output = Response> + use<>, Error> {
+        let (sender, receiver) = oneshot::channel();
+        let request = build_request(client, request, move |response| drop(sender.send(response)))?;
+        (self.0.sink)(vec![request]);
+        Ok(receive_response(receiver))
     }
 }
 
-async fn receive_response(
-    started: Result<(), Error>,
-    receiver: oneshot::Receiver<Response>,
-) -> Response {
-    if let Err(error) = started {
-        return Response::Error(error);
+/// Calls from one connection that reach the coordinator together.
+pub(crate) struct Batch<'a> {
+    api: &'a Api,
+    origin: &'a Arc<Origin>,
+    cancellation: &'a CancellationToken,
+    /// The client, or the rejection of every call.
+    client: Result<Arc<Client>, Error>,
+    requests: Vec<CoordinatorRequest>,
+}
+
+impl Batch<'_> {
+    /// Rejects a call, or arranges that `respond` gets its response once the batch is submitted.
+    /// The lease covers the response's memory.
+    pub(crate) fn start_call(
+        &mut self,
+        request: Request,
+        respond: impl FnOnce(Response, Lease) + Send + 'static,
+    ) -> Result<(), Error> {
+        let client = self.client.as_ref().map_err(Error::clone)?;
+        client.authorize_call(&request)?;
+        let lease = self.origin.bytes.acquire(CALL_OVERHEAD_BYTES + request.encoded_len())?;
+        if !is_query(&request) {
+            let request = build_request(client, request, |response| respond(response, lease))?;
+            self.requests.push(request);
+            return Ok(());
+        }
+        let runner = QueryRunner { api: self.api.clone(), client: client.clone() };
+        if let Request::GetNonceEpoch(mut request) = request {
+            let deadline = compute_poll_deadline(&request)?;
+            let poll_lease = self.origin.polls.acquire(1)?;
+            request.known_epoch = request.known_epoch.map(copy_bytes);
+            self.spawn_query(lease, respond, async move {
+                let _poll_lease = poll_lease;
+                runner.wait_for_epoch_change(request, deadline).await
+            });
+        } else {
+            self.spawn_query(lease, respond, async move { runner.run_query(request).await });
+        }
+        Ok(())
     }
+
+    pub(crate) fn submit(self) {
+        if !self.requests.is_empty() {
+            (self.api.0.sink)(self.requests);
+        }
+    }
+
+    fn spawn_query(
+        &self,
+        mut lease: Lease,
+        respond: impl FnOnce(Response, Lease) + Send + 'static,
+        query: impl Future<Output = Result<Response, Error>> + Send + 'static,
+    ) {
+        if let Err(error) = lease.grow(2 * size_of_val(&query)) {
+            return respond(Response::Error(error), lease);
+        }
+        tokio::spawn(self.cancellation.clone().run_until_cancelled_owned(Box::pin(async move {
+            let result = query.await.and_then(|response| {
+                lease.grow(STATUS_BYTES_PER_CHILD * count_listed_children(&response))?;
+                Ok(response)
+            });
+            respond(result.unwrap_or_else(Response::Error), lease);
+        })));
+    }
+}
+
+fn build_request(
+    client: &Client,
+    request: Request,
+    respond: impl FnOnce(Response) + Send + 'static,
+) -> Result<CoordinatorRequest, Error> {
+    let is_funding_key = matches!(request, Request::GetFundingKey(_));
+    let (call, timeout) = parse_request(request)?;
+    let respond = Box::new(move |result| {
+        let response = convert_result(result);
+        respond(if is_funding_key { convert_funding_key(response) } else { response });
+    });
+    Ok(CoordinatorRequest { call, caller: client.caller.clone(), timeout, respond })
+}
+
+fn compute_poll_deadline(request: &GetNonceEpochRequest) -> Result<Instant, Error> {
+    match request.wait_ms.unwrap_or(DEFAULT_WAIT_MS) {
+        wait_ms @ ..=MAX_WAIT_MS => Ok(Instant::now() + Duration::from_millis(wait_ms.into())),
+        wait_ms => Err(create_invalid_request_error(format!(
+            "wait_ms: expected 0 to {MAX_WAIT_MS}, got {wait_ms}"
+        ))),
+    }
+}
+
+pub(crate) async fn receive_response(receiver: oneshot::Receiver<Response>) -> Response {
     receiver.await.unwrap_or_else(|_| {
         Response::Error(Error::new(ErrorCode::OutcomeUnknown, "the coordinator has stopped"))
     })

@@ -1,110 +1,125 @@
 //! The server's side of `StreamCalls`.
+//!
+//! A task reads calls whether or not the client reads replies. Everything that a stream holds is
+//! thus charged to its quota, instead of waiting uncounted in the HTTP/2 receive buffer.
 
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
-use futures::{FutureExt, Stream, StreamExt};
+use futures::Stream;
 use nestsig_proto::v1::reply::Response;
-use nestsig_proto::v1::{Call, CallBatch, Reply, ReplyBatch};
-use nestsig_tls::Identity;
+use nestsig_proto::v1::{Call, CallBatch, Error, Reply, ReplyBatch};
 use tokio::sync::mpsc;
-use tokio_util::sync::WaitForCancellationFutureOwned;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::{Status, Streaming};
 
 use crate::Api;
 use crate::convert::create_invalid_request_error;
+use crate::origin::Origin;
+use crate::quota::Lease;
+use crate::service::CALL_OVERHEAD_BYTES;
 
-/// The most replies in one batch, and the backlog at which a stream stops reading calls.
+/// The most replies in one batch.
 const MAX_REPLY_COUNT: usize = 1_024;
 
-/// Reads calls only while the transport polls for replies. A client that stops reading therefore
-/// stops being read, and no task stands between the socket and the coordinator.
+/// A reply, or `None` to force a batch, or the error that ends the stream.
+type Output = Result<(Option<Reply>, Lease), Status>;
+
+/// Ends once the reader and every pending call have dropped their senders.
 pub(crate) struct ReplyStream {
     api: Api,
-    peer: Option<Identity>,
-    /// `None` once the client has closed its side.
-    calls: Option<Streaming<CallBatch>>,
-    reply_sender: mpsc::UnboundedSender<Reply>,
-    reply_receiver: mpsc::UnboundedReceiver<Reply>,
-    /// The number of calls whose reply has not been yielded.
-    outstanding_count: usize,
-    shutdown: Pin<Box<WaitForCancellationFutureOwned>>,
-    is_draining: bool,
+    outputs: mpsc::UnboundedReceiver<Output>,
+    _cancel_on_drop: DropGuard,
 }
 
 impl ReplyStream {
-    pub(crate) fn new(api: Api, peer: Option<Identity>, calls: Streaming<CallBatch>) -> Self {
-        let (reply_sender, reply_receiver) = mpsc::unbounded_channel();
-        Self {
-            shutdown: Box::pin(api.get_shutdown_token().clone().cancelled_owned()),
-            api,
-            peer,
-            calls: Some(calls),
-            reply_sender,
-            reply_receiver,
-            outstanding_count: 0,
-            is_draining: false,
-        }
+    pub(crate) fn new(api: Api, origin: Arc<Origin>, calls: Streaming<CallBatch>) -> Self {
+        let (sender, outputs) = mpsc::unbounded_channel();
+        let cancellation = CancellationToken::new();
+        let reader = CallReader { api: api.clone(), origin, cancellation: cancellation.clone() };
+        tokio::spawn(cancellation.clone().run_until_cancelled_owned(reader.run(calls, sender)));
+        Self { api, outputs, _cancel_on_drop: cancellation.drop_guard() }
     }
-
-    fn start_calls(&mut self, calls: Vec<Call>) {
-        self.outstanding_count += calls.len();
-        let client = self.api.admit_client(self.peer.as_ref());
-        let mut batch = Vec::with_capacity(calls.len());
-        for Call { tag, request } in calls {
-            let sender = self.reply_sender.clone();
-            let respond = move |response| send_reply(&sender, tag, response);
-            let started = match (&client, request) {
-                (Ok(client), Some(request)) => {
-                    self.api.start_call(client, request, respond, &mut batch)
-                }
-                (Ok(_), None) => Err(create_invalid_request_error("missing field `request`")),
-                (Err(error), _) => Err(error.clone()),
-            };
-            if let Err(error) = started {
-                send_reply(&self.reply_sender, tag, Response::Error(error));
-            }
-        }
-        self.api.submit_batch(batch);
-    }
-}
-
-fn send_reply(sender: &mpsc::UnboundedSender<Reply>, tag: u64, response: Response) {
-    // Sending fails only if the client is gone. It can repeat the ID to learn the outcome.
-    let _ = sender.send(Reply { tag, response: Some(response) });
 }
 
 impl Stream for ReplyStream {
     type Item = Result<ReplyBatch, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        let mut must_send = false;
-        while self.reply_receiver.len() < MAX_REPLY_COUNT
-            && let Some(calls) = &mut self.calls
-            && let Poll::Ready(item) = calls.poll_next_unpin(context)
-        {
-            match item.transpose()? {
-                Some(batch) if batch.calls.is_empty() => must_send = true,
-                Some(batch) => self.start_calls(batch.calls),
-                None => self.calls = None,
+        let mut outputs = Vec::new();
+        if ready!(self.outputs.poll_recv_many(context, &mut outputs, MAX_REPLY_COUNT)) == 0 {
+            return Poll::Ready(None);
+        }
+        let mut replies = Vec::with_capacity(outputs.len());
+        for output in outputs {
+            replies.extend(output?.0);
+        }
+        // Read last, so that a batch with a rejection caused by shutdown says `draining`.
+        let draining = self.api.get_shutdown_token().is_cancelled();
+        let store_unavailable = !self.api.is_store_ready();
+        Poll::Ready(Some(Ok(ReplyBatch { replies, draining, store_unavailable })))
+    }
+}
+
+struct CallReader {
+    api: Api,
+    origin: Arc<Origin>,
+    cancellation: CancellationToken,
+}
+
+impl CallReader {
+    async fn run(self, mut calls: Streaming<CallBatch>, sender: mpsc::UnboundedSender<Output>) {
+        let weak_sender = sender.downgrade();
+        // Keeps the stream open until shutdown. After that, only the pending calls do.
+        let mut own_sender = Some(sender);
+        let mut shutdown = std::pin::pin!(self.api.get_shutdown_token().cancelled());
+        loop {
+            let batch = tokio::select! {
+                batch = calls.message() => batch,
+                () = &mut shutdown, if own_sender.is_some() => Ok(Some(CallBatch::default())),
+            };
+            let (Some(batch), Some(sender)) = (batch.transpose(), weak_sender.upgrade()) else {
+                return;
+            };
+            own_sender.take_if(|_| self.api.get_shutdown_token().is_cancelled());
+            let result = batch.and_then(|batch| Ok(self.start_calls(batch.calls, &sender)?));
+            if let Err(status) = result {
+                return drop(sender.send(Err(status)));
             }
+            drop(sender);
+            // Reading buffered batches never waits, so other connections would not be served.
+            tokio::task::yield_now().await;
         }
-        let mut replies = Vec::new();
-        must_send |=
-            self.reply_receiver.poll_recv_many(context, &mut replies, MAX_REPLY_COUNT).is_ready();
-        // Checked last, so that a batch with a rejection caused by shutdown says `draining`.
-        if !self.is_draining && self.shutdown.poll_unpin(context).is_ready() {
-            self.is_draining = true;
-            must_send = true;
+    }
+
+    /// Fails if the client has left so many replies unread that a rejection does not fit.
+    /// Sending fails only if the client is gone. It can repeat an ID to learn the outcome.
+    fn start_calls(
+        &self,
+        calls: Vec<Call>,
+        sender: &mpsc::UnboundedSender<Output>,
+    ) -> Result<(), Error> {
+        let send_immediately = |reply| {
+            let lease = self.origin.bytes.acquire_for_reply(CALL_OVERHEAD_BYTES)?;
+            let _ = sender.send(Ok((reply, lease)));
+            Ok(())
+        };
+        if calls.is_empty() {
+            return send_immediately(None);
         }
-        if must_send {
-            self.outstanding_count -= replies.len();
-            let (draining, store_unavailable) = (self.is_draining, !self.api.is_store_ready());
-            Poll::Ready(Some(Ok(ReplyBatch { replies, draining, store_unavailable })))
-        } else if self.outstanding_count == 0 && (self.is_draining || self.calls.is_none()) {
-            Poll::Ready(None)
-        } else {
-            Poll::Pending
-        }
+        let mut batch = self.api.begin_batch(&self.origin, &self.cancellation);
+        let result = calls.into_iter().try_for_each(|Call { tag, request }| {
+            let create_reply = move |response| Some(Reply { tag, response: Some(response) });
+            let sender = sender.clone();
+            let respond =
+                move |response, lease| drop(sender.send(Ok((create_reply(response), lease))));
+            request
+                .ok_or_else(|| create_invalid_request_error("missing field `request`"))
+                .and_then(|request| batch.start_call(request, respond))
+                .or_else(|error| send_immediately(create_reply(Response::Error(error))))
+        });
+        batch.submit();
+        result
     }
 }

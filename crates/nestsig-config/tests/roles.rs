@@ -82,6 +82,13 @@ fn coordinator_errors_name_their_cause() {
             ("\"compliance\"]", "\"alice\"]", "appears twice"),
             ("[\"custody\"]", "[\"other\"]", "client `payments`: unknown tree `other`"),
             ("\"sign\"", "\"everything\"", "unknown variant `everything`"),
+            (
+                "[trees]",
+                "[trees]\ncold = ['compliance', 'alice']",
+                "`trees` has `custody` but not `cold`, which has the same key",
+            ),
+            ("first = 0", "first = 120000", "client `payments`: channels: expected first <="),
+            ("\"pay:\"", "\"pay/\"", "client `payments`: id_prefix: expected 1 to 92"),
         ],
     );
 }

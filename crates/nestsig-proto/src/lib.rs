@@ -3,6 +3,7 @@
 mod error;
 mod json;
 pub mod limits;
+mod request;
 
 /// The messages, clients and servers of the package `nestsig.v1`.
 #[allow(missing_docs, clippy::large_enum_variant, reason = "generated code")]

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use super::client::ClientConfig;
 use super::common::{
     ChildConfig, NodeConfig, TlsFiles, ensure_unique, resolve_paths, validate_children,
 };
@@ -59,48 +60,6 @@ pub enum HedgingPolicy {
     Doubling,
 }
 
-/// A `[[clients]]` entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ClientConfig {
-    /// The identity in the client's certificate.
-    pub name: Name,
-    /// The trees that the client may use. All trees if absent.
-    pub trees: Option<Vec<Name>>,
-    /// The calls that the client may make.
-    pub calls: Vec<CallKind>,
-}
-
-/// A class of API calls that is authorized as a unit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum CallKind {
-    /// Read a tree's keys.
-    GetKey,
-    /// Run a signing session.
-    Sign,
-    /// Read a recorded session.
-    GetSession,
-    /// Manage nonce reservations and sign with a counterparty.
-    Counterparty,
-    /// Erase a recorded result.
-    Erase,
-    /// Read the health and latency of the trees' children.
-    Status,
-}
-
-impl CallKind {
-    /// Every class of calls.
-    pub const ALL: &[Self] = &[
-        Self::GetKey,
-        Self::Sign,
-        Self::GetSession,
-        Self::Counterparty,
-        Self::Erase,
-        Self::Status,
-    ];
-}
-
 impl CoordinatorConfig {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> Result<Self> {
@@ -125,6 +84,7 @@ impl CoordinatorConfig {
         ensure_unique("clients", self.clients.iter().map(|client| &client.name))?;
         let keys: HashMap<_, _> =
             self.children.iter().map(|child| (&child.name, &child.key)).collect();
+        let mut trees_by_keys: HashMap<_, Vec<_>> = HashMap::new();
         for (tree, children) in &self.trees {
             let child_count = children.len();
             ensure!(
@@ -134,14 +94,16 @@ impl CoordinatorConfig {
             let child_keys = children.iter().map(|child| {
                 keys.get(child).ok_or_else(|| invalid!("tree `{tree}`: unknown child `{child}`"))
             });
-            let child_keys = child_keys.collect::<Result<Vec<_>>>()?;
-            ensure_unique(format_args!("child keys of tree `{tree}`"), child_keys)?;
+            let mut child_keys = child_keys.collect::<Result<Vec<_>>>()?;
+            ensure_unique(format_args!("child keys of tree `{tree}`"), &child_keys)?;
+            child_keys.sort_unstable();
+            trees_by_keys.entry(child_keys).or_default().push(tree);
         }
-        for ClientConfig { name, trees, .. } in &self.clients {
-            for tree in trees.iter().flatten() {
-                ensure!(self.trees.contains_key(tree), "client `{name}`: unknown tree `{tree}`");
-            }
-        }
-        Ok(())
+        let aliases: HashMap<_, _> = (trees_by_keys.values())
+            .flat_map(|trees| trees.iter().map(move |tree| (*tree, trees)))
+            .collect();
+        self.clients
+            .iter()
+            .try_for_each(|client| client.validate(|tree| aliases.get(tree).copied()))
     }
 }

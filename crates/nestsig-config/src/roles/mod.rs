@@ -1,6 +1,7 @@
 //! The TOML configuration of each role.
 
 mod audit_log;
+mod client;
 mod common;
 mod coordinator;
 mod group;
@@ -9,10 +10,11 @@ mod store;
 mod witness;
 
 pub use audit_log::AuditLogConfig;
+pub use client::{CallKind, ClientConfig};
 pub use common::{
     Arithmetic, ChildConfig, MAX_BATCH_DELAY_US, MAX_WORKER_THREADS, NodeConfig, TlsFiles,
 };
-pub use coordinator::{CallKind, ClientConfig, CoordinatorConfig, HedgingPolicy};
+pub use coordinator::{CoordinatorConfig, HedgingPolicy};
 pub use group::GroupConfig;
 pub use signer::{ChannelRange, NonceQuotas, PolicyConfig, SignerConfig, WitnessPeer};
 pub use store::{StoreConfig, StoreMember};

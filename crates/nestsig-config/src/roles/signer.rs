@@ -101,6 +101,21 @@ pub struct ChannelRange {
     pub last: u32,
 }
 
+impl ChannelRange {
+    pub(super) fn validate_all(
+        field: impl std::fmt::Display,
+        ranges: &Option<Vec<Self>>,
+    ) -> Result<()> {
+        for Self { first, last } in ranges.iter().flatten() {
+            ensure!(
+                first <= last && *last < 1 << 31,
+                "{field}: expected first <= last < 2^31, got {first} and {last}"
+            );
+        }
+        Ok(())
+    }
+}
+
 /// The `[nonces]` table. Each nonce takes 32 bytes of locked memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -156,12 +171,7 @@ impl SignerConfig {
         match &self.policy {
             PolicyConfig::AllowAll {} => {}
             PolicyConfig::Rules { channels, .. } => {
-                for ChannelRange { first, last } in channels.iter().flatten() {
-                    ensure!(
-                        first <= last && *last < 1 << 31,
-                        "policy.channels: expected first <= last < 2^31, got {first} and {last}"
-                    );
-                }
+                ChannelRange::validate_all("policy.channels", channels)?
             }
             PolicyConfig::Approver { timeout_ms, .. } => {
                 ensure_in_range("policy.timeout_ms", Some(*timeout_ms), 1..=60_000)?

@@ -14,7 +14,6 @@ use nestsig_runtime::{AccessPolicy, Handle, IoThread, MAX_DRAIN_DURATION, NodeOp
 use nestsig_tls::Listener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
-use tonic::service::Routes;
 
 use super::record_store::StoreAdapter;
 use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
@@ -91,8 +90,7 @@ fn start_servers(
 ) -> impl Future<Output = ()> + use<> {
     let (mut servers, shutdown) = (JoinSet::new(), CancellationToken::new());
     let (grpc_api, token) = (api.clone(), shutdown.clone());
-    servers
-        .spawn(async move { grpc_api.serve_grpc(grpc_listener, Routes::default(), token).await });
+    servers.spawn(async move { grpc_api.serve_grpc(grpc_listener, token).await });
     let (http_api, token) = (api.clone(), shutdown.clone());
     servers.spawn(async move { http_api.serve_http(http_listener, token).await });
     async move {

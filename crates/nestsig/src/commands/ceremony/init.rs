@@ -204,8 +204,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Coordinator { node, grpc_listen, http_listen, hosts, clients } => {
             let mut config =
                 defaults::build_coordinator_config(node.build_config(), grpc_listen, http_listen);
-            let authorize_client =
-                |name| ClientConfig { name, trees: None, calls: CLIENT_CALLS.to_vec() };
+            let authorize_client = |name| ClientConfig::new(name, &CLIENT_CALLS);
             config.clients = clients.into_iter().map(authorize_client).collect();
             node.identity.directory.initialize_coordinator(&config, &hosts)?;
             node.identity

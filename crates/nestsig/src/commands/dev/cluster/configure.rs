@@ -112,7 +112,7 @@ impl ConfigBuilder<'_> {
         Ok(CoordinatorConfig {
             hedging: self.options.hedging,
             store: self.build_store()?,
-            clients: vec![ClientConfig { name, trees: None, calls: CallKind::ALL.to_vec() }],
+            clients: vec![ClientConfig::new(name, CallKind::ALL)],
             children: children
                 .into_iter()
                 .map(|name| descriptors[name].to_child_config())

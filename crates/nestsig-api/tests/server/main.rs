@@ -1,11 +1,13 @@
 //! The gRPC server and the Rust client over real TLS, with the test acting as the coordinator.
 #![allow(clippy::unwrap_used, reason = "test support code panics on failure")]
 
+mod limits;
+
 use futures::future::join_all;
-use nestsig_api::{Api, MAX_PENDING_CALL_COUNT};
+use nestsig_api::Api;
 use nestsig_client::{
-    Client, ClientTls, ClusterFile, CoordinatorUrls, Error, ErrorCode, GetNonceEpochRequest,
-    NonceWatcher, Session, SignRequest, parse_target,
+    Client, ClientOptions, ClientTls, ClusterFile, CoordinatorUrls, Error, ErrorCode,
+    GetNonceEpochRequest, NonceWatcher, Session, SignRequest, parse_target,
 };
 use nestsig_config::{CallKind, ClientConfig};
 use nestsig_node::coordinator::call::{self, Answer, Call, CallError, Request, ReservationState};
@@ -27,7 +29,7 @@ struct Server {
     requests: mpsc::UnboundedReceiver<Request>,
     shutdown: CancellationToken,
     task: JoinHandle<()>,
-    _authority: TestAuthority,
+    authority: TestAuthority,
 }
 
 impl Server {
@@ -41,10 +43,7 @@ impl Server {
         let api = Api::new(sink, &[configure_client(CallKind::ALL)]);
         let shutdown = CancellationToken::new();
         let (server, token) = (api.clone(), shutdown.clone());
-        let task =
-            tokio::spawn(
-                async move { server.serve_grpc(listener, Default::default(), token).await },
-            );
+        let task = tokio::spawn(async move { server.serve_grpc(listener, token).await });
 
         let CredentialFiles { ca, certificate, key } = authority.issue_files("wallet");
         let cluster = ClusterFile {
@@ -53,8 +52,11 @@ impl Server {
             signer_keys: Default::default(),
             processes: Vec::new(),
         };
-        let client = Client::connect(&cluster).await.unwrap();
-        Self { api, cluster, client, requests, shutdown, task, _authority: authority }
+        // Client and server share a thread, so a heartbeat can wait behind a long backlog.
+        let silence_timeout = std::time::Duration::from_secs(60);
+        let options = ClientOptions { silence_timeout, ..ClientOptions::default() };
+        let client = Client::connect_with_options(&cluster, &options).await.unwrap();
+        Self { api, cluster, client, requests, shutdown, task, authority }
     }
 
     fn create_channel(&self) -> Channel {
@@ -66,6 +68,16 @@ impl Server {
     fn start_session(&self, message: Vec<u8>) -> JoinHandle<Result<Session, Error>> {
         let client = self.client.clone();
         tokio::spawn(async move { client.sign(build_request(message)).await })
+    }
+
+    /// Answers all later requests in the background.
+    fn answer_requests(&mut self, mut answer_call: impl FnMut(Call) -> Answer + Send + 'static) {
+        let mut requests = std::mem::replace(&mut self.requests, mpsc::unbounded_channel().1);
+        tokio::spawn(async move {
+            while let Some(Request { call, respond, .. }) = requests.recv().await {
+                respond(Ok(answer_call(call)));
+            }
+        });
     }
 
     async fn receive_request(&mut self) -> Request {
@@ -126,23 +138,65 @@ async fn reloaded_authorization_applies_to_an_open_stream() {
 }
 
 #[tokio::test]
-async fn calls_beyond_the_limit_are_rejected_until_one_is_answered() {
+async fn channels_and_id_prefix_restrict_every_call_that_names_them() {
     let mut server = Server::start().await;
-    for _ in 0..MAX_PENDING_CALL_COUNT {
-        server.client.submit_call(nestsig_client::Request::Sign(build_request(vec![1])), drop);
+    server.answer_requests(|_| Answer::Erased);
+    let channels = serde_json::from_str(r#"[{"first": 5, "last": 9}, {"first": 20, "last": 20}]"#);
+    let (channels, id_prefix) = (channels.unwrap(), Some("w:".into()));
+    server.api.set_clients(&[ClientConfig {
+        channels,
+        id_prefix,
+        ..configure_client(CallKind::ALL)
+    }]);
+    let client = &server.client;
+    let sign = async |session_id: &str, channel| {
+        let request =
+            SignRequest { session_id: session_id.into(), channel, ..build_request(vec![]) };
+        client.execute_call(nestsig_client::Request::Sign(request)).await
+    };
+    for channel in [5, 9, 20] {
+        sign("w:1", Some(channel)).await.unwrap();
     }
-    let error = server.client.sign(build_request(vec![2])).await.unwrap_err();
-    assert_eq!(
-        (error.code(), server.requests.len()),
-        (ErrorCode::Overloaded, MAX_PENDING_CALL_COUNT)
-    );
+    let with_foreign_nonce = nestsig_client::CounterpartySignRequest {
+        session_id: "w:1".into(),
+        nonce_id: Some("x:1".into()),
+        channel: Some(5),
+        ..Default::default()
+    };
+    for (error, expected_text) in [
+        (sign("w:1", Some(4)).await.unwrap_err(), "include 4"),
+        (sign("w:1", None).await.unwrap_err(), "tree key"),
+        (client.get_key("main", Some(10), None).await.unwrap_err(), "include 10"),
+        (client.get_funding_key("main", 21).await.unwrap_err(), "include 21"),
+        (client.reserve_nonce("w:1", "main", 19).await.unwrap_err(), "include 19"),
+        (sign("x:1", Some(5)).await.unwrap_err(), "id_prefix"),
+        (client.sign_with_counterparty(with_foreign_nonce).await.unwrap_err(), "id_prefix"),
+        (client.get_session("x:1").await.unwrap_err(), "id_prefix"),
+        (client.release_nonce("w").await.unwrap_err(), "id_prefix"),
+    ] {
+        assert_eq!(error.code(), ErrorCode::Unauthorized);
+        assert!(error.message.contains(expected_text), "{error}");
+    }
+}
 
-    let mut pending = Vec::new();
-    server.requests.recv_many(&mut pending, usize::MAX).await;
-    answer_session(pending.pop().unwrap());
-    let session = server.start_session(vec![3]);
-    answer_session(server.receive_request().await);
-    assert_eq!(session.await.unwrap().unwrap().signature(), [3; 64]);
+#[tokio::test]
+async fn health_follows_the_store_and_needs_no_client_entry() {
+    use tonic_health::pb::health_check_response::ServingStatus::{NotServing, Serving};
+    let server = Server::start().await;
+    server.api.set_clients(&[]);
+    let mut client = tonic_health::pb::health_client::HealthClient::new(server.create_channel());
+    let request = |service: &str| tonic_health::pb::HealthCheckRequest { service: service.into() };
+    assert_eq!(client.check(request("")).await.unwrap().into_inner().status(), Serving);
+    let mut updates = client.watch(request("nestsig.v1.Coordinator")).await.unwrap().into_inner();
+    let mut receive_status =
+        async || updates.message().await.unwrap().map(|update| update.status());
+    assert_eq!(receive_status().await, Some(Serving));
+    for (is_ready, expected) in [(false, NotServing), (true, Serving)] {
+        server.api.set_store_ready(is_ready);
+        assert_eq!(receive_status().await, Some(expected));
+    }
+    server.shutdown.cancel();
+    assert_eq!([receive_status().await, receive_status().await], [Some(NotServing), None]);
 }
 
 #[tokio::test]

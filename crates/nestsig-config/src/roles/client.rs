@@ -1,0 +1,100 @@
+//! What a coordinator lets each client do.
+
+use std::collections::HashSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::ChannelRange;
+use crate::Name;
+use crate::error::{Result, ensure, invalid};
+
+/// Leaves room for a UUID in an ID of 128 characters.
+const MAX_ID_PREFIX_LENGTH: usize = 92;
+
+/// A `[[clients]]` entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The identity in the client's certificate.
+    pub name: Name,
+    /// The trees that the client may use, with every name of each of their keys. All if absent.
+    pub trees: Option<Vec<Name>>,
+    /// The calls that the client may make.
+    pub calls: Vec<CallKind>,
+    /// The channels that the client may use. If present, it cannot sign under a tree key.
+    pub channels: Option<Vec<ChannelRange>>,
+    /// The text with which each of the client's session IDs and nonce IDs must start.
+    pub id_prefix: Option<String>,
+    /// The other identities whose records the client may read. They need not be clients any more.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub read_records_of: Vec<Name>,
+}
+
+/// A class of API calls that is authorized as a unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CallKind {
+    /// Read a tree's keys.
+    GetKey,
+    /// Run a signing session.
+    Sign,
+    /// Read a recorded session.
+    GetSession,
+    /// Manage nonce reservations and sign with a counterparty.
+    Counterparty,
+    /// Erase a recorded result.
+    Erase,
+    /// Read the health and latency of the trees' children.
+    Status,
+}
+
+impl CallKind {
+    /// Every class of calls.
+    pub const ALL: &[Self] = &[
+        Self::GetKey,
+        Self::Sign,
+        Self::GetSession,
+        Self::Counterparty,
+        Self::Erase,
+        Self::Status,
+    ];
+}
+
+impl ClientConfig {
+    /// Returns a client that may make `calls` with every tree, channel and ID.
+    pub fn new(name: Name, calls: &[CallKind]) -> Self {
+        let (calls, read_records_of) = (calls.to_vec(), Vec::new());
+        Self { name, trees: None, calls, channels: None, id_prefix: None, read_records_of }
+    }
+
+    /// `find_aliases` returns all trees that have the key of a tree, or `None` if it is unknown.
+    pub(super) fn validate<'a>(
+        &self,
+        find_aliases: impl Fn(&Name) -> Option<&'a Vec<&'a Name>>,
+    ) -> Result<()> {
+        let name = &self.name;
+        let allowed_trees: HashSet<_> = self.trees.iter().flatten().collect();
+        for tree in self.trees.iter().flatten() {
+            let aliases = find_aliases(tree)
+                .ok_or_else(|| invalid!("client `{name}`: unknown tree `{tree}`"))?;
+            for alias in aliases {
+                ensure!(
+                    allowed_trees.contains(alias),
+                    "client `{name}`: `trees` has `{tree}` but not `{alias}`, which has the same \
+                     key; list both or neither, or give one of them other children"
+                );
+            }
+        }
+        ChannelRange::validate_all(format_args!("client `{name}`: channels"), &self.channels)?;
+        if let Some(prefix) = &self.id_prefix {
+            let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte);
+            ensure!(
+                (1..=MAX_ID_PREFIX_LENGTH).contains(&prefix.len())
+                    && prefix.bytes().all(is_allowed),
+                "client `{name}`: id_prefix: expected 1 to {MAX_ID_PREFIX_LENGTH} characters of \
+                 A-Z a-z 0-9 . _ : -, got {prefix:?}"
+            );
+        }
+        Ok(())
+    }
+}

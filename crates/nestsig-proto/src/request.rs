@@ -1,0 +1,54 @@
+//! The fields that several kinds of call have in common.
+
+use crate::v1::call::Request;
+
+impl Request {
+    /// Returns the tree that the call names.
+    pub fn get_tree(&self) -> Option<&str> {
+        match self {
+            Self::GetKey(request) => Some(&request.tree),
+            Self::GetFundingKey(request) => Some(&request.tree),
+            Self::Sign(request) => Some(&request.tree),
+            Self::SignWithCounterparty(request) => Some(&request.tree),
+            Self::ReserveNonce(request) => Some(&request.tree),
+            Self::GetNonceEpoch(request) => Some(&request.tree),
+            Self::GetSession(_)
+            | Self::EraseSession(_)
+            | Self::GetNonce(_)
+            | Self::ReleaseNonce(_)
+            | Self::GetStatus(_) => None,
+        }
+    }
+
+    /// Returns the channel that the call names.
+    pub fn get_channel(&self) -> Option<u32> {
+        match self {
+            Self::GetKey(request) => request.channel,
+            Self::GetFundingKey(request) => request.channel,
+            Self::Sign(request) => request.channel,
+            Self::SignWithCounterparty(request) => request.channel,
+            Self::ReserveNonce(request) => request.channel,
+            _ => None,
+        }
+    }
+
+    /// Returns the session ID that the call names.
+    pub fn get_session_id(&self) -> Option<&str> {
+        match self {
+            Self::Sign(request) => Some(&request.session_id),
+            Self::SignWithCounterparty(request) => Some(&request.session_id),
+            Self::GetSession(request) | Self::EraseSession(request) => Some(&request.session_id),
+            _ => None,
+        }
+    }
+
+    /// Returns the nonce ID that the call names.
+    pub fn get_nonce_id(&self) -> Option<&str> {
+        match self {
+            Self::SignWithCounterparty(request) => request.nonce_id.as_deref(),
+            Self::ReserveNonce(request) => Some(&request.nonce_id),
+            Self::GetNonce(request) | Self::ReleaseNonce(request) => Some(&request.nonce_id),
+            _ => None,
+        }
+    }
+}
