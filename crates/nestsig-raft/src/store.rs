@@ -139,12 +139,20 @@ impl RecordStore for ReplicatedStore {
         self.submit_entries(&self.reads, entries.collect()).await
     }
 
-    async fn insert_if_absent(&self, entries: Vec<Entry>) -> Result<Vec<Bytes>, StoreError> {
+    async fn insert_if_absent(&self, entries: Vec<Entry>) -> Result<Values, StoreError> {
         validate_entries(&entries)?;
-        let values = self.submit_entries(&self.inserts, entries).await?;
-        values.into_iter().collect::<Option<_>>().ok_or_else(|| {
-            StoreError::Unavailable("the leader returned no value for an inserted key".to_owned())
-        })
+        self.submit_entries(&self.inserts, entries).await
+    }
+
+    async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
+        let replica = (self.member.get_ready_replica())
+            .ok_or_else(|| StoreError::Unavailable("this member is not current".to_owned()))?;
+        nestsig_store::rocks::scan_keys(replica.state_machine.get_database().clone(), start_key)
+            .await
+    }
+
+    async fn expire(&self, _: nestsig_store::Horizon, _: Vec<Bytes>) -> Result<(), StoreError> {
+        Err(StoreError::Unavailable("the replicated store does not support retention".to_owned()))
     }
 
     async fn erase(&self, entries: Vec<Entry>) -> Result<Values, StoreError> {

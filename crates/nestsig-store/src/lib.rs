@@ -4,19 +4,23 @@
 
 pub mod backup;
 mod error;
+mod horizon;
 mod merged_requests;
 mod metrics;
 mod postgres;
 mod record_store;
+mod reserved;
 pub mod rocks;
 #[cfg(feature = "testing")]
 pub mod testing;
 
 pub use error::StoreError;
+pub use horizon::{HORIZON_EXEMPT_KEY_PREFIX, Horizon};
 pub use metrics::{SYNC_DURATION_BOUNDS_SECONDS, StoreMetrics};
 pub use postgres::{ConnectError, PostgresConfig, PostgresStore};
 pub use record_store::{
     Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordStore,
-    validate_entries, validate_keys,
+    SCAN_PAGE_KEYS, validate_entries, validate_keys,
 };
+pub use reserved::{HORIZON_KEY, is_reserved_key};
 pub use rocks::{OpenError, RocksConfig, RocksStore};

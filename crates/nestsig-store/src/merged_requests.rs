@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
-use crate::{Entry, StoreError};
+use crate::{Entry, Horizon, StoreError};
 
 /// Capacity of a store's request queue.
 pub(crate) const MAX_QUEUED_REQUESTS: usize = 65_536;
@@ -43,26 +43,40 @@ impl<Input, Output> MergedRequests<Input, Output> {
 }
 
 pub(crate) enum WriteRequest {
-    Insert(Vec<Entry>, ReplySender<Bytes>),
+    Insert(Vec<Entry>, ReplySender<Option<Bytes>>),
+    Expire(Horizon, Vec<Bytes>, ReplySender<()>),
     Erase(Vec<Entry>, ReplySender<Option<Bytes>>),
 }
 
 /// Writes that were queued together. They are concurrent, so any order among them is linearizable.
 pub(crate) struct CommitGroup {
-    pub(crate) inserts: MergedRequests<Entry, Bytes>,
+    pub(crate) inserts: MergedRequests<Entry, Option<Bytes>>,
     pub(crate) erasures: MergedRequests<Entry, Option<Bytes>>,
+    pub(crate) expired_keys: MergedRequests<Bytes, ()>,
+    /// The latest horizon of the calls in `expired_keys`, if there are any.
+    pub(crate) horizon: Option<Horizon>,
 }
 
 impl CommitGroup {
     /// Consumes `requests` until the group is full.
     pub(crate) fn collect_requests(requests: impl Iterator<Item = WriteRequest>) -> Self {
-        let mut group = Self { inserts: MergedRequests::new(), erasures: MergedRequests::new() };
+        let mut group = Self {
+            inserts: MergedRequests::new(),
+            erasures: MergedRequests::new(),
+            expired_keys: MergedRequests::new(),
+            horizon: None,
+        };
         for request in requests {
             match request {
                 WriteRequest::Insert(entries, reply) => group.inserts.push(entries, reply),
                 WriteRequest::Erase(entries, reply) => group.erasures.push(entries, reply),
+                WriteRequest::Expire(horizon, keys, reply) => {
+                    group.horizon = Some(group.horizon.unwrap_or_default().merge(horizon));
+                    group.expired_keys.push(keys, reply);
+                }
             }
-            if group.inserts.inputs.len() + group.erasures.inputs.len() >= MAX_MERGED_KEYS {
+            let entry_count = group.inserts.inputs.len() + group.erasures.inputs.len();
+            if entry_count + group.expired_keys.inputs.len() >= MAX_MERGED_KEYS {
                 break;
             }
         }

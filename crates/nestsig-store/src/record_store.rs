@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{StoreError, StoreMetrics};
+use crate::{Horizon, StoreError, StoreMetrics};
 
 /// Maximum length of a key.
 pub const MAX_KEY_BYTES: usize = 512;
@@ -11,6 +11,8 @@ pub const MAX_KEY_BYTES: usize = 512;
 pub const MAX_VALUE_BYTES: usize = 256 * 1024;
 /// Maximum number of keys or entries in one call.
 pub const MAX_BATCH_ENTRIES: usize = 65_536;
+/// Maximum number of keys that one scan returns.
+pub const SCAN_PAGE_KEYS: usize = 512;
 
 /// A key with its value.
 #[derive(Clone, PartialEq, Eq)]
@@ -63,16 +65,32 @@ pub trait RecordStore: Send + Sync + 'static {
     ) -> Result<Vec<Option<Bytes>>, StoreError>;
 
     /// Stores each entry whose key has no value, and returns the value that each key durably
-    /// holds. If a key repeats within `entries`, its first entry takes effect.
-    async fn insert_if_absent(&self, entries: Vec<Entry>) -> Result<Vec<Bytes>, StoreError>;
+    /// holds. An absent key that the [`Horizon`] refuses stays absent and yields `None`. If a key
+    /// repeats within `entries`, its first entry takes effect.
+    async fn insert_if_absent(&self, entries: Vec<Entry>)
+    -> Result<Vec<Option<Bytes>>, StoreError>;
 
     /// Replaces the value of each existing key with the entry's value, the tombstone, and returns
     /// the value that each key durably holds. An absent key stays absent and yields `None`. If a
     /// key repeats within `entries`, its first entry takes effect.
     async fn erase(&self, entries: Vec<Entry>) -> Result<Vec<Option<Bytes>>, StoreError>;
 
+    /// Returns the first [`SCAN_PAGE_KEYS`] keys from `start_key` on, in ascending order. It may
+    /// miss recent changes.
+    async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError>;
+
+    /// Advances the horizon to at least `horizon`, and atomically deletes the records of `keys`.
+    ///
+    /// Fails while a coordinator that does not check the horizon shares the store.
+    async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError>;
+
     /// Returns whether the store expects calls to succeed. Does not block.
     fn is_ready(&self) -> bool;
+
+    /// Returns whether the store expects reads to succeed, as they do on a full disk.
+    fn is_readable(&self) -> bool {
+        self.is_ready()
+    }
 
     /// Returns the current counters. Does not block.
     fn get_metrics(&self) -> StoreMetrics;

@@ -1,12 +1,12 @@
-//! Translates a coordinator's configuration for the replicated store and its database.
+//! Translates a coordinator's configuration for the record stores.
 
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use nestsig_config::{CoordinatorConfig, StoreConfig};
+use nestsig_config::{CoordinatorConfig, StoreConfig, files};
 use nestsig_raft::{AdminClient, ReplicationConfig};
-use nestsig_store::RocksConfig;
+use nestsig_store::{PostgresConfig, RocksConfig};
 
 pub(crate) fn build_rocks_config(
     directory: &Path,
@@ -21,6 +21,20 @@ pub(crate) fn build_rocks_config(
         config.erasure_purge_delay = Duration::from_secs(delay_s.into());
     }
     config
+}
+
+pub(crate) fn build_postgres_config(store: &StoreConfig) -> Result<PostgresConfig> {
+    let StoreConfig::Postgres { url_file, ca_certificate, connection_count, failover_is_fenced } =
+        store
+    else {
+        bail!("store.kind: expected \"postgres\"");
+    };
+    Ok(PostgresConfig {
+        url: files::read_secret_text(url_file)?.trim().to_owned(),
+        ca_certificate: ca_certificate.clone(),
+        connection_count: connection_count.unwrap_or(PostgresConfig::DEFAULT_CONNECTION_COUNT),
+        is_failover_fenced: *failover_is_fenced,
+    })
 }
 
 pub(crate) fn build_replication_config(store: &StoreConfig) -> Result<ReplicationConfig> {

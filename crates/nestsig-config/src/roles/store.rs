@@ -50,6 +50,9 @@ pub enum StoreConfig {
         ca_certificate: Option<PathBuf>,
         /// The number of connections. The store chooses if absent.
         connection_count: Option<usize>,
+        /// States that the primary is always stopped before a standby is promoted.
+        #[serde(default)]
+        failover_is_fenced: bool,
     },
 }
 

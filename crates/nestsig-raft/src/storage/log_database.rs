@@ -44,7 +44,8 @@ impl LogDatabase {
         let mut config = record_config.clone();
         config.directory.push(LOG_DIRECTORY_NAME);
         config.cache_bytes = BLOCK_CACHE_BYTES;
-        let database = Database::open(&config, &[METADATA_COLUMN_FAMILY, LOG_COLUMN_FAMILY]);
+        let database =
+            Database::open_or_create(&config, &[METADATA_COLUMN_FAMILY, LOG_COLUMN_FAMILY]);
         database.map(Self).map_err(ReplicationError::from_storage)
     }
 

@@ -37,7 +37,9 @@ pub(crate) struct Storage {
 impl Storage {
     pub(crate) fn open(config: &RocksConfig, metrics: Arc<Mutex<StoreMetrics>>) -> Result<Self> {
         let state_machine = StateMachine::open(config)?;
-        if state_machine.read_store_id()?.is_none() && !state_machine.read_page(None)?.is_empty() {
+        if state_machine.read_store_id()?.is_none()
+            && state_machine.get_database().has_client_records()?
+        {
             return Err(ReplicationError::Invalid(format!(
                 "directory {} holds an embedded store; run `nestsig store init` to replicate its \
                  records, or empty it to join an existing replicated store",

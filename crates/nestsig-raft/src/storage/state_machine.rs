@@ -10,8 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use nestsig_store::rocks::rocksdb::{Direction, IteratorMode, ReadOptions};
-use nestsig_store::rocks::{Database, Durability, RECORDS_COLUMN_FAMILY, RecordBatch};
+use nestsig_store::rocks::{Database, Durability, RecordBatch};
 use nestsig_store::{Entry, RocksConfig};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::SnapshotMetaOf;
@@ -23,9 +22,7 @@ use super::prefetch::Prefetcher;
 use super::{METADATA_COLUMN_FAMILY, StoreId, read_metadata, run_blocking};
 use crate::error::{ReplicationError, Result};
 use crate::network::message::PAGE_BYTES;
-use crate::types::{
-    Command, LogEntry, LogId, Snapshot, StoredMembership, Types, Values, encode, get_entry_bytes,
-};
+use crate::types::{Command, LogEntry, LogId, Snapshot, StoredMembership, Types, Values, encode};
 
 /// Covers the metadata of both databases and the log entries.
 const FORMAT_VERSION: u32 = 1;
@@ -75,7 +72,7 @@ pub(crate) struct StateMachine {
 
 impl StateMachine {
     pub(super) fn open(config: &RocksConfig) -> Result<Self> {
-        let database = Database::open(config, &[METADATA_COLUMN_FAMILY])
+        let database = Database::open_or_create(config, &[METADATA_COLUMN_FAMILY])
             .map_err(ReplicationError::from_storage)?;
         let version = read_metadata(&database, FORMAT_VERSION_KEY)?.unwrap_or(FORMAT_VERSION);
         if version != FORMAT_VERSION {
@@ -123,7 +120,7 @@ impl StateMachine {
             applied.log_id = Some(entry.log_id);
             results.push(match &entry.payload {
                 EntryPayload::Normal(Command::Insert(records)) => {
-                    batch.insert_if_absent(&records.0)?.into_iter().map(Some).collect()
+                    batch.insert_if_absent(&records.0)?
                 }
                 EntryPayload::Normal(Command::Erase(records)) => batch.erase(&records.0)?,
                 EntryPayload::Membership(membership) => {
@@ -140,21 +137,7 @@ impl StateMachine {
     /// Returns the records after `previous_key`, ending with the one that reaches [`PAGE_BYTES`].
     pub(crate) fn read_page(&self, previous_key: Option<Bytes>) -> Result<Vec<Entry>> {
         let start_key = previous_key.map_or_else(Vec::new, |key| [&key[..], &[0]].concat());
-        let mut options = ReadOptions::default();
-        options.fill_cache(false);
-        let column_family = self.database.get_column_family(RECORDS_COLUMN_FAMILY)?;
-        let mode = IteratorMode::From(&start_key, Direction::Forward);
-        let (mut entries, mut page_bytes) = (Vec::new(), 0);
-        for item in self.database.as_raw().iterator_cf_opt(column_family, options, mode) {
-            let (key, value) = item.map_err(ReplicationError::from_storage)?;
-            let entry = Entry::new(key, value);
-            page_bytes += get_entry_bytes(&entry);
-            entries.push(entry);
-            if page_bytes >= PAGE_BYTES {
-                break;
-            }
-        }
-        Ok(entries)
+        Ok(self.database.scan_records(&start_key, None, PAGE_BYTES)?)
     }
 
     /// Starts to receive the snapshot at `log_id`, and invalidates any earlier transfer.

@@ -160,7 +160,14 @@ impl Cluster {
     pub(super) async fn insert_records(&self, member_id: MemberId, indexes: Range<u64>) {
         let entries: Vec<_> = indexes.map(generate_entry).collect();
         let store = self.get_store(member_id);
-        let insert = async || store.insert_if_absent(entries.clone()).await.ok();
+        let insert = async || {
+            store
+                .insert_if_absent(entries.clone())
+                .await
+                .ok()?
+                .into_iter()
+                .collect::<Option<Vec<_>>>()
+        };
         let values = wait_for_value("an insert", insert).await;
         assert!(values.iter().eq(entries.iter().map(|entry| &entry.value)));
     }

@@ -47,7 +47,7 @@ async fn check_random_call(
         1..4 => store.get(vec![key], Consistency::Linearizable).await,
         _ => {
             let entry = Entry::new(key, random.random::<u64>().to_string());
-            store.insert_if_absent(vec![entry]).await.map(|mut values| vec![values.pop()])
+            store.insert_if_absent(vec![entry]).await
         }
     };
     let Ok(value) = result.map(|mut values| values.remove(0)) else { return Ok(()) };

@@ -222,6 +222,7 @@ async fn member_initialized_again_stays_out_of_the_store() {
 #[tokio::test]
 async fn embedded_store_grows_with_its_records() {
     let cluster = Cluster::new(3, 0);
+    RocksStore::create(&cluster.get_config(0).database.directory).unwrap();
     let embedded = RocksStore::open(cluster.get_config(0).database).unwrap();
     embedded.insert_if_absent((0..10_000).map(generate_entry).collect()).await.unwrap();
     embedded.shutdown().await;

@@ -15,7 +15,7 @@ use self::file::{BackupReader, BackupWriter};
 use crate::rocks::checkpoint::StoreView;
 use crate::rocks::directory::{create_directory, sync_path};
 use crate::rocks::{Database, Durability};
-use crate::{Entry, OpenError, RecordStore, RocksConfig, StoreError};
+use crate::{Entry, OpenError, RecordStore, RocksConfig, StoreError, is_reserved_key};
 
 const BUFFER_BYTES: usize = 1 << 20;
 const IMPORT_BATCH_ENTRIES: usize = 1024;
@@ -54,14 +54,14 @@ pub fn create_backup(store_directory: &Path, output_file: &Path) -> Result<u64, 
     let mut writer = BackupWriter::new(output).map_err(convert_error)?;
 
     let view = StoreView::open(store_directory)?;
-    let mut records = view.iterate_records()?;
     let mut record_count = 0;
-    while let Some((key, value)) = records.item() {
-        writer.write_record(key, value).map_err(convert_error)?;
-        record_count += 1;
-        records.next();
+    for entry in view.iterate_records()? {
+        let Entry { key, value } = entry?;
+        if !is_reserved_key(&key) {
+            writer.write_record(&key, &value).map_err(convert_error)?;
+            record_count += 1;
+        }
     }
-    records.status().map_err(StoreError::from)?;
 
     writer.write_trailer().map_err(convert_error)?;
     temporary_file.as_file().sync_all().map_err(convert_error)?;
@@ -98,7 +98,7 @@ pub fn restore_backup(backup_file: &Path, store_directory: &Path) -> Result<u64,
 fn load_records(backup_file: &Path, directory: &Path) -> Result<u64, BackupError> {
     let convert_error = |error| BackupError::Io { path: backup_file.into(), error };
     let mut reader = open_backup(backup_file).map_err(convert_error)?;
-    let database = Database::open(&RocksConfig::new(directory), &[])?;
+    let database = Database::open_or_create(&RocksConfig::new(directory), &[])?;
     let mut batch = database.create_batch();
     let mut record_count = 0;
     while let Some(entry) = reader.read_record().map_err(convert_error)? {
@@ -109,7 +109,8 @@ fn load_records(backup_file: &Path, directory: &Path) -> Result<u64, BackupError
             batch = database.create_batch();
         }
     }
-    batch.commit(Durability::Unlogged)?;
+    batch.start_branch()?;
+    batch.commit(Durability::Synced)?;
     database.flush()?;
     // Advances the watermark past the restored records.
     database.sync()?;
@@ -145,7 +146,11 @@ pub async fn import_backup(
 
 async fn import_entries(entries: Vec<Entry>, store: &dyn RecordStore) -> Result<(), BackupError> {
     let stored_values = store.insert_if_absent(entries.clone()).await?;
-    match entries.into_iter().zip(stored_values).find(|(entry, value)| entry.value != value) {
+    match entries
+        .into_iter()
+        .zip(stored_values)
+        .find(|(entry, value)| Some(&entry.value) != value.as_ref())
+    {
         Some((entry, _)) => Err(BackupError::Conflict { key: entry.key }),
         None => Ok(()),
     }

@@ -27,6 +27,8 @@ pub struct PostgresConfig {
     pub ca_certificate: Option<PathBuf>,
     /// 2 to 256 connections, of which half serve reads and half serve writes.
     pub connection_count: usize,
+    /// Whether the operator guarantees that the primary is stopped before a standby is promoted.
+    pub is_failover_fenced: bool,
 }
 
 impl PostgresConfig {
@@ -39,6 +41,7 @@ impl PostgresConfig {
             url: url.into(),
             ca_certificate: None,
             connection_count: Self::DEFAULT_CONNECTION_COUNT,
+            is_failover_fenced: false,
         }
     }
 }

@@ -15,6 +15,25 @@ pub enum ConnectError {
         "PostgreSQL could lose acknowledged records: {setting} is {actual}, expected {expected}"
     )]
     UnsafeSetting { setting: &'static str, expected: &'static str, actual: String },
+    #[error(
+        "the PostgreSQL database has no table nestsig_schema; check the URL, or restore the database; \
+         only if it never held records, or to accept the loss of all of them, run `nestsig store init`"
+    )]
+    Missing,
+    #[error(
+        "two PostgreSQL servers could commit after a promotion: synchronous_standby_names is \
+         {setting:?}, expected a value without * that waits for every standby in it and in the URL; \
+         or set store.failover_is_fenced = true if the primary is always stopped before a promotion"
+    )]
+    UnfencedFailover { setting: String },
+    #[error(
+        "the PostgreSQL server lacks the acknowledged write of key \"{key}\", so it is a lagging \
+         standby or an older copy; make a current server the primary, or run `nestsig store recover \
+         --accept-data-loss` and restart every coordinator"
+    )]
+    LostWrite { key: String },
+    #[error("the PostgreSQL database already holds a record store")]
+    AlreadyExists,
     #[error("PostgreSQL table nestsig_schema has version {actual}, expected {expected}")]
     UnsupportedVersion { expected: i32, actual: i32 },
     #[error("PostgreSQL did not respond within {0:?}")]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::future::poll_fn;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::task::JoinHandle;
@@ -9,11 +10,14 @@ use tokio_postgres::error::Severity;
 use tokio_postgres::{AsyncMessage, Client, Row, Statement};
 
 use super::ConnectError;
+use super::acknowledged::{AcknowledgedWrite, AcknowledgedWrites};
 use super::config::ConnectionParameters;
 use super::durability::{CommitScope, SELECT_SETTINGS, check_settings};
 use super::hosts::try_hosts;
-use super::schema::{check_schema_version, create_schema_if_missing};
-use crate::{Consistency, Entry};
+use super::schema::{check_schema_version, create_schema_if_missing, enable_retention};
+use crate::horizon::get_expiry_time_ms;
+use crate::reserved::{HORIZON_KEY, IDENTITY_KEY, Identity};
+use crate::{Consistency, Entry, Horizon, SCAN_PAGE_KEYS};
 
 /// A read after a conflicting insert needs a new snapshot, hence the isolation level. Sequential
 /// scans are off because a plan that is cached while the table is small would use one.
@@ -30,10 +34,31 @@ const CONFIGURE_SESSION: &str = "
 
 const SELECT_RECORDS: &str = "SELECT key, value FROM nestsig_records WHERE key = ANY($1)";
 
-/// Concurrent statements do not deadlock, because each passes its keys in ascending order.
+const SELECT_KEYS: &str = "SELECT key FROM nestsig_records WHERE key >= $1 ORDER BY key LIMIT $2";
+
+/// The advisory lock, whose key is "nestsigH" in ASCII, keeps the horizon from advancing between an
+/// insert's snapshot and its commit. It is taken in a statement of its own, before that snapshot.
+const BEGIN_INSERT: &str =
+    "BEGIN; SELECT pg_advisory_xact_lock_shared(x'6e65737473696748'::bigint)";
+const BEGIN_HORIZON_UPDATE: &str =
+    "BEGIN; SELECT pg_advisory_xact_lock(x'6e65737473696748'::bigint)";
+
+/// Concurrent statements do not deadlock, because each passes its keys in ascending order. Times
+/// are big-endian, so they compare as bytes.
 const INSERT_RECORDS: &str = "
-    INSERT INTO nestsig_records (key, value) SELECT * FROM unnest($1::bytea[], $2::bytea[])
-    ON CONFLICT (key) DO NOTHING";
+    INSERT INTO nestsig_records (key, value)
+    SELECT key, value FROM unnest($1::bytea[], $2::bytea[], $3::bigint[]) AS input (key, value, time_ms)
+    WHERE (int8send(time_ms) <
+        (SELECT substring(value FROM 2 FOR 8) FROM nestsig_records WHERE key = $4)) IS NOT TRUE
+    ON CONFLICT (key) DO NOTHING RETURNING key";
+
+const UPSERT_RECORD: &str = "
+    INSERT INTO nestsig_records (key, value) VALUES ($1, $2)
+    ON CONFLICT (key) DO UPDATE SET value = excluded.value";
+
+const DELETE_RECORDS: &str = "
+    DELETE FROM nestsig_records WHERE key IN (
+        SELECT key FROM nestsig_records WHERE key = ANY($1) ORDER BY key FOR UPDATE)";
 
 const ERASE_RECORDS: &str = "
     WITH locked AS MATERIALIZED (
@@ -50,8 +75,8 @@ const COMMIT_BARRIER: &str = "SELECT pg_logical_emit_message(true, 'nestsig', ''
 /// Whether a connection may create the tables.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SchemaMode {
+    /// Only for an operator's command.
     CreateIfMissing,
-    /// For reconnection, where missing tables mean that the records are lost.
     RequireExisting,
 }
 
@@ -64,7 +89,17 @@ impl Drop for IoTask {
     }
 }
 
+/// What a connection passes on to its replacement.
+#[derive(Clone)]
+pub(super) struct ConnectionSlot {
+    pub(super) index: usize,
+    pub(super) parameters: Arc<ConnectionParameters>,
+    pub(super) is_failover_fenced: bool,
+    pub(super) acknowledged_writes: Arc<AcknowledgedWrites>,
+}
+
 pub(super) struct Connection {
+    slot: ConnectionSlot,
     client: Client,
     io_task: IoTask,
     select_settings: Statement,
@@ -75,9 +110,10 @@ pub(super) struct Connection {
 
 impl Connection {
     pub(super) async fn connect(
-        parameters: &ConnectionParameters,
+        slot: &ConnectionSlot,
         schema_mode: SchemaMode,
     ) -> Result<Self, ConnectError> {
+        let parameters = &*slot.parameters;
         let (client, mut stream) = try_hosts(&parameters.server, |host| async move {
             host.connect(parameters.tls.clone()).await
         })
@@ -108,10 +144,15 @@ impl Connection {
             select_records: client.prepare(SELECT_RECORDS).await?,
             insert_records: client.prepare(INSERT_RECORDS).await?,
             erase_records: client.prepare(ERASE_RECORDS).await?,
+            slot: slot.clone(),
             client,
             io_task,
         };
         connection.check_durability().await?;
+        for write in slot.acknowledged_writes.list_writes() {
+            let stored_value = connection.read_value(write.get_key()).await?;
+            write.check_value(stored_value.as_deref(), connection.read_horizon().await?)?;
+        }
         Ok(connection)
     }
 
@@ -122,7 +163,16 @@ impl Connection {
 
     /// Follows every commit, because a configuration reload changes the settings of open sessions.
     pub(super) async fn check_durability(&self) -> Result<CommitScope, ConnectError> {
-        check_settings(&self.client.query_one(&self.select_settings, &[]).await?)
+        self.check_settings(0).await
+    }
+
+    /// Checks the settings of a primary that is known to have `standby_count` standbys.
+    pub(super) async fn check_settings(
+        &self,
+        standby_count: usize,
+    ) -> Result<CommitScope, ConnectError> {
+        let row = self.client.query_one(&self.select_settings, &[]).await?;
+        check_settings(&row, (!self.slot.is_failover_fenced).then_some(standby_count))
     }
 
     pub(super) async fn get_records(
@@ -146,27 +196,92 @@ impl Connection {
     pub(super) async fn insert_records(
         &self,
         entries: &[Entry],
-    ) -> Result<(Vec<Bytes>, usize), ConnectError> {
+    ) -> Result<(Vec<Option<Bytes>>, usize), ConnectError> {
         let unique_entries = deduplicate_entries(entries);
         let (keys, values) = split_columns(&unique_entries);
-        // Both requests are pipelined, in the order in which they are first polled.
-        let (row_count, _) = futures::try_join!(
+        let times_ms: Vec<_> =
+            keys.iter().map(|key| get_expiry_time_ms(key).map(u64::cast_signed)).collect();
+        // The requests are pipelined, in the order in which they are first polled.
+        let ((), rows, (), _) = futures::try_join!(
+            self.execute_batch(BEGIN_INSERT),
             async {
-                Ok(self.client.execute(&self.insert_records, &[&keys, &values]).await? as usize)
+                Ok(self
+                    .client
+                    .query(&self.insert_records, &[&keys, &values, &times_ms, &HORIZON_KEY])
+                    .await?)
             },
+            self.execute_batch("COMMIT"),
             self.check_durability(),
         )?;
+        if let Some(row) = rows.first() {
+            self.record_write(AcknowledgedWrite::Insert(Bytes::copy_from_slice(row.try_get(0)?)));
+        }
+        let row_count = rows.len();
         if row_count == unique_entries.len() {
-            let values = entries.iter().map(|entry| unique_entries[&entry.key].clone()).collect();
-            return Ok((values, row_count));
+            let values = entries.iter().map(|entry| Some(unique_entries[&entry.key].clone()));
+            return Ok((values.collect(), row_count));
         }
         // The snapshot of the insert does not include a concurrent row with which it conflicted.
-        let keys: Vec<_> = entries.iter().map(|entry| entry.key.clone()).collect();
-        let values: Option<_> =
-            self.get_records(&keys, Consistency::Linearizable).await?.into_iter().collect();
-        let values = values
-            .ok_or_else(|| ConnectError::Server("a row of nestsig_records was deleted".into()))?;
+        let keys = entries.iter().map(|entry| entry.key.clone());
+        let keys: Vec<_> = keys.chain([Bytes::from_static(HORIZON_KEY)]).collect();
+        let mut values = self.get_records(&keys, Consistency::Linearizable).await?;
+        let horizon = Horizon::decode(values.pop().flatten().as_deref());
+        if keys.iter().zip(&values).any(|(key, value)| value.is_none() && !horizon.refuses_key(key))
+        {
+            return Err(ConnectError::Server("a row of nestsig_records was deleted".into()));
+        }
         Ok((values, row_count))
+    }
+
+    pub(super) async fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>, ConnectError> {
+        let rows = self.client.query(SELECT_KEYS, &[&start_key, &(SCAN_PAGE_KEYS as i64)]).await?;
+        rows.iter().map(|row| Ok(Bytes::copy_from_slice(row.try_get(0)?))).collect()
+    }
+
+    pub(super) async fn expire_records(
+        &self,
+        horizon: Horizon,
+        keys: &[Bytes],
+    ) -> Result<(), ConnectError> {
+        let stored_horizon = self.read_horizon().await?;
+        if stored_horizon.merge(horizon) != stored_horizon {
+            self.execute_batch(BEGIN_HORIZON_UPDATE).await?;
+            let value = self.read_horizon().await?.merge(horizon).encode();
+            self.client.execute(UPSERT_RECORD, &[&HORIZON_KEY, &&value[..]]).await?;
+            self.execute_batch("COMMIT").await?;
+        }
+        let keys: Vec<&[u8]> = keys.iter().map(AsRef::as_ref).collect();
+        self.client.execute(DELETE_RECORDS, &[&keys]).await?;
+        self.check_durability().await.map(drop)
+    }
+
+    /// Returns the reason why records must not expire yet, if there is one.
+    pub(super) async fn enable_retention(&self) -> Result<Option<String>, ConnectError> {
+        enable_retention(&self.client).await
+    }
+
+    pub(super) async fn start_branch(&self) -> Result<(), ConnectError> {
+        let identity = Identity::start_branch(self.read_value(IDENTITY_KEY).await?.as_deref())
+            .map_err(|error| ConnectError::Server(error.to_string()))?;
+        self.client.execute(UPSERT_RECORD, &[&IDENTITY_KEY, &&identity.encode()[..]]).await?;
+        Ok(())
+    }
+
+    fn record_write(&self, write: AcknowledgedWrite) {
+        self.slot.acknowledged_writes.record_write(self.slot.index, write);
+    }
+
+    async fn read_horizon(&self) -> Result<Horizon, ConnectError> {
+        Ok(Horizon::decode(self.read_value(HORIZON_KEY).await?.as_deref()))
+    }
+
+    async fn read_value(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ConnectError> {
+        let row = self.client.query_opt(&self.select_records, &[&&[key][..]]).await?;
+        Ok(row.map(|row| row.try_get(1)).transpose()?)
+    }
+
+    async fn execute_batch(&self, statements: &str) -> Result<(), ConnectError> {
+        Ok(self.client.batch_execute(statements).await?)
     }
 
     /// Returns the stored values and the number of updated rows.
@@ -179,6 +294,10 @@ impl Connection {
             async { Ok(self.client.query(&self.erase_records, &[&keys, &tombstones]).await?) },
             self.check_durability(),
         )?;
+        if let Some(row) = rows.first() {
+            let (key, tombstone): (Vec<u8>, Vec<u8>) = (row.try_get(0)?, row.try_get(1)?);
+            self.record_write(AcknowledgedWrite::Erasure(Entry::new(key, tombstone)));
+        }
         Ok((match_rows_to_keys(&rows, entries.iter().map(|entry| &entry.key))?, rows.len()))
     }
 }

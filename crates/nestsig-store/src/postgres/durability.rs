@@ -3,10 +3,11 @@
 use tokio_postgres::Row;
 
 use super::ConnectError;
+use super::failover::check_standby_names;
 
 pub(super) const SELECT_SETTINGS: &str = "
     SELECT current_setting('fsync'), current_setting('synchronous_commit'),
-           current_setting('synchronous_standby_names') <> '', relpersistence = 'p',
+           current_setting('synchronous_standby_names'), relpersistence = 'p',
         current_setting('full_page_writes')::boolean
     FROM pg_class WHERE oid = 'nestsig_records'::regclass";
 
@@ -17,13 +18,17 @@ pub(super) enum CommitScope {
     PrimaryAndStandbys,
 }
 
-/// Checks the result of [`SELECT_SETTINGS`].
-pub(super) fn check_settings(row: &Row) -> Result<CommitScope, ConnectError> {
+/// Checks the result of [`SELECT_SETTINGS`]. `unfenced_standby_count` is the least number of
+/// standbys that exist, or `None` if failover is fenced.
+pub(super) fn check_settings(
+    row: &Row,
+    unfenced_standby_count: Option<usize>,
+) -> Result<CommitScope, ConnectError> {
     let create_error = |setting, actual: &str, expected| {
         Err(ConnectError::UnsafeSetting { setting, expected, actual: actual.into() })
     };
     let (fsync, synchronous_commit): (&str, &str) = (row.try_get(0)?, row.try_get(1)?);
-    let (has_standbys, is_table_logged): (bool, bool) = (row.try_get(2)?, row.try_get(3)?);
+    let (standby_names, is_table_logged): (&str, bool) = (row.try_get(2)?, row.try_get(3)?);
     if fsync != "on" {
         return create_error("fsync", fsync, "on");
     }
@@ -34,9 +39,13 @@ pub(super) fn check_settings(row: &Row) -> Result<CommitScope, ConnectError> {
     if !is_table_logged {
         return create_error("table nestsig_records", "UNLOGGED", "LOGGED");
     }
-    match (synchronous_commit, has_standbys) {
-        ("on" | "remote_apply", true) => Ok(CommitScope::PrimaryAndStandbys),
-        ("on" | "remote_apply" | "remote_write" | "local", false) => Ok(CommitScope::Primary),
-        _ => create_error("synchronous_commit", synchronous_commit, "on or remote_apply"),
+    let scope = match (synchronous_commit, standby_names) {
+        ("on" | "remote_apply" | "remote_write" | "local", "") => CommitScope::Primary,
+        ("on" | "remote_apply", _) => CommitScope::PrimaryAndStandbys,
+        _ => return create_error("synchronous_commit", synchronous_commit, "on or remote_apply"),
+    };
+    if let Some(standby_count) = unfenced_standby_count {
+        check_standby_names(standby_names, standby_count)?;
     }
+    Ok(scope)
 }

@@ -1,9 +1,11 @@
 //! Records in a PostgreSQL table. Any number of coordinators may share one database.
 
+mod acknowledged;
 mod config;
 mod connect_error;
 mod connection;
 mod durability;
+mod failover;
 mod hosts;
 mod pool;
 mod schema;

@@ -10,8 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::ConnectError;
-use super::config::ConnectionParameters;
-use super::connection::{Connection, SchemaMode};
+use super::connection::{Connection, ConnectionSlot, SchemaMode};
 use crate::merged_requests::MAX_QUEUED_REQUESTS;
 use crate::{StoreError, StoreMetrics};
 
@@ -92,16 +91,14 @@ impl<Group: RequestGroup> Pool<Group> {
     pub(super) async fn run_worker(
         self: Arc<Self>,
         mut connection: Connection,
-        parameters: Arc<ConnectionParameters>,
+        slot: ConnectionSlot,
     ) {
         loop {
             let Err(error) = self.serve_requests(connection).await;
             self.record_error(error, 1);
             connection = loop {
                 self.fail_queued_requests_if_disconnected();
-                match apply_timeout(Connection::connect(&parameters, SchemaMode::RequireExisting))
-                    .await
-                {
+                match apply_timeout(Connection::connect(&slot, SchemaMode::RequireExisting)).await {
                     Ok(connection) => break connection,
                     Err(error) => self.record_error(error, 0),
                 }

@@ -4,10 +4,22 @@ use tokio_postgres::Client;
 
 use super::ConnectError;
 
-const SCHEMA_VERSION: i32 = 1;
+const INITIAL_VERSION: i32 = 1;
+/// Has the same tables, but records may have been deleted. Coordinators that do not check the
+/// horizon refuse it.
+const RETENTION_VERSION: i32 = 2;
+
+/// A session that checks the horizon holds the advisory lock ("nest", 2).
+const ANNOUNCE_RETENTION_SUPPORT: &str = "SELECT pg_advisory_lock_shared(x'6e657374'::int, 2)";
+const COUNT_UNANNOUNCED_SESSIONS: &str = "
+    SELECT count(*) FROM pg_stat_activity
+    WHERE datname = current_database()
+        AND application_name IN ('nestsig', current_setting('application_name'))
+        AND pid NOT IN (SELECT pid FROM pg_locks
+            WHERE locktype = 'advisory' AND classid = x'6e657374'::int AND objid = 2)";
 
 /// One implicit transaction. The advisory lock, whose key is "nestsig" in ASCII, serializes
-/// coordinators that start together. Statistics are off because `ANALYZE` would copy values into
+/// concurrent commands. Statistics are off because `ANALYZE` would copy values into
 /// `pg_statistic`, where an erasure does not reach them.
 const CREATE_TABLES: &str = "
     SELECT pg_advisory_xact_lock(x'6e657374736967'::bigint);
@@ -15,18 +27,47 @@ const CREATE_TABLES: &str = "
     ALTER TABLE nestsig_records ALTER COLUMN value SET STATISTICS 0;
     CREATE TABLE IF NOT EXISTS nestsig_schema AS SELECT 1 AS version;";
 
-/// Creates the tables on first use. Later starts need no `CREATE` privilege.
 pub(super) async fn create_schema_if_missing(client: &Client) -> Result<(), ConnectError> {
-    let row = client.query_one("SELECT to_regclass('nestsig_schema') IS NULL", &[]).await?;
-    if row.try_get(0)? {
+    if !has_schema(client).await? {
         client.batch_execute(CREATE_TABLES).await?;
     }
     Ok(())
 }
 
 pub(super) async fn check_schema_version(client: &Client) -> Result<(), ConnectError> {
-    match client.query_one("SELECT version FROM nestsig_schema", &[]).await?.try_get(0)? {
-        SCHEMA_VERSION => Ok(()),
-        actual => Err(ConnectError::UnsupportedVersion { expected: SCHEMA_VERSION, actual }),
+    client.batch_execute(ANNOUNCE_RETENTION_SUPPORT).await?;
+    if !has_schema(client).await? {
+        return Err(ConnectError::Missing);
     }
+    match read_version(client).await? {
+        INITIAL_VERSION | RETENTION_VERSION => Ok(()),
+        actual => Err(ConnectError::UnsupportedVersion { expected: RETENTION_VERSION, actual }),
+    }
+}
+
+/// Returns the reason why records must not expire yet, if there is one.
+pub(super) async fn enable_retention(client: &Client) -> Result<Option<String>, ConnectError> {
+    let count_sessions = async || -> Result<i64, ConnectError> {
+        Ok(client.query_one(COUNT_UNANNOUNCED_SESSIONS, &[]).await?.try_get(0)?)
+    };
+    let mut session_count = count_sessions().await?;
+    if session_count == 0 && read_version(client).await? == INITIAL_VERSION {
+        client.execute("UPDATE nestsig_schema SET version = $1", &[&RETENTION_VERSION]).await?;
+        // A coordinator may have connected before the update.
+        session_count = count_sessions().await?;
+    }
+    Ok((session_count > 0).then(|| {
+        format!("{session_count} PostgreSQL sessions belong to coordinators that do not support retention")
+    }))
+}
+
+async fn has_schema(client: &Client) -> Result<bool, ConnectError> {
+    Ok(client
+        .query_one("SELECT to_regclass('nestsig_schema') IS NOT NULL", &[])
+        .await?
+        .try_get(0)?)
+}
+
+async fn read_version(client: &Client) -> Result<i32, ConnectError> {
+    Ok(client.query_one("SELECT version FROM nestsig_schema", &[]).await?.try_get(0)?)
 }

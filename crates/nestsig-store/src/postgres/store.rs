@@ -10,17 +10,24 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use super::config::ConnectionParameters;
-use super::connection::{Connection, SchemaMode};
+use super::connection::{Connection, ConnectionSlot, SchemaMode};
 use super::pool::{Pool, RequestGroup, apply_timeout};
 use super::{ConnectError, PostgresConfig};
 use crate::merged_requests::{
     CommitGroup, MAX_MERGED_KEYS, MergedRequests, ReplySender, WriteRequest,
 };
 use crate::{
-    Consistency, Entry, RecordStore, StoreError, StoreMetrics, validate_entries, validate_keys,
+    Consistency, Entry, Horizon, RecordStore, StoreError, StoreMetrics, validate_entries,
+    validate_keys,
 };
 
+enum ReadRequest {
+    Get(Vec<Bytes>, Consistency, ReplySender<Option<Bytes>>),
+    ScanKeys(Bytes, ReplySender<Bytes>),
+}
+
 struct ReadGroup {
+    scans: Vec<(Bytes, ReplySender<Bytes>)>,
     reads: MergedRequests<Bytes, Option<Bytes>>,
     /// The strongest consistency that any of `reads` requests.
     consistency: Consistency,
@@ -35,28 +42,66 @@ pub struct PostgresStore {
 }
 
 impl PostgresStore {
-    /// Connects, and creates the tables on first use.
+    /// Creates an empty store in a database that has none.
+    pub async fn create(config: &PostgresConfig) -> Result<(), ConnectError> {
+        match connect_once(config, SchemaMode::RequireExisting).await {
+            Ok(_) => Err(ConnectError::AlreadyExists),
+            Err(ConnectError::Missing) => {
+                apply_timeout(
+                    connect_once(config, SchemaMode::CreateIfMissing).await?.start_branch(),
+                )
+                .await
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Declares the records in the database complete, which voids all bookmarks.
+    pub async fn accept_loss(config: &PostgresConfig) -> Result<(), ConnectError> {
+        apply_timeout(connect_once(config, SchemaMode::RequireExisting).await?.start_branch()).await
+    }
+
+    /// Connects to an existing store.
     ///
     /// Fails if the server is unreachable or would acknowledge unsynced commits.
     pub async fn connect(config: PostgresConfig) -> Result<Self, ConnectError> {
-        let parameters = Arc::new(ConnectionParameters::try_from(&config)?);
+        let first_slot = create_slot(&config)?;
         let reader_count = config.connection_count / 2;
         let read_pool = Pool::new(reader_count);
         let write_pool = Pool::new(config.connection_count - reader_count);
         let mut workers = JoinSet::new();
         for index in 0..config.connection_count {
+            let slot = ConnectionSlot { index, ..first_slot.clone() };
             let connection =
-                apply_timeout(Connection::connect(&parameters, SchemaMode::CreateIfMissing))
-                    .await?;
-            let parameters = Arc::clone(&parameters);
+                apply_timeout(Connection::connect(&slot, SchemaMode::RequireExisting)).await?;
+            // Only at start-up: after a failover, the URL lists a server that is not a standby.
+            let server = &slot.parameters.server;
+            let host_count = server.get_hosts().len().max(server.get_hostaddrs().len());
+            apply_timeout(connection.check_settings(host_count - 1)).await?;
             if index < reader_count {
-                workers.spawn(Arc::clone(&read_pool).run_worker(connection, parameters));
+                workers.spawn(Arc::clone(&read_pool).run_worker(connection, slot));
             } else {
-                workers.spawn(Arc::clone(&write_pool).run_worker(connection, parameters));
+                workers.spawn(Arc::clone(&write_pool).run_worker(connection, slot));
             }
         }
         Ok(Self { read_pool, write_pool, workers: Mutex::new(workers) })
     }
+}
+
+fn create_slot(config: &PostgresConfig) -> Result<ConnectionSlot, ConnectError> {
+    Ok(ConnectionSlot {
+        index: 0,
+        parameters: Arc::new(ConnectionParameters::try_from(config)?),
+        is_failover_fenced: config.is_failover_fenced,
+        acknowledged_writes: Arc::default(),
+    })
+}
+
+async fn connect_once(
+    config: &PostgresConfig,
+    schema_mode: SchemaMode,
+) -> Result<Connection, ConnectError> {
+    apply_timeout(Connection::connect(&create_slot(config)?, schema_mode)).await
 }
 
 async fn call_pool<Group: RequestGroup, Output>(
@@ -76,10 +121,13 @@ impl RecordStore for PostgresStore {
         consistency: Consistency,
     ) -> Result<Vec<Option<Bytes>>, StoreError> {
         validate_keys(&keys)?;
-        call_pool(&self.read_pool, |reply| (keys, consistency, reply)).await
+        call_pool(&self.read_pool, |reply| ReadRequest::Get(keys, consistency, reply)).await
     }
 
-    async fn insert_if_absent(&self, entries: Vec<Entry>) -> Result<Vec<Bytes>, StoreError> {
+    async fn insert_if_absent(
+        &self,
+        entries: Vec<Entry>,
+    ) -> Result<Vec<Option<Bytes>>, StoreError> {
         validate_entries(&entries)?;
         call_pool(&self.write_pool, |reply| WriteRequest::Insert(entries, reply)).await
     }
@@ -87,6 +135,17 @@ impl RecordStore for PostgresStore {
     async fn erase(&self, entries: Vec<Entry>) -> Result<Vec<Option<Bytes>>, StoreError> {
         validate_entries(&entries)?;
         call_pool(&self.write_pool, |reply| WriteRequest::Erase(entries, reply)).await
+    }
+
+    async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
+        call_pool(&self.read_pool, |reply| ReadRequest::ScanKeys(start_key, reply)).await
+    }
+
+    async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError> {
+        validate_keys(&keys)?;
+        call_pool(&self.write_pool, |reply| WriteRequest::Expire(horizon, keys, reply))
+            .await
+            .map(drop)
     }
 
     fn is_ready(&self) -> bool {
@@ -106,14 +165,23 @@ impl RecordStore for PostgresStore {
 }
 
 impl RequestGroup for ReadGroup {
-    type Request = (Vec<Bytes>, Consistency, ReplySender<Option<Bytes>>);
+    type Request = ReadRequest;
 
     fn merge_requests(requests: impl Iterator<Item = Self::Request>) -> Self {
-        let mut group = Self { reads: MergedRequests::new(), consistency: Consistency::Local };
-        for (keys, consistency, reply) in requests {
-            group.reads.push(keys, reply);
-            if consistency == Consistency::Linearizable {
-                group.consistency = consistency;
+        let mut group = Self {
+            scans: Vec::new(),
+            reads: MergedRequests::new(),
+            consistency: Consistency::Local,
+        };
+        for request in requests {
+            match request {
+                ReadRequest::Get(keys, consistency, reply) => {
+                    group.reads.push(keys, reply);
+                    if consistency == Consistency::Linearizable {
+                        group.consistency = consistency;
+                    }
+                }
+                ReadRequest::ScanKeys(start_key, reply) => group.scans.push((start_key, reply)),
             }
             if group.reads.inputs.len() >= MAX_MERGED_KEYS {
                 break;
@@ -129,10 +197,21 @@ impl RequestGroup for ReadGroup {
     ) -> Result<(), ConnectError> {
         let result =
             apply_timeout(connection.get_records(&self.reads.inputs, self.consistency)).await;
-        send_result(self.reads, result)
+        let mut status = send_result(self.reads, result);
+        for (start_key, reply) in self.scans {
+            let result = async {
+                status.clone()?;
+                apply_timeout(connection.scan_keys(&start_key)).await
+            }
+            .await;
+            status = result.as_ref().map(|_| ()).map_err(Clone::clone);
+            let _ = reply.send(result.map_err(StoreError::from));
+        }
+        status
     }
 
     fn fail_requests(self, error: StoreError) {
+        self.scans.into_iter().for_each(|(_, reply)| _ = reply.send(Err(error.clone())));
         self.reads.send_replies(Err(error));
     }
 }
@@ -149,21 +228,36 @@ impl RequestGroup for CommitGroup {
         connection: &Connection,
         metrics: &Mutex<StoreMetrics>,
     ) -> Result<(), ConnectError> {
-        let Self { inserts, erasures } = self;
+        let Self { inserts, erasures, expired_keys, horizon } = self;
         let result =
             commit_entries(&inserts.inputs, |entries| connection.insert_records(entries), metrics)
                 .await;
-        if let Err(error) = send_result(inserts, result) {
-            return send_result(erasures, Err(error));
-        }
-        let result =
+        let result = async {
+            send_result(inserts, result)?;
             commit_entries(&erasures.inputs, |entries| connection.erase_records(entries), metrics)
-                .await;
-        send_result(erasures, result)
+                .await
+        }
+        .await;
+        let result = async {
+            send_result(erasures, result)?;
+            let Some(horizon) = horizon else { return Ok(None) };
+            let refusal = apply_timeout(connection.enable_retention()).await?;
+            if refusal.is_none() {
+                apply_timeout(connection.expire_records(horizon, &expired_keys.inputs)).await?;
+            }
+            Ok(refusal)
+        }
+        .await;
+        if let Ok(Some(refusal)) = result {
+            expired_keys.send_replies(Err(StoreError::Unavailable(refusal)));
+            return Ok(());
+        }
+        send_result(expired_keys, result.map(|_| Vec::new()))
     }
 
     fn fail_requests(self, error: StoreError) {
         self.inserts.send_replies(Err(error.clone()));
+        self.expired_keys.send_replies(Err(error.clone()));
         self.erasures.send_replies(Err(error));
     }
 }

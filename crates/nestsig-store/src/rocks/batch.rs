@@ -1,75 +1,129 @@
 //! The write-once rules, applied to an atomic RocksDB write.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use rocksdb::WriteBatch;
 
-use super::purge::PURGE_REQUEST_KEY;
+use super::layout::{
+    LocatedValue, MIN_SEPARATE_VALUE_BYTES, VALUES_COLUMN_FAMILY, decode_pointer, encode_pointer,
+};
+use super::purge::{PURGE_REQUEST_KEY, PurgeTarget};
 use super::{Durability, Engine, RECORDS_COLUMN_FAMILY};
-use crate::{Entry, StoreError};
+use crate::reserved::{FIRST_CLIENT_KEY, HORIZON_KEY, IDENTITY_KEY, Identity};
+use crate::{Entry, Horizon, StoreError};
 
 /// Record changes that commit atomically. Each call sees the effects of earlier calls.
 ///
-/// The returned values are provisional until [`Self::commit`] succeeds. A call that fails leaves
-/// the batch unchanged.
+/// The returned values are provisional until [`Self::commit`] succeeds. After a failed call the
+/// batch must be dropped.
 pub struct RecordBatch<'engine> {
     engine: &'engine Engine,
     write_batch: WriteBatch,
-    staged_values: HashMap<Bytes, Bytes>,
+    /// `None` for a deleted record.
+    staged_values: HashMap<Bytes, Option<LocatedValue>>,
+    purge_targets: BTreeSet<PurgeTarget>,
+    horizon: Horizon,
 }
 
 impl<'engine> RecordBatch<'engine> {
     pub(super) fn new(engine: &'engine Engine) -> Self {
-        Self { engine, write_batch: WriteBatch::default(), staged_values: HashMap::new() }
+        Self {
+            engine,
+            write_batch: WriteBatch::default(),
+            staged_values: HashMap::new(),
+            purge_targets: BTreeSet::new(),
+            horizon: *engine.horizon.lock(),
+        }
     }
 
     /// Stages [`RecordStore::insert_if_absent`](crate::RecordStore::insert_if_absent).
-    pub fn insert_if_absent(&mut self, entries: &[Entry]) -> Result<Vec<Bytes>, StoreError> {
-        let stored_values = self.get_stored_values(entries)?;
+    pub fn insert_if_absent(
+        &mut self,
+        entries: &[Entry],
+    ) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let stored_values = self.get_stored_values(entries.iter().map(|entry| &entry.key))?;
         self.staged_values.reserve(entries.len());
         let mut values = Vec::with_capacity(entries.len());
         for (entry, stored_value) in entries.iter().zip(stored_values) {
-            match self.staged_values.get(&entry.key).cloned().or(stored_value) {
-                Some(value) => values.push(value),
+            values.push(match self.get_current_value(&entry.key, stored_value) {
+                Some(current) => Some(current.value),
+                None if self.horizon.refuses_key(&entry.key) => None,
                 None => {
-                    self.overwrite(entry.key.clone(), entry.value.clone())?;
-                    values.push(entry.value.clone());
+                    self.put_record(entry.clone(), entry.value.len() < MIN_SEPARATE_VALUE_BYTES)?;
+                    Some(entry.value.clone())
                 }
-            }
+            });
         }
         Ok(values)
     }
 
     /// Stages [`RecordStore::erase`](crate::RecordStore::erase) and schedules a purge.
     pub fn erase(&mut self, entries: &[Entry]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        let stored_values = self.get_stored_values(entries)?;
-        let initial_operation_count = self.write_batch.len();
+        let stored_values = self.get_stored_values(entries.iter().map(|entry| &entry.key))?;
         let mut visited_keys = HashSet::new();
         let mut values = Vec::with_capacity(entries.len());
         for (entry, stored_value) in entries.iter().zip(stored_values) {
             let is_first_entry = visited_keys.insert(&entry.key);
-            match self.staged_values.get(&entry.key).cloned().or(stored_value) {
-                Some(value) if is_first_entry && value != entry.value => {
-                    self.overwrite(entry.key.clone(), entry.value.clone())?;
-                    values.push(Some(entry.value.clone()));
+            values.push(match self.get_current_value(&entry.key, stored_value) {
+                Some(current) if is_first_entry && current.value != entry.value => {
+                    self.discard_value(&entry.key, &current)?;
+                    self.put_record(entry.clone(), true)?;
+                    Some(entry.value.clone())
                 }
-                value => values.push(value),
-            }
-        }
-        if self.write_batch.len() > initial_operation_count {
-            self.schedule_purge();
+                current => current.map(|current| current.value),
+            });
         }
         Ok(values)
     }
 
-    /// Stages an unconditional write, for a snapshot or a restore. A replaced value stays on disk
-    /// unless a purge is scheduled.
+    /// Stages [`RecordStore::expire`](crate::RecordStore::expire).
+    pub fn expire(&mut self, horizon: Horizon, keys: &[Bytes]) -> Result<(), StoreError> {
+        let horizon = self.horizon.merge(horizon);
+        if horizon != self.horizon {
+            self.put_record(Entry::new(HORIZON_KEY, horizon.encode()), true)?;
+        }
+        self.delete(keys)
+    }
+
+    /// Stages an unconditional write, for a snapshot or a restore, and schedules the purge of a
+    /// value that it replaces.
     pub fn overwrite(&mut self, key: Bytes, value: Bytes) -> Result<(), StoreError> {
+        let is_inline = match self.read_value(&key)? {
+            Some(current) if current.value == value => return Ok(()),
+            Some(current) => self.discard_value(&key, &current).map(|()| true)?,
+            None => value.len() < MIN_SEPARATE_VALUE_BYTES,
+        };
+        self.put_record(Entry { key, value }, is_inline)
+    }
+
+    /// Stages the deletion of records. Only the horizon stops their keys from being inserted again.
+    pub fn delete(&mut self, keys: &[Bytes]) -> Result<(), StoreError> {
         let records = self.engine.get_column_family(RECORDS_COLUMN_FAMILY)?;
-        self.write_batch.put_cf(records, &key, &value);
-        self.staged_values.insert(key, value);
+        for (key, stored_value) in keys.iter().zip(self.get_stored_values(keys.iter())?) {
+            let Some(current) = self.get_current_value(key, stored_value) else { continue };
+            // RocksDB itself compacts the ranges of keys that have many deletions.
+            if current.address.is_some() {
+                self.discard_value(key, &current)?;
+            }
+            self.write_batch.delete_cf(records, key);
+            self.stage_value(key.clone(), None);
+        }
         Ok(())
+    }
+
+    /// Stages the deletion of the identity and the positions, for a store that joins another one.
+    pub fn delete_reserved_records(&mut self) -> Result<(), StoreError> {
+        let entries = self.engine.scan_records(&[], Some(FIRST_CLIENT_KEY), usize::MAX)?;
+        self.delete(&entries.into_iter().map(|entry| entry.key).collect::<Vec<_>>())
+    }
+
+    /// Stages a new branch, which voids all earlier bookmarks. Only for an operator's command.
+    pub fn start_branch(&mut self) -> Result<(), StoreError> {
+        let previous = self.read_value(&Bytes::from_static(IDENTITY_KEY))?;
+        let identity = Identity::start_branch(previous.as_ref().map(|stored| &stored.value[..]))?;
+        self.put_record(Entry::new(IDENTITY_KEY, identity.encode()), true)
     }
 
     /// Stages a request to run [`Engine::purge`] within `erasure_purge_delay`.
@@ -89,20 +143,70 @@ impl<'engine> RecordBatch<'engine> {
 
     /// Applies the batch atomically. After an error its outcome is unknown until the database is
     /// reopened.
-    pub fn commit(self, durability: Durability) -> Result<(), StoreError> {
+    pub fn commit(mut self, durability: Durability) -> Result<(), StoreError> {
+        self.engine.purge_queue.push_targets(&mut self.write_batch, &self.purge_targets);
         let result = self.engine.write(self.write_batch, durability);
         self.staged_values.keys().for_each(|key| self.engine.absent_keys.invalidate_key(key));
+        if result.is_ok() && self.staged_values.contains_key(HORIZON_KEY) {
+            *self.engine.horizon.lock() = self.horizon;
+        }
         result
     }
 
-    fn get_stored_values(&self, entries: &[Entry]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        let (unresolved_indexes, unresolved_keys): (Vec<_>, Vec<_>) = (entries.iter().enumerate())
-            .filter(|(_, entry)| !self.engine.absent_keys.contains_key(&entry.key))
-            .map(|(index, entry)| (index, entry.key.clone()))
+    fn put_record(&mut self, entry: Entry, is_inline: bool) -> Result<(), StoreError> {
+        let Entry { key, value } = entry;
+        let records = self.engine.get_column_family(RECORDS_COLUMN_FAMILY)?;
+        let address = (!is_inline || decode_pointer(&value).is_some())
+            .then(|| self.engine.next_address.fetch_add(value.len() as u64, Ordering::Relaxed));
+        if let Some(address) = address {
+            let values = self.engine.get_column_family(VALUES_COLUMN_FAMILY)?;
+            self.write_batch.put_cf(values, address.to_be_bytes(), &value);
+            self.write_batch.put_cf(records, &key, encode_pointer(address));
+        } else {
+            self.write_batch.put_cf(records, &key, &value);
+        }
+        self.stage_value(key, Some(LocatedValue { value, address }));
+        Ok(())
+    }
+
+    fn stage_value(&mut self, key: Bytes, value: Option<LocatedValue>) {
+        if key == HORIZON_KEY {
+            self.horizon = Horizon::decode(value.as_ref().map(|staged| &staged.value[..]));
+        }
+        self.staged_values.insert(key, value);
+    }
+
+    fn discard_value(&mut self, key: &Bytes, value: &LocatedValue) -> Result<(), StoreError> {
+        self.purge_targets.insert(match value.address {
+            Some(address) => {
+                let values = self.engine.get_column_family(VALUES_COLUMN_FAMILY)?;
+                self.write_batch.delete_cf(values, address.to_be_bytes());
+                PurgeTarget::from_address(address)
+            }
+            None => PurgeTarget::InlineValue(key.clone()),
+        });
+        Ok(())
+    }
+
+    fn read_value(&self, key: &Bytes) -> Result<Option<LocatedValue>, StoreError> {
+        Ok(self.get_current_value(key, self.get_stored_values([key].into_iter())?.pop().flatten()))
+    }
+
+    fn get_current_value(&self, key: &Bytes, stored: Option<LocatedValue>) -> Option<LocatedValue> {
+        self.staged_values.get(key).cloned().unwrap_or(stored)
+    }
+
+    fn get_stored_values<'key>(
+        &self,
+        keys: impl ExactSizeIterator<Item = &'key Bytes>,
+    ) -> Result<Vec<Option<LocatedValue>>, StoreError> {
+        let mut values = vec![None; keys.len()];
+        let (unresolved_indexes, unresolved_keys): (Vec<_>, Vec<_>) = (keys.enumerate())
+            .filter(|(_, key)| !self.engine.absent_keys.contains_key(key))
+            .map(|(index, key)| (index, key.clone()))
             .unzip();
-        let mut values = vec![None; entries.len()];
         if !unresolved_keys.is_empty() {
-            let stored_values = self.engine.get_records(&unresolved_keys)?;
+            let stored_values = self.engine.locate_records(&unresolved_keys)?;
             for (index, value) in unresolved_indexes.into_iter().zip(stored_values) {
                 values[index] = value;
             }

@@ -12,14 +12,16 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rocksdb::DB;
 use rocksdb::checkpoint::Checkpoint;
-use rocksdb::{DB, DBRawIterator, ReadOptions};
 
 use super::directory::{create_directory, list_files, lock_directory, sync_path};
-use super::options::build_options;
+use super::layout::RecordIterator;
+use super::options::DatabaseOptions;
 use super::recovery::open_read_only;
 use super::watermark::read_watermark;
-use super::{Engine, OpenError, RECORDS_COLUMN_FAMILY};
+use super::{Engine, OpenError};
+use crate::StoreError;
 
 const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 const REQUEST_EXTENSION: &str = "request";
@@ -82,7 +84,7 @@ impl StoreView {
     /// Opens a view with every record that was durable in `directory` before the call.
     pub(crate) fn open(directory: &Path) -> Result<Self, OpenError> {
         let convert_io_error = |error| OpenError::from_io(directory, error);
-        let synced_commit = read_watermark(directory)?;
+        let watermark = read_watermark(directory)?;
         let (view_directory, lock) = match lock_directory(directory) {
             Ok(lock) => {
                 // A crashed owner may have left log records in the page cache only.
@@ -96,23 +98,14 @@ impl StoreView {
             }
             Err(error) => return Err(error),
         };
-        let options = build_options(VIEW_CACHE_BYTES);
-        let rocksdb = open_read_only(&view_directory, &options, synced_commit)?;
+        let options = DatabaseOptions::new(VIEW_CACHE_BYTES);
+        let rocksdb = open_read_only(&view_directory, &options, watermark)?;
         Ok(Self { rocksdb, _lock: lock })
     }
 
-    /// Returns an iterator over the records in key order, positioned at the first one.
-    pub(crate) fn iterate_records(&self) -> Result<DBRawIterator<'_>, OpenError> {
-        let records =
-            self.rocksdb.cf_handle(RECORDS_COLUMN_FAMILY).ok_or_else(|| OpenError::Corrupt {
-                directory: self.rocksdb.path().into(),
-                reason: format!("column family {RECORDS_COLUMN_FAMILY:?} is missing"),
-            })?;
-        let mut options = ReadOptions::default();
-        options.fill_cache(false);
-        let mut iterator = self.rocksdb.raw_iterator_cf_opt(records, options);
-        iterator.seek_to_first();
-        Ok(iterator)
+    /// Returns the records in key order.
+    pub(crate) fn iterate_records(&self) -> Result<RecordIterator<'_>, StoreError> {
+        RecordIterator::new(&self.rocksdb, &[])
     }
 }
 

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use tokio::sync::Semaphore;
 
 use super::checkpoint::{create_checkpoint_directory, serve_checkpoint_requests};
+use super::engine::OpenMode;
 use super::maintenance::PeriodicTask;
 use super::purge::run_due_purge;
 use super::{Engine, OpenError, RECORDS_COLUMN_FAMILY, RocksConfig};
@@ -38,14 +39,44 @@ pub struct Database {
 }
 
 impl Database {
-    /// Opens or creates the store, and adds those of `extra_column_families` that are missing.
+    /// Opens an existing store, and adds those of `extra_column_families` that are missing.
     ///
     /// Fails if the store has other column families or has lost a synced write.
     pub fn open(config: &RocksConfig, extra_column_families: &[&str]) -> Result<Self, OpenError> {
-        let engine = Arc::new(Engine::open(config, extra_column_families)?);
-        preload_table_files(&engine);
-        let tasks = spawn_tasks(&engine, config)
-            .map_err(|error| OpenError::from_io(&config.directory, error))?;
+        Self::open_with_mode(config, extra_column_families, OpenMode::ReadWrite)
+    }
+
+    /// Like [`Self::open`], but creates a missing store with mode 0700. The caller must know from
+    /// other evidence that no records are lost.
+    pub fn open_or_create(
+        config: &RocksConfig,
+        extra_column_families: &[&str],
+    ) -> Result<Self, OpenError> {
+        Self::open_with_mode(config, extra_column_families, OpenMode::CreateIfMissing)
+    }
+
+    /// Like [`Self::open`], but modifies no file, so it works on a full disk. Writes fail, and reads
+    /// may return writes that were never synced.
+    pub fn open_read_only(
+        config: &RocksConfig,
+        extra_column_families: &[&str],
+    ) -> Result<Self, OpenError> {
+        Self::open_with_mode(config, extra_column_families, OpenMode::ReadOnly)
+    }
+
+    pub(super) fn open_with_mode(
+        config: &RocksConfig,
+        extra_column_families: &[&str],
+        mode: OpenMode,
+    ) -> Result<Self, OpenError> {
+        let engine = Arc::new(Engine::open(config, extra_column_families, mode)?);
+        let tasks = if mode == OpenMode::ReadOnly {
+            Vec::new()
+        } else {
+            preload_table_files(&engine);
+            spawn_tasks(&engine, config)
+                .map_err(|error| OpenError::from_io(&config.directory, error))?
+        };
         let disk_read_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_DISK_READS));
         Ok(Self { engine, tasks, disk_read_permits })
     }
@@ -98,7 +129,7 @@ impl Deref for Database {
 
 impl Drop for Database {
     fn drop(&mut self) {
-        // A purge can run for hours. It restarts at the next open.
+        // An interrupted purge restarts at the next open.
         self.engine.is_closing.store(true, Ordering::SeqCst);
         self.engine.as_raw().cancel_all_background_work(false);
         self.tasks.clear();
@@ -146,14 +177,29 @@ pub async fn prefetch_records(database: Arc<Database>, mut keys: Vec<Bytes>) {
     futures::future::join_all(reads).await;
 }
 
+/// Performs [`Engine::scan_keys`] without blocking the async runtime.
+pub async fn scan_keys(
+    database: Arc<Database>,
+    start_key: Bytes,
+) -> Result<Vec<Bytes>, StoreError> {
+    run_disk_read(database, move |engine| engine.scan_keys(&start_key)).await
+}
+
 async fn read_on_blocking_pool(
     database: Arc<Database>,
     keys: Vec<Bytes>,
 ) -> Result<Vec<Option<Bytes>>, StoreError> {
+    run_disk_read(database, move |engine| engine.get_records(&keys)).await
+}
+
+async fn run_disk_read<T: Send + 'static>(
+    database: Arc<Database>,
+    read_engine: impl FnOnce(&Engine) -> Result<T, StoreError> + Send + 'static,
+) -> Result<T, StoreError> {
     let permit = Arc::clone(&database.disk_read_permits).acquire_owned().await;
     tokio::task::spawn_blocking(move || {
         let _permit = permit;
-        database.get_records(&keys)
+        read_engine(&database)
     })
     .await
     .map_err(|error| StoreError::Unavailable(format!("read task failed: {error}")))?

@@ -42,7 +42,7 @@ pub(super) fn list_files(directory: &Path, extension: &str) -> io::Result<Vec<Pa
 
 /// Returns whether the file system can hold the table files that recovery creates from the
 /// write-ahead log.
-pub(super) fn has_space_for_recovery(directory: &Path) -> io::Result<bool> {
+pub fn has_space_for_recovery(directory: &Path) -> io::Result<bool> {
     /// Covers the manifest, the options file and the first writes to the new log.
     const MARGIN_BYTES: u128 = 16 << 20;
 

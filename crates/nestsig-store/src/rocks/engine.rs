@@ -1,22 +1,26 @@
 //! An open RocksDB instance: verified recovery, reads and writes.
 
 use std::fs::File;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
-use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
+use parking_lot::Mutex;
+use rocksdb::{ColumnFamily, DB, FlushOptions, IteratorMode, ReadOptions, ReadTier, WriteBatch};
 
 use super::absent_keys::AbsentKeys;
 use super::directory::{create_directory, lock_directory};
-use super::options::{build_descriptors, build_options};
+use super::layout::{
+    LocatedValue, RecordIterator, VALUES_COLUMN_FAMILY, get_column_family, resolve_value,
+};
+use super::options::DatabaseOptions;
+use super::purge::{PurgeQueue, PurgeTarget, is_purge_pending};
 use super::recovery::{list_column_families, open_read_only, truncate_invalid_logs};
-use super::watermark::{Watermark, contains_database, read_watermark};
-use super::write_marker::WriteMarker;
-use super::{OpenError, RecordBatch, RocksConfig};
-use crate::StoreError;
+use super::watermark::{Watermark, contains_store, read_watermark};
+use super::write_counter::{WriteCounter, decode_integer};
+use super::{OpenError, RECORDS_COLUMN_FAMILY, RecordBatch, RocksConfig};
+use crate::reserved::{FIRST_CLIENT_KEY, HORIZON_KEY};
+use crate::{Entry, Horizon, SCAN_PAGE_KEYS, StoreError};
 
-/// The column family that maps record keys to values, both unmodified.
-pub const RECORDS_COLUMN_FAMILY: &str = "records";
 /// The column family of this layer's own state.
 const METADATA_COLUMN_FAMILY: &str = rocksdb::DEFAULT_COLUMN_FAMILY_NAME;
 
@@ -32,13 +36,26 @@ pub enum Durability {
     Unlogged,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum OpenMode {
+    /// Modifies no file. Writes fail.
+    ReadOnly,
+    ReadWrite,
+    CreateIfMissing,
+}
+
 /// The operations of a [`Database`](super::Database). All of them may block on disk I/O.
 pub struct Engine {
     rocksdb: DB,
     pub(super) absent_keys: AbsentKeys,
     pub(super) column_family_names: Vec<String>,
     pub(super) watermark: Watermark,
-    write_marker: WriteMarker,
+    write_counter: WriteCounter,
+    pub(super) purge_queue: PurgeQueue,
+    /// The address of the next value that is not stored inline.
+    pub(super) next_address: AtomicU64,
+    /// The value of [`HORIZON_KEY`].
+    pub(super) horizon: Mutex<Horizon>,
     /// Set before compactions are cancelled.
     pub(super) is_closing: AtomicBool,
     /// Declared last, so that it is released after RocksDB has closed its files.
@@ -49,50 +66,55 @@ impl Engine {
     pub(super) fn open(
         config: &RocksConfig,
         extra_column_families: &[&str],
+        mode: OpenMode,
     ) -> Result<Self, OpenError> {
         let directory = config.directory.as_path();
         let convert_io_error = |error| OpenError::from_io(directory, error);
-        create_directory(directory).map_err(convert_io_error)?;
-        let directory_lock = lock_directory(directory)?;
-        Watermark::create_if_new(directory).map_err(convert_io_error)?;
-        let synced_commit = read_watermark(directory)?;
-
-        let column_family_names: Vec<String> = [METADATA_COLUMN_FAMILY, RECORDS_COLUMN_FAMILY]
-            .iter()
-            .chain(extra_column_families)
-            .map(ToString::to_string)
-            .collect();
-        let mut options = build_options(config.cache_bytes);
-        if synced_commit == 0 && !contains_database(directory) {
-            options.create_if_missing(true);
-        } else {
-            let mut existing_names = list_column_families(directory)?.into_iter();
-            if let Some(name) = existing_names.find(|name| !column_family_names.contains(name)) {
-                return Err(OpenError::UnexpectedColumnFamily {
-                    directory: directory.into(),
-                    name,
-                });
-            }
-            open_read_only(directory, &options, synced_commit)?;
-            truncate_invalid_logs(directory).map_err(convert_io_error)?;
+        let convert_error = |error| OpenError::from_rocksdb(directory, error);
+        if mode == OpenMode::CreateIfMissing {
+            create_directory(directory).map_err(convert_io_error)?;
+        } else if !contains_store(directory)? {
+            return Err(OpenError::Missing { directory: directory.into() });
         }
-
-        // Recovery writes the replayed log to synced table files. A record that a crashed process
-        // wrote but did not sync is therefore durable before the first read.
-        let descriptors = build_descriptors(&column_family_names, &options);
-        let rocksdb = DB::open_cf_descriptors(&options, directory, descriptors)
-            .map_err(|error| OpenError::from_rocksdb(directory, error))?;
-        let watermark = Watermark::open(&rocksdb).map_err(convert_io_error)?;
-        let write_marker = WriteMarker::read_from_database(&rocksdb, directory)?;
-        Ok(Self {
-            rocksdb,
+        let directory_lock = lock_directory(directory)?;
+        let column_family_names: Vec<String> =
+            [METADATA_COLUMN_FAMILY, RECORDS_COLUMN_FAMILY, VALUES_COLUMN_FAMILY]
+                .iter()
+                .chain(extra_column_families)
+                .map(ToString::to_string)
+                .collect();
+        let rocksdb = open_rocksdb(config, &column_family_names, mode)?;
+        let engine = Self {
             absent_keys: AbsentKeys::new(),
             column_family_names,
-            watermark,
-            write_marker,
+            watermark: Watermark::open(&rocksdb).map_err(convert_io_error)?,
+            write_counter: WriteCounter::read_from_database(&rocksdb, directory)?,
+            purge_queue: PurgeQueue::read_from_database(&rocksdb).map_err(convert_error)?,
+            next_address: read_next_address(&rocksdb).map_err(convert_error)?.into(),
+            horizon: Mutex::default(),
             is_closing: AtomicBool::new(false),
+            rocksdb,
             _directory_lock: directory_lock,
-        })
+        };
+        engine.finish_opening(mode).map_err(|error| OpenError::from_store(directory, error))?;
+        Ok(engine)
+    }
+
+    fn finish_opening(&self, mode: OpenMode) -> Result<(), StoreError> {
+        let values = self.get_records(&[Bytes::from_static(HORIZON_KEY)])?;
+        *self.horizon.lock() = Horizon::decode(values[0].as_deref());
+        if mode == OpenMode::ReadOnly || self.write_counter.get_count() >= 2 {
+            return Ok(());
+        }
+        // The store is new or has format version 1. With one counted write in a table file and one
+        // in the log, a manifest that loses any of its current records leaves a gap.
+        let mut batch = WriteBatch::default();
+        if is_purge_pending(&self.rocksdb)? {
+            self.purge_queue.push_targets(&mut batch, &[PurgeTarget::AllInlineValues].into());
+        }
+        self.write(batch, Durability::Synced)?;
+        self.flush()?;
+        self.sync()
     }
 
     /// Returns the RocksDB handle, for reads. Writes must use [`Self::create_batch`].
@@ -102,18 +124,55 @@ impl Engine {
 
     /// Returns [`RECORDS_COLUMN_FAMILY`] or one of the extra column families.
     pub fn get_column_family(&self, name: &str) -> Result<&ColumnFamily, StoreError> {
-        self.rocksdb
-            .cf_handle(name)
-            .ok_or_else(|| StoreError::Unavailable(format!("column family {name:?} is not open")))
+        get_column_family(&self.rocksdb, name)
     }
 
     /// Returns the value of each key.
     pub fn get_records(&self, keys: &[Bytes]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let values = self.locate_records(keys)?.into_iter();
+        Ok(values.map(|located| located.map(|located| located.value)).collect())
+    }
+
+    /// Returns the records from `start_key` up to but excluding `end_key`, ending with the one at
+    /// which they occupy `max_bytes` of memory.
+    pub fn scan_records(
+        &self,
+        start_key: &[u8],
+        end_key: Option<&[u8]>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, StoreError> {
+        let (mut entries, mut byte_count) = (Vec::new(), 0);
+        for entry in RecordIterator::new(&self.rocksdb, start_key)? {
+            let entry = entry?;
+            if byte_count >= max_bytes || end_key.is_some_and(|end_key| *entry.key >= *end_key) {
+                break;
+            }
+            byte_count += size_of::<Entry>() + entry.key.len() + entry.value.len();
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+
+    /// Performs [`RecordStore::scan_keys`](crate::RecordStore::scan_keys).
+    pub fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>, StoreError> {
+        RecordIterator::new(&self.rocksdb, start_key)?.take_keys(SCAN_PAGE_KEYS)
+    }
+
+    /// Returns whether a record has a key above the reserved ones.
+    pub fn has_client_records(&self) -> Result<bool, StoreError> {
+        Ok(!self.scan_keys(FIRST_CLIENT_KEY)?.is_empty())
+    }
+
+    pub(super) fn locate_records(
+        &self,
+        keys: &[Bytes],
+    ) -> Result<Vec<Option<LocatedValue>>, StoreError> {
         let records = self.get_column_family(RECORDS_COLUMN_FAMILY)?;
         let versions: Vec<_> = keys.iter().map(|key| self.absent_keys.get_version(key)).collect();
         let results = self.rocksdb.batched_multi_get_cf(records, keys, false);
         let values = keys.iter().zip(versions).zip(results).map(|((key, version), result)| {
-            let value = result?.as_deref().map(Bytes::copy_from_slice);
+            let value =
+                result?.map_or(Ok(None), |content| resolve_value(&self.rocksdb, key, &content))?;
             if value.is_none() {
                 self.absent_keys.insert_key(key, version);
             }
@@ -152,7 +211,7 @@ impl Engine {
         batch: WriteBatch,
         durability: Durability,
     ) -> Result<(), StoreError> {
-        self.write_marker.write_marked_batch(batch, durability, |batch| match durability {
+        self.write_counter.write_counted_batch(batch, durability, |batch| match durability {
             Durability::Synced => self.watermark.commit_batch(&self.rocksdb, batch),
             Durability::Buffered => Ok(self.rocksdb.write(batch)?),
             Durability::Unlogged => Ok(self.rocksdb.write_without_wal(batch)?),
@@ -171,4 +230,41 @@ impl Engine {
             names.map(|name| self.get_column_family(name)).collect::<Result<_, _>>()?;
         Ok(self.rocksdb.flush_cfs_opt(&handles, &FlushOptions::default())?)
     }
+}
+
+/// Verifies the locked store of `config` before it modifies any file.
+fn open_rocksdb(
+    config: &RocksConfig,
+    column_family_names: &[String],
+    mode: OpenMode,
+) -> Result<DB, OpenError> {
+    let directory = config.directory.as_path();
+    let convert_io_error = |error| OpenError::from_io(directory, error);
+    let mut options = DatabaseOptions::new(config.cache_bytes);
+    if mode == OpenMode::CreateIfMissing && !contains_store(directory)? {
+        Watermark::create_file(directory).map_err(convert_io_error)?;
+        options.shared.create_if_missing(true);
+    } else {
+        let watermark = read_watermark(directory)?;
+        let mut existing_names = list_column_families(directory)?.into_iter();
+        if let Some(name) = existing_names.find(|name| !column_family_names.contains(name)) {
+            return Err(OpenError::UnexpectedColumnFamily { directory: directory.into(), name });
+        }
+        let read_only = open_read_only(directory, &options, watermark)?;
+        if mode == OpenMode::ReadOnly {
+            return Ok(read_only);
+        }
+        truncate_invalid_logs(directory).map_err(convert_io_error)?;
+    }
+    // Recovery writes the replayed log to synced table files. A record that a crashed process
+    // wrote but did not sync is therefore durable before the first read.
+    let descriptors = options.build_descriptors(column_family_names);
+    DB::open_cf_descriptors(&options.shared, directory, descriptors)
+        .map_err(|error| OpenError::from_rocksdb(directory, error))
+}
+
+fn read_next_address(rocksdb: &DB) -> Result<u64, rocksdb::Error> {
+    let values = rocksdb.cf_handle(VALUES_COLUMN_FAMILY);
+    let last_item = values.and_then(|values| rocksdb.iterator_cf(values, IteratorMode::End).next());
+    Ok(last_item.transpose()?.map_or(0, |(key, value)| decode_integer(&key) + value.len() as u64))
 }

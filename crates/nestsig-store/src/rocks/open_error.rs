@@ -3,13 +3,25 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use crate::StoreError;
+
+const REMEDY: &str = "no file was modified; restore a backup or replace this member";
+
 /// The reason why a store directory cannot be opened.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum OpenError {
     #[error("record store {directory} is in use by another process")]
     Locked { directory: PathBuf },
-    #[error("{directory} is not a nestsig record store: file {missing_file} is missing")]
+    #[error(
+        "record store {directory} is missing or empty; mount its volume, or restore a backup with \
+         `nestsig store restore`; only if it never held records, or to accept the loss of all of \
+         them, run `nestsig store init`"
+    )]
+    Missing { directory: PathBuf },
+    #[error("{directory} already holds a record store")]
+    AlreadyExists { directory: PathBuf },
+    #[error("{directory} is not a nestsig record store: file {missing_file} is missing; {REMEDY}")]
     NotAStore { directory: PathBuf, missing_file: &'static str },
     #[error("record store {directory} has format version {actual}, expected {expected}")]
     UnsupportedVersion { directory: PathBuf, expected: u64, actual: u64 },
@@ -20,11 +32,10 @@ pub enum OpenError {
     UnexpectedColumnFamily { directory: PathBuf, name: String },
     #[error(
         "record store {directory} has a corrupt write-ahead log: it is readable up to commit \
-         {recovered_commit}, but was synced up to {synced_commit}; no file was \
-         modified; restore a backup or replace this member"
+         {recovered_commit}, but was synced up to {synced_commit}; {REMEDY}"
     )]
     CorruptLog { directory: PathBuf, recovered_commit: u64, synced_commit: u64 },
-    #[error("record store {directory} is corrupt: {reason}")]
+    #[error("record store {directory} is corrupt: {reason}; {REMEDY}")]
     Corrupt { directory: PathBuf, reason: String },
     #[error("cannot open record store {directory}: {error}")]
     Io { directory: PathBuf, error: io::Error },
@@ -33,6 +44,10 @@ pub enum OpenError {
 impl OpenError {
     pub(super) fn from_io(directory: &Path, error: io::Error) -> Self {
         Self::Io { directory: directory.into(), error }
+    }
+
+    pub(super) fn from_store(directory: &Path, error: StoreError) -> Self {
+        Self::from_io(directory, io::Error::other(error))
     }
 
     pub(super) fn from_rocksdb(directory: &Path, error: rocksdb::Error) -> Self {

@@ -9,6 +9,9 @@ use rocksdb::{
     DBRecoveryMode, Options,
 };
 
+use super::layout::{RECORDS_COLUMN_FAMILY, VALUES_COLUMN_FAMILY};
+use super::write_counter::add_operands;
+
 const MEBIBYTE: usize = 1 << 20;
 /// Also bounds the start-up time, most of which is the replay of the log of one memtable.
 const MEMTABLE_BYTES: usize = 32 * MEBIBYTE;
@@ -16,12 +19,12 @@ const MEMTABLE_BYTES: usize = 32 * MEBIBYTE;
 /// Settings of a RocksDB store.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RocksConfig {
-    /// The store's directory. It is created with mode 0700 if it is missing.
+    /// The store's directory.
     pub directory: PathBuf,
     /// Capacity of the cache for data, index and filter blocks.
     pub cache_bytes: usize,
     /// Time from an erasure to the start of the purge that removes the erased value from disk.
-    /// A purge rewrites the whole store and covers all earlier erasures.
+    /// A purge covers all earlier erasures.
     pub erasure_purge_delay: Duration,
 }
 
@@ -41,8 +44,51 @@ impl RocksConfig {
     }
 }
 
-/// Builds the options of the database and of each of its column families.
-pub(super) fn build_options(cache_bytes: usize) -> Options {
+/// The options of a database and of its column families.
+#[derive(Clone)]
+pub(super) struct DatabaseOptions {
+    pub(super) shared: Options,
+    cache: Cache,
+}
+
+impl DatabaseOptions {
+    pub(super) fn new(cache_bytes: usize) -> Self {
+        Self { shared: build_shared_options(), cache: Cache::new_lru_cache(cache_bytes) }
+    }
+
+    pub(super) fn build_descriptors(&self, names: &[String]) -> Vec<ColumnFamilyDescriptor> {
+        names.iter().map(|name| self.build_descriptor(name)).collect()
+    }
+
+    fn build_descriptor(&self, name: &str) -> ColumnFamilyDescriptor {
+        let (mut options, mut table_options) =
+            (self.shared.clone(), build_table_options(&self.cache));
+        match name {
+            RECORDS_COLUMN_FAMILY => {
+                // Nearly every lookup is for a new key, so the filters answer nearly all of them.
+                table_options.set_bloom_filter(12.0, false);
+                options.set_memtable_whole_key_filtering(true);
+                options.set_memtable_prefix_bloom_ratio(0.02);
+                // Retention deletes runs of keys, which its later scans would have to skip.
+                options.add_compact_on_deletion_collector_factory(16_384, 8_192, 0.0);
+            }
+            // A purge rewrites whole files.
+            VALUES_COLUMN_FAMILY => options.set_target_file_size_base(MEMTABLE_BYTES as u64),
+            rocksdb::DEFAULT_COLUMN_FAMILY_NAME => {
+                options.set_merge_operator_associative("add", add_operands);
+            }
+            _ => {}
+        }
+        if [RECORDS_COLUMN_FAMILY, VALUES_COLUMN_FAMILY].contains(&name) {
+            // With one compression type, files of ascending keys change level without a rewrite.
+            options.set_compression_type(DBCompressionType::Lz4);
+        }
+        options.set_block_based_table_factory(&table_options);
+        ColumnFamilyDescriptor::new(name, options)
+    }
+}
+
+fn build_shared_options() -> Options {
     let mut options = Options::default();
     options.create_missing_column_families(true);
 
@@ -54,11 +100,7 @@ pub(super) fn build_options(cache_bytes: usize) -> Options {
 
     options.set_write_buffer_size(MEMTABLE_BYTES);
     options.set_max_write_buffer_number(4);
-    options.set_memtable_whole_key_filtering(true);
-    options.set_memtable_prefix_bloom_ratio(0.02);
-    options.set_block_based_table_factory(&build_table_options(cache_bytes));
 
-    // Signatures and digests are incompressible, so only the last level is worth the CPU time.
     options.set_compression_type(DBCompressionType::None);
     options.set_bottommost_compression_type(DBCompressionType::Lz4);
     options.set_level_zero_file_num_compaction_trigger(8);
@@ -78,21 +120,12 @@ pub(super) fn build_options(cache_bytes: usize) -> Options {
     options
 }
 
-pub(super) fn build_descriptors(
-    names: &[String],
-    options: &Options,
-) -> Vec<ColumnFamilyDescriptor> {
-    names.iter().map(|name| ColumnFamilyDescriptor::new(name, options.clone())).collect()
-}
-
 /// Indexes and filters are partitioned and charged to the cache, so that memory use does not grow
 /// with the record count.
-fn build_table_options(cache_bytes: usize) -> BlockBasedOptions {
+fn build_table_options(cache: &Cache) -> BlockBasedOptions {
     let mut options = BlockBasedOptions::default();
-    options.set_block_cache(&Cache::new_lru_cache(cache_bytes));
+    options.set_block_cache(cache);
     options.set_block_size(8 * 1024);
-    // Nearly every lookup is for a new key, so the filters answer nearly all of them.
-    options.set_bloom_filter(12.0, false);
     options.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     options.set_partition_filters(true);
     options.set_cache_index_and_filter_blocks(true);

@@ -1,56 +1,204 @@
 //! Removal of erased values from disk.
 //!
 //! An overwritten value stays in the log and in table files until a compaction merges it with its
-//! tombstone, and RocksDB sets no deadline for that. The schedule is stored in the database, so a
-//! restart does not postpone it.
+//! tombstone, and RocksDB sets no deadline for that. The schedule and the affected ranges are stored
+//! in the database, so a restart neither postpones a purge nor widens it.
 
-use std::collections::HashSet;
-use std::sync::atomic::Ordering;
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use rocksdb::{BottommostLevelCompaction, CompactOptions, WriteBatch, properties};
+use bytes::Bytes;
+use rocksdb::{
+    BottommostLevelCompaction, CompactOptions, DB, IteratorMode, PrefixRange, ReadOptions,
+    WriteBatch, properties,
+};
 
-use super::{Durability, Engine};
+use super::layout::VALUES_COLUMN_FAMILY;
+use super::write_counter::decode_integer;
+use super::{Durability, Engine, RECORDS_COLUMN_FAMILY};
 use crate::StoreError;
 
 /// Present if a value was erased after the last purge started.
 pub(super) const PURGE_REQUEST_KEY: &[u8] = b"purge_request";
 /// The start time of the next or the unfinished purge, in big-endian Unix milliseconds.
 const PURGE_START_KEY: &[u8] = b"purge_start_ms";
+/// Followed by a big-endian index. The value is a [`PurgeTarget`].
+const QUEUE_KEY_PREFIX: &[u8] = b"purge_queue/";
+/// About half of a table file, so that a purge rewrites no file more than twice.
+const SEGMENT_BYTES: u64 = 16 << 20;
+
+/// A part of the database that holds a discarded value.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum PurgeTarget {
+    /// The index of a range of [`SEGMENT_BYTES`] addresses.
+    Segment(u64),
+    /// The key of a value that was stored inline.
+    InlineValue(Bytes),
+    /// Format version 1 did not record which values were erased.
+    AllInlineValues,
+}
+
+impl PurgeTarget {
+    pub(super) fn from_address(address: u64) -> Self {
+        Self::Segment(address / SEGMENT_BYTES)
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        match self {
+            Self::Segment(index) => [b"s", &index.to_be_bytes()[..]].concat(),
+            Self::InlineValue(key) => [b"k", &key[..]].concat(),
+            Self::AllInlineValues => Vec::new(),
+        }
+    }
+
+    fn decode(value: &[u8]) -> Self {
+        match value {
+            [b's', index @ ..] => Self::Segment(decode_integer(index)),
+            [b'k', key @ ..] => Self::InlineValue(Bytes::copy_from_slice(key)),
+            _ => Self::AllInlineValues,
+        }
+    }
+}
+
+/// The stored targets of the next purge.
+pub(super) struct PurgeQueue {
+    next_index: AtomicU64,
+}
+
+impl PurgeQueue {
+    pub(super) fn read_from_database(rocksdb: &DB) -> Result<Self, rocksdb::Error> {
+        Ok(Self { next_index: read_queue_end(rocksdb)?.into() })
+    }
+
+    /// Adds `targets` and a request for their purge to `batch`.
+    pub(super) fn push_targets(&self, batch: &mut WriteBatch, targets: &BTreeSet<PurgeTarget>) {
+        for target in targets {
+            let index = self.next_index.fetch_add(1, Ordering::Relaxed);
+            batch.put(build_queue_key(index), target.encode());
+        }
+        if !targets.is_empty() {
+            batch.put(PURGE_REQUEST_KEY, []);
+        }
+    }
+}
+
+fn build_queue_key(index: u64) -> Vec<u8> {
+    [QUEUE_KEY_PREFIX, &index.to_be_bytes()].concat()
+}
+
+fn iterate_queue<'db>(
+    rocksdb: &'db DB,
+    mode: IteratorMode,
+) -> impl Iterator<Item = Result<(u64, PurgeTarget), rocksdb::Error>> + use<'db> {
+    let mut options = ReadOptions::default();
+    options.set_iterate_range(PrefixRange(QUEUE_KEY_PREFIX));
+    (rocksdb.iterator_opt(mode, options))
+        .map(|item| item.map(|(key, value)| (decode_integer(&key), PurgeTarget::decode(&value))))
+}
+
+/// Returns the index after that of the last queued target.
+fn read_queue_end(rocksdb: &DB) -> Result<u64, rocksdb::Error> {
+    let last_item = iterate_queue(rocksdb, IteratorMode::End).next().transpose()?;
+    Ok(last_item.map_or(0, |(index, _)| index + 1))
+}
+
+/// Returns whether a purge is requested or unfinished.
+pub(super) fn is_purge_pending(rocksdb: &DB) -> Result<bool, rocksdb::Error> {
+    Ok(rocksdb.get(PURGE_REQUEST_KEY)?.is_some() || rocksdb.get(PURGE_START_KEY)?.is_some())
+}
 
 impl Engine {
-    /// Rewrites every column family without its overwritten and deleted values. An open iterator
-    /// or snapshot keeps the values that it can see on disk.
+    /// Rewrites the table files that hold erased values, and the extra column families. An open
+    /// iterator or snapshot keeps the values that it can see on disk.
     pub fn purge(&self) -> Result<(), StoreError> {
-        let rocksdb = self.as_raw();
+        let end_index = read_queue_end(self.as_raw())?;
         self.flush()?;
-        let initial_error_count = rocksdb.property_int_value(properties::BACKGROUND_ERRORS)?;
-        let initial_files: HashSet<_> =
-            rocksdb.live_files()?.into_iter().map(|file| file.name).collect();
+        let mut segments = BTreeSet::new();
+        for item in iterate_queue(self.as_raw(), IteratorMode::Start) {
+            match item? {
+                (index, _) if index >= end_index => break,
+                (_, PurgeTarget::Segment(index)) => _ = segments.insert(index),
+                (_, PurgeTarget::InlineValue(key)) => {
+                    self.compact_range(RECORDS_COLUMN_FAMILY, Some((&key, &key)))?;
+                }
+                (_, PurgeTarget::AllInlineValues) => {
+                    self.compact_range(RECORDS_COLUMN_FAMILY, None)?;
+                }
+            }
+        }
+        for run in Vec::from_iter(segments).chunk_by(|index, next_index| index + 1 == *next_index) {
+            let [first, last] =
+                [run[0] * SEGMENT_BYTES, (run[run.len() - 1] + 1) * SEGMENT_BYTES - 1]
+                    .map(u64::to_be_bytes);
+            self.compact_range(VALUES_COLUMN_FAMILY, Some((&first, &last)))?;
+        }
+        self.merge_split_keys()?;
+        let mut batch = WriteBatch::default();
+        batch.delete_range(build_queue_key(0), build_queue_key(end_index));
+        self.write(batch, Durability::Synced)?;
+        (self.column_family_names.iter())
+            .filter(|name| ![RECORDS_COLUMN_FAMILY, VALUES_COLUMN_FAMILY].contains(&name.as_str()))
+            .try_for_each(|name| self.compact_range(name, None))
+    }
 
+    /// RocksDB moves two files to the last level unmerged if one ends with a key's newer version and
+    /// the other starts with its older one.
+    fn merge_split_keys(&self) -> Result<(), StoreError> {
+        let mut files = self.as_raw().live_files()?;
+        files.retain(|file| file.level > 0);
+        files.sort_by_cached_key(|file| {
+            (
+                file.column_family_name.clone(),
+                file.level,
+                file.start_key.clone(),
+                file.end_key.clone(),
+            )
+        });
+        for [file, next_file] in files.array_windows() {
+            if let Some(key) = file.end_key.as_ref().filter(|_| file.end_key == next_file.start_key)
+            {
+                self.run_compaction(&file.column_family_name, Some((key, key)), true)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves all versions of the keys within the inclusive `bounds`, or of all keys, to the last level.
+    pub fn compact_range(
+        &self,
+        column_family_name: &str,
+        bounds: Option<(&[u8], &[u8])>,
+    ) -> Result<(), StoreError> {
+        self.run_compaction(column_family_name, bounds, bounds.is_none())
+    }
+
+    fn run_compaction(
+        &self,
+        column_family_name: &str,
+        bounds: Option<(&[u8], &[u8])>,
+        rewrites_last_level: bool,
+    ) -> Result<(), StoreError> {
+        let rocksdb = self.as_raw();
+        let initial_error_count = rocksdb.property_int_value(properties::BACKGROUND_ERRORS)?;
         let mut options = CompactOptions::default();
         // Automatic compactions must continue, or level 0 fills up and stalls inserts.
         options.set_exclusive_manual_compaction(false);
-        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
-        for name in &self.column_family_names {
-            let column_family = self.get_column_family(name)?;
-            rocksdb.compact_range_cf_opt(column_family, None::<&[u8]>, None::<&[u8]>, &options);
+        if rewrites_last_level {
+            options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         }
+        let (first_key, last_key) = bounds.unzip();
+        let column_family = self.get_column_family(column_family_name)?;
+        rocksdb.compact_range_cf_opt(column_family, first_key, last_key, &options);
 
-        // RocksDB's C API discards the status of a manual compaction, so its effect is checked.
+        // RocksDB's C API discards the status of a manual compaction.
         if self.is_closing.load(Ordering::SeqCst) {
             return Err(StoreError::ShutDown);
         }
         if rocksdb.property_int_value(properties::BACKGROUND_ERRORS)? != initial_error_count {
             return Err(StoreError::Unavailable("a compaction failed during the purge".into()));
         }
-        match rocksdb.live_files()?.into_iter().find(|file| initial_files.contains(&file.name)) {
-            Some(file) => Err(StoreError::Unavailable(format!(
-                "the purge did not rewrite table file {}",
-                file.name
-            ))),
-            None => Ok(()),
-        }
+        Ok(())
     }
 }
 

@@ -12,9 +12,12 @@ use tempfile::TempDir;
 
 use super::OpenError;
 use super::directory::list_files;
-use super::options::build_descriptors;
-use super::watermark::read_commit_number;
-use super::write_marker::WriteMarker;
+use super::options::DatabaseOptions;
+use super::watermark::{COMMIT_NUMBER_KEY, StoredWatermark, read_commit_number};
+use super::write_counter::{WriteCounter, decode_integer};
+
+/// Bounds the start-up time. The checksums of later blocks are verified when they are read.
+const VERIFIED_BYTES_PER_COLUMN_FAMILY: usize = 4 << 20;
 
 // From RocksDB's `db/log_format.h`. A header is a checksum (4 bytes), a length (2) and a type (1).
 const LOG_BLOCK_BYTES: usize = 32_768;
@@ -22,31 +25,104 @@ const LOG_HEADER_BYTES: usize = 7;
 const LOG_RECORD_TYPES: std::ops::RangeInclusive<u8> = 1..=4;
 const RECYCLABLE_RECORD_TYPES: [u8; 6] = [5, 6, 7, 8, 11, 131];
 
-/// Opens `directory` without modifying it, and checks that it holds commit `synced_commit`, that
-/// its log has no gap, and that no table file is missing or truncated.
+/// Opens `directory` without modifying it, and checks that it holds every write up to
+/// `watermark`, and that no table file is missing or truncated.
 pub(super) fn open_read_only(
     directory: &Path,
-    options: &Options,
-    synced_commit: u64,
+    options: &DatabaseOptions,
+    watermark: StoredWatermark,
 ) -> Result<DB, OpenError> {
     let convert_error = |error| OpenError::from_rocksdb(directory, error);
-    let mut options = options.clone();
+    let StoredWatermark { synced_commit, has_write_counter } = watermark;
     let log_copies =
         copy_logs_if_invalid(directory).map_err(|error| OpenError::from_io(directory, error))?;
-    if let Some(log_copies) = &log_copies {
-        options.set_wal_dir(log_copies);
-    }
-    let descriptors = build_descriptors(&list_column_families(directory)?, &options);
-    let rocksdb = DB::open_cf_descriptors_read_only(&options, directory, descriptors, false)
-        .map_err(convert_error)?;
+    let rocksdb = open_with_logs(directory, options, log_copies.as_ref().map(TempDir::path))?;
     check_table_files(&rocksdb, directory)?;
     let recovered_commit = read_commit_number(&rocksdb).map_err(convert_error)?;
     if recovered_commit < synced_commit {
         let directory = directory.into();
         return Err(OpenError::CorruptLog { directory, recovered_commit, synced_commit });
     }
-    WriteMarker::read_from_database(&rocksdb, directory)?;
+    WriteCounter::read_from_database(&rocksdb, directory)?;
+    if !has_write_counter {
+        check_first_logged_commit(directory, options, recovered_commit)?;
+    }
+    for name in list_column_families(directory)? {
+        verify_checksums(&rocksdb, &name).map_err(convert_error)?;
+    }
     Ok(rocksdb)
+}
+
+fn open_with_logs(
+    directory: &Path,
+    options: &DatabaseOptions,
+    log_directory: Option<&Path>,
+) -> Result<DB, OpenError> {
+    let descriptors = options.build_descriptors(&list_column_families(directory)?);
+    let mut options = options.shared.clone();
+    if let Some(log_directory) = log_directory {
+        options.set_wal_dir(log_directory);
+    }
+    DB::open_cf_descriptors_read_only(&options, directory, descriptors, false)
+        .map_err(|error| OpenError::from_rocksdb(directory, error))
+}
+
+/// Checks that the log of a store without a write counter starts where its table files end.
+fn check_first_logged_commit(
+    directory: &Path,
+    options: &DatabaseOptions,
+    recovered_commit: u64,
+) -> Result<(), OpenError> {
+    let convert_io_error = |error| OpenError::from_io(directory, error);
+    let Some(first_commit) = find_first_logged_commit(directory).map_err(convert_io_error)? else {
+        return Ok(());
+    };
+    let empty_directory = tempfile::tempdir().map_err(convert_io_error)?;
+    let tables = match open_with_logs(directory, options, Some(empty_directory.path())) {
+        // The manifest lists a log file that still exists, so it has lost no flush.
+        Err(OpenError::Corrupt { .. }) => return Ok(()),
+        result => result?,
+    };
+    let flushed_commit =
+        read_commit_number(&tables).map_err(|error| OpenError::from_rocksdb(directory, error))?;
+    // A number above `recovered_commit` belongs to a torn write.
+    if (flushed_commit + 2..=recovered_commit).contains(&first_commit) {
+        let reason = format!(
+            "its manifest has a gap: the table files end at commit {flushed_commit}, and the log \
+             starts at commit {first_commit}"
+        );
+        return Err(OpenError::Corrupt { directory: directory.into(), reason });
+    }
+    Ok(())
+}
+
+fn find_first_logged_commit(directory: &Path) -> io::Result<Option<u64>> {
+    // In a write batch, the key is followed by the length of its value and the value.
+    let prefix = [COMMIT_NUMBER_KEY, &[8]].concat();
+    for path in list_logs(directory)? {
+        let log = fs::read(path)?;
+        let payloads: Vec<u8> =
+            iterate_fragments(&log).flat_map(|fragment| fragment.payload).copied().collect();
+        let mut windows = payloads.windows(prefix.len() + 8);
+        if let Some(window) = windows.find(|window| window.starts_with(&prefix)) {
+            return Ok(Some(decode_integer(window)));
+        }
+    }
+    Ok(None)
+}
+
+/// Reads the first data blocks of the column family `name`.
+fn verify_checksums(rocksdb: &DB, name: &str) -> Result<(), rocksdb::Error> {
+    let Some(column_family) = rocksdb.cf_handle(name) else { return Ok(()) };
+    let (mut cursor, mut byte_count) = (rocksdb.raw_iterator_cf(column_family), 0);
+    cursor.seek_to_first();
+    while let Some((key, value)) = cursor.item()
+        && byte_count < VERIFIED_BYTES_PER_COLUMN_FAMILY
+    {
+        byte_count += key.len() + value.len();
+        cursor.next();
+    }
+    cursor.status()
 }
 
 /// With `max_open_files` set, RocksDB checks only 16 table files. If the manifest has lost the
@@ -135,16 +211,29 @@ fn find_invalid_log(paths: &[PathBuf]) -> io::Result<Option<(usize, usize)>> {
 }
 
 fn find_invalid_header(log: &[u8]) -> Option<usize> {
-    for (block_index, block) in log.chunks(LOG_BLOCK_BYTES).enumerate() {
-        let mut offset = 0;
-        while let Some(&[.., length_low, length_high, record_type]) =
-            block.get(offset..offset + LOG_HEADER_BYTES)
-        {
-            if !LOG_RECORD_TYPES.contains(&record_type) {
-                return Some(block_index * LOG_BLOCK_BYTES + offset);
-            }
-            offset += LOG_HEADER_BYTES + usize::from(u16::from_le_bytes([length_low, length_high]));
-        }
-    }
-    None
+    iterate_fragments(log)
+        .find(|fragment| !LOG_RECORD_TYPES.contains(&fragment.record_type))
+        .map(|fragment| fragment.offset)
+}
+
+/// The part of a log record that is in one block.
+struct Fragment<'log> {
+    offset: usize,
+    record_type: u8,
+    payload: &'log [u8],
+}
+
+fn iterate_fragments(log: &[u8]) -> impl Iterator<Item = Fragment<'_>> {
+    log.chunks(LOG_BLOCK_BYTES).enumerate().flat_map(|(block_index, block)| {
+        let mut remainder = block;
+        std::iter::from_fn(move || {
+            let offset = block_index * LOG_BLOCK_BYTES + block.len() - remainder.len();
+            let (&[.., length_low, length_high, record_type], tail) =
+                remainder.split_first_chunk::<LOG_HEADER_BYTES>()?;
+            let length = usize::from(u16::from_le_bytes([length_low, length_high]));
+            let payload;
+            (payload, remainder) = tail.split_at(length.min(tail.len()));
+            Some(Fragment { offset, record_type, payload })
+        })
+    })
 }

@@ -1,5 +1,6 @@
 //! The embedded record store of a single coordinator.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender, TrySendError};
@@ -10,11 +11,14 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
+use super::engine::OpenMode;
+use super::watermark::contains_store;
 use super::writer::{SharedState, Writer};
-use super::{Database, OpenError, RocksConfig, read_records};
+use super::{Database, Durability, OpenError, RocksConfig, read_records, scan_keys};
 use crate::merged_requests::{MAX_QUEUED_REQUESTS, ReplySender, WriteRequest};
 use crate::{
-    Consistency, Entry, RecordStore, StoreError, StoreMetrics, validate_entries, validate_keys,
+    Consistency, Entry, Horizon, RecordStore, StoreError, StoreMetrics, validate_entries,
+    validate_keys,
 };
 
 /// A [`RecordStore`] in a local directory.
@@ -28,15 +32,38 @@ pub struct RocksStore {
 }
 
 impl RocksStore {
-    /// Opens or creates the store. Blocks during log recovery.
+    /// Creates an empty store in `directory`, which must not hold one.
+    pub fn create(directory: &Path) -> Result<(), OpenError> {
+        if contains_store(directory)? {
+            return Err(OpenError::AlreadyExists { directory: directory.into() });
+        }
+        start_branch(directory, OpenMode::CreateIfMissing)
+    }
+
+    /// Declares the records of the closed store in `directory` complete, which voids all bookmarks.
+    pub fn accept_loss(directory: &Path) -> Result<(), OpenError> {
+        start_branch(directory, OpenMode::ReadWrite)
+    }
+
+    /// Opens an existing store. Blocks during log recovery.
     pub fn open(config: RocksConfig) -> Result<Self, OpenError> {
+        Self::open_with_mode(config, OpenMode::ReadWrite)
+    }
+
+    /// Opens an existing store, and modifies no file before the first write. Until that write has
+    /// succeeded or failed, a read may return a record that is not durable.
+    pub fn open_for_inspection(config: RocksConfig) -> Result<Self, OpenError> {
+        Self::open_with_mode(config, OpenMode::ReadOnly)
+    }
+
+    fn open_with_mode(config: RocksConfig, mode: OpenMode) -> Result<Self, OpenError> {
         let state = Arc::new(SharedState {
-            database: RwLock::new(Ok(Arc::new(Database::open(&config, &[])?))),
+            database: RwLock::new(Ok(Arc::new(Database::open_with_mode(&config, &[], mode)?))),
             is_writable: AtomicBool::new(true),
             metrics: Mutex::default(),
         });
         let (request_sender, request_receiver) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
-        let writer = Writer::new(config.clone(), Arc::clone(&state));
+        let writer = Writer::new(config.clone(), Arc::clone(&state), mode);
         let writer_thread = thread::Builder::new()
             .name("store-writer".into())
             .spawn(move || writer.serve_requests(&request_receiver))
@@ -50,12 +77,10 @@ impl RocksStore {
 
     async fn submit_request<T>(
         &self,
-        entries: Vec<Entry>,
-        create_request: fn(Vec<Entry>, ReplySender<T>) -> WriteRequest,
+        create_request: impl FnOnce(ReplySender<T>) -> WriteRequest,
     ) -> Result<Vec<T>, StoreError> {
-        validate_entries(&entries)?;
         let (reply_sender, reply_receiver) = oneshot::channel();
-        let request = create_request(entries, reply_sender);
+        let request = create_request(reply_sender);
         match self.request_sender.read().as_ref().map(|sender| sender.try_send(request)) {
             Some(Ok(())) => {}
             Some(Err(TrySendError::Full(_))) => {
@@ -73,6 +98,13 @@ impl RocksStore {
     }
 }
 
+fn start_branch(directory: &Path, mode: OpenMode) -> Result<(), OpenError> {
+    let database = Database::open_with_mode(&RocksConfig::new(directory), &[], mode)?;
+    let mut batch = database.create_batch();
+    (batch.start_branch().and_then(|()| batch.commit(Durability::Synced)))
+        .map_err(|error| OpenError::from_store(directory, error))
+}
+
 #[async_trait]
 impl RecordStore for RocksStore {
     async fn get(
@@ -85,12 +117,31 @@ impl RecordStore for RocksStore {
         read_records(database, keys).await
     }
 
-    async fn insert_if_absent(&self, entries: Vec<Entry>) -> Result<Vec<Bytes>, StoreError> {
-        self.submit_request(entries, WriteRequest::Insert).await
+    async fn insert_if_absent(
+        &self,
+        entries: Vec<Entry>,
+    ) -> Result<Vec<Option<Bytes>>, StoreError> {
+        validate_entries(&entries)?;
+        self.submit_request(|reply| WriteRequest::Insert(entries, reply)).await
     }
 
     async fn erase(&self, entries: Vec<Entry>) -> Result<Vec<Option<Bytes>>, StoreError> {
-        self.submit_request(entries, WriteRequest::Erase).await
+        validate_entries(&entries)?;
+        self.submit_request(|reply| WriteRequest::Erase(entries, reply)).await
+    }
+
+    async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
+        let database = self.state.database.read().clone()?;
+        scan_keys(database, start_key).await
+    }
+
+    async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError> {
+        validate_keys(&keys)?;
+        self.submit_request(|reply| WriteRequest::Expire(horizon, keys, reply)).await.map(drop)
+    }
+
+    fn is_readable(&self) -> bool {
+        self.state.database.read().is_ok()
     }
 
     fn is_ready(&self) -> bool {

@@ -17,15 +17,25 @@ use parking_lot::Mutex;
 use rocksdb::{DB, WriteBatch, WriteOptions};
 
 use super::OpenError;
-use super::directory::sync_path;
+use super::directory::{list_files, sync_path};
+use super::write_counter::read_integer;
 use crate::StoreError;
 
 const FILE_NAME: &str = "NESTSIG_WATERMARK";
 const MAGIC: [u8; 8] = *b"nestsigS";
-const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 2;
+/// The version without a write counter, whose values are all inline. The first write upgrades it.
+const UNCOUNTED_FORMAT_VERSION: u64 = 1;
 /// Every synced commit stores its number under this key. RocksDB's own sequence number cannot
 /// serve: recovery also takes it from the manifest, even if the log has lost those writes.
-const COMMIT_NUMBER_KEY: &[u8] = b"commit_number";
+pub(super) const COMMIT_NUMBER_KEY: &[u8] = b"commit_number";
+
+/// The content of the file.
+#[derive(Clone, Copy)]
+pub(super) struct StoredWatermark {
+    pub(super) synced_commit: u64,
+    pub(super) has_write_counter: bool,
+}
 
 pub(super) struct Watermark {
     file: File,
@@ -35,16 +45,12 @@ pub(super) struct Watermark {
 }
 
 impl Watermark {
-    /// Creates the file unless `directory` already holds it or a RocksDB database.
-    pub(super) fn create_if_new(directory: &Path) -> io::Result<()> {
-        let path = directory.join(FILE_NAME);
-        if path.try_exists()? || contains_database(directory) {
-            return Ok(());
-        }
+    /// Creates the file of a new store.
+    pub(super) fn create_file(directory: &Path) -> io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(encode_fields(0).as_flattened())?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        file.persist(directory.join(FILE_NAME))?;
         sync_path(directory)
     }
 
@@ -80,6 +86,12 @@ impl Watermark {
         Ok(())
     }
 
+    /// Returns whether the file in `directory` shows that the last recovered commit was synced.
+    pub(super) fn covers_last_commit(&self, directory: &Path) -> bool {
+        read_watermark(directory)
+            .is_ok_and(|stored| stored.synced_commit == *self.commit_number.lock())
+    }
+
     /// Syncs the file if it has changed.
     pub(super) fn sync(&self) -> io::Result<()> {
         if self.is_dirty.swap(false, Ordering::SeqCst) { self.file.sync_data() } else { Ok(()) }
@@ -88,17 +100,23 @@ impl Watermark {
 
 /// Returns the number of the last synced commit that `rocksdb` holds, or 0 if there is none.
 pub(super) fn read_commit_number(rocksdb: &DB) -> Result<u64, rocksdb::Error> {
-    let value = rocksdb.get(COMMIT_NUMBER_KEY)?.unwrap_or_default();
-    Ok(value.try_into().map_or(0, u64::from_be_bytes))
+    read_integer(rocksdb, COMMIT_NUMBER_KEY)
 }
 
-/// Returns whether RocksDB has completed the creation of a database in `directory`.
-pub(super) fn contains_database(directory: &Path) -> bool {
-    directory.join("CURRENT").exists()
+/// Returns whether `directory` holds a store, or the remains of one. An interrupted creation is
+/// neither.
+pub(super) fn contains_store(directory: &Path) -> Result<bool, OpenError> {
+    let convert_error = |error| OpenError::from_io(directory, error);
+    let has_files = |extension| list_files(directory, extension).map(|paths| !paths.is_empty());
+    Ok(directory.try_exists().map_err(convert_error)?
+        && (directory.join("CURRENT").exists()
+            || has_files("sst").map_err(convert_error)?
+            || has_files("log").map_err(convert_error)?
+            || read_watermark(directory).is_ok_and(|watermark| watermark.synced_commit > 0)))
 }
 
 /// Checks the format version of the store in `directory` and returns its watermark.
-pub(super) fn read_watermark(directory: &Path) -> Result<u64, OpenError> {
+pub(super) fn read_watermark(directory: &Path) -> Result<StoredWatermark, OpenError> {
     let content = fs::read(directory.join(FILE_NAME)).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => {
             OpenError::NotAStore { directory: directory.into(), missing_file: FILE_NAME }
@@ -106,15 +124,23 @@ pub(super) fn read_watermark(directory: &Path) -> Result<u64, OpenError> {
         _ => OpenError::from_io(directory, error),
     })?;
     match *content.as_chunks().0 {
-        [MAGIC, version, ..] if u64::from_be_bytes(version) != FORMAT_VERSION => {
+        [MAGIC, version, ..]
+            if ![UNCOUNTED_FORMAT_VERSION, FORMAT_VERSION]
+                .contains(&u64::from_be_bytes(version)) =>
+        {
             Err(OpenError::UnsupportedVersion {
                 directory: directory.into(),
                 expected: FORMAT_VERSION,
                 actual: u64::from_be_bytes(version),
             })
         }
-        [MAGIC, _, commit_number, complement] if commit_number == complement.map(|byte| !byte) => {
-            Ok(u64::from_be_bytes(commit_number))
+        [MAGIC, version, commit_number, complement]
+            if commit_number == complement.map(|byte| !byte) =>
+        {
+            Ok(StoredWatermark {
+                synced_commit: u64::from_be_bytes(commit_number),
+                has_write_counter: u64::from_be_bytes(version) != UNCOUNTED_FORMAT_VERSION,
+            })
         }
         _ => Err(OpenError::Corrupt {
             directory: directory.into(),

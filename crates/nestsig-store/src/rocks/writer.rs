@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
 use super::directory::has_space_for_recovery;
-use super::watermark::read_watermark;
+use super::engine::OpenMode;
 use super::{Database, Durability, RocksConfig};
 use crate::merged_requests::{CommitGroup, WriteRequest};
 use crate::{StoreError, StoreMetrics};
@@ -36,11 +36,13 @@ pub(super) struct Writer {
     /// Set from a failed commit until the database has been reopened. The failed write may be in
     /// the log without being in the memtable, so a further insert could give its key two values.
     failure: Option<WriteFailure>,
+    /// Whether the first write must reopen the database.
+    is_read_only: bool,
 }
 
 impl Writer {
-    pub(super) fn new(config: RocksConfig, state: Arc<SharedState>) -> Self {
-        Self { config, state, failure: None }
+    pub(super) fn new(config: RocksConfig, state: Arc<SharedState>, mode: OpenMode) -> Self {
+        Self { config, state, failure: None, is_read_only: mode == OpenMode::ReadOnly }
     }
 
     /// Serves `requests` until their sender is dropped, then closes the database.
@@ -65,22 +67,28 @@ impl Writer {
     }
 
     fn serve_group(&mut self, group: CommitGroup) {
+        if std::mem::take(&mut self.is_read_only) {
+            self.enable_writes();
+        }
         let (insert_result, erase_result) = match self.commit_group(&group) {
-            Ok((inserted_values, erased_values)) => (Ok(inserted_values), Ok(erased_values)),
+            Ok([inserted_values, erased_values]) => (Ok(inserted_values), Ok(erased_values)),
             Err(error) => (Err(error.clone()), Err(error)),
         };
+        group
+            .expired_keys
+            .send_replies(erase_result.as_ref().map(|_| Vec::new()).map_err(Clone::clone));
         group.inserts.send_replies(insert_result);
         group.erasures.send_replies(erase_result);
     }
 
-    fn commit_group(
-        &mut self,
-        group: &CommitGroup,
-    ) -> Result<(Vec<Bytes>, Vec<Option<Bytes>>), StoreError> {
+    fn commit_group(&mut self, group: &CommitGroup) -> Result<[Vec<Option<Bytes>>; 2], StoreError> {
         let database = self.state.database.read().clone()?;
         let mut batch = database.create_batch();
         let values =
-            (batch.insert_if_absent(&group.inserts.inputs)?, batch.erase(&group.erasures.inputs)?);
+            [batch.insert_if_absent(&group.inserts.inputs)?, batch.erase(&group.erasures.inputs)?];
+        if let Some(horizon) = group.horizon {
+            batch.expire(horizon, &group.expired_keys.inputs)?;
+        }
         let record_count = batch.get_changed_record_count();
         if record_count == 0 {
             // Every visible value is already durable.
@@ -100,6 +108,18 @@ impl Writer {
         Ok(values)
     }
 
+    /// On a full disk the read-only database stays open, provided that all of its log was synced.
+    fn enable_writes(&mut self) {
+        let error =
+            StoreError::Unavailable("it cannot be opened for writing; its disk may be full".into());
+        let is_synced = (self.state.database.read().as_ref())
+            .is_ok_and(|database| database.watermark.covers_last_commit(&self.config.directory));
+        if !is_synced {
+            self.close_database(error.clone());
+        }
+        self.reopen_database(error);
+    }
+
     fn record_failure(&mut self, error: StoreError) {
         self.state.is_writable.store(false, Ordering::Relaxed);
         let next_reopen_time = Instant::now() + REOPEN_INTERVAL;
@@ -114,10 +134,7 @@ impl Writer {
             return self.record_failure(previous_error);
         }
         self.close_database(previous_error.clone());
-        // A missing directory, such as an unmounted volume, must not become a new empty store.
-        let result =
-            read_watermark(&self.config.directory).and_then(|_| Database::open(&self.config, &[]));
-        match result {
+        match Database::open(&self.config, &[]) {
             Ok(database) => {
                 *self.state.database.write() = Ok(Arc::new(database));
                 self.state.is_writable.store(true, Ordering::Relaxed);

@@ -200,7 +200,7 @@ async fn write_batch(
     let entries: Vec<_> = indexes.map(generate_entry).collect();
     let keys = entries.iter().map(|entry| entry.key.clone()).collect();
     assert_eq!(store.get(keys, Consistency::Local).await?, vec![None; entries.len()]);
-    let expected_values: Vec<_> = entries.iter().map(|entry| entry.value.clone()).collect();
+    let expected_values: Vec<_> = entries.iter().map(|entry| Some(entry.value.clone())).collect();
     assert_eq!(store.insert_if_absent(entries).await?, expected_values);
     Ok(())
 }

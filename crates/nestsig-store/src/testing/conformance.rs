@@ -6,9 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use super::generate_entry;
+use super::{generate_entry, wait_until};
 use crate::{
-    Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordStore, StoreError,
+    Consistency, Entry, HORIZON_KEY, Horizon, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES,
+    RecordStore, SCAN_PAGE_KEYS, StoreError,
 };
 
 /// Checks an empty, ready store against the contract of [`RecordStore`], then shuts it down.
@@ -25,12 +26,17 @@ pub async fn run_conformance_suite(store: Arc<dyn RecordStore>) {
     check_limits(&*store).await;
     check_concurrent_inserts(&store).await;
     check_concurrent_erasures(&store).await;
+    check_scan(&*store).await;
     check_metrics(&*store);
     check_shutdown(&*store).await;
 }
 
 async fn get_value(store: &dyn RecordStore, key: impl Into<Bytes>) -> Option<Bytes> {
     store.get(vec![key.into()], Consistency::Linearizable).await.unwrap().remove(0)
+}
+
+async fn insert_entries(store: &dyn RecordStore, entries: Vec<Entry>) -> Vec<Bytes> {
+    store.insert_if_absent(entries).await.unwrap().into_iter().map(Option::unwrap).collect()
 }
 
 fn create_entries(pairs: &[(&'static str, &'static str)]) -> Vec<Entry> {
@@ -47,9 +53,9 @@ async fn check_empty_batches(store: &dyn RecordStore) {
 async fn check_write_once(store: &dyn RecordStore) {
     assert_eq!(get_value(store, "a").await, None);
     let entries = create_entries(&[("a", "a1"), ("b", "b1"), ("a", "a2")]);
-    assert_eq!(store.insert_if_absent(entries).await.unwrap(), ["a1", "b1", "a1"]);
+    assert_eq!(insert_entries(store, entries).await, ["a1", "b1", "a1"]);
     let entries = create_entries(&[("c", "c1"), ("b", "b2")]);
-    assert_eq!(store.insert_if_absent(entries).await.unwrap(), ["c1", "b1"]);
+    assert_eq!(insert_entries(store, entries).await, ["c1", "b1"]);
     assert_eq!(get_value(store, "a").await.unwrap(), "a1");
     assert_eq!(get_value(store, "b").await.unwrap(), "b1");
 }
@@ -82,13 +88,13 @@ async fn check_erasure(store: &dyn RecordStore) {
     assert_eq!(get_value(store, "erased").await, tombstone);
     assert_eq!(get_value(store, "absent").await, None);
     let entries = create_entries(&[("erased", "signature"), ("absent", "signature")]);
-    assert_eq!(store.insert_if_absent(entries).await.unwrap(), ["tombstone", "signature"]);
+    assert_eq!(insert_entries(store, entries).await, ["tombstone", "signature"]);
 }
 
 async fn check_result_order(store: &dyn RecordStore) {
     let entries: Vec<_> = (0..4000).map(generate_entry).collect();
     let inserted_entries: Vec<_> = entries.iter().step_by(2).cloned().collect();
-    let values = store.insert_if_absent(inserted_entries.clone()).await.unwrap();
+    let values = insert_entries(store, inserted_entries.clone()).await;
     assert!(values.iter().eq(inserted_entries.iter().map(|entry| &entry.value)));
 
     let keys: Vec<_> = entries.iter().map(|entry| entry.key.clone()).collect();
@@ -134,7 +140,7 @@ async fn check_concurrent_inserts(store: &Arc<dyn RecordStore>) {
             tokio::spawn(async move {
                 let mut values = store.insert_if_absent(entries).await.unwrap();
                 values.rotate_right(writer_index * 6);
-                values.into_iter().map(Some).collect::<Vec<_>>()
+                values
             })
         });
         let results = try_join_all(tasks).await.unwrap();
@@ -160,6 +166,52 @@ async fn check_concurrent_erasures(store: &Arc<dyn RecordStore>) {
         })
     });
     try_join_all(tasks).await.unwrap();
+}
+
+async fn check_scan(store: &dyn RecordStore) {
+    let keys: Vec<Bytes> =
+        (0..SCAN_PAGE_KEYS + 2).map(|index| format!("scan-{index:04}").into()).collect();
+    insert_entries(store, keys.iter().rev().map(|key| Entry::new(key.clone(), "")).collect()).await;
+    wait_until("the scan returns one page in order", async || {
+        store.scan_keys(keys[1].clone()).await.unwrap() == keys[1..=SCAN_PAGE_KEYS]
+    })
+    .await;
+}
+
+/// Checks the horizon of a ready store that has none yet.
+///
+/// # Panics
+///
+/// If the store violates the contract or returns an unexpected error.
+pub async fn check_expiry(store: &dyn RecordStore) {
+    let build_key = |prefix: &str, time_ms: u64| {
+        Bytes::from(format!("{prefix}00000000-{time_ms:04x}-7000-8000-00000000000A"))
+    };
+    let [deleted, kept] = [build_key("s", 10), build_key("s", 11)];
+    insert_entries(
+        store,
+        [&deleted, &kept].map(|key| Entry::new(key.clone(), vec![1; 100])).into(),
+    )
+    .await;
+    store.expire(Horizon { time_ms: 100, clock_ms: 200 }, vec![deleted.clone()]).await.unwrap();
+    store.expire(Horizon { time_ms: 5, clock_ms: 300 }, vec![]).await.unwrap();
+    let horizon = Horizon::decode(get_value(store, HORIZON_KEY).await.as_deref());
+    assert_eq!(horizon, Horizon { time_ms: 100, clock_ms: 300 });
+
+    let new_value = Some(Bytes::from("new"));
+    for (key, expected) in [
+        (deleted, None),
+        (kept, Some(vec![1; 100].into())),
+        (build_key("s", 99), None),
+        (build_key("sclient-prefix:", 99), None),
+        (build_key("s", 100), new_value.clone()),
+        (build_key("c", 10), new_value.clone()),
+        ("s00000000-000a-4000-8000-000000000000".into(), new_value),
+    ] {
+        let values = store.insert_if_absent(vec![Entry::new(key.clone(), "new")]).await.unwrap();
+        assert_eq!(values[0], expected, "{key:?}");
+        assert_eq!(get_value(store, key).await, expected);
+    }
 }
 
 fn check_metrics(store: &dyn RecordStore) {

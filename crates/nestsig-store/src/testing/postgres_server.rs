@@ -40,7 +40,7 @@ impl PostgresServer {
     /// Creates the data directory of a stopped standby of this running server.
     pub fn create_standby(&self) -> Self {
         let standby = Self::create_directory();
-        let url = self.get_config().url;
+        let url = self.get_config().url + " application_name=standby";
         standby.run_program(
             "pg_basebackup",
             &[

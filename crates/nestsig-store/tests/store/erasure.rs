@@ -21,7 +21,10 @@ async fn purges_values_from_last_level_first_level_and_log() {
     let temporary_directory = tempdir().unwrap();
     let directory = temporary_directory.path();
     insert_records(&open_store(directory), 0..100).await;
-    Database::open(&RocksConfig::new(directory), &[]).unwrap().purge().unwrap();
+    Database::open(&RocksConfig::new(directory), &[])
+        .unwrap()
+        .compact_range("values", None)
+        .unwrap();
     insert_records(&open_store(directory), 100..200).await;
     let store = open_with_purge_delay(directory, Duration::from_millis(200));
     insert_records(&store, 200..300).await;

@@ -115,7 +115,7 @@ async fn failed_sync_never_yields_success() {
     let values = store.insert_if_absent(vec![Entry::new(entry.key, "retry")]).await.unwrap();
     drop(store);
     let store = open_store(&directory);
-    assert_eq!(get_record(&store, 10).await.as_ref(), values.first());
+    assert_eq!(get_record(&store, 10).await, values[0]);
     assert_records_present(&store, 0..10).await;
 }
 

@@ -8,12 +8,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nestsig_store::backup::{BackupError, create_backup, import_backup};
-use nestsig_store::testing::{PostgresServer, generate_entry, run_conformance_suite};
+use nestsig_store::testing::{PostgresServer, check_expiry, generate_entry, run_conformance_suite};
 use nestsig_store::{Consistency, Entry, PostgresConfig, PostgresStore, RecordStore};
 
 use crate::support::{
     assert_records_present, erase_record, insert_records, is_value_on_disk, open_store, wait_until,
 };
+
+async fn start_server_with_store() -> PostgresServer {
+    let server = PostgresServer::start_primary().await;
+    PostgresStore::create(&server.get_config()).await.unwrap();
+    server
+}
 
 async fn connect_store(server: &PostgresServer) -> Arc<PostgresStore> {
     Arc::new(PostgresStore::connect(server.get_config()).await.unwrap())
@@ -36,7 +42,7 @@ async fn change_setting(server: &PostgresServer, name: &str, value: &str) {
 async fn start_synchronous_standby(primary: &PostgresServer) -> PostgresServer {
     let mut standby = primary.create_standby();
     standby.start_process().await;
-    change_setting(primary, "synchronous_standby_names", "*").await;
+    change_setting(primary, "synchronous_standby_names", "standby").await;
     let state_query = "SELECT sync_state FROM pg_stat_replication";
     wait_until("the standby is synchronous", async || primary.execute_sql(state_query) == "sync")
         .await;
@@ -59,13 +65,14 @@ async fn assert_store_unavailable(store: &PostgresStore) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn passes_conformance_suite() {
-    let server = PostgresServer::start_primary().await;
+    let server = start_server_with_store().await;
+    check_expiry(&*connect_store(&server).await).await;
     run_conformance_suite(connect_store(&server).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stores_that_share_a_database_agree() {
-    let server = PostgresServer::start_primary().await;
+    let server = start_server_with_store().await;
     server.execute_sql("ALTER ROLE nestsig SET default_transaction_isolation = serializable");
     let (first_store, second_store) = tokio::join!(connect_store(&server), connect_store(&server));
     for round in 0..10 {
@@ -88,7 +95,7 @@ async fn stores_that_share_a_database_agree() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refuses_settings_that_acknowledge_unsynced_commits() {
-    let server = PostgresServer::start_primary().await;
+    let server = start_server_with_store().await;
     connect_store(&server).await.shutdown().await;
 
     server.execute_sql("ALTER TABLE nestsig_records SET UNLOGGED");
@@ -108,7 +115,7 @@ async fn refuses_settings_that_acknowledge_unsynced_commits() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fails_while_a_reload_has_disabled_syncs() {
-    let server = PostgresServer::start_primary().await;
+    let server = start_server_with_store().await;
     let store = connect_minimal_store(server.get_config()).await;
     for (index, name) in [(0, "fsync"), (1, "synchronous_commit"), (2, "full_page_writes")] {
         change_setting(&server, name, "off").await;
@@ -129,14 +136,14 @@ async fn fails_while_a_reload_has_disabled_syncs() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refuses_unknown_schema_version() {
-    let server = PostgresServer::start_primary().await;
-    server.execute_sql("CREATE TABLE nestsig_schema AS SELECT 2 AS version");
-    assert_connect_fails(server.get_config(), "version 2, expected 1").await;
+    let server = start_server_with_store().await;
+    server.execute_sql("UPDATE nestsig_schema SET version = 3");
+    assert_connect_fails(server.get_config(), "version 3, expected 2").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reconnects_after_server_crash() {
-    let mut server = PostgresServer::start_primary().await;
+    let mut server = start_server_with_store().await;
     let store = connect_minimal_store(server.get_config()).await;
     insert_records(&store, 0..100).await;
 
@@ -151,7 +158,7 @@ async fn reconnects_after_server_crash() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fails_over_to_promoted_synchronous_standby() {
-    let mut primary = PostgresServer::start_primary().await;
+    let mut primary = start_server_with_store().await;
     let standby = start_synchronous_standby(&primary).await;
     let mut config = primary.get_config();
     config.url += &format!(" host={}", standby.get_socket_directory().display());
@@ -171,7 +178,7 @@ async fn fails_over_to_promoted_synchronous_standby() {
 async fn record_that_standby_lacks_is_neither_acknowledged_nor_read() {
     const CANCEL_STANDBY_WAIT: &str =
         "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
-    let mut server = PostgresServer::start_primary().await;
+    let mut server = start_server_with_store().await;
     connect_store(&server).await.shutdown().await;
     // Unlike a reload, a restart guarantees that the checkpointer has applied the setting.
     server.append_setting("synchronous_standby_names = 'absent'");
@@ -183,7 +190,7 @@ async fn record_that_standby_lacks_is_neither_acknowledged_nor_read() {
 
     let (result, ()) = tokio::join!(store.insert_if_absent(vec![generate_entry(0)]), cancel_wait());
     assert!(result.is_err());
-    let count_query = "SELECT count(*) FROM nestsig_records";
+    let count_query = r"SELECT count(*) FROM nestsig_records WHERE key > '\x01'";
     wait_until("the row is visible", async || server.execute_sql(count_query) == "1").await;
 
     let keys = vec![generate_entry(0).key];
@@ -193,18 +200,22 @@ async fn record_that_standby_lacks_is_neither_acknowledged_nor_read() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn skips_host_that_accepts_connections_but_does_not_answer() {
-    let server = PostgresServer::start_primary().await;
+    let server = start_server_with_store().await;
     // The kernel completes connections to a paused server, as it does to this listener.
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let silent_port = listener.local_addr().unwrap().port();
     let url = format!("host=127.0.0.1 port={silent_port} {}", server.get_config().url);
-    let store = connect_minimal_store(PostgresConfig::new(url)).await;
+    let store = connect_minimal_store(PostgresConfig {
+        is_failover_fenced: true,
+        ..PostgresConfig::new(url)
+    })
+    .await;
     insert_records(&store, 0..1).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn former_primary_does_not_report_a_recorded_key_as_absent() {
-    let primary = PostgresServer::start_primary().await;
+    let primary = start_server_with_store().await;
     let standby = start_synchronous_standby(&primary).await;
     let stale_store = connect_minimal_store(primary.get_config()).await;
     let get_record = || stale_store.get(vec![generate_entry(0).key], Consistency::Linearizable);
@@ -215,26 +226,56 @@ async fn former_primary_does_not_report_a_recorded_key_as_absent() {
     get_record().await.unwrap_err();
 }
 
-/// The reason why `docs/storage.md` requires that the primary is stopped before a promotion.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn former_primary_with_a_second_standby_still_commits() {
-    let primary = PostgresServer::start_primary().await;
-    let mut second_standby = primary.create_standby();
-    let standby = start_synchronous_standby(&primary).await;
-    let stale_store = connect_minimal_store(primary.get_config()).await;
-    second_standby.start_process().await;
-
-    standby.execute_sql("SELECT pg_promote()");
-    let store = connect_minimal_store(standby.get_config()).await;
-    for (store, value) in [(store, "first"), (stale_store, "second")] {
-        let values = store.insert_if_absent(vec![Entry::new("key", value)]).await;
-        assert_eq!(values, Ok(vec![value.into()]));
+async fn refuses_settings_under_which_two_primaries_commit_unless_failover_is_fenced() {
+    let server = start_server_with_store().await;
+    let mut config = server.get_config();
+    config.url += &format!(" host={}", server.get_socket_directory().join("standby").display());
+    for setting in ["", "ANY 1 (a, b)", "*"] {
+        change_setting(&server, "synchronous_standby_names", setting).await;
+        assert_connect_fails(config.clone(), &format!("synchronous_standby_names is {setting:?}"))
+            .await;
+        connect_minimal_store(PostgresConfig { is_failover_fenced: true, ..config.clone() }).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn timed_out_call_does_not_leave_a_backend_waiting_for_a_lock() {
+async fn refuses_promoted_standby_that_lacks_the_last_insert_or_erasure() {
+    let mut primary = start_server_with_store().await;
+    insert_records(&*connect_store(&primary).await, 0..10).await;
+    let mut standby = primary.create_standby();
+    let mut config = PostgresConfig { is_failover_fenced: true, ..primary.get_config() };
+    config.url += &format!(" host={}", standby.get_socket_directory().display());
+    let stores = [connect_minimal_store(config.clone()).await, connect_minimal_store(config).await];
+    insert_records(&stores[0], 10..11).await;
+    erase_record(&stores[1], 0).await;
+
+    primary.crash_process();
+    standby.start_process().await;
+    standby.execute_sql("SELECT pg_promote()");
+    for store in stores {
+        wait_until("the store names the loss", async || {
+            let result = store.get(vec![generate_entry(0).key], Consistency::Local).await;
+            result.unwrap_err().to_string().contains("lacks the acknowledged write")
+        })
+        .await;
+        assert_store_unavailable(&store).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_an_explicit_call_creates_the_tables() {
     let server = PostgresServer::start_primary().await;
+    assert_connect_fails(server.get_config(), "nestsig store init").await;
+    assert_eq!(server.execute_sql("SELECT to_regclass('nestsig_records') IS NULL"), "t");
+    PostgresStore::create(&server.get_config()).await.unwrap();
+    let error = PostgresStore::create(&server.get_config()).await.unwrap_err();
+    assert!(error.to_string().contains("already holds"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn timed_out_call_does_not_leave_a_backend_waiting_for_a_lock() {
+    let server = start_server_with_store().await;
     let store = connect_minimal_store(server.get_config()).await;
     let (client, connection) =
         tokio_postgres::connect(&server.get_config().url, tokio_postgres::NoTls).await.unwrap();
@@ -273,6 +314,7 @@ async fn tls_verifies_issuer_and_host_name() {
         ))
     };
 
+    PostgresStore::create(&server.get_config()).await.unwrap();
     let store = PostgresStore::connect(create_config("localhost", &certificate)).await.unwrap();
     insert_records(&store, 0..10).await;
     assert_records_present(&store, 0..10).await;
@@ -290,7 +332,7 @@ async fn tls_verifies_issuer_and_host_name() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn vacuum_full_removes_erased_value_from_table_files() {
-    let server = PostgresServer::start_primary().await;
+    let server = start_server_with_store().await;
     let store = connect_store(&server).await;
     insert_records(&*store, 0..10).await;
     server.execute_sql("ANALYZE nestsig_records");
@@ -308,7 +350,7 @@ async fn vacuum_full_removes_erased_value_from_table_files() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn vacuum_full_keeps_erased_value_while_an_older_snapshot_is_open() {
-    let server = PostgresServer::start_primary().await;
+    let server = start_server_with_store().await;
     let store = connect_minimal_store(server.get_config()).await;
     insert_records(&store, 0..10).await;
     let (client, connection) =
@@ -336,7 +378,7 @@ async fn import_is_repeatable_and_never_overwrites() {
     let [source, backup_file] = ["source", "backup"].map(|name| directory.path().join(name));
     insert_records(&open_store(&source), 0..3000).await;
     create_backup(&source, &backup_file).unwrap();
-    let server = PostgresServer::start_primary().await;
+    let server = start_server_with_store().await;
     let store = connect_store(&server).await;
 
     for _ in 0..2 {

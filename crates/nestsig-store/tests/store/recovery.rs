@@ -30,7 +30,7 @@ async fn create_store() -> (TempDir, RocksStore) {
 
 /// Creates a database with one table file per record.
 fn create_table_files(directory: &Path) -> Database {
-    let database = Database::open(&RocksConfig::new(directory), &[]).unwrap();
+    let database = Database::open_or_create(&RocksConfig::new(directory), &[]).unwrap();
     for index in 0..TABLE_FILE_COUNT {
         let mut batch = database.create_batch();
         batch.insert_if_absent(&[generate_entry(index)]).unwrap();
@@ -112,8 +112,8 @@ async fn damage_to_any_synced_log_record_stops_start_up() {
 #[tokio::test]
 async fn zeroed_log_block_between_intact_records_stops_start_up() {
     const BLOCK_BYTES: usize = 32_768;
-    // Record header, batch header, the record without its value, and the commit number.
-    const OVERHEAD_BYTES: usize = 7 + 12 + 7 + 24;
+    // Record header, batch header, the record without its value, its pointer, and three counters.
+    const OVERHEAD_BYTES: usize = 7 + 12 + 14 + 14 + 24 + 23 + 22;
     let directory = tempdir().unwrap();
     let store = open_store(directory.path());
     for key in ["a", "b", "c"] {
@@ -133,7 +133,7 @@ async fn zeroed_log_block_between_intact_records_stops_start_up() {
 fn log_damage_after_manifest_update_stops_start_up() {
     let directory = tempdir().unwrap();
     let config = RocksConfig::new(directory.path());
-    let database = Database::open(&config, &["other"]).unwrap();
+    let database = Database::open_or_create(&config, &["other"]).unwrap();
     let other_column_family = database.get_column_family("other").unwrap();
     let mut batch = database.create_batch();
     batch.insert_if_absent(&[generate_entry(0)]).unwrap();
@@ -197,7 +197,7 @@ async fn missing_file_stops_start_up() {
 async fn any_missing_or_truncated_table_file_stops_start_up() {
     let directory = tempdir().unwrap();
     let table_files = create_table_files(directory.path()).as_raw().live_files().unwrap();
-    assert_eq!(table_files.len() as u64, TABLE_FILE_COUNT);
+    assert!(table_files.len() as u64 > TABLE_FILE_COUNT);
     for file in table_files {
         let name = file.name.trim_start_matches('/');
         let path = directory.path().join(name);
@@ -248,16 +248,19 @@ async fn invalid_manifest_record_type_stops_start_up() {
 #[tokio::test]
 async fn corrupt_table_block_fails_reads_and_inserts_of_its_keys() {
     let (directory, _) = create_store().await;
-    drop(open_store(directory.path()));
+    let store =
+        RocksStore::open(RocksConfig { cache_bytes: 1, ..RocksConfig::new(directory.path()) })
+            .unwrap();
     let (table_path, mut table) = read_largest_file(directory.path(), "sst");
     let entry = generate_entry(0);
     let offset = table.windows(entry.value.len()).position(|window| window == entry.value).unwrap();
     table[offset] ^= 1;
     fs::write(table_path, table).unwrap();
 
-    let store = open_store(directory.path());
     assert!(store.get(vec![entry.key.clone()], Consistency::Local).await.is_err());
     assert!(store.insert_if_absent(vec![entry]).await.is_err());
+    drop(store);
+    assert!(matches!(get_open_error(directory.path()), Some(OpenError::Corrupt { .. })));
 }
 
 #[test]
@@ -266,10 +269,10 @@ fn unknown_format_version_stops_start_up() {
     drop(open_store(directory.path()));
     let path = directory.path().join(WATERMARK_FILE);
     let mut content = fs::read(&path).unwrap();
-    content[15] = 2;
+    content[15] = 3;
     fs::write(path, content).unwrap();
     assert!(matches!(
         get_open_error(directory.path()),
-        Some(OpenError::UnsupportedVersion { expected: 1, actual: 2, .. })
+        Some(OpenError::UnsupportedVersion { expected: 2, actual: 3, .. })
     ));
 }

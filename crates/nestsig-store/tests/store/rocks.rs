@@ -3,8 +3,8 @@
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
-use nestsig_store::rocks::{Database, Durability};
-use nestsig_store::testing::{generate_entry, read_files, run_conformance_suite};
+use nestsig_store::rocks::{Database, Durability, RECORDS_COLUMN_FAMILY};
+use nestsig_store::testing::{check_expiry, generate_entry, read_files, run_conformance_suite};
 use nestsig_store::{Consistency, Entry, OpenError, RecordStore, RocksConfig, RocksStore};
 use tempfile::tempdir;
 
@@ -13,6 +13,7 @@ use crate::support::{assert_records_present, get_record, insert_records, open_st
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn passes_conformance_suite() {
     let directory = tempdir().unwrap();
+    check_expiry(&open_store(directory.path())).await;
     run_conformance_suite(Arc::new(open_store(directory.path()))).await;
 }
 
@@ -24,7 +25,7 @@ async fn reads_uncached_records_after_reopen() {
     }
     let config = RocksConfig { cache_bytes: 1, ..RocksConfig::new(directory.path()) };
     // Level 0 pins its index and filter blocks, so the records are compacted to the last level.
-    Database::open(&config, &[]).unwrap().purge().unwrap();
+    Database::open(&config, &[]).unwrap().compact_range(RECORDS_COLUMN_FAMILY, None).unwrap();
 
     let store = RocksStore::open(config).unwrap();
     assert_records_present(&store, 0..15_000).await;
@@ -94,7 +95,7 @@ async fn adopted_directory_keeps_records_and_refuses_embedded_store() {
 fn reopens_after_writes_of_mixed_durability() {
     let directory = tempdir().unwrap();
     let config = RocksConfig::new(directory.path());
-    let database = Database::open(&config, &[]).unwrap();
+    let database = Database::open_or_create(&config, &[]).unwrap();
     let durabilities =
         [Durability::Buffered, Durability::Unlogged, Durability::Synced, Durability::Unlogged];
     for (index, durability) in (0..).zip(durabilities) {
@@ -119,7 +120,7 @@ fn reopens_after_writes_of_mixed_durability() {
 fn gap_between_log_files_is_refused() {
     let directory = tempdir().unwrap();
     let config = RocksConfig::new(directory.path());
-    let database = Database::open(&config, &[]).unwrap();
+    let database = Database::open_or_create(&config, &[]).unwrap();
     let log_path = (read_files(directory.path()).into_keys())
         .filter(|path| path.extension().is_some_and(|extension| extension == "log"))
         .max()
@@ -149,7 +150,7 @@ fn reopens_after_the_write_marker_wraps_around() {
     let directory = tempdir().unwrap();
     let config = RocksConfig::new(directory.path());
     for _ in 0..2 {
-        let database = Database::open(&config, &[]).unwrap();
+        let database = Database::open_or_create(&config, &[]).unwrap();
         for _ in 0..40_000 {
             database.create_batch().commit(Durability::Buffered).unwrap();
         }

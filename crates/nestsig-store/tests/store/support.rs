@@ -8,7 +8,11 @@ use nestsig_store::testing::{generate_entry, is_on_disk};
 pub(crate) use nestsig_store::testing::{read_files, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore, RocksConfig, RocksStore};
 
+/// Opens the store in `directory`, after creating it if the directory is missing or empty.
 pub(crate) fn open_store(directory: &Path) -> RocksStore {
+    if directory.read_dir().map_or(0, Iterator::count) == 0 {
+        RocksStore::create(directory).unwrap();
+    }
     RocksStore::open(RocksConfig::new(directory)).unwrap()
 }
 

@@ -5,18 +5,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use nestsig_config::{StoreConfig, files};
+use nestsig_config::StoreConfig;
 use nestsig_node::coordinator::{Coordinator, StoreEffect, StoreOperation};
 use nestsig_node::machine::Metric;
 use nestsig_raft::ReplicatedStore;
 use nestsig_runtime::{Dependency, Handle};
 use nestsig_store::{
-    Consistency, Entry, PostgresConfig, PostgresStore, RecordStore, RocksStore,
-    SYNC_DURATION_BOUNDS_SECONDS, StoreError,
+    Consistency, Entry, PostgresStore, RecordStore, RocksStore, SYNC_DURATION_BOUNDS_SECONDS,
+    StoreError,
 };
 use nestsig_tls::Credentials;
 
-use crate::store_settings::{build_replication_config, build_rocks_config};
+use crate::store_settings::{build_postgres_config, build_replication_config, build_rocks_config};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -35,14 +35,8 @@ impl StoreAdapter {
                 let replication_config = build_replication_config(config)?;
                 Arc::new(ReplicatedStore::start(replication_config, *listen, credentials).await?)
             }
-            StoreConfig::Postgres { url_file, ca_certificate, connection_count } => {
-                let postgres_config = PostgresConfig {
-                    url: files::read_secret_text(url_file)?.trim().to_owned(),
-                    ca_certificate: ca_certificate.clone(),
-                    connection_count: connection_count
-                        .unwrap_or(PostgresConfig::DEFAULT_CONNECTION_COUNT),
-                };
-                Arc::new(PostgresStore::connect(postgres_config).await?)
+            StoreConfig::Postgres { .. } => {
+                Arc::new(PostgresStore::connect(build_postgres_config(config)?).await?)
             }
         }))
     }
@@ -92,8 +86,7 @@ impl StoreAdapter {
             }
             StoreOperation::Get { keys, .. } => self.0.get(keys, Consistency::Local).await,
             StoreOperation::InsertIfAbsent { entries } => {
-                let values = self.0.insert_if_absent(convert_entries(entries)).await?;
-                Ok(values.into_iter().map(Some).collect())
+                self.0.insert_if_absent(convert_entries(entries)).await
             }
             StoreOperation::Erase { entries } => self.0.erase(convert_entries(entries)).await,
         }

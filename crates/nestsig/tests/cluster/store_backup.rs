@@ -65,8 +65,12 @@ async fn coordinator_migrates_to_postgres_and_survives_its_crash() {
     );
     Workspace::new().run_script(".", &script).unwrap();
     let mut config = CoordinatorConfig::load(&config_path).unwrap();
-    config.store =
-        StoreConfig::Postgres { url_file, ca_certificate: None, connection_count: Some(2) };
+    config.store = StoreConfig::Postgres {
+        url_file,
+        ca_certificate: None,
+        connection_count: Some(2),
+        failover_is_fenced: false,
+    };
     std::fs::write(config_path, files::encode_toml(&config).unwrap()).unwrap();
     std::fs::remove_dir_all(data_directory.join("store")).unwrap();
     cluster.restart_process("coordinator", 0).await.unwrap();

@@ -207,6 +207,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let authorize_client = |name| ClientConfig::new(name, &CLIENT_CALLS);
             config.clients = clients.into_iter().map(authorize_client).collect();
             node.identity.directory.initialize_coordinator(&config, &hosts)?;
+            crate::commands::store::create_embedded_store(&node.identity.directory)?;
             node.identity
         }
         Command::Client { identity, grpc_addresses, http_addresses } => {

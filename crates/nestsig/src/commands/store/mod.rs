@@ -1,5 +1,6 @@
 //! `nestsig store`: backup, restore and replication of the record store.
 
+mod lifecycle;
 mod replication;
 
 use std::path::{Path, PathBuf};
@@ -8,13 +9,31 @@ use anyhow::{Context, Result, bail};
 use nestsig_config::files::read_secret_text;
 use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_store::backup::{create_backup, import_backup, restore_backup};
-use nestsig_store::{PostgresConfig, PostgresStore};
+use nestsig_store::{ConnectError, PostgresConfig, PostgresStore};
 
+pub(crate) use self::lifecycle::create_embedded_store;
 use crate::commands::print_line;
 use crate::store_settings::create_admin_client;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    /// Create an empty store. For a replicated one, run it on one stopped coordinator, which keeps
+    /// the records of its embedded store.
+    Init {
+        /// A coordinator's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Continue with a store that lacks acknowledged records. Stop the coordinators first. From a
+    /// member of a replicated store, it creates a new replicated store.
+    Recover {
+        /// A coordinator's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Confirm that records which this store lacks are lost, and their IDs can be signed again.
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
     /// Write the records of a running or stopped coordinator to a new file.
     Backup(BackupArguments),
     /// Create a store from a backup. Sessions recorded after the backup are lost.
@@ -56,6 +75,8 @@ pub(crate) struct RestoreArguments {
 
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
+        Command::Init { config } => lifecycle::create_store(&config),
+        Command::Recover { config, .. } => lifecycle::accept_loss(&config),
         Command::Backup(arguments) => run_backup(&arguments),
         Command::Restore(arguments) => run_restore(arguments),
         Command::Replication(command) => replication::run(command),
@@ -111,6 +132,11 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
 
 #[tokio::main(flavor = "current_thread")]
 async fn import_into_postgres(backup_file: &Path, config: PostgresConfig) -> Result<u64> {
-    let store = PostgresStore::connect(config).await?;
-    Ok(import_backup(backup_file, &store).await?)
+    // The command serves no client, so the coordinators' configuration decides about failover.
+    let config = PostgresConfig { is_failover_fenced: true, ..config };
+    match PostgresStore::create(&config).await {
+        Ok(()) | Err(ConnectError::AlreadyExists) => {}
+        Err(error) => return Err(error.into()),
+    }
+    Ok(import_backup(backup_file, &PostgresStore::connect(config).await?).await?)
 }

@@ -4,15 +4,16 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use nestsig_config::{Address, CoordinatorConfig};
-use nestsig_raft::{AdminClient, MemberId, MemberReport, initialize_store, recover_store};
+use nestsig_raft::{AdminClient, MemberId, MemberReport};
 
 use crate::commands::print_line;
-use crate::store_settings::{build_replication_config, create_admin_client};
+use crate::store_settings::create_admin_client;
+
+pub(super) const START_ADVICE: &str =
+    "Start every member, the others with empty store directories.";
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Create a replicated store, on one stopped coordinator. Keeps its embedded store's records.
-    Init(ConfigFile),
     /// List the members of a replicated store.
     Members {
         #[command(flatten)]
@@ -46,14 +47,6 @@ pub(crate) enum Command {
         #[command(flatten)]
         member: NewMember,
     },
-    /// Create a new replicated store from one stopped member, after the loss of a majority.
-    Recover {
-        #[command(flatten)]
-        config: ConfigFile,
-        /// Confirm that records which this member lacks are lost, and their IDs can be signed again.
-        #[arg(long, required = true)]
-        accept_data_loss: bool,
-    },
 }
 
 #[derive(clap::Args)]
@@ -74,10 +67,6 @@ pub(crate) struct NewMember {
 }
 
 impl ConfigFile {
-    fn load_replication_config(&self) -> Result<nestsig_raft::ReplicationConfig> {
-        build_replication_config(&CoordinatorConfig::load(&self.path)?.store)
-    }
-
     fn create_client(&self) -> Result<AdminClient> {
         create_admin_client(&CoordinatorConfig::load(&self.path)?)
     }
@@ -85,17 +74,8 @@ impl ConfigFile {
 
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn run(command: Command) -> Result<()> {
-    const START_ADVICE: &str = "Start every member, the others with empty store directories.";
     const UPDATE_ADVICE: &str = "Update store.members in each coordinator's configuration.";
     match command {
-        Command::Init(config) => {
-            initialize_store(&config.load_replication_config()?)?;
-            print_line(format!("Created the store. {START_ADVICE}"))?;
-        }
-        Command::Recover { config, .. } => {
-            recover_store(&config.load_replication_config()?)?;
-            print_line(format!("Created a new store from this member. {START_ADVICE}"))?;
-        }
         Command::Members { config, json } => {
             let members = config.create_client()?.list_members().await?;
             match json {

@@ -11,13 +11,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use nestsig_client::{ClusterFile, CoordinatorUrls, Process};
-use nestsig_config::Topology;
+use nestsig_config::{Topology, files};
 use rayon::prelude::*;
 
 use self::membership::Membership;
 pub(super) use self::options::ClusterOptions;
 pub(super) use self::plan::{Placement, Plan};
 use crate::commands::ceremony::build_client_tls;
+use crate::commands::store::create_embedded_store;
 
 /// The directory of the client's credentials, below the cluster's directory.
 pub(super) const CLIENT_DIRECTORY: &str = "client";
@@ -36,6 +37,14 @@ pub(super) fn write_cluster(
     directory: &Path,
     program: &Path,
 ) -> Result<ClusterFile> {
+    // The marker outlasts an interrupted first run. Without it, a missing store is a lost one.
+    let creation_marker = directory.join("store-not-created");
+    let first_coordinator =
+        plan.get_replicas(&plan.coordinator_name).next().context("no coordinator")?;
+    if !directory.join(CLIENT_DIRECTORY).exists() {
+        files::create_private_directory(directory)?;
+        files::replace_public_file(&creation_marker, "")?;
+    }
     let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(WRITER_THREAD_COUNT).build()?;
     let membership = thread_pool.install(|| {
         identity::write_identities(plan, directory)?;
@@ -46,6 +55,10 @@ pub(super) fn write_cluster(
         })?;
         anyhow::Ok(membership)
     })?;
+    if creation_marker.exists() {
+        create_embedded_store(&first_coordinator.directory)?;
+        std::fs::remove_file(&creation_marker)?;
+    }
 
     let coordinators = plan.get_replicas(&plan.coordinator_name).map(|node| CoordinatorUrls {
         http_url: format!("https://{}", node.endpoints[plan::HTTP_ENDPOINT].address),

@@ -1,0 +1,53 @@
+//! The commands that create a store or accept a loss. Both void the bookmarks of earlier branches.
+
+use std::path::Path;
+
+use anyhow::Result;
+use nestsig_ceremony::{NodeDirectory, file_names};
+use nestsig_config::{CoordinatorConfig, StoreConfig};
+use nestsig_store::{PostgresStore, RocksStore};
+
+use super::replication::START_ADVICE;
+use crate::commands::print_line;
+use crate::store_settings::{build_postgres_config, build_replication_config};
+
+#[tokio::main(flavor = "current_thread")]
+pub(super) async fn create_store(config_path: &Path) -> Result<()> {
+    let store = &CoordinatorConfig::load(config_path)?.store;
+    match store {
+        StoreConfig::Embedded { directory, .. } => RocksStore::create(directory)?,
+        StoreConfig::Postgres { .. } => {
+            PostgresStore::create(&build_postgres_config(store)?).await?
+        }
+        StoreConfig::Replicated { .. } => {
+            nestsig_raft::initialize_store(&build_replication_config(store)?)?;
+            return print_line(format!("Created the store. {START_ADVICE}"));
+        }
+    }
+    print_line("Created the store.")
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(super) async fn accept_loss(config_path: &Path) -> Result<()> {
+    let store = &CoordinatorConfig::load(config_path)?.store;
+    match store {
+        StoreConfig::Embedded { directory, .. } => RocksStore::accept_loss(directory)?,
+        StoreConfig::Postgres { .. } => {
+            PostgresStore::accept_loss(&build_postgres_config(store)?).await?
+        }
+        StoreConfig::Replicated { .. } => {
+            nestsig_raft::recover_store(&build_replication_config(store)?)?;
+            return print_line(format!("Created a new store from this member. {START_ADVICE}"));
+        }
+    }
+    print_line("Accepted the store as it is. Restart every coordinator.")
+}
+
+/// Creates the store of the new coordinator in `node_directory`, if it is an embedded one.
+pub(crate) fn create_embedded_store(node_directory: &NodeDirectory) -> Result<()> {
+    let config = CoordinatorConfig::load(&node_directory.join(file_names::CONFIG))?;
+    if let StoreConfig::Embedded { directory, .. } = &config.store {
+        RocksStore::create(directory)?;
+    }
+    Ok(())
+}
