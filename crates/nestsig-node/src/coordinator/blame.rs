@@ -1,11 +1,8 @@
 //! Chooses the fault that a failed session records, and opens its sealed report.
 
-use std::time::Instant;
-
-use super::Coordinator;
 use super::call::Culprit;
 use crate::fanout::Fault;
-use crate::machine::{Action, start_batch_jobs};
+
 use crate::report::{AuditSecretKey, Reason, UNDISCLOSED, export_sealed_slots, open_report};
 use crate::wire::AttemptId;
 
@@ -45,7 +42,7 @@ impl Blame {
         matches!(&self.0, Some((_, Evidence::Sealed { fault, .. })) if fault.is_retryable)
     }
 
-    fn open_evidence(&self, audit_key: &AuditSecretKey) -> Vec<Culprit> {
+    pub(super) fn open_evidence(&self, audit_key: &AuditSecretKey) -> Vec<Culprit> {
         match &self.0 {
             None => Vec::new(),
             Some((_, Evidence::Opened(culprits))) => culprits.clone(),
@@ -53,36 +50,6 @@ impl Blame {
                 Vec::from_iter(open_fault(audit_key, attempt_id, fault))
             }
         }
-    }
-}
-
-type Resume = Box<dyn FnOnce(&mut Coordinator, Instant, Vec<Culprit>) + Send>;
-
-pub(super) struct BlameRequest {
-    blame: Blame,
-    resume: Resume,
-}
-
-impl Coordinator {
-    /// Continues with the culprits of `blame`. Opening a report takes a key exchange per level.
-    pub(super) fn find_culprits(
-        &mut self,
-        blame: Blame,
-        resume: impl FnOnce(&mut Self, Instant, Vec<Culprit>) + Send + 'static,
-    ) {
-        self.blame_requests.push(BlameRequest { blame, resume: Box::new(resume) });
-    }
-
-    pub(super) fn start_blame_jobs(&mut self, actions: &mut Vec<Action<Self>>) {
-        let audit_key = self.audit_key.clone();
-        start_batch_jobs(
-            &mut self.blame_requests,
-            actions,
-            move |batch| {
-                batch.iter().map(|request| request.blame.open_evidence(&audit_key)).collect()
-            },
-            |coordinator, now, request, culprits| (request.resume)(coordinator, now, culprits),
-        );
     }
 }
 

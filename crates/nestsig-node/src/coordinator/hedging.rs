@@ -2,9 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use super::attempts::Attempt;
-use super::sessions::{Session, SessionIndex};
-use super::{Coordinator, Round};
+use super::attempt::Attempt;
+use super::session::{SessionIndex, SessionRequest};
 use crate::estimators::RateEstimate;
 use crate::timers::Timers;
 
@@ -17,7 +16,7 @@ const LATE_HEDGE_INTERVAL: Duration = Duration::from_millis(200);
 const BUDGET_PER_SESSION: f64 = 0.6;
 const MAX_BUDGET: f64 = 1024.0;
 /// Hedges add load, so they stop at this fraction of the admission limit.
-const MAX_UTILIZATION: f64 = 0.25;
+pub(super) const MAX_UTILIZATION: f64 = 0.25;
 
 /// Hedges per second of attempts that nothing has overtaken. If all attempts are slow, more of them
 /// only add load. If one of these hedges is fast, it overtakes the others.
@@ -40,16 +39,35 @@ pub enum HedgingPolicy {
     Doubling,
 }
 
+/// One session's part of [`Hedging`].
+pub(super) struct HedgeState {
+    index: SessionIndex,
+    hedge_at: Option<Instant>,
+    /// Whether the latest attempt was overtaken.
+    is_overtaken: bool,
+    has_exempt_hedge: bool,
+}
+
+impl HedgeState {
+    pub(super) fn new(index: SessionIndex) -> Self {
+        Self { index, hedge_at: None, is_overtaken: false, has_exempt_hedge: false }
+    }
+
+    pub(super) fn is_scheduled(&self) -> bool {
+        self.hedge_at.is_some()
+    }
+}
+
 pub(super) struct Hedging {
     pub(super) policy: HedgingPolicy,
     budget: f64,
     timeout_hedge_rate: RateEstimate,
-    timers: Timers<SessionIndex>,
+    pub(super) timers: Timers<SessionIndex>,
     /// Until then, hedges wait to share a batch with new sessions.
-    held_until: Option<Instant>,
+    pub(super) held_until: Option<Instant>,
     /// How far a reply may lag behind those of its batch before the attempt counts as overtaken.
-    reordering_window: Duration,
-    overtaking_check_at: Option<Instant>,
+    pub(super) reordering_window: Duration,
+    pub(super) overtaking_check_at: Option<Instant>,
 }
 
 impl Hedging {
@@ -71,35 +89,78 @@ impl Hedging {
             self.reordering_window.saturating_sub(WINDOW_STEP / SESSIONS_PER_WINDOW_STEP);
     }
 
-    /// Notes that every child has answered `attempt`. If its verification fails, it is retried.
+    /// Notes that every child has answered an attempt. If its verification fails, it is retried.
     pub(super) fn record_completion(
         &mut self,
-        session: &mut Session,
-        attempt: &Attempt,
+        state: &mut HedgeState,
+        was_hedged: bool,
         median_latency: Duration,
     ) {
-        if attempt.is_overtaken && attempt.number < session.started_attempt_count {
+        if was_hedged {
             self.reordering_window = (self.reordering_window + WINDOW_STEP).min(median_latency);
         }
-        self.set_timer(session, None);
+        self.set_timer(state, None);
+    }
+
+    pub(super) fn record_overtaking(
+        &mut self,
+        now: Instant,
+        state: &mut HedgeState,
+        attempt: &mut Attempt,
+        active_count: usize,
+    ) {
+        if active_count < MAX_ACTIVE_ATTEMPTS {
+            (attempt.is_overtaken, state.is_overtaken) = (true, true);
+            self.set_timer(state, state.hedge_at.min(Some(now)));
+        }
+    }
+
+    /// Returns the number of attempts to start for a session whose hedge timer has fired.
+    pub(super) fn admit_hedges(
+        &mut self,
+        now: Instant,
+        state: &mut HedgeState,
+        request: &SessionRequest,
+        active_count: usize,
+        has_capacity: bool,
+    ) -> usize {
+        /// The wait before a hedge that was denied is considered again.
+        const DENIAL_DELAY: Duration = Duration::from_millis(25);
+
+        let is_allowed = has_capacity
+            && self.budget >= 1.0
+            && (state.is_overtaken || self.admit_timeout_hedge(now))
+            || admit_exempt_hedge(now, state, request);
+        self.set_timer(state, (!is_allowed).then_some(now + DENIAL_DELAY));
+        let count = match self.policy {
+            HedgingPolicy::Sequential if is_allowed => 1,
+            HedgingPolicy::Doubling if is_allowed => active_count + 1,
+            _ => 0,
+        };
+
+        let count = count.min(MAX_ACTIVE_ATTEMPTS.saturating_sub(active_count).max(1));
+        self.budget = (self.budget - count as f64).max(0.0);
+        count
     }
 
     /// Sets the hedge timer for an attempt that usually takes `median_latency`.
     pub(super) fn schedule_hedge(
         &mut self,
         now: Instant,
-        session: &mut Session,
+        state: &mut HedgeState,
+        deadline: Instant,
+        active_count: usize,
         median_latency: Duration,
     ) {
-        session.is_overtaken = false;
+        state.is_overtaken = false;
         // The replies that end a long stall inflate the median, so the deadline bounds the threshold.
-        let remaining = session.request.context.round_deadline - now;
+        let remaining = deadline - now;
         let mut threshold = (median_latency * 2 + Duration::from_millis(2))
             .min((remaining / 2).max(LATE_HEDGE_INTERVAL));
-        if session.active_attempt_count + 1 >= MAX_ACTIVE_ATTEMPTS {
+        if active_count + 1 >= MAX_ACTIVE_ATTEMPTS {
             threshold = threshold.max(LATE_HEDGE_INTERVAL);
         }
-        self.set_timer(session, (self.policy != HedgingPolicy::Off).then_some(now + threshold));
+        self.set_timer(state, (self.policy != HedgingPolicy::Off).then_some(now + threshold));
     }
 
     fn admit_timeout_hedge(&mut self, now: Instant) -> bool {
@@ -108,12 +169,12 @@ impl Hedging {
         is_admitted
     }
 
-    pub(super) fn set_timer(&mut self, session: &mut Session, hedge_at: Option<Instant>) {
-        if let Some(previous) = std::mem::replace(&mut session.hedge_at, hedge_at) {
-            self.timers.remove(previous, session.request.index);
+    pub(super) fn set_timer(&mut self, state: &mut HedgeState, hedge_at: Option<Instant>) {
+        if let Some(previous) = std::mem::replace(&mut state.hedge_at, hedge_at) {
+            self.timers.remove(previous, state.index);
         }
         if let Some(hedge_at) = hedge_at {
-            self.timers.insert(hedge_at, session.request.index);
+            self.timers.insert(hedge_at, state.index);
         }
     }
 
@@ -124,58 +185,9 @@ impl Hedging {
     }
 }
 
-impl Coordinator {
-    /// Moves the hedge timer forward for each session whose latest attempt was overtaken.
-    pub(super) fn hedge_overtaken_attempts(&mut self, now: Instant) {
-        let window = self.hedging.reordering_window;
-        self.hedging.overtaking_check_at =
-            self.fanout.visit_overtaken_rounds(now, window, |round| {
-                if let Round::Attempt(attempt) = round
-                    && let Some(session) = self.sessions.get_undecided(attempt.request.index)
-                    && attempt.number == session.started_attempt_count
-                    && session.active_attempt_count < MAX_ACTIVE_ATTEMPTS
-                {
-                    (attempt.is_overtaken, session.is_overtaken) = (true, true);
-                    self.hedging.set_timer(session, session.hedge_at.min(Some(now)));
-                }
-            });
-    }
-
-    pub(super) fn start_hedges(&mut self, now: Instant) {
-        /// The wait before a hedge that was denied is considered again.
-        const DENIAL_DELAY: Duration = Duration::from_millis(25);
-
-        if !self.attempts.is_batch_forming()
-            && self.hedging.get_next_timeout().is_none_or(|due_at| now < due_at)
-        {
-            return;
-        }
-        self.hedging.held_until = Some(now + self.intake.compute_batch_interval(now) * 2);
-        let has_capacity = self.admission.signing.get_utilization() < MAX_UTILIZATION;
-        while let Some(index) = self.hedging.timers.pop_expired(now) {
-            let Some(session) = self.sessions.get_undecided(index) else { continue };
-            let is_allowed = has_capacity
-                && self.hedging.budget >= 1.0
-                && (session.is_overtaken || self.hedging.admit_timeout_hedge(now))
-                || admit_exempt_hedge(now, session);
-            self.hedging.set_timer(session, (!is_allowed).then_some(now + DENIAL_DELAY));
-            let active_count = session.active_attempt_count;
-            let count = match self.hedging.policy {
-                HedgingPolicy::Sequential if is_allowed => 1,
-                HedgingPolicy::Doubling if is_allowed => active_count + 1,
-                _ => 0,
-            };
-            for _ in 0..count.min(MAX_ACTIVE_ATTEMPTS.saturating_sub(active_count).max(1)) {
-                self.hedging.budget = (self.hedging.budget - 1.0).max(0.0);
-                self.start_attempt(now, index);
-            }
-        }
-    }
-}
-
 /// After half of its time, an overtaken session gets one hedge that no budget limits. It would
 /// otherwise fail although later attempts succeed.
-fn admit_exempt_hedge(now: Instant, session: &mut Session) -> bool {
-    let is_late = now - session.request.opened_at > session.request.context.round_deadline - now;
-    is_late && session.is_overtaken && !std::mem::replace(&mut session.has_exempt_hedge, true)
+fn admit_exempt_hedge(now: Instant, state: &mut HedgeState, request: &SessionRequest) -> bool {
+    let is_late = now - request.opened_at > request.context.round_deadline - now;
+    is_late && state.is_overtaken && !std::mem::replace(&mut state.has_exempt_hedge, true)
 }

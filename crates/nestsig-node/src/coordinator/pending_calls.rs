@@ -42,6 +42,11 @@ pub(super) fn create_lateness_error() -> CallError {
     CallError::new(ErrorCode::OutcomeUnknown, message)
 }
 
+pub(super) fn create_unconfirmed_error() -> CallError {
+    let message = "the record store confirmed no outcome; repeat the call with the same ID";
+    CallError::new(ErrorCode::OutcomeUnknown, message)
+}
+
 struct PendingCall {
     respond: Responder,
     deadline: Instant,
@@ -108,13 +113,8 @@ impl PendingCalls {
 
     pub(super) fn expire_calls(&mut self, now: Instant) {
         while let Some(id) = self.deadlines.pop_expired(now) {
-            self.answer_unknown(id);
+            self.answer_call(id, Err(create_unconfirmed_error()));
         }
-    }
-
-    pub(super) fn answer_unknown(&mut self, id: CallId) {
-        let message = "the record store confirmed no outcome; repeat the call with the same ID";
-        self.answer_call(id, Err(CallError::new(ErrorCode::OutcomeUnknown, message)));
     }
 
     pub(super) fn count_calls(&self) -> usize {

@@ -5,14 +5,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::attempts::MIN_ATTEMPT_TIMEOUT;
+use super::attempt::MIN_ATTEMPT_TIMEOUT;
 use super::blame::{Blame, Evidence, Weight};
 use super::call::Culprit;
-use super::sessions::SessionIndex;
-use super::{Coordinator, Round};
-use crate::fanout::{ChildId, ChildNonce, Fault, MIN_BLAME_TIMEOUT, RoundHeader, was_stalled};
+use super::context::{Context, Owner, Round};
+use super::session::{SessionIndex, SessionRequest};
+use crate::fanout::{ChildId, Fanout, MIN_BLAME_TIMEOUT, Outcome, RoundHeader, was_stalled};
 use crate::report::Reason;
 
 /// The pause before the first probe and between probes.
@@ -29,10 +30,12 @@ const MAX_CAUSES: usize = 16;
 pub(super) struct Starved {
     child_id: ChildId,
     since: Instant,
+    position: u64,
 }
 
-pub(super) struct Probe {
-    child_id: ChildId,
+#[derive(Clone, Copy)]
+struct Probe {
+    is_retryable: bool,
     header: RoundHeader,
     started_at: Instant,
 }
@@ -44,8 +47,10 @@ struct Cause {
 }
 
 struct Queue {
-    /// May contain sessions that have left.
-    sessions: VecDeque<SessionIndex>,
+    /// By position. `None` for a session that has left.
+    sessions: BTreeMap<u64, Option<Arc<SessionRequest>>>,
+    last_position: u64,
+    probe: Option<Probe>,
     /// When the child last supplied a nonce, or the queue formed.
     supplied_at: Instant,
     /// `None` while a probe is in flight.
@@ -57,6 +62,10 @@ struct Queue {
 }
 
 impl Queue {
+    fn list_sessions(&self) -> impl Iterator<Item = &Arc<SessionRequest>> {
+        self.sessions.values().flatten()
+    }
+
     fn set_diagnosis(&mut self, diagnosis: Option<Culprit>, period: Range<Instant>) {
         match (&diagnosis, self.causes.back_mut()) {
             (None, _) => {}
@@ -90,44 +99,57 @@ impl Starvation {
     pub(super) fn get_diagnosis(&self, child_id: ChildId) -> Option<&Culprit> {
         self.0.get(&child_id)?.diagnosis.as_ref()
     }
-}
 
-impl Coordinator {
-    pub(super) fn enter_starvation(
+    pub(super) fn has_outage(&self, child_id: ChildId) -> bool {
+        self.0.get(&child_id).is_some_and(|queue| queue.is_outage)
+    }
+
+    pub(super) fn enter_queue(
         &mut self,
         now: Instant,
-        index: SessionIndex,
         child_id: ChildId,
-    ) {
-        let Some(session) = self.sessions.get_undecided(index) else { return };
-        session.starved = Some(Starved { child_id, since: now });
+        request: &Arc<SessionRequest>,
+        fanout: &mut Fanout<Round>,
+    ) -> Starved {
         // Asking all children now lets their refills overlap.
-        session.request.tree.child_ids.iter().for_each(|id| *self.fanout.get_backlog_mut(*id) += 1);
-        let queue = self.starvation.0.entry(child_id).or_insert_with(|| Queue {
-            sessions: VecDeque::new(),
+        request.tree.child_ids.iter().for_each(|id| *fanout.get_backlog_mut(*id) += 1);
+        let queue = self.0.entry(child_id).or_insert_with(|| Queue {
+            sessions: BTreeMap::new(),
+            last_position: 0,
+            probe: None,
             supplied_at: now,
             probe_at: Some(now + PROBE_INTERVAL),
             diagnosis: None,
             causes: VecDeque::new(),
             is_outage: false,
         });
-        queue.sessions.push_back(index);
-        if queue.is_outage {
-            session.permit.release_unit();
-        }
+
+        queue.last_position += 1;
+        queue.sessions.insert(queue.last_position, Some(request.clone()));
+        Starved { child_id, since: now, position: queue.last_position }
     }
 
-    /// Takes the session out of its queue, noting the child that it waited for.
-    pub(super) fn leave_starvation(&mut self, now: Instant, index: SessionIndex) {
-        let Some(session) = self.sessions.get_undecided(index) else { return };
-        let Some(Starved { child_id, since }) = session.starved.take() else { return };
-        let request = &session.request;
-        request.tree.child_ids.iter().for_each(|id| *self.fanout.get_backlog_mut(*id) -= 1);
+    /// Takes the session out of its queue, and adds the child that it waited for to `blame`.
+    pub(super) fn leave_queue(
+        &mut self,
+        now: Instant,
+        starved: Starved,
+        request: &SessionRequest,
+        fanout: &mut Fanout<Round>,
+        blame: &mut Blame,
+    ) {
+        let Starved { child_id, since, position } = starved;
+        if let Some(entry) =
+            self.0.get_mut(&child_id).and_then(|queue| queue.sessions.get_mut(&position))
+        {
+            *entry = None;
+        }
+        request.tree.child_ids.iter().for_each(|id| *fanout.get_backlog_mut(*id) -= 1);
         let deadline = request.context.round_deadline;
         if now - since < MIN_BLAME_TIMEOUT || was_stalled(now, request.opened_at, deadline) {
             return;
         }
-        let cause = self.starvation.0.get(&child_id).and_then(|queue| queue.find_main_cause(since));
+        let cause = self.0.get(&child_id).and_then(|queue| queue.find_main_cause(since));
         let timeout = deadline - request.opened_at;
         let weight = if cause.is_some() && (now - since) * 2 > timeout {
             // Whichever child misses the remaining time is not the one responsible.
@@ -138,129 +160,109 @@ impl Coordinator {
             return;
         };
         let culprit = cause.cloned().unwrap_or_else(|| Culprit {
-            path: vec![self.fanout.replicas().get_child_name(child_id).to_string()],
+            path: vec![fanout.replicas().get_child_name(child_id).to_string()],
             reason: Reason::Timeout.as_str().into(),
             sealed_report: None,
         });
-        session.blame.add_evidence(weight, Evidence::Opened(vec![culprit]));
+        blame.add_evidence(weight, Evidence::Opened(vec![culprit]));
     }
 
-    pub(super) fn resume_starved_sessions(&mut self, now: Instant) {
-        while let Some((&child_id, queue)) = (self.starvation.0.iter_mut()).find(|(id, queue)| {
-            !queue.sessions.is_empty() && self.fanout.count_nonces(**id, false) > 0
-        }) {
+    /// Removes the oldest session of a child that has a nonce.
+    pub(super) fn pop_ready_session(
+        &mut self,
+        now: Instant,
+        fanout: &Fanout<Round>,
+    ) -> Option<SessionIndex> {
+        let mut queues = self.0.iter_mut().filter(|(id, queue)| {
+            !queue.sessions.is_empty() && fanout.count_nonces(**id, false) > 0
+        });
+        queues.find_map(|(_, queue)| {
             (queue.supplied_at, queue.is_outage) = (now, false);
-            if let Some(index) =
-                queue.sessions.pop_front().filter(|index| self.is_waiting_for(*index, child_id))
-            {
-                self.leave_starvation(now, index);
-                self.start_attempt(now, index);
-            }
-        }
+            std::iter::from_fn(|| queue.sessions.pop_first())
+                .find_map(|(_, request)| Some(request?.index))
+        })
     }
 
-    pub(super) fn start_probes(&mut self, now: Instant) {
-        let is_due = |queue: &Queue| queue.probe_at.is_some_and(|probe_at| probe_at <= now);
-        let due_queues: Vec<_> =
-            self.starvation.0.extract_if(.., |_, queue| is_due(queue)).collect();
-        for (child_id, mut queue) in due_queues {
-            while queue
-                .sessions
-                .pop_front_if(|index| !self.is_waiting_for(*index, child_id))
-                .is_some()
-            {}
-            let Some(session) =
-                queue.sessions.front().and_then(|index| self.sessions.get_undecided(*index))
-            else {
-                continue;
-            };
-            let (tree, waited) = (session.request.tree.clone(), now - queue.supplied_at);
-            if waited < PROBE_INTERVAL {
-                queue.probe_at = Some(queue.supplied_at + PROBE_INTERVAL);
-            } else {
-                queue.probe_at = None;
-                let header = self.create_round_header(
-                    &tree,
-                    now + (waited * 2).clamp(MIN_ATTEMPT_TIMEOUT, MAX_PROBE_TIMEOUT),
-                );
-                let probe = Probe { child_id, header, started_at: now };
-                self.fanout.start_commit(now, header, &[child_id], false, Round::Probe(probe));
-            }
-            if !queue.is_outage && queue.diagnosis.is_some() && waited >= OUTAGE_THRESHOLD {
-                queue.is_outage = true;
-                for index in &queue.sessions {
-                    if let Some(session) = self.sessions.get_undecided(*index) {
-                        session.permit.release_unit();
-                    }
-                }
-            }
-            self.starvation.0.insert(child_id, queue);
-        }
-    }
-
-    pub(super) fn finish_probe(
+    /// Records the result of the probe of `child_id`, and returns the sessions that it fails.
+    pub(super) fn record_diagnosis(
         &mut self,
         now: Instant,
-        probe: Probe,
-        result: Result<Vec<ChildNonce>, Fault>,
-    ) {
-        match result {
-            Ok(nonces) => {
-                self.fanout.return_nonces(now, nonces);
-                self.record_diagnosis(now, &probe, None, true);
-            }
-            Err(fault) => {
-                let is_retryable = fault.is_retryable;
-                self.find_culprits(
-                    Blame::from_fault(probe.header.attempt_id, fault),
-                    move |coordinator, now, mut culprits| {
-                        coordinator.record_diagnosis(now, &probe, culprits.pop(), is_retryable);
-                    },
-                );
-            }
-        }
-    }
-
-    fn record_diagnosis(
-        &mut self,
-        now: Instant,
-        probe: &Probe,
-        diagnosis: Option<Culprit>,
-        is_retryable: bool,
-    ) {
-        let Some(queue) = self.starvation.0.get_mut(&probe.child_id) else { return };
+        child_id: ChildId,
+        diagnosis: Option<&Culprit>,
+    ) -> Vec<SessionIndex> {
+        let Some(queue) = self.0.get_mut(&child_id) else { return Vec::new() };
+        let Some(probe) = queue.probe.take() else { return Vec::new() };
         queue.probe_at = Some(now + PROBE_INTERVAL);
-        queue.set_diagnosis(diagnosis.clone(), probe.started_at..now);
-        let Some(culprit) =
-            diagnosis.filter(|_| !is_retryable && queue.supplied_at < probe.started_at)
-        else {
-            return;
-        };
-
+        queue.set_diagnosis(diagnosis.cloned(), probe.started_at..now);
         // A full quota of pooled nonces frees up as the attempts in flight finish.
-        if culprit.reason == Reason::QuotaExceeded.as_str() {
-            return;
-        }
-
+        let Some(culprit) = diagnosis.filter(|culprit| {
+            !probe.is_retryable
+                && queue.supplied_at < probe.started_at
+                && culprit.reason != Reason::QuotaExceeded.as_str()
+        }) else {
+            return Vec::new();
+        };
         // A quarantine concerns every tree. Any other refusal may concern only the probed one.
         let is_quarantine = [Reason::InvalidPartialSignature, Reason::InvalidNonce]
             .map(Reason::as_str)
             .contains(&culprit.reason.as_str());
-        for index in queue.sessions.clone() {
-            if self.is_waiting_for(index, probe.child_id)
-                && let Some(session) = self.sessions.get_undecided(index)
-                && (is_quarantine || session.request.tree.key_bytes == probe.header.tree_key)
-            {
-                session
-                    .blame
-                    .add_evidence(Weight::Decisive, Evidence::Opened(vec![culprit.clone()]));
-                self.stop_attempts(now, index);
-            }
-        }
-    }
 
-    fn is_waiting_for(&mut self, index: SessionIndex, child_id: ChildId) -> bool {
-        let starved = self.sessions.get_undecided(index).and_then(|session| session.starved);
-        starved.is_some_and(|starved| starved.child_id == child_id)
+        let sessions = queue
+            .list_sessions()
+            .filter(|request| is_quarantine || request.tree.key_bytes == probe.header.tree_key);
+        sessions.map(|request| request.index).collect()
+    }
+}
+
+/// Starts the probes that are due. Returns the sessions of the children that became unavailable.
+pub(super) fn start_probes(now: Instant, context: &mut Context) -> Vec<SessionIndex> {
+    let is_due = |queue: &Queue| queue.probe_at.is_some_and(|probe_at| probe_at <= now);
+    let due_queues: Vec<_> =
+        context.starvation.0.extract_if(.., |_, queue| is_due(queue)).collect();
+    let mut affected_sessions = Vec::new();
+    for (child_id, mut queue) in due_queues {
+        while let Some(entry) = queue.sessions.first_entry().filter(|entry| entry.get().is_none()) {
+            entry.remove();
+        }
+        let Some(tree) = queue.list_sessions().next().map(|request| request.tree.clone()) else {
+            continue;
+        };
+        let waited = now - queue.supplied_at;
+        if waited < PROBE_INTERVAL {
+            queue.probe_at = Some(queue.supplied_at + PROBE_INTERVAL);
+        } else {
+            let timeout = (waited * 2).clamp(MIN_ATTEMPT_TIMEOUT, MAX_PROBE_TIMEOUT);
+            let header = context.create_round_header(&tree, now + timeout);
+            (queue.probe_at, queue.probe) =
+                (None, Some(Probe { header, started_at: now, is_retryable: true }));
+            context.fanout.start_commit(now, header, &[child_id], false, Round::Probe(child_id));
+        }
+        if !queue.is_outage && queue.diagnosis.is_some() && waited >= OUTAGE_THRESHOLD {
+            queue.is_outage = true;
+            affected_sessions.extend(queue.list_sessions().map(|request| request.index));
+        }
+        context.starvation.0.insert(child_id, queue);
+    }
+    affected_sessions
+}
+
+pub(super) fn finish_probe(
+    now: Instant,
+    child_id: ChildId,
+    outcome: Outcome,
+    context: &mut Context,
+) {
+    let probe = context.starvation.0.get_mut(&child_id).and_then(|queue| queue.probe.as_mut());
+    match (outcome, probe) {
+        (Outcome::Committed(nonces), _) => {
+            context.fanout.return_nonces(now, nonces);
+            context.starvation.record_diagnosis(now, child_id, None);
+        }
+        (Outcome::Failed(fault), Some(probe)) => {
+            probe.is_retryable = fault.is_retryable;
+            let blame = Blame::from_fault(probe.header.attempt_id, fault);
+            context.blame_requests.push((Owner::Probe(child_id), blame));
+        }
+        (outcome, _) => unreachable!("a probe ended with {outcome:?}"),
     }
 }

@@ -1,11 +1,10 @@
 //! Batches the coordinator's operations on the record store.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 
 use super::Coordinator;
 use super::call::{CallError, ErrorCode};
+use super::context::Owner;
 use super::records::{StoredRecord, decode_record, encode_key, encode_record};
 use crate::machine::{Action, Update};
 
@@ -35,15 +34,21 @@ pub struct StoreEffect {
     pub complete: Box<dyn FnOnce(StoreResult) -> Update<Coordinator> + Send>,
 }
 
-/// Continues with a stored value.
-pub(super) trait Continuation<V>:
-    FnOnce(&mut Coordinator, Instant, Result<V, CallError>) + Send + 'static
-{
-}
+/// The value that one key durably holds, or why that is unknown.
+#[derive(Debug)]
+pub(super) struct StoreReply(Result<Option<Bytes>, CallError>);
 
-impl<V, F: FnOnce(&mut Coordinator, Instant, Result<V, CallError>) + Send + 'static> Continuation<V>
-    for F
-{
+impl StoreReply {
+    /// Decodes the reply to a read.
+    pub(super) fn decode_read<R: StoredRecord>(self) -> Result<Option<R>, CallError> {
+        let record = self.0?.map(decode_record).transpose();
+        record.map_err(|error| create_store_error(&format!("unreadable record: {error}")))
+    }
+
+    /// Decodes the reply to an insertion or an erasure.
+    pub(super) fn decode_write<R: StoredRecord>(self) -> Result<R, CallError> {
+        self.decode_read()?.ok_or_else(|| create_store_error("a written key has no value"))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -56,42 +61,32 @@ enum Kind {
 
 struct Item {
     entry: (Bytes, Bytes),
-    resume: Box<dyn Continuation<Option<Bytes>>>,
+    owner: Owner,
 }
 
-/// Pending items, indexed by [`Kind`].
+/// Pending items, indexed by [`Kind`]. The owner of each receives one [`StoreReply`].
 #[derive(Default)]
 pub(super) struct StoreQueue([Vec<Item>; 4]);
 
 impl StoreQueue {
     pub(super) fn get_record<R: StoredRecord>(
         &mut self,
+        owner: Owner,
         id: &str,
         is_linearizable: bool,
-        resume: impl Continuation<Option<R>>,
     ) {
         let kind = if is_linearizable { Kind::LinearizableGet } else { Kind::LocalGet };
-        self.push_item(kind, id, Bytes::new(), resume);
+        self.push_item::<R>(kind, owner, id, Bytes::new());
     }
 
-    /// Continues with the record that `id` durably holds, which may be an earlier one.
-    pub(super) fn insert_record<R: StoredRecord>(
-        &mut self,
-        id: &str,
-        record: &R,
-        resume: impl Continuation<R>,
-    ) {
-        self.push_write(Kind::Insert, id, record, resume);
+    /// Replies with the record that `id` durably holds, which may be an earlier one.
+    pub(super) fn insert_record<R: StoredRecord>(&mut self, owner: Owner, id: &str, record: &R) {
+        self.push_item::<R>(Kind::Insert, owner, id, encode_record(record));
     }
 
     /// Replaces the record that `id` is known to have.
-    pub(super) fn erase_record<R: StoredRecord>(
-        &mut self,
-        id: &str,
-        tombstone: &R,
-        resume: impl Continuation<R>,
-    ) {
-        self.push_write(Kind::Erase, id, tombstone, resume);
+    pub(super) fn erase_record<R: StoredRecord>(&mut self, owner: Owner, id: &str, tombstone: &R) {
+        self.push_item::<R>(Kind::Erase, owner, id, encode_record(tombstone));
     }
 
     pub(super) fn flush_operations(&mut self, actions: &mut Vec<Action<Coordinator>>) {
@@ -104,49 +99,13 @@ impl StoreQueue {
         }
     }
 
-    fn push_write<R: StoredRecord>(
-        &mut self,
-        kind: Kind,
-        id: &str,
-        record: &R,
-        resume: impl Continuation<R>,
-    ) {
-        self.push_item(
-            kind,
-            id,
-            encode_record(record),
-            |coordinator, now, stored: Result<Option<R>, _>| {
-                let stored = stored.and_then(|record| {
-                    record.ok_or_else(|| create_store_error("a written key has no value"))
-                });
-                resume(coordinator, now, stored);
-            },
-        );
-    }
-
-    fn push_item<R: StoredRecord>(
-        &mut self,
-        kind: Kind,
-        id: &str,
-        value: Bytes,
-        resume: impl Continuation<Option<R>>,
-    ) {
-        let resume = Box::new(
-            |coordinator: &mut Coordinator, now, stored: Result<Option<Bytes>, CallError>| {
-                let decode = |value| {
-                    decode_record(value)
-                        .map_err(|error| create_store_error(&format!("unreadable record: {error}")))
-                };
-                resume(coordinator, now, stored.and_then(|value| value.map(decode).transpose()));
-            },
-        );
-        self.0[kind as usize].push(Item { entry: (encode_key::<R>(id), value), resume });
+    fn push_item<R: StoredRecord>(&mut self, kind: Kind, owner: Owner, id: &str, value: Bytes) {
+        self.0[kind as usize].push(Item { entry: (encode_key::<R>(id), value), owner });
     }
 }
 
 fn create_effect(kind: Kind, items: impl Iterator<Item = Item>) -> StoreEffect {
-    let (entries, continuations): (Vec<_>, Vec<_>) =
-        items.map(|item| (item.entry, item.resume)).unzip();
+    let (entries, owners): (Vec<_>, Vec<_>) = items.map(|item| (item.entry, item.owner)).unzip();
     let operation = match kind {
         Kind::LocalGet | Kind::LinearizableGet => StoreOperation::Get {
             keys: entries.into_iter().map(|(key, _)| key).collect(),
@@ -155,21 +114,16 @@ fn create_effect(kind: Kind, items: impl Iterator<Item = Item>) -> StoreEffect {
         Kind::Insert => StoreOperation::InsertIfAbsent { entries },
         Kind::Erase => StoreOperation::Erase { entries },
     };
+
     let complete = Box::new(move |result: StoreResult| -> Update<Coordinator> {
-        Box::new(move |coordinator, now| match result {
-            Ok(values) if values.len() == continuations.len() => {
-                continuations
-                    .into_iter()
-                    .zip(values)
-                    .for_each(|(resume, value)| resume(coordinator, now, Ok(value)));
-            }
-            result => {
-                let error = create_store_error(
-                    &result.err().unwrap_or_else(|| "wrong number of values".into()),
-                );
-                continuations
-                    .into_iter()
-                    .for_each(|resume| resume(coordinator, now, Err(error.clone())));
+        let replies = match result {
+            Ok(values) if values.len() == owners.len() => values.into_iter().map(Ok).collect(),
+            Ok(_) => vec![Err(create_store_error("wrong number of values")); owners.len()],
+            Err(cause) => vec![Err(create_store_error(&cause)); owners.len()],
+        };
+        Box::new(move |coordinator, now| {
+            for (owner, reply) in owners.into_iter().zip(replies) {
+                coordinator.route_store_reply(now, owner, StoreReply(reply));
             }
         })
     });

@@ -1,0 +1,193 @@
+//! How a session obtains the reserved nonce that it names, which allows one attempt.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::attempt::{MIN_ATTEMPT_TIMEOUT, UnsentAttempt};
+use super::call::{CallError, ErrorCode};
+use super::context::{Context, Owner};
+use super::lookup::check_owner;
+use super::records::{Consumption, ConsumptionRecord, ReservationRecord, SessionRecord};
+use super::reservation::{authorize_reservation, restore_nonces};
+use super::session::SessionRequest;
+use super::store_queue::StoreReply;
+use super::validation::require_valid;
+use crate::fanout::ChildNonce;
+use crate::wire::AttemptId;
+
+/// How long a repeat waits for the run that consumed its nonce, at most.
+const MAX_EARLIER_RUN_DELAY: Duration = Duration::from_millis(250);
+/// The least time with which a reserved nonce is used during the coordinator's warm-up. A held call
+/// with less would lose the nonce, whereas its repeat can still use it.
+const MIN_WARM_UP_TIMEOUT: Duration = Duration::from_millis(500);
+
+enum State {
+    Reading,
+    /// The counterparty's partial signature is checked before the nonce is consumed.
+    Preparing,
+    Consuming(UnsentAttempt),
+    /// An earlier run of this session consumed the nonce. It may be live on another coordinator, and
+    /// two runs that race for the nonce's parts both fail, so it gets time to record its outcome.
+    AwaitingEarlierRun(UnsentAttempt),
+    /// The issuing replica of this child is gone. The loss is recorded first, since the nonce may have
+    /// been used before.
+    RecordingLoss(Arc<str>),
+    Finished,
+}
+
+/// What the session must do next.
+pub(super) enum ClaimStep {
+    Wait,
+    Prepare(Vec<ChildNonce>),
+    Send { attempt: UnsentAttempt, has_earlier_run: bool },
+    Fail { subtree: Arc<str>, has_earlier_run: bool },
+    Answer(Box<SessionRecord>),
+}
+
+pub(super) struct Claim {
+    request: Arc<SessionRequest>,
+    nonce_id: String,
+    reservation_attempt_id: Option<AttemptId>,
+    state: State,
+}
+
+impl Claim {
+    pub(super) fn start(
+        request: Arc<SessionRequest>,
+        nonce_id: String,
+        context: &mut Context,
+    ) -> Self {
+        context.store.get_record::<ReservationRecord>(
+            Owner::Session(request.index),
+            &nonce_id,
+            true,
+        );
+        Self { request, nonce_id, reservation_attempt_id: None, state: State::Reading }
+    }
+
+    /// Asks the store to assign the reservation to the session of `unsent`.
+    pub(super) fn consume_nonce(&mut self, unsent: UnsentAttempt, context: &mut Context) {
+        let consumption = Consumption::Session(self.request.call.session_id.as_str().into());
+        self.insert_consumption(consumption, unsent.attempt.header.attempt_id, context);
+        self.state = State::Consuming(unsent);
+    }
+
+    /// Tells the signers to discard the parts that a failed session has left.
+    pub(super) fn cancel_nonce(&self, now: Instant, context: &mut Context) {
+        if let Some(attempt_id) = self.reservation_attempt_id {
+            context.fanout.cancel_reservation(now, &self.request.tree.child_ids, attempt_id);
+        }
+    }
+
+    /// Checks whether the earlier run has recorded the session.
+    pub(super) fn handle_timer(&self, context: &mut Context) {
+        let SessionRequest { index, call, .. } = &*self.request;
+        context.store.get_record::<SessionRecord>(Owner::Session(*index), &call.session_id, true);
+    }
+
+    pub(super) fn handle_store_reply(
+        &mut self,
+        now: Instant,
+        reply: StoreReply,
+        context: &mut Context,
+    ) -> Result<ClaimStep, CallError> {
+        let call = &self.request.context;
+        match std::mem::replace(&mut self.state, State::Finished) {
+            State::Reading => {
+                let record = self.check_reservation(reply, context)?;
+                self.reservation_attempt_id = Some(record.attempt_id);
+                match restore_nonces(context.fanout.replicas(), &self.request.tree, &record) {
+                    Ok(nonces) => {
+                        self.state = State::Preparing;
+                        Ok(ClaimStep::Prepare(nonces))
+                    }
+                    Err(subtree) => {
+                        self.insert_consumption(
+                            Consumption::Lost(subtree.clone()),
+                            record.attempt_id,
+                            context,
+                        );
+                        self.state = State::RecordingLoss(subtree);
+                        Ok(ClaimStep::Wait)
+                    }
+                }
+            }
+            State::RecordingLoss(subtree) => {
+                let has_earlier_run = self.check_consumption(&reply.decode_write()?)?.is_none();
+                Ok(ClaimStep::Fail { subtree, has_earlier_run })
+            }
+            State::Consuming(unsent) => {
+                let stored = reply.decode_write()?;
+                if let Some(subtree) = self.check_consumption(&stored)? {
+                    return Ok(ClaimStep::Fail { subtree, has_earlier_run: false });
+                }
+                let is_warming_up = context.warm_up.is_in_progress(now);
+                call.check_remaining_time(
+                    now + if is_warming_up { MIN_WARM_UP_TIMEOUT } else { MIN_ATTEMPT_TIMEOUT },
+                )?;
+                if stored.attempt_id == unsent.attempt.header.attempt_id {
+                    return Ok(ClaimStep::Send { attempt: unsent, has_earlier_run: false });
+                }
+                let delay = ((call.round_deadline - now) / 4).min(MAX_EARLIER_RUN_DELAY);
+                context.set_timer(now + delay, Owner::Session(self.request.index));
+                self.state = State::AwaitingEarlierRun(unsent);
+                Ok(ClaimStep::Wait)
+            }
+            State::AwaitingEarlierRun(attempt) => {
+                if let Some(record) = reply.decode_read()? {
+                    return Ok(ClaimStep::Answer(Box::new(record)));
+                }
+                call.check_remaining_time(now)?;
+                Ok(ClaimStep::Send { attempt, has_earlier_run: true })
+            }
+            State::Preparing | State::Finished => {
+                unreachable!("the claim has no store operation in progress")
+            }
+        }
+    }
+
+    fn insert_consumption(
+        &self,
+        consumption: Consumption,
+        attempt_id: AttemptId,
+        context: &mut Context,
+    ) {
+        let record = ConsumptionRecord { consumption, attempt_id };
+        context.store.insert_record(Owner::Session(self.request.index), &self.nonce_id, &record);
+    }
+
+    /// Fails if the nonce was released or belongs to another session. Returns the subtree that lost it.
+    fn check_consumption(&self, stored: &ConsumptionRecord) -> Result<Option<Arc<str>>, CallError> {
+        let usage = match &stored.consumption {
+            Consumption::Lost(subtree) => return Ok(Some(subtree.clone())),
+            Consumption::Session(id) if **id == *self.request.call.session_id => return Ok(None),
+            Consumption::Session(id) => format!("consumed by session {id:?}"),
+            Consumption::Released => "released".into(),
+        };
+        Err(CallError::new(ErrorCode::Conflict, format!("nonce {:?} was {usage}", self.nonce_id)))
+    }
+
+    fn check_reservation(
+        &self,
+        reply: StoreReply,
+        context: &Context,
+    ) -> Result<ReservationRecord, CallError> {
+        let Self { request, nonce_id, .. } = self;
+        let (_, record) =
+            authorize_reservation(&context.trees, &request.context.caller, nonce_id, reply)?;
+        check_owner(&request.context.caller, &record.owner, nonce_id)?;
+        require_valid(
+            record.tree_key == request.tree.key_bytes
+                && request.call.selector.channel == Some(record.channel),
+            || {
+                format!(
+                    "nonce {nonce_id:?} is reserved for channel {} of tree {:?} with the key {}",
+                    record.channel,
+                    record.tree,
+                    hex::encode(record.tree_key)
+                )
+            },
+        )?;
+        Ok(record)
+    }
+}
