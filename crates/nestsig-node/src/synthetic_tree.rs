@@ -183,6 +183,7 @@ impl SyntheticTree {
                     message: entry.message.clone(),
                     policy_data: Bytes::new(),
                     nonce_path: nonce_path.into(),
+                    final_nonce_hint: None,
                 };
                 let (key, nonce) = (self.key_path.own_key(), entry.contribution.nonce);
                 Ok(SyntheticSession { context, key, nonce, values })

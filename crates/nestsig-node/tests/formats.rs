@@ -107,13 +107,18 @@ fn parent_records_match_their_snapshots() {
             message,
             policy_data,
             nonce_path,
+            final_nonce_hint: None,
         };
-        assert_link_record(
-            Sign(SignRequest { header, nonce_id, context }),
-            &format!(
-                "04 {header_hex} bb*16 {selector_hex} 00000001 11 00000002 22*2 00000003 33*3"
-            ),
-        );
+        for (final_nonce_hint, type_hex) in [(None, "04"), (Some([0xee; 64]), "0a ee*64")] {
+            let context = SigningContext { final_nonce_hint, ..context.clone() };
+            assert_link_record(
+                Sign(SignRequest { header, nonce_id, context }),
+                &format!(
+                    "{type_hex} {header_hex} bb*16 {selector_hex} \
+                     00000001 11 00000002 22*2 00000003 33*3"
+                ),
+            );
+        }
     }
 }
 

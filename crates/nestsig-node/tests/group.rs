@@ -145,3 +145,25 @@ fn cancel_does_not_overtake_a_signing_request() {
         "{records:?}"
     );
 }
+
+#[test]
+fn released_nonces_give_unrelated_contributions() {
+    let mut fixture = Fixture::start_group();
+    let nonce = SyntheticTree::create_counterparty().unwrap().nonce.to_uncompressed();
+    for peer in PEERS {
+        let reply = ChildRecord::Nonce { request_id: 0, nonce_id: [2; 16], nonce, digest: [3; 32] };
+        fixture.send_child_record(peer, reply);
+    }
+    // The children supply nothing more, so every contribution is made from the same two nonces.
+    let mut values = std::collections::HashSet::new();
+    for _ in 0..300 {
+        fixture.send_parent_records(vec![ParentRecord::Refill { count: 1, is_urgent: true }]);
+        let Some(ChildRecord::Nonce { nonce_id, nonce, digest, .. }) = fixture.sent_to_parent.pop()
+        else {
+            panic!("expected a nonce")
+        };
+        values.extend(nonce.as_chunks::<32>().0.iter().copied().chain([digest]));
+        fixture.send_parent_records(vec![ParentRecord::Release { nonce_id }]);
+    }
+    assert_eq!(values.len(), 300 * 5);
+}

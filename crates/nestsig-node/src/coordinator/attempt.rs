@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use nestsig_musig::{
     PartialSignature, TopInput, TopSession, begin_top_sessions, combine_signatures,
-    complete_partial_signatures,
+    complete_partial_signatures, complete_signatures,
 };
 
 use super::Coordinator;
@@ -20,8 +20,6 @@ use crate::wire::SigningContext;
 
 /// With less time than this, the deepest level could not blame a silent child.
 pub(super) const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(50);
-/// About 1.5 ms. libsecp256k1 verifies one signature at a time, so a larger job only adds latency.
-const MAX_VERIFICATIONS_PER_JOB: usize = 32;
 
 /// An attempt whose session values are yet to be computed.
 pub(super) struct NewAttempt {
@@ -54,6 +52,7 @@ impl UnsentAttempt {
             message: call.message.clone(),
             policy_data: call.policy_data.clone(),
             nonce_path: Bytes::copy_from_slice(attempt.top.nonce_path()),
+            final_nonce_hint: Some(attempt.top.final_nonce()),
         };
         fanout.start_signing(now, attempt.header, nonces, context, Round::Attempt(attempt));
     }
@@ -123,29 +122,25 @@ impl AttemptQueue {
                 );
             },
         );
-        let mut completions = self.completions.drain(..);
-        while completions.len() > 0 {
-            let mut batch = completions.by_ref().take(MAX_VERIFICATIONS_PER_JOB).collect();
-            start_batch_jobs(
-                &mut batch,
-                actions,
-                verify_completions,
-                |coordinator, now, Completion { attempt, .. }, result| {
-                    if result.is_ok() {
-                        coordinator
-                            .context
-                            .intake
-                            .attempt_latency
-                            .record_sample(now - attempt.started_at);
-                    }
-                    coordinator.route_to_session(
-                        now,
-                        attempt.request.index,
-                        SessionEvent::Verified(attempt, result),
-                    );
-                },
-            );
-        }
+        start_batch_jobs(
+            &mut self.completions,
+            actions,
+            verify_completions,
+            |coordinator, now, Completion { attempt, .. }, result| {
+                if result.is_ok() {
+                    coordinator
+                        .context
+                        .intake
+                        .attempt_latency
+                        .record_sample(now - attempt.started_at);
+                }
+                coordinator.route_to_session(
+                    now,
+                    attempt.request.index,
+                    SessionEvent::Verified(attempt, result),
+                );
+            },
+        );
     }
 }
 
@@ -172,22 +167,21 @@ fn compute_top_sessions(batch: &[NewAttempt]) -> Vec<Result<TopSession, CallErro
 }
 
 fn verify_completions(batch: &[Completion]) -> Vec<VerificationResult> {
-    let has_counterparty =
-        |completion: &Completion| completion.attempt.request.call.selector.counterparty.is_some();
-    let counterparty_sums: Vec<_> =
-        (batch.iter().filter(|completion| has_counterparty(completion)))
-            .map(|completion| (&completion.attempt.top, completion.signed.sum_signatures()))
-            .collect();
+    let (mut ordinary_sums, mut counterparty_sums) = (Vec::new(), Vec::new());
+    for Completion { attempt, signed } in batch {
+        let (call, sum) = (&attempt.request.call, signed.sum_signatures());
+        match call.selector.counterparty {
+            None => ordinary_sums.push((&attempt.top, sum, &call.message[..])),
+            Some(_) => counterparty_sums.push((&attempt.top, sum)),
+        }
+    }
+    let mut signatures = complete_signatures(&ordinary_sums).into_iter();
     let mut partial_signatures = complete_partial_signatures(&counterparty_sums).into_iter();
-    let verify = |completion: &Completion| {
-        let Completion { attempt, signed } = completion;
-        let outcome = if has_counterparty(completion) {
+    let verify = |Completion { attempt, signed }: &Completion| {
+        let outcome = if attempt.request.call.selector.counterparty.is_some() {
             partial_signatures.next().and_then(|ours| create_partial_outcome(attempt, ours.ok()?))
         } else {
-            let signature = attempt
-                .top
-                .complete_signature(signed.sum_signatures(), &attempt.request.call.message);
-            signature.ok().map(SessionOutcome::Signed)
+            signatures.next().and_then(Result::ok).map(SessionOutcome::Signed)
         };
         let child_keys = attempt.request.tree.key.child_keys();
         outcome.ok_or_else(|| {

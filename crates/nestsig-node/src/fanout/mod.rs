@@ -55,6 +55,8 @@ pub(crate) struct ChildNonce {
     generation: Option<u64>,
     pub(crate) id: NonceId,
     pub(crate) contribution: Contribution,
+    /// Whether it was part of an aggregate that the owner's parent may have seen.
+    pub(crate) was_aggregated: bool,
 }
 
 impl Borrow<Contribution> for ChildNonce {
@@ -410,6 +412,7 @@ impl<T> Fanout<T> {
                     generation,
                     id,
                     contribution: Contribution { nonce, digest },
+                    was_aggregated: false,
                 });
                 match nonce {
                     Ok(nonce) if request_id == 0 => self.children.pools.receive_pooled_nonce(

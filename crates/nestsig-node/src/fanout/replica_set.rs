@@ -206,7 +206,7 @@ impl ReplicaSet {
         contribution: Contribution,
     ) -> Option<ChildNonce> {
         let peer = *self.children[child_id.0].peers.get(replica_index)?;
-        Some(ChildNonce { peer, generation: None, id, contribution })
+        Some(ChildNonce { peer, generation: None, id, contribution, was_aggregated: false })
     }
 
     /// Chooses the replica to ask for `count` nonces, by stride scheduling with shares inversely

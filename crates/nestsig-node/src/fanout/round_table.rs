@@ -13,7 +13,9 @@ use super::{ChildId, ChildNonce, Children, Fault, Outcome, RoundHeader, Signed};
 use crate::machine::PeerId;
 use crate::report::{Finding, Reason};
 use crate::timers::Timers;
-use crate::wire::{Failure, NonceState, ParentRecord, RequestHeader, SignRequest, SigningContext};
+use crate::wire::{
+    Capabilities, Failure, NonceState, ParentRecord, RequestHeader, SignRequest, SigningContext,
+};
 
 /// A child that serves no refill for this long is blamed even if it answers probes.
 const MAX_REFILL_DELAY: Duration = Duration::from_millis(500);
@@ -350,12 +352,15 @@ impl<T> RoundTable<T> {
             nonce_id: [0; 16],
             context,
         };
+        let hint = request.context.final_nonce_hint;
         let mut record = ParentRecord::Sign(request);
         for nonce in &nonces {
+            let replica = children.replicas.get_replica_mut(nonce.peer);
             if let ParentRecord::Sign(request) = &mut record {
                 request.nonce_id = nonce.id;
+                request.context.final_nonce_hint =
+                    hint.filter(|_| replica.handshake.supports(Capabilities::HINTS));
             }
-            let replica = children.replicas.get_replica_mut(nonce.peer);
             replica.send_request(now, &record);
             let child_id = replica.child;
             if self.detects_overtaking {

@@ -2,23 +2,51 @@
 
 use std::time::Instant;
 
-use nestsig_musig::{GroupNonce, aggregate_contributions};
+use nestsig_musig::{GroupNonce, NonceOffset, aggregate_with_offsets};
 
 use super::Group;
 use crate::fanout::ChildNonce;
+use crate::hash::hash_parts;
 use crate::machine::{Action, start_batch_jobs};
 use crate::parents::NonceTicket;
 
 /// What a group keeps for a nonce that it issued.
 pub(super) struct Aggregate {
     pub(super) nonce: GroupNonce,
+    pub(super) offset: Option<Box<NonceOffset>>,
     pub(super) children: Vec<ChildNonce>,
 }
 
 /// Children's nonces that await aggregation.
-pub(super) struct PendingAggregate {
-    pub(super) ticket: NonceTicket,
-    pub(super) children: Vec<ChildNonce>,
+struct PendingAggregate {
+    ticket: NonceTicket,
+    children: Vec<ChildNonce>,
+    offset: Option<Box<NonceOffset>>,
+}
+
+/// The inputs of the next aggregation jobs.
+pub(super) struct AggregationQueue {
+    pending: Vec<PendingAggregate>,
+    offset_seed: [u8; 32],
+    offset_count: u64,
+}
+
+impl AggregationQueue {
+    pub(super) fn new(seed: &[u8; 32]) -> Self {
+        let offset_seed = hash_parts("nestsig/offset-seed", &[seed]);
+        Self { pending: Vec::new(), offset_seed, offset_count: 0 }
+    }
+
+    /// A signer's nonces are independent. An aggregate that shares a child's nonce with an earlier
+    /// one therefore gets a fresh offset, or a parent could recognize the group (promise 5).
+    pub(super) fn push(&mut self, ticket: NonceTicket, mut children: Vec<ChildNonce>) {
+        let offset = children.iter().any(|child| child.was_aggregated).then(|| {
+            self.offset_count += 1;
+            Box::new(NonceOffset::derive(&self.offset_seed, self.offset_count))
+        });
+        children.iter_mut().for_each(|child| child.was_aggregated = true);
+        self.pending.push(PendingAggregate { ticket, children, offset });
+    }
 }
 
 impl Group {
@@ -27,7 +55,7 @@ impl Group {
             self.child_ids.iter().map(|child_id| self.fanout.count_nonces(*child_id, false));
         for ticket in self.parents.take_refill_tickets(pool_sizes.min().unwrap_or(0)) {
             match self.fanout.take_nonces(&self.child_ids, false) {
-                Ok(children) => self.pending_aggregates.push(PendingAggregate { ticket, children }),
+                Ok(children) => self.aggregation_queue.push(ticket, children),
                 Err(_) => self.parents.cancel_ticket(ticket),
             }
         }
@@ -41,9 +69,15 @@ impl Group {
         let key = self.key.clone();
         let compute = move |batch: &[PendingAggregate]| {
             let lists: Vec<_> = batch.iter().map(|item| item.children.as_slice()).collect();
-            aggregate_contributions(&key, &lists)
+            let offsets: Vec<_> = batch.iter().map(|item| item.offset.as_deref()).collect();
+            aggregate_with_offsets(&key, &lists, &offsets)
         };
-        start_batch_jobs(&mut self.pending_aggregates, actions, compute, Self::issue_aggregate);
+        start_batch_jobs(
+            &mut self.aggregation_queue.pending,
+            actions,
+            compute,
+            Self::issue_aggregate,
+        );
     }
 
     fn issue_aggregate(
@@ -52,7 +86,7 @@ impl Group {
         pending: PendingAggregate,
         nonce: nestsig_musig::Result<GroupNonce>,
     ) {
-        let PendingAggregate { ticket, mut children } = pending;
+        let PendingAggregate { ticket, mut children, offset } = pending;
         let is_reserved = matches!(&ticket, NonceTicket::Commit(request) if request.is_reserved());
         match nonce {
             // A notice that was sent since the nonces were taken would not cover this aggregate.
@@ -68,7 +102,7 @@ impl Group {
                 if is_reserved {
                     children.shrink_to_fit();
                 }
-                let aggregate = Box::new(Aggregate { nonce, children });
+                let aggregate = Box::new(Aggregate { nonce, offset, children });
                 self.parents.issue_nonce(
                     now,
                     ticket,

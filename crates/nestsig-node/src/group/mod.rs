@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use nestsig_musig::{GroupKey, PublicKey};
 
-use self::aggregation::{Aggregate, PendingAggregate};
+use self::aggregation::{Aggregate, AggregationQueue};
 use self::signing::{PendingSignature, SigningRequest, SigningRound};
 use crate::ConfigError;
 use crate::enrollment::Enrollments;
@@ -46,7 +46,7 @@ pub struct Group {
     child_ids: Vec<ChildId>,
     parents: Parents<Box<Aggregate>>,
     fanout: Fanout<Round>,
-    pending_aggregates: Vec<PendingAggregate>,
+    aggregation_queue: AggregationQueue,
     received_requests: Vec<SigningRequest>,
     pending_signatures: Vec<PendingSignature>,
     advanced_at: Option<Instant>,
@@ -68,7 +68,7 @@ impl Group {
             ),
             key,
             fanout,
-            pending_aggregates: Vec::new(),
+            aggregation_queue: AggregationQueue::new(&seed),
             received_requests: Vec::new(),
             pending_signatures: Vec::new(),
             advanced_at: None,
@@ -125,8 +125,7 @@ impl Group {
     fn handle_finished_round(&mut self, now: Instant, round: Round, outcome: Outcome) {
         match (round, outcome) {
             (Round::Commit(request), Outcome::Committed(children)) => {
-                self.pending_aggregates
-                    .push(PendingAggregate { ticket: NonceTicket::Commit(request), children });
+                self.aggregation_queue.push(NonceTicket::Commit(request), children);
             }
             (Round::Sign(round), Outcome::Signed(signed)) => {
                 self.pending_signatures.push(PendingSignature { round, signed });

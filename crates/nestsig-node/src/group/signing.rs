@@ -116,9 +116,9 @@ fn verify_batch(key: &GroupKey, batch: &[PendingSignature]) -> Vec<VerificationR
         .map(|PendingSignature { round, signed }| SumInput {
             session: round.received.get_input(),
             path: &round.path,
-            final_nonce_hint: None,
+            final_nonce_hint: round.received.context.final_nonce_hint.as_ref(),
             nonce: &round.received.aggregate.nonce,
-            offset: None,
+            offset: round.received.aggregate.offset.as_deref(),
             sum: signed.sum_signatures(),
         })
         .collect();

@@ -33,8 +33,10 @@ impl Capabilities {
     pub const REPEAT: Self = Self(1);
     /// [`ParentRecord::Bookmark`](super::ParentRecord::Bookmark).
     pub const BOOKMARKS: Self = Self(1 << 1);
+    /// [`SigningContext::final_nonce_hint`](super::SigningContext::final_nonce_hint).
+    pub const HINTS: Self = Self(1 << 2);
     /// What this version's signers and groups announce. Promise 5 requires one set for both.
-    pub const SUPPORTED: Self = Self(Self::REPEAT.0 | Self::BOOKMARKS.0);
+    pub const SUPPORTED: Self = Self(Self::REPEAT.0 | Self::BOOKMARKS.0 | Self::HINTS.0);
 
     /// Returns whether every capability of `other` is in this set.
     pub fn contains(self, other: Self) -> bool {

@@ -79,6 +79,9 @@ pub struct SigningContext {
     pub policy_data: Bytes,
     /// The summed nonce and child digests of each ancestor, top first.
     pub nonce_path: Bytes,
+    /// The final nonce `R` as `x || y`, only for a child with
+    /// [`Capabilities::HINTS`](super::Capabilities::HINTS). The child must not trust it.
+    pub final_nonce_hint: Option<[u8; 64]>,
 }
 
 const HELLO: u8 = 1;
@@ -90,6 +93,7 @@ const RELEASE: u8 = 6;
 const CANCEL: u8 = 7;
 const REPEAT: u8 = 8;
 const BOOKMARK: u8 = 9;
+const SIGN_WITH_HINT: u8 = 10;
 
 impl Record for ParentRecord {
     fn encode(&self, buffer: &mut BytesMut) {
@@ -110,10 +114,19 @@ impl Record for ParentRecord {
                 buffer.put_u8(u8::from(*is_reserved));
             }
             Self::Sign(request) => {
-                buffer.put_u8(SIGN);
+                match &request.context.final_nonce_hint {
+                    None => buffer.put_u8(SIGN),
+                    Some(hint) => {
+                        buffer.put_u8(SIGN_WITH_HINT);
+                        buffer.put_slice(hint);
+                    }
+                }
                 request.header.encode(buffer);
                 buffer.put_slice(&request.nonce_id);
-                request.context.encode(buffer);
+                request.context.selector.encode(buffer);
+                put_bytes(buffer, &request.context.message);
+                put_bytes(buffer, &request.context.policy_data);
+                put_bytes(buffer, &request.context.nonce_path);
             }
             Self::Query { request_id, timeout, nonce_id } => {
                 buffer.put_u8(QUERY);
@@ -151,11 +164,21 @@ impl Record for ParentRecord {
                 header: Record::decode(reader)?,
                 is_reserved: reader.read_bool("is_reserved")?,
             },
-            SIGN => Self::Sign(SignRequest {
-                header: Record::decode(reader)?,
-                nonce_id: reader.read_array()?,
-                context: Record::decode(reader)?,
-            }),
+            record_type @ (SIGN | SIGN_WITH_HINT) => {
+                let final_nonce_hint =
+                    (record_type == SIGN_WITH_HINT).then(|| reader.read_array()).transpose()?;
+                Self::Sign(SignRequest {
+                    header: Record::decode(reader)?,
+                    nonce_id: reader.read_array()?,
+                    context: SigningContext {
+                        selector: Record::decode(reader)?,
+                        message: reader.read_bytes("message", MAX_MESSAGE_BYTES)?,
+                        policy_data: reader.read_bytes("policy_data", MAX_POLICY_DATA_BYTES)?,
+                        nonce_path: reader.read_bytes("nonce_path", MAX_NONCE_PATH_BYTES)?,
+                        final_nonce_hint,
+                    },
+                })
+            }
             QUERY => Self::Query {
                 request_id: reader.read_u64()?,
                 timeout: Record::decode(reader)?,
@@ -194,24 +217,6 @@ impl Record for RequestHeader {
             timeout: Record::decode(reader)?,
             attempt_id: reader.read_array()?,
             tree_key: reader.read_array()?,
-        })
-    }
-}
-
-impl Record for SigningContext {
-    fn encode(&self, buffer: &mut BytesMut) {
-        self.selector.encode(buffer);
-        put_bytes(buffer, &self.message);
-        put_bytes(buffer, &self.policy_data);
-        put_bytes(buffer, &self.nonce_path);
-    }
-
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
-            selector: Record::decode(reader)?,
-            message: reader.read_bytes("message", MAX_MESSAGE_BYTES)?,
-            policy_data: reader.read_bytes("policy_data", MAX_POLICY_DATA_BYTES)?,
-            nonce_path: reader.read_bytes("nonce_path", MAX_NONCE_PATH_BYTES)?,
         })
     }
 }

@@ -107,6 +107,7 @@ mod tests {
                 message,
                 policy_data,
                 nonce_path,
+                final_nonce_hint: None,
             },
         })
     }

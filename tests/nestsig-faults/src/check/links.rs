@@ -89,7 +89,9 @@ impl NodeState {
                 1 => frame.try_get_u32()? as usize * 33,
                 2 => 5,
                 3 => 62,
-                4 => {
+                4 | 10 => {
+                    let hint_size = if record_type == 10 { 64 } else { 0 };
+                    frame = frame.get(hint_size..).context("the hint is truncated")?;
                     let (request_id, nonce_id) = read_sign_request(&mut frame)?;
                     self.traffic.sign_request_count += 1;
                     if process.unused_nonce_ids.remove(&nonce_id) {
