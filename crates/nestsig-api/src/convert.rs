@@ -104,11 +104,8 @@ fn parse_counterparty_sign(request: v1::CounterpartySignRequest) -> Result<SignC
 }
 
 fn parse_selector(channel: Option<u32>, taproot: Option<v1::Taproot>) -> Result<KeySelector> {
-    let taproot = match taproot.map(|taproot| taproot.merkle_root) {
-        None => None,
-        Some(None) => Some(Taproot::Bip86),
-        Some(Some(root)) => Some(Taproot::MerkleRoot(parse_array("taproot.merkle_root", &root)?)),
-    };
+    let merkle_root = taproot.as_ref().map(v1::Taproot::parse_merkle_root).transpose()?;
+    let taproot = merkle_root.map(|root| root.map_or(Taproot::Bip86, Taproot::MerkleRoot));
     Ok(KeySelector { channel, taproot, counterparty: None })
 }
 
@@ -167,6 +164,7 @@ fn convert_answer(answer: Answer) -> Response {
                 public_nonce: copy_bytes(reservation.public_nonce),
                 state: state.into(),
                 session_id,
+                ..Default::default()
             })
         }
         Answer::NonceEpoch(epoch) => {

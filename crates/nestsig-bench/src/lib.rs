@@ -61,7 +61,8 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
     }
     let workload = Workload::generate(options, rand::random())?;
     let recorder = Arc::new(Recorder::new(&workload));
-    let keys = runtime.block_on(verifier::fetch_channel_keys(&workload, client))?;
+    let pins = cluster.trees.as_ref().filter(|pins| !pins.is_empty());
+    let keys = runtime.block_on(verifier::fetch_channel_keys(&workload, client, pins))?;
     runtime.block_on(reservations::reserve_initial_nonces(&workload, client, &recorder))?;
 
     #[cfg(feature = "fault-injection")]

@@ -37,6 +37,9 @@ pub struct Options {
     /// The timeout of each session. A later signature counts as late.
     #[arg(long, value_name = "MS", default_value_t = DEFAULT_TIMEOUT_MS)]
     pub timeout_ms: u32,
+    /// Use random IDs, which never expire, instead of UUIDv7.
+    #[arg(long)]
+    pub random_ids: bool,
     /// How sessions are sent. Only `grpc` fails over.
     #[arg(long, value_enum, default_value_t = TransportKind::Grpc)]
     pub transport: TransportKind,

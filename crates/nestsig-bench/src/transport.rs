@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use http_body_util::BodyExt;
 use nestsig_client::{
-    Client, ClusterFile, Error, ErrorCode, Request, Response, Session, parse_target,
+    Client, ClientOptions, ClusterFile, Error, ErrorCode, Request, Response, Session, parse_target,
 };
 use nestsig_proto::v1::coordinator_client::CoordinatorClient;
 use tokio::runtime::Handle;
@@ -34,7 +34,9 @@ struct ErrorBody {
 impl Transport {
     pub(crate) async fn connect(cluster: &ClusterFile, options: &Options) -> Result<Self> {
         let kind = options.transport;
-        let client = Client::connect(cluster).await?;
+        // `verifier` checks every answer after the run, independently of the client.
+        let client_options = ClientOptions { verifies_replies: false, ..ClientOptions::default() };
+        let client = Client::connect_with_options(cluster, &client_options).await?;
         let credentials = cluster.client_tls.load_credentials()?;
         let channels = cluster.coordinators.iter().map(|urls| {
             let url = if kind == TransportKind::Http { &urls.http_url } else { &urls.grpc_url };

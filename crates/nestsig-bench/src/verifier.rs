@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use hmac::{Hmac, KeyInit, Mac};
-use nestsig_client::{Client, ErrorCode};
+use nestsig_client::{Client, ErrorCode, TreePins};
 use rayon::prelude::*;
 use secp256k1::musig::{AggregatedNonce, KeyAggCache, PartialSignature, PublicNonce, Session};
 use secp256k1::{PublicKey, Scalar, schnorr};
@@ -35,18 +35,25 @@ pub(crate) type ChannelKeys = HashMap<u32, PublicKey>;
 pub(crate) async fn fetch_channel_keys(
     workload: &Workload,
     client: &Client,
+    pins: Option<&TreePins>,
 ) -> Result<ChannelKeys> {
     if workload.options.counterparty {
         let keys = stream::iter(workload.list_channels()).map(async |channel| {
-            let key = client.get_funding_key(workload.get_tree(channel), channel).await?;
+            let tree = workload.get_tree(channel);
+            let key = match pins {
+                Some(pins) => pins.derive_funding_key(tree, channel)?,
+                None => client.get_funding_key(tree, channel).await?,
+            };
             Ok((channel, PublicKey::from_slice(&key.funding_key)?))
         });
         return keys.buffered(SETUP_CONCURRENCY).try_collect().await;
     }
     let tree_keys = stream::iter(&workload.options.trees).map(async |tree| {
-        anyhow::Ok(PublicKey::from_slice(
-            &client.get_key(tree, None, None).await?.plain_public_key,
-        )?)
+        let key = match pins {
+            Some(pins) => pins.derive_key(tree, None, None)?,
+            None => client.get_key(tree, None, None).await?,
+        };
+        anyhow::Ok(PublicKey::from_slice(&key.plain_public_key)?)
     });
     let tree_keys: Vec<_> = tree_keys.buffered(SETUP_CONCURRENCY).try_collect().await?;
     let keys = workload.list_channels().into_par_iter().map(|channel| {

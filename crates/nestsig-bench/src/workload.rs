@@ -1,7 +1,8 @@
 //! The sessions of a run. The schedule is drawn beforehand, and IDs and messages are functions of
 //! a random seed and the session's index, so they need no memory.
 
-use std::time::Duration;
+use std::sync::OnceLock;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use nestsig_client::{
@@ -29,6 +30,8 @@ pub(crate) struct Workload {
     pub(crate) options: Options,
     pub(crate) sessions: Vec<PlannedSession>,
     seed: [u8; 32],
+    /// The origin of the times in session IDs, and of those in nonce IDs: their first use.
+    id_epochs: [OnceLock<SystemTime>; 2],
 }
 
 impl Workload {
@@ -52,7 +55,7 @@ impl Workload {
             sessions.extend(std::iter::repeat_n(session, options.burst_size as usize));
             start_s += gaps.sample(&mut rng);
         }
-        Ok(Self { options, sessions, seed })
+        Ok(Self { options, sessions, seed, id_epochs: Default::default() })
     }
 
     /// Reservation `index` belongs to session `index`, and the last ones have no session.
@@ -76,11 +79,13 @@ impl Workload {
     }
 
     pub(crate) fn derive_session_id(&self, index: usize) -> String {
-        hex::encode(&self.derive_bytes("session", index)[..16])
+        self.derive_id("session", index, &self.id_epochs[0], self.sessions[index].start)
     }
 
     pub(crate) fn derive_nonce_id(&self, index: usize) -> String {
-        hex::encode(&self.derive_bytes("reservation", index)[..16])
+        let reserving_index = index.checked_sub(self.options.reservations.unwrap_or(0) as usize);
+        let start = reserving_index.map_or(Duration::ZERO, |index| self.sessions[index].start);
+        self.derive_id("reservation", index, &self.id_epochs[1], start)
     }
 
     pub(crate) fn derive_message(&self, index: usize) -> [u8; 32] {
@@ -139,6 +144,23 @@ impl Workload {
         })
     }
 
+    fn derive_id(
+        &self,
+        label: &str,
+        index: usize,
+        epoch: &OnceLock<SystemTime>,
+        start: Duration,
+    ) -> String {
+        let bytes = self.derive_bytes(label, index);
+        if self.options.random_ids {
+            return hex::encode(&bytes[..16]);
+        }
+        let time = *epoch.get_or_init(SystemTime::now) + start;
+        let unix_ms = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let builder = uuid::Builder::from_unix_timestamp_millis(unix_ms, &bytes.as_chunks().0[0]);
+        builder.into_uuid().to_string()
+    }
+
     fn derive_bytes(&self, label: &str, index: usize) -> [u8; 32] {
         let hasher = Sha256::new_with_prefix(self.seed).chain_update(index.to_le_bytes());
         hasher.chain_update(label).finalize().into()
@@ -182,6 +204,17 @@ pub(crate) mod tests {
                 weight / 11.0,
             );
         }
+    }
+
+    #[test]
+    fn ids_carry_their_intended_send_time_unless_they_are_random() {
+        let workload = generate_workload("--rate 100 --duration-s 10");
+        let [first_s, last_s] = [0, workload.sessions.len() - 1].map(|index| {
+            let id: uuid::Uuid = workload.derive_session_id(index).parse().unwrap();
+            id.get_timestamp().unwrap().to_unix().0
+        });
+        assert!((9..=10).contains(&(last_s - first_s)));
+        assert_eq!(generate_workload("--rate 100 --random-ids").derive_session_id(0).len(), 32);
     }
 
     #[test]

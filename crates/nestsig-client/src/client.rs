@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use nestsig_proto::limits::MAX_REQUEST_BYTES;
-use nestsig_tls::Credentials;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use crate::connection::{CALL_OVERHEAD_BYTES, Connector};
-use crate::dispatcher::{Callback, MAX_COORDINATOR_COUNT};
+use crate::connection::{CALL_OVERHEAD_BYTES, Connector, CredentialSource};
+use crate::dispatcher::{Callback, MAX_COORDINATOR_COUNT, Submission};
 use crate::driver::Driver;
+use crate::verification::Expectation;
 use crate::{
-    Bytes, ClientTls, ClusterFile, CoordinatorStatus, CounterpartySignRequest, Erasure, Error,
-    ErrorCode, FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest,
-    GetStatusRequest, Key, NonceEpoch, NonceRequest, NonceStatus, Request, Reservation,
-    ReserveNonceRequest, Response, Session, SessionRequest, SignRequest, Taproot,
+    ClientTls, ClusterFile, CoordinatorStatus, CounterpartySignRequest, Erasure, Error, ErrorCode,
+    FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest, GetStatusRequest, Key,
+    NonceEpoch, NonceRequest, NonceStatus, Request, Reservation, ReserveNonceRequest, Response,
+    Session, SessionRequest, SignRequest, Taproot, TreePins,
 };
 
 /// How many calls of one batch method are in progress at once: a coordinator's lowest limit.
@@ -34,6 +34,12 @@ pub struct ClientOptions {
     /// The `timeout_ms` of the methods that take IDs instead of a request, such as
     /// [`Client::reserve_nonce`]. `None` is the coordinator's default.
     pub timeout_ms: Option<u32>,
+    /// Whether keys and signatures are verified. Turn it off only if the caller verifies every
+    /// reply itself, as `nestsig bench` does. See `journal/client-verification.md` for the cost.
+    pub verifies_replies: bool,
+    /// Whether connecting waits for a coordinator, and fails if none is reachable. Otherwise calls
+    /// wait for one, within their timeouts.
+    pub waits_for_connection: bool,
 }
 
 impl Default for ClientOptions {
@@ -42,6 +48,8 @@ impl Default for ClientOptions {
             silence_timeout: Duration::from_millis(200),
             max_pending_call_count: 1 << 19,
             timeout_ms: None,
+            verifies_replies: true,
+            waits_for_connection: true,
         }
     }
 }
@@ -64,11 +72,16 @@ pub enum ConnectError {
 ///
 /// An error whose code [is a rejection](ErrorCode::is_rejection) means that no coordinator started
 /// the call. If one may have, and none confirmed a result, the code is `OutcomeUnknown`.
+///
+/// Keys and signatures are verified against the cluster file's [pins](TreePins). A reply that
+/// does not verify counts as `OutcomeUnknown`, and the call goes to another coordinator.
 #[derive(Clone)]
 pub struct Client {
-    submissions: mpsc::UnboundedSender<(Request, Callback)>,
+    submissions: mpsc::UnboundedSender<Box<Submission>>,
     permits: Arc<Semaphore>,
-    credentials: Credentials,
+    credentials: Arc<CredentialSource>,
+    pins: Option<Arc<TreePins>>,
+    verifies_replies: bool,
     timeout_ms: Option<u32>,
 }
 
@@ -90,26 +103,6 @@ fn create_stopped_error() -> Error {
     Error::new(ErrorCode::OutcomeUnknown, "the runtime that created the client has stopped")
 }
 
-fn get_expected_public_key(request: &Request) -> Option<Bytes> {
-    match request {
-        Request::Sign(request) => request.expected_public_key.clone(),
-        Request::SignWithCounterparty(request) => request.expected_public_key.clone(),
-        _ => None,
-    }
-}
-
-/// Repeats the coordinator's check, since callers verify the signature under the returned key.
-fn check_public_key(expected_key: Option<Bytes>, response: Response) -> Result<Response> {
-    if let (Some(expected), Response::Session(Session { public_key, .. })) =
-        (expected_key, &response)
-        && expected != public_key
-    {
-        let message = format!("public_key of the reply: expected {expected:x}, got {public_key:x}");
-        return Err(Error::new(ErrorCode::OutcomeUnknown, message));
-    }
-    Ok(response)
-}
-
 impl Client {
     /// Connects with the default options.
     pub async fn connect(cluster: &ClusterFile) -> Result<Self, ConnectError> {
@@ -125,27 +118,53 @@ impl Client {
         if !(1..=MAX_COORDINATOR_COUNT).contains(&cluster.coordinators.len()) {
             return Err(ConnectError::CoordinatorCount(cluster.coordinators.len()));
         }
-        let credentials = cluster.client_tls.load_credentials()?;
+        let credentials = Arc::new(CredentialSource::load(&cluster.client_tls)?);
         let connectors =
             cluster.coordinators.iter().map(|urls| Connector::new(&urls.grpc_url, &credentials));
         let mut driver = Driver::new(connectors.collect::<Result<_, _>>()?, options);
-        driver.wait_for_connection().await?;
+        if options.waits_for_connection {
+            driver.wait_for_connection().await?;
+        }
         let (submissions, receiver) = mpsc::unbounded_channel();
         tokio::spawn(driver.run(receiver));
         let permits = Arc::new(Semaphore::new(options.max_pending_call_count as usize));
-        Ok(Self { submissions, permits, credentials, timeout_ms: options.timeout_ms })
+        let pins = cluster.trees.clone().map(Arc::new);
+        let ClientOptions { verifies_replies, timeout_ms, .. } = *options;
+        Ok(Self { submissions, permits, credentials, pins, verifies_replies, timeout_ms })
     }
 
-    /// Uses the PEM files in `tls` for all later connections, after a certificate rotation.
+    /// Uses the PEM files in `tls` for all later connections. Files that are replaced under the
+    /// same paths need no call: they are read again before each reconnection.
     pub fn reload_credentials(&self, tls: &ClientTls) -> Result<(), ConnectError> {
-        self.credentials.replace(&tls.load_credentials()?);
-        Ok(())
+        self.credentials.reload(Some(tls))
+    }
+
+    /// Returns whether the keys of `tree` are verified against a pin.
+    pub fn is_pinned(&self, tree: &str) -> bool {
+        self.verifies_replies
+            && self.pins.as_ref().is_some_and(|pins| pins.get_top_node(tree).is_ok())
     }
 
     /// Starts any call, from any thread. `callback` runs once, and must neither block nor panic.
     pub fn submit_call(
         &self,
         request: Request,
+        callback: impl FnOnce(Result<Response>) + Send + 'static,
+    ) {
+        match self.create_expectation(&request) {
+            Ok(expectation) => self.submit_with_expectation(request, expectation, callback),
+            Err(error) => callback(Err(error)),
+        }
+    }
+
+    fn create_expectation(&self, request: &Request) -> Result<Option<Arc<Expectation>>> {
+        if self.verifies_replies { Expectation::new(request, self.pins.as_ref()) } else { Ok(None) }
+    }
+
+    fn submit_with_expectation(
+        &self,
+        request: Request,
+        expectation: Option<Arc<Expectation>>,
         callback: impl FnOnce(Result<Response>) + Send + 'static,
     ) {
         // The coordinator would close the stream, which the other calls share.
@@ -159,23 +178,38 @@ impl Client {
             let message = "the client has reached its max_pending_call_count";
             return callback(Err(Error::new(ErrorCode::Overloaded, message)));
         };
-        let expected_key = get_expected_public_key(&request);
         let callback: Callback = Box::new(move |result| {
             drop(permit);
-            callback(result.and_then(|response| check_public_key(expected_key, response)));
+            callback(result);
         });
-        if let Err(mpsc::error::SendError((_, callback))) =
-            self.submissions.send((request, callback))
+        if let Err(error) =
+            self.submissions.send(Box::new(Submission { request, expectation, callback }))
         {
-            callback(Err(create_stopped_error()));
+            (error.0.callback)(Err(create_stopped_error()));
         }
     }
 
     /// Executes any call. Dropping the future does not cancel it.
     pub async fn execute_call(&self, request: Request) -> Result<Response> {
-        let (sender, receiver) = oneshot::channel();
-        self.submit_call(request, move |result| drop(sender.send(result)));
-        receiver.await.unwrap_or_else(|_| Err(create_stopped_error()))
+        wait_for_callback(|callback| self.submit_call(request, callback)).await
+    }
+
+    /// Executes many calls without overloading a coordinator. The results are in order.
+    pub async fn execute_calls(&self, requests: Vec<Request>) -> Vec<Result<Response>> {
+        execute_batch(requests, |request| self.execute_call(request)).await
+    }
+
+    /// Returns the verified, recorded outcome of the signing `request`, and never starts it.
+    pub async fn look_up_session(&self, request: &Request) -> Result<Session> {
+        let session_id = request.get_session_id().unwrap_or_default().into();
+        let lookup =
+            Request::GetSession(SessionRequest { session_id, timeout_ms: self.timeout_ms });
+        let expectation = self.create_expectation(request)?;
+        let submit = |callback| self.submit_with_expectation(lookup, expectation, callback);
+        match wait_for_callback(submit).await? {
+            Response::Session(session) => Ok(session),
+            _ => Err(create_reply_type_error()),
+        }
     }
 
     /// Returns the key that `tree`, `channel` and `taproot` select.
@@ -208,7 +242,8 @@ impl Client {
         execute_typed!(self, Request::SignWithCounterparty(request), Session)
     }
 
-    /// Returns the recorded outcome of a session.
+    /// Returns the recorded outcome of a session, unverified, since a record has no message. See
+    /// [`Self::look_up_session`].
     pub async fn get_session(&self, session_id: &str) -> Result<Session> {
         let request = SessionRequest { session_id: session_id.into(), timeout_ms: self.timeout_ms };
         execute_typed!(self, Request::GetSession(request), Session)
@@ -227,8 +262,23 @@ impl Client {
         tree: &str,
         channel: u32,
     ) -> Result<Reservation> {
+        self.execute_reservation(self.build_reservation(nonce_id, tree, channel)).await
+    }
+
+    pub(crate) fn build_reservation(
+        &self,
+        nonce_id: &str,
+        tree: &str,
+        channel: u32,
+    ) -> ReserveNonceRequest {
         let (nonce_id, tree, channel) = (nonce_id.into(), tree.into(), Some(channel));
-        let request = ReserveNonceRequest { nonce_id, tree, channel, timeout_ms: self.timeout_ms };
+        ReserveNonceRequest { nonce_id, tree, channel, timeout_ms: self.timeout_ms }
+    }
+
+    pub(crate) async fn execute_reservation(
+        &self,
+        request: ReserveNonceRequest,
+    ) -> Result<Reservation> {
         execute_typed!(self, Request::ReserveNonce(request), Reservation)
     }
 
@@ -278,31 +328,12 @@ impl Client {
     }
 }
 
-async fn execute_batch<T, F: Future>(items: Vec<T>, execute: impl Fn(T) -> F) -> Vec<F::Output> {
-    stream::iter(items).map(execute).buffered(BATCH_CONCURRENCY).collect().await
+async fn wait_for_callback(submit: impl FnOnce(Callback)) -> Result<Response> {
+    let (sender, receiver) = oneshot::channel();
+    submit(Box::new(move |result| drop(sender.send(result))));
+    receiver.await.unwrap_or_else(|_| Err(create_stopped_error()))
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn reply_must_have_the_expected_public_key() {
-        let key = Some(Bytes::from_static(&[1; 32]));
-        for request in [
-            Request::Sign(SignRequest { expected_public_key: key.clone(), ..Default::default() }),
-            Request::SignWithCounterparty(CounterpartySignRequest {
-                expected_public_key: key,
-                ..Default::default()
-            }),
-        ] {
-            let error_codes = [1, 2].map(|byte| {
-                let session = Session { public_key: vec![byte; 32].into(), ..Default::default() };
-                let result =
-                    check_public_key(get_expected_public_key(&request), Response::Session(session));
-                result.err().map(|error| error.code())
-            });
-            assert_eq!(error_codes, [None, Some(ErrorCode::OutcomeUnknown)]);
-        }
-    }
+async fn execute_batch<T, F: Future>(items: Vec<T>, execute: impl Fn(T) -> F) -> Vec<F::Output> {
+    stream::iter(items).map(execute).buffered(BATCH_CONCURRENCY).collect().await
 }

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use nestsig_tls::{CredentialFiles, Credentials};
 use serde::{Deserialize, Serialize};
 
-/// The contents of `cluster.json`. A client needs only `coordinators` and `client_tls`.
+use crate::TreePins;
+
+/// The contents of `cluster.json`. A client needs `coordinators`, `client_tls` and `trees`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
@@ -14,6 +16,9 @@ pub struct ClusterFile {
     pub coordinators: Vec<CoordinatorUrls>,
     /// The client's credentials.
     pub client_tls: ClientTls,
+    /// The pinned trees. Without this field, the client trusts the coordinators' keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trees: Option<TreePins>,
     /// Each signer's 33-byte public key in hex, by name.
     #[serde(default)]
     pub signer_keys: BTreeMap<String, String>,
@@ -110,13 +115,21 @@ impl ClusterFile {
     /// Reads the cluster file at `path`.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ClusterFileError> {
         let path = path.as_ref();
-        let mut cluster: Self = std::fs::read(path)
-            .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
+        let mut cluster = Self::load_verbatim(path)?;
+        // The PEM files are read again later, when the working directory may have changed.
+        let absolute_path = std::path::absolute(path)
             .map_err(|source| ClusterFileError { path: path.to_owned(), source })?;
-        let ClientTls { ca, certificate, key } = &mut cluster.client_tls;
+        let ClientTls { ca, certificate, key, .. } = &mut cluster.client_tls;
         for pem_path in [ca, certificate, key] {
-            *pem_path = path.with_file_name(&*pem_path);
+            *pem_path = absolute_path.with_file_name(&*pem_path);
         }
         Ok(cluster)
+    }
+
+    /// Reads the cluster file at `path` without resolving its relative paths, for editing it.
+    pub fn load_verbatim(path: &Path) -> Result<Self, ClusterFileError> {
+        std::fs::read_to_string(path)
+            .and_then(|text| Ok(serde_json::from_str(text.trim_start_matches('\u{feff}'))?))
+            .map_err(|source| ClusterFileError { path: path.to_owned(), source })
     }
 }

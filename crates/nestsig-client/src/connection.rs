@@ -1,7 +1,8 @@
 //! The stream to one coordinator, reopened whenever it fails.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Instant;
 
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::{StreamExt, stream};
@@ -13,26 +14,48 @@ use prost::Message;
 use tonic::Status;
 use tonic::transport::Uri;
 
-use crate::ConnectError;
+use crate::backoff::Backoff;
+use crate::{ClientTls, ConnectError, Error, ErrorCode};
 
 /// An upper bound on the bytes that a batch adds to one encoded request.
 pub(crate) const CALL_OVERHEAD_BYTES: usize = 16;
 /// The status of 10,000 trees exceeds tonic's default of 4 MiB.
 const MAX_REPLY_BATCH_BYTES: usize = 256 * 1024 * 1024;
-const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) enum Event {
     /// A stream is open and takes calls through this sender.
     Opened(UnboundedSender<Vec<Call>>),
     Replies(ReplyBatch),
-    /// The stream failed, or could not be opened, for this reason.
-    Closed(String),
+    /// The stream failed, or could not be opened. The code is `unauthorized` if the coordinator
+    /// refused this client, and otherwise `outcome_unknown`.
+    Closed(Error),
+}
+
+/// The credentials of all connections, with the files from which they are renewed.
+pub(crate) struct CredentialSource {
+    pub(crate) credentials: Credentials,
+    files: Mutex<ClientTls>,
+}
+
+impl CredentialSource {
+    pub(crate) fn load(files: &ClientTls) -> Result<Self, ConnectError> {
+        Ok(Self { credentials: files.load_credentials()?, files: Mutex::new(files.clone()) })
+    }
+
+    /// Reads `new_files`, or the current files again. On an error nothing changes.
+    pub(crate) fn reload(&self, new_files: Option<&ClientTls>) -> Result<(), ConnectError> {
+        let mut files = self.files.lock().unwrap_or_else(PoisonError::into_inner);
+        let new_files = new_files.unwrap_or(&files).clone();
+        self.credentials.replace(&new_files.load_credentials()?);
+        *files = new_files;
+        Ok(())
+    }
 }
 
 pub(crate) struct Connector {
     url: String,
     target: Target,
-    credentials: Credentials,
+    source: Arc<CredentialSource>,
 }
 
 /// Parses a coordinator's URL. Its certificate must list the URL's host, as in HTTPS.
@@ -44,24 +67,32 @@ pub fn parse_target(url: &str) -> Result<Target, ConnectError> {
 }
 
 impl Connector {
-    pub(crate) fn new(url: &str, credentials: &Credentials) -> Result<Self, ConnectError> {
-        Ok(Self { url: url.into(), target: parse_target(url)?, credentials: credentials.clone() })
+    pub(crate) fn new(url: &str, source: &Arc<CredentialSource>) -> Result<Self, ConnectError> {
+        Ok(Self { url: url.into(), target: parse_target(url)?, source: source.clone() })
     }
 
     pub(crate) async fn maintain_stream(self, emit: impl Fn(Event) + Sync) {
+        let mut backoff = Backoff::new(rand::random());
         loop {
             let Err(status) = self.run_stream(&emit).await;
             let causes =
                 std::iter::successors(std::error::Error::source(&status), |error| error.source());
             let reason = causes.last().map_or_else(|| status.message().into(), ToString::to_string);
-            emit(Event::Closed(format!("{}: {reason}", self.url)));
-            tokio::time::sleep(RECONNECT_DELAY).await;
+            let code = match status.code() {
+                tonic::Code::PermissionDenied => ErrorCode::Unauthorized,
+                _ => ErrorCode::OutcomeUnknown,
+            };
+            emit(Event::Closed(Error::new(code, format!("{}: {reason}", self.url))));
+            tokio::time::sleep_until(backoff.record_failure(Instant::now()).into()).await;
+            // A renewal may have replaced only one file so far. The old credentials then stay.
+            let _ = self.source.reload(None);
         }
     }
 
     async fn run_stream(&self, emit: &impl Fn(Event)) -> Result<Infallible, Status> {
         let endpoint = nestsig_tls::create_endpoint();
-        let channel = nestsig_tls::create_channel(&self.credentials, self.target.clone(), endpoint);
+        let channel =
+            nestsig_tls::create_channel(&self.source.credentials, self.target.clone(), endpoint);
         let mut client = CoordinatorClient::new(nestsig_tls::remove_status_details(channel))
             .max_decoding_message_size(MAX_REPLY_BATCH_BYTES);
         let (sender, receiver) = unbounded();

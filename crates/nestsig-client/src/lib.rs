@@ -9,7 +9,7 @@
 //! # async fn sign_payment() -> Result<(), Box<dyn std::error::Error>> {
 //! let client = Client::connect(&ClusterFile::load("cluster.json")?).await?;
 //! let request = SignRequest {
-//!     session_id: "payment-1".into(),
+//!     session_id: nestsig_client::generate_id(),
 //!     tree: "custody".into(),
 //!     channel: Some(7),
 //!     message: vec![0xab; 32].into(),
@@ -21,12 +21,15 @@
 //! # }
 //! ```
 
+mod backoff;
 mod client;
 mod cluster;
 mod connection;
 mod dispatcher;
 mod driver;
 pub mod metrics;
+mod pins;
+mod verification;
 mod watcher;
 
 pub use bytes::Bytes;
@@ -41,4 +44,10 @@ pub use nestsig_proto::v1::{
     NonceEpoch, NonceRequest, NonceState, NonceStatus, ReplicaStatus, Reservation,
     ReserveNonceRequest, Session, SessionRequest, SignRequest, Taproot, TreeStatus,
 };
+pub use pins::TreePins;
 pub use watcher::NonceWatcher;
+
+/// Returns a new session ID or nonce ID. It is a UUIDv7, so a retention period applies to it.
+pub fn generate_id() -> String {
+    uuid::Uuid::now_v7().to_string()
+}

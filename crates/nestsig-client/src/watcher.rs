@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 
-use crate::{Bytes, Client, Error, ErrorCode, GetNonceEpochRequest, NonceState, Reservation};
+use crate::{
+    Bytes, Client, Error, ErrorCode, GetNonceEpochRequest, NonceState, Reservation,
+    ReserveNonceRequest,
+};
 
 /// The reservations queried at once, between two polls of the epoch: half of the burst that a
 /// coordinator admits. A query that it rejects is repeated later.
@@ -42,13 +45,23 @@ impl NonceWatcher {
 
     /// Reserves a new nonce and tracks it. Unlike [`Self::track_nonce`], this needs no query.
     pub async fn reserve_nonce(&self, nonce_id: &str, channel: u32) -> Result<Reservation, Error> {
+        let request = self.client.build_reservation(nonce_id, &self.tree, channel);
+        self.execute_reservation(request).await
+    }
+
+    /// Like [`Self::reserve_nonce`], for a request with its own timeout. It must name this tree.
+    pub async fn execute_reservation(
+        &self,
+        request: ReserveNonceRequest,
+    ) -> Result<Reservation, Error> {
         let initial_change_count = self.lock_state().epoch_change_count;
-        let reservation = self.client.reserve_nonce(nonce_id, &self.tree, channel).await?;
+        let nonce_id = request.nonce_id.clone();
+        let reservation = self.client.execute_reservation(request).await?;
         let mut state = self.lock_state();
-        state.tracked_ids.insert(nonce_id.into());
         if state.epoch_change_count != initial_change_count {
-            state.unchecked_ids.push_back(nonce_id.into());
+            state.unchecked_ids.push_back(nonce_id.clone());
         }
+        state.tracked_ids.insert(nonce_id);
         Ok(reservation)
     }
 
@@ -108,7 +121,9 @@ impl NonceWatcher {
         let nonce_states = results.into_iter().map(|result| match result {
             Ok(status) => Ok(status.state()),
             // For example after the store was restored from a backup. No session can use it.
-            Err(error) if error.code() == ErrorCode::NotFound => Ok(NonceState::Lost),
+            Err(error) if matches!(error.code(), ErrorCode::NotFound | ErrorCode::Expired) => {
+                Ok(NonceState::Lost)
+            }
             Err(error) if is_permanent(&error) => Err(error),
             Err(_) => Ok(NonceState::Unknown),
         });

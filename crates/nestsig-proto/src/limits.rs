@@ -6,6 +6,8 @@ pub const MAX_REQUEST_BYTES: usize = 256 * 1024;
 pub const DEFAULT_TIMEOUT_MS: u32 = 2_000;
 /// The smallest `timeout_ms`.
 pub const MIN_TIMEOUT_MS: u32 = 100;
+/// The largest `timeout_ms`.
+pub const MAX_TIMEOUT_MS: u32 = 60_000;
 /// The `wait_ms` of a long poll that gives none.
 pub const DEFAULT_WAIT_MS: u32 = 30_000;
 /// The largest `wait_ms`.

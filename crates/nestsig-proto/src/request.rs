@@ -1,6 +1,18 @@
 //! The fields that several kinds of call have in common.
 
 use crate::v1::call::Request;
+use crate::v1::{Error, ErrorCode, Taproot};
+
+impl Taproot {
+    /// Returns the Merkle root, or `None` for BIP-86. Fails if its length is wrong.
+    pub fn parse_merkle_root(&self) -> Result<Option<[u8; 32]>, Error> {
+        self.merkle_root.as_deref().map(TryInto::try_into).transpose().map_err(|_| {
+            let length = self.merkle_root().len();
+            let message = format!("taproot.merkle_root: expected 32 bytes, got {length}");
+            Error::new(ErrorCode::InvalidRequest, message)
+        })
+    }
+}
 
 impl Request {
     /// Returns the tree that the call names.

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "test support code panics on failure")]
 
 mod limits;
+mod verification;
 
 use futures::future::join_all;
 use nestsig_api::Api;
@@ -49,12 +50,14 @@ impl Server {
         let cluster = ClusterFile {
             coordinators: vec![CoordinatorUrls { http_url: String::new(), grpc_url }],
             client_tls: ClientTls { ca, certificate, key },
+            trees: None,
             signer_keys: Default::default(),
             processes: Vec::new(),
         };
         // Client and server share a thread, so a heartbeat can wait behind a long backlog.
         let silence_timeout = std::time::Duration::from_secs(60);
-        let options = ClientOptions { silence_timeout, ..ClientOptions::default() };
+        let options =
+            ClientOptions { silence_timeout, verifies_replies: false, ..ClientOptions::default() };
         let client = Client::connect_with_options(&cluster, &options).await.unwrap();
         Self { api, cluster, client, requests, shutdown, task, authority }
     }
@@ -135,6 +138,16 @@ async fn reloaded_authorization_applies_to_an_open_stream() {
     server.start_session(vec![1]);
     let caller = server.receive_request().await.caller;
     assert_eq!((&*caller.name, &caller.trees), ("wallet", &Some(["main".into()].into())));
+}
+
+#[tokio::test]
+async fn unlisted_client_gets_unauthorized_from_its_calls() {
+    let server = Server::start().await;
+    server.api.set_clients(&[]);
+    let client = Client::connect(&server.cluster).await.unwrap();
+    let error = client.sign(build_request(vec![1])).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::Unauthorized);
+    assert!(error.message.contains("`wallet`"), "{error}");
 }
 
 #[tokio::test]

@@ -1,7 +1,5 @@
 use std::sync::mpsc;
 
-use nestsig_proto::v1::Reply;
-
 use super::*;
 use crate::{CounterpartySignRequest, Session, SignRequest};
 
@@ -19,7 +17,7 @@ type Outcome = mpsc::Receiver<Result<(), ErrorCode>>;
 impl Scenario {
     fn new(coordinator_count: usize) -> Self {
         let now = Instant::now();
-        let dispatcher = Dispatcher::new(coordinator_count, &ClientOptions::default(), now);
+        let dispatcher = Dispatcher::new(coordinator_count, &ClientOptions::default(), 0);
         let mut scenario = Self { dispatcher, now, paused_index: None, sent: Vec::new() };
         (0..coordinator_count)
             .for_each(|index| scenario.deliver_batch(index, ReplyBatch::default()));
@@ -56,13 +54,14 @@ impl Scenario {
         let callback: Callback = Box::new(move |result| {
             let _ = sender.send(result.map(drop).map_err(|error| error.code()));
         });
-        self.dispatcher.submit_call(request, callback, self.now);
+        self.dispatcher
+            .submit_call(Box::new(Submission { request, expectation: None, callback }), self.now);
         self.flush_outboxes();
         receiver
     }
 
     fn deliver_batch(&mut self, index: usize, batch: ReplyBatch) {
-        self.dispatcher.handle_replies(index, batch, self.now);
+        self.dispatcher.handle_batch(index, batch, self.now);
         self.flush_outboxes();
     }
 
@@ -71,7 +70,11 @@ impl Scenario {
     }
 
     fn close_connection(&mut self, index: usize) {
-        self.dispatcher.handle_disconnection(index, "connection reset".into(), self.now);
+        self.dispatcher.handle_disconnection(
+            index,
+            Error::new(ErrorCode::OutcomeUnknown, "connection reset"),
+            self.now,
+        );
         self.flush_outboxes();
     }
 
@@ -139,7 +142,7 @@ fn overdue_session_is_repeated_once_unless_its_nonce_is_reserved() {
     let outcome = scenario.submit_call();
     scenario.submit_reserved_session();
     scenario.advance_time(1800);
-    assert_eq!(scenario.sent, [(0, 0, None), (0, 1, None), (1, 0, Some(980))]);
+    assert_eq!(scenario.sent, [(0, 0, None), (0, 1, None), (1, 0, Some(1000))]);
     scenario.deliver_reply(1, 0, Ok(()));
     assert_eq!(outcome.try_recv(), Ok(Ok(())));
 }
@@ -164,6 +167,7 @@ fn rejection_after_a_lost_call_is_an_unknown_outcome() {
     let mut scenario = Scenario::new(2);
     let outcome = scenario.submit_call();
     scenario.close_connection(0);
+    scenario.advance_time(1920);
     scenario.deliver_reply(1, 0, Err(ErrorCode::Overloaded));
     assert_eq!(outcome.try_recv(), Ok(Err(ErrorCode::OutcomeUnknown)));
 }
@@ -256,6 +260,7 @@ fn remaining_coordinators_share_repeats_and_new_calls_equally() {
     submit_calls(&mut scenario);
     assert_eq!(take_counts(&mut scenario), [256, 256, 256]);
     scenario.close_connection(0);
+    scenario.advance_time(20);
     assert_eq!(take_counts(&mut scenario), [0, 128, 128]);
     submit_calls(&mut scenario);
     assert_eq!(take_counts(&mut scenario), [0, 384, 384]);
@@ -279,7 +284,7 @@ fn call_on_a_paused_coordinator_is_repeated_after_a_rejection() {
     scenario.advance_time(240);
     scenario.deliver_reply(1, 0, Err(ErrorCode::Overloaded));
     scenario.advance_time(200);
-    assert_eq!(scenario.sent, [(0, 0, None), (1, 0, Some(1760)), (1, 0, Some(1580))]);
+    assert_eq!(scenario.sent, [(0, 0, None), (1, 0, Some(1760)), (1, 0, Some(1720))]);
     scenario.deliver_reply(1, 0, Ok(()));
     assert_eq!(outcome.try_recv(), Ok(Ok(())));
 }
@@ -291,5 +296,40 @@ fn failover_postpones_the_repeat_of_an_overdue_session() {
     scenario.advance_time(1000);
     scenario.close_connection(0);
     scenario.advance_time(800);
-    assert_eq!(scenario.sent, [(0, 0, None), (1, 0, Some(1000)), (2, 0, Some(480))]);
+    assert_eq!(scenario.sent, [(0, 0, None), (1, 0, Some(1000)), (2, 0, Some(500))]);
+}
+
+#[test]
+fn held_calls_are_released_oldest_first_at_a_paced_rate() {
+    let mut scenario = Scenario::new(1);
+    let submit_for_one_tick = |scenario: &mut Scenario| {
+        (0..80).for_each(|_| drop(scenario.submit_call()));
+        scenario.advance_time(20);
+    };
+    scenario.close_connection(0);
+    (0..10).for_each(|_| submit_for_one_tick(&mut scenario));
+    scenario.deliver_batch(0, ReplyBatch::default());
+    for expected_tags in [0..208, 208..416, 416..624, 624..800] {
+        let tags = scenario.sent.drain(..).map(|(_, tag, _)| tag).filter(|tag| *tag < 800);
+        assert_eq!(tags.collect::<Vec<_>>(), expected_tags.collect::<Vec<_>>());
+        submit_for_one_tick(&mut scenario);
+    }
+}
+
+#[test]
+fn held_call_outlasts_a_rejection_while_other_calls_are_rejected_continuously() {
+    let mut scenario = Scenario::new(1);
+    scenario.close_connection(0);
+    let outcome = scenario.submit_call();
+    scenario.deliver_batch(0, ReplyBatch::default());
+    scenario.deliver_reply(0, 0, Err(ErrorCode::Overloaded));
+    for tag in 1..=10 {
+        let new_outcome = scenario.submit_call();
+        scenario.deliver_reply(0, tag, Err(ErrorCode::Overloaded));
+        assert_eq!(new_outcome.try_recv(), Ok(Err(ErrorCode::Overloaded)));
+        scenario.advance_time(20);
+    }
+    assert_eq!(scenario.sent.iter().filter(|(_, tag, _)| *tag == 0).count(), 2);
+    scenario.deliver_reply(0, 0, Ok(()));
+    assert_eq!(outcome.try_recv(), Ok(Ok(())));
 }

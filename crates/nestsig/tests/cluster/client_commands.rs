@@ -47,6 +47,45 @@ async fn signature_verifies_offline_and_can_be_read_and_erased() {
 }
 
 #[tokio::test]
+async fn pin_migrates_a_cluster_file_and_then_derives_the_same_keys_offline() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &["--allow-counterparty"]).await;
+    let path = cluster.get_cluster_path();
+    let mut document: Value = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+    let top_keys = document.as_object_mut().unwrap().remove("trees").unwrap()["main"].take();
+    std::fs::write(&path, document.to_string()).unwrap();
+    let read_keys = async || {
+        [
+            run_json(&cluster, "key --tree main --channel 7 --funding").await,
+            run_json(&cluster, "key --tree main --channel 7 --taproot bip86").await,
+        ]
+    };
+    let coordinator_keys = read_keys().await;
+
+    let pin_keys = async |keys: Value| {
+        let (path, audit_key) = (cluster.directory().join("invitation"), "11".repeat(32));
+        let fields = format!("audit_public_key = '{audit_key}'\nkey_path = [{keys}]");
+        std::fs::write(&path, format!("version = 1\ntree = 'main'\nparent = 'c'\n{fields}"))
+            .unwrap();
+        cluster.run_cli(&["pin", "--invitation", path.to_str().unwrap()]).await
+    };
+    pin_keys(top_keys).await.unwrap();
+    let other_keys = json!([document["signer_keys"]["alice"], document["signer_keys"]["bob"]]);
+    let error = pin_keys(other_keys).await.unwrap_err();
+    assert!(format!("{error:#}").contains("existing pin"), "{error:#}");
+
+    let sign = "sign --tree main --id-prefix p: --message 00 --timeout-ms 30000";
+    let session_id = run_json(&cluster, sign).await["session_id"].take();
+    let nonce_id =
+        run_json(&cluster, "nonce reserve --tree main --channel 7").await["nonce_id"].take();
+    for id in [session_id.as_str().unwrap().strip_prefix("p:").unwrap(), nonce_id.as_str().unwrap()]
+    {
+        assert_eq!((id.len(), &id[13..15]), (36, "-7"));
+    }
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    assert_eq!(read_keys().await, coordinator_keys);
+}
+
+#[tokio::test]
 async fn status_and_nonce_watch_report_a_restarted_signer() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &["--allow-counterparty"]).await;
     let reservation = run_json(&cluster, "nonce reserve --tree main --channel 7 n").await;

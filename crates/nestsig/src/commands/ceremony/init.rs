@@ -237,6 +237,7 @@ fn initialize_client(
     let cluster = serde_json::to_vec_pretty(&ClusterFile {
         coordinators: coordinators.collect(),
         client_tls: build_client_tls(Path::new("")),
+        trees: Some(Default::default()),
         signer_keys: Default::default(),
         processes: Vec::new(),
     })?;

@@ -4,6 +4,7 @@ mod bench;
 mod key;
 mod message;
 mod nonce;
+mod pin;
 mod session;
 mod sign;
 mod status;
@@ -19,7 +20,9 @@ use crate::commands::print_line;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Print a public key of a tree.
+    /// Pin a tree's keys in a cluster file, so that clients need not trust the coordinator.
+    Pin(pin::Arguments),
+    /// Print a public key of a tree. A pinned tree's keys are derived offline.
     Key(key::Arguments),
     /// Sign a message, and verify the signature.
     Sign(Box<sign::Arguments>),
@@ -39,6 +42,7 @@ pub(crate) enum Command {
 
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
+        Command::Pin(arguments) => pin::run(arguments),
         Command::Key(arguments) => key::run(arguments),
         Command::Sign(arguments) => sign::run(*arguments),
         Command::Verify(arguments) => verify::run(arguments),
@@ -60,11 +64,18 @@ struct CommonArguments {
 }
 
 impl CommonArguments {
-    /// Connects and runs `action`. With `--json`, an API error is also printed in its JSON form.
+    /// Connects and runs `action`.
     fn run_with_client(&self, action: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
         let cluster = ClusterFile::load(&self.cluster)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let result = runtime.block_on(async { action(Client::connect(&cluster).await?).await });
+        self.print_api_error(runtime.block_on(async {
+            let client = Client::connect(&cluster).await?;
+            action(client).await
+        }))
+    }
+
+    /// With `--json`, an API error is also printed in its JSON form.
+    fn print_api_error(&self, result: Result<()>) -> Result<()> {
         if self.json
             && let Err(error) = &result
             && let Some(error) = error.downcast_ref::<nestsig_client::Error>()
@@ -83,5 +94,13 @@ impl CommonArguments {
             Value::String(text) => print_line(format!("{name:width$}  {text}")),
             value => print_line(format!("{name:width$}  {value}")),
         })
+    }
+}
+
+fn warn_unless_pinned(client: &Client, tree: &str) {
+    if !client.is_pinned(tree) {
+        eprintln!(
+            "warning: tree {tree:?} is not pinned, so its keys are unverified; see `nestsig pin`"
+        );
     }
 }

@@ -4,11 +4,14 @@ use anyhow::{Result, bail};
 use nestsig_client::NonceWatcher;
 use serde_json::json;
 
-use super::CommonArguments;
+use super::{CommonArguments, warn_unless_pinned};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Reserve nonces for a channel. Repeating an ID returns the same nonce.
+    #[command(mut_arg("nonce_ids", |argument| {
+        argument.required(false).help("The reservations' IDs [default: a new UUIDv7]")
+    }))]
     Reserve {
         #[command(flatten)]
         arguments: Arguments,
@@ -42,7 +45,12 @@ pub(crate) struct Arguments {
     nonce_ids: Vec<String>,
 }
 
-pub(super) fn run(command: Command) -> Result<()> {
+pub(super) fn run(mut command: Command) -> Result<()> {
+    if let Command::Reserve { arguments, .. } = &mut command
+        && arguments.nonce_ids.is_empty()
+    {
+        arguments.nonce_ids.push(nestsig_client::generate_id());
+    }
     let (Command::Reserve { arguments, .. }
     | Command::Get(arguments)
     | Command::Release(arguments)
@@ -50,6 +58,7 @@ pub(super) fn run(command: Command) -> Result<()> {
     let nonce_ids = arguments.nonce_ids.clone();
     arguments.common.run_with_client(async |client| match &command {
         Command::Reserve { tree, channel, .. } => {
+            warn_unless_pinned(&client, tree);
             let reservations = nonce_ids.into_iter().map(|nonce_id| (nonce_id, *channel));
             arguments.print_results(client.reserve_nonces(tree, reservations.collect()).await)
         }

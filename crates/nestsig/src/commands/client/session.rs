@@ -4,7 +4,7 @@ use super::CommonArguments;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Print the recorded outcome of a session.
+    /// Print the recorded outcome of a session. `sign --recorded-only` also verifies it.
     Get(Arguments),
     /// Replace the result of a session with a tombstone. Its ID is never signed again.
     Erase(Arguments),

@@ -3,9 +3,9 @@
 use anyhow::{Context, Result};
 use nestsig_client::{Bytes, CounterpartySignRequest, Request, Response, Session, SignRequest};
 
-use super::CommonArguments;
 use super::key::SelectorArguments;
 use super::message::{MessageArguments, parse_hex};
+use super::{CommonArguments, warn_unless_pinned};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -15,9 +15,15 @@ pub(crate) struct Arguments {
     selector: SelectorArguments,
     #[command(flatten)]
     message: MessageArguments,
-    /// Repeating an ID returns its recorded outcome [default: a random ID]
+    /// Repeating an ID returns its recorded outcome [default: a new UUIDv7]
     #[arg(long, value_name = "ID")]
     session_id: Option<String>,
+    /// Put this text before the generated ID, for a client with an `id_prefix`.
+    #[arg(long, value_name = "TEXT", default_value = "", conflicts_with = "session_id")]
+    id_prefix: String,
+    /// Only read and verify the recorded outcome of this request. Never sign.
+    #[arg(long, requires = "session_id")]
+    recorded_only: bool,
     /// Reject the request unless it selects this x-only key.
     #[arg(long, value_name = "HEX", value_parser = parse_hex)]
     expected_public_key: Option<Bytes>,
@@ -78,19 +84,19 @@ struct Output {
     session_id: String,
     #[serde(flatten)]
     session: Session,
-    /// Absent for a partial signature, which this command does not verify.
+    /// Absent for the partial signature of a tree without a pin.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     verified: bool,
 }
 
 pub(super) fn run(arguments: Arguments) -> Result<()> {
-    let session_id =
-        arguments.session_id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>()));
-    let message = arguments.message.read_message()?;
+    let session_id = arguments
+        .session_id
+        .unwrap_or_else(|| arguments.id_prefix + &nestsig_client::generate_id());
     let request = arguments.counterparty.build_request(SignRequest {
         session_id: session_id.clone(),
-        tree: arguments.selector.tree,
-        message: message.clone(),
+        tree: arguments.selector.tree.clone(),
+        message: arguments.message.read_message()?,
         channel: arguments.selector.channel,
         taproot: arguments.selector.taproot,
         expected_public_key: arguments.expected_public_key,
@@ -98,24 +104,17 @@ pub(super) fn run(arguments: Arguments) -> Result<()> {
         policy_data: arguments.policy_data,
     });
     arguments.common.run_with_client(async |client| {
-        let response = client
-            .execute_call(request)
-            .await
-            .with_context(|| format!("session {session_id:?}"))?;
+        let result = if arguments.recorded_only {
+            client.look_up_session(&request).await.map(Response::Session)
+        } else {
+            client.execute_call(request).await
+        };
+        let response = result.with_context(|| format!("session {session_id:?}"))?;
         let Response::Session(session) = response else {
             anyhow::bail!("expected a session, got {response:?}")
         };
-        if let Some(signature) = &session.signature {
-            nestsig_musig::verify_signature(
-                session.public_key[..].try_into()?,
-                &message,
-                signature[..].try_into()?,
-            )?;
-        }
-        arguments.common.print_fields(Output {
-            session_id,
-            verified: session.signature.is_some(),
-            session,
-        })
+        warn_unless_pinned(&client, &arguments.selector.tree);
+        let verified = session.signature.is_some() || client.is_pinned(&arguments.selector.tree);
+        arguments.common.print_fields(Output { session_id, verified, session })
     })
 }

@@ -178,7 +178,8 @@ async fn wait_until_ready(plan: &Plan) -> Result<()> {
 /// only one replica of each.
 async fn wait_until_connected(cluster: &ClusterFile) -> Result<()> {
     for coordinator in &cluster.coordinators {
-        let cluster = ClusterFile { coordinators: vec![coordinator.clone()], ..cluster.clone() };
+        let cluster =
+            ClusterFile { coordinators: vec![coordinator.clone()], trees: None, ..cluster.clone() };
         let client = nestsig_client::Client::connect(&cluster).await?;
         while client.get_status().await.is_ok_and(|status| has_disconnected_child(&status)) {
             tokio::time::sleep(STATUS_POLL_INTERVAL).await;

@@ -10,7 +10,7 @@ mod plan;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use nestsig_client::{ClusterFile, CoordinatorUrls, Process};
+use nestsig_client::{ClusterFile, CoordinatorUrls, Process, TreePins};
 use nestsig_config::{Topology, files};
 use rayon::prelude::*;
 
@@ -80,9 +80,14 @@ pub(super) fn write_cluster(
         ),
         command: plan.build_command(&plan.processes[node.process_index], program, Path::new("")),
     });
+    let mut pins = TreePins::default();
+    for (tree, children) in &topology.trees {
+        pins.insert_tree(tree, children.iter().map(|child| membership.descriptors[child].key.0));
+    }
     Ok(ClusterFile {
         coordinators: coordinators.collect(),
         client_tls: build_client_tls(&directory.join(CLIENT_DIRECTORY)),
+        trees: Some(pins),
         signer_keys: signer_keys.collect(),
         processes: processes.collect(),
     })

@@ -1,0 +1,167 @@
+//! What the client knows about each coordinator, and which one should get a call.
+
+use std::time::{Duration, Instant};
+
+use nestsig_proto::v1::{Call, ReplyBatch};
+
+use super::TICK_INTERVAL;
+use crate::backoff::Backoff;
+use crate::{Error, ErrorCode};
+
+/// A set of coordinator indexes.
+pub(super) type Mask = u32;
+
+enum State {
+    /// No stream is open. The error is `unauthorized` if the coordinator refused this client.
+    Disconnected(Error),
+    Ready,
+    /// It finishes its calls, and takes no new ones.
+    Draining,
+    StoreUnavailable,
+}
+
+struct Coordinator {
+    state: State,
+    /// Whether a batch arrived since the last tick.
+    has_replied: bool,
+    /// The age of the unanswered heartbeat. It is a sum of ticks, so that a pause of the client
+    /// implicates no coordinator.
+    silence: Option<Duration>,
+    backoff: Backoff,
+    /// Only a tick clears it, so a reconciliation runs between any two backoffs.
+    backoff_until: Option<Instant>,
+    outbox: Vec<Call>,
+    needs_heartbeat: bool,
+}
+
+pub(super) struct Coordinators {
+    entries: Vec<Coordinator>,
+    silence_timeout: Duration,
+}
+
+impl Coordinators {
+    pub(super) fn new(count: usize, silence_timeout: Duration, seed: u64) -> Self {
+        let entries = (0..count).map(|index| Coordinator {
+            state: State::Disconnected(Error::new(ErrorCode::OutcomeUnknown, "not yet connected")),
+            has_replied: false,
+            silence: None,
+            backoff: Backoff::new(seed ^ index as u64),
+            backoff_until: None,
+            outbox: Vec::new(),
+            needs_heartbeat: false,
+        });
+        Self { entries: entries.collect(), silence_timeout }
+    }
+
+    pub(super) fn record_batch(&mut self, index: usize, batch: &ReplyBatch) {
+        let entry = &mut self.entries[index];
+        (entry.has_replied, entry.silence) = (true, None);
+        entry.state = match batch {
+            ReplyBatch { store_unavailable: true, .. } => State::StoreUnavailable,
+            ReplyBatch { draining: true, .. } => State::Draining,
+            _ => State::Ready,
+        };
+    }
+
+    pub(super) fn record_disconnection(&mut self, index: usize, error: Error) {
+        let entry = &mut self.entries[index];
+        (entry.state, entry.silence) = (State::Disconnected(error), None);
+        entry.outbox.clear();
+    }
+
+    pub(super) fn start_backoff(&mut self, index: usize, now: Instant) {
+        let entry = &mut self.entries[index];
+        entry.backoff_until.get_or_insert_with(|| entry.backoff.record_failure(now));
+    }
+
+    pub(super) fn handle_tick(&mut self, now: Instant) {
+        for entry in &mut self.entries {
+            entry.backoff_until.take_if(|until| *until <= now);
+            let is_connected = !matches!(entry.state, State::Disconnected(_));
+            if !std::mem::take(&mut entry.has_replied) && is_connected {
+                entry.needs_heartbeat |= entry.silence.is_none();
+                entry.silence =
+                    Some(entry.silence.map_or(Duration::ZERO, |age| age + TICK_INTERVAL));
+            }
+        }
+    }
+
+    /// Returns the coordinators whose accepted calls can be expected to finish.
+    pub(super) fn get_responsive_mask(&self) -> Mask {
+        self.build_mask(|state| matches!(state, State::Ready | State::Draining))
+    }
+
+    /// Returns the coordinators that take calls.
+    pub(super) fn get_available_mask(&self) -> Mask {
+        self.build_mask(|state| matches!(state, State::Ready))
+    }
+
+    pub(super) fn is_backing_off(&self, index: usize) -> bool {
+        self.entries[index].backoff_until.is_some()
+    }
+
+    /// Returns the best available coordinator outside `excluded`. `turn` rotates over equally good
+    /// ones, so that they share a failed one's load. Without it, the choice is stable.
+    pub(super) fn select_best(&self, excluded: Mask, turn: Option<usize>) -> Option<usize> {
+        let mask = self.get_available_mask() & !excluded;
+        let candidates = (self.entries.iter().enumerate())
+            .filter(|(index, _)| mask & (1 << index) != 0)
+            .map(|(index, entry)| {
+                // Avoiding a coordinator that may be paused costs nothing, and saves repeats.
+                let is_slow = turn.is_some() && entry.silence >= Some(self.silence_timeout / 4);
+                (index, (entry.backoff_until.is_some(), is_slow))
+            });
+        let best_rank = candidates.clone().map(|(_, rank)| rank).min()?;
+        let mut best_candidates = candidates.filter(|(_, rank)| *rank == best_rank);
+        let candidate_count = best_candidates.clone().count();
+        best_candidates.nth(turn.unwrap_or(0) % candidate_count).map(|(index, _)| index)
+    }
+
+    /// Returns a coordinator's `unauthorized`, unless another one has accepted this client.
+    pub(super) fn find_refusal(&self) -> Option<&Error> {
+        let mut refusal = None;
+        for entry in &self.entries {
+            let State::Disconnected(error) = &entry.state else { return None };
+            refusal = refusal.or((error.code() == ErrorCode::Unauthorized).then_some(error));
+        }
+        refusal
+    }
+
+    /// Returns the error of a call that no coordinator has started.
+    pub(super) fn describe_unavailability(&self) -> Error {
+        self.find_refusal().cloned().unwrap_or_else(|| {
+            let reasons = self.entries.iter().map(|entry| match &entry.state {
+                State::Disconnected(error) => &error.message,
+                State::Ready => "the coordinator is silent or overloaded",
+                State::Draining => "the coordinator is shutting down",
+                State::StoreUnavailable => "the coordinator cannot reach the record store",
+            });
+            let reasons = reasons.collect::<Vec<_>>().join("; ");
+            Error::new(ErrorCode::Overloaded, format!("no coordinator is available: {reasons}"))
+        })
+    }
+
+    pub(super) fn enqueue_call(&mut self, index: usize, call: Call) {
+        self.entries[index].outbox.push(call);
+    }
+
+    pub(super) fn flush_outboxes(&mut self, mut send: impl FnMut(usize, Vec<Call>)) {
+        for (index, entry) in self.entries.iter_mut().enumerate() {
+            if std::mem::take(&mut entry.needs_heartbeat) {
+                send(index, Vec::new());
+            }
+            if !entry.outbox.is_empty() {
+                send(index, std::mem::take(&mut entry.outbox));
+            }
+        }
+    }
+
+    /// Returns the coordinators that answer heartbeats and whose state satisfies `predicate`.
+    fn build_mask(&self, predicate: impl Fn(&State) -> bool) -> Mask {
+        (self.entries.iter().enumerate())
+            .filter(|(_, entry)| {
+                predicate(&entry.state) && entry.silence < Some(self.silence_timeout)
+            })
+            .fold(0, |mask, (index, _)| mask | (1 << index))
+    }
+}

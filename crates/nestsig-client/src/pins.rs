@@ -1,0 +1,107 @@
+//! The trees' top-level keys, from which a client derives every other key itself.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use nestsig_musig::{GroupKey, KeySelector, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{Bytes, Error, ErrorCode, FundingKey, Key, Taproot};
+
+/// The `trees` of a cluster file: the keys of each tree's top-level nodes, by the tree's name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct TreePins(BTreeMap<String, TreePin>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+struct TreePin {
+    child_keys: Vec<KeyBytes>,
+    /// Computed on first use, since a cluster file may pin 10,000 trees.
+    #[serde(skip)]
+    top_node: Arc<OnceLock<Result<GroupKey, String>>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+struct KeyBytes(#[serde(with = "hex")] [u8; 33]);
+
+impl PartialEq for TreePin {
+    fn eq(&self, other: &Self) -> bool {
+        self.child_keys == other.child_keys
+    }
+}
+
+impl Eq for TreePin {}
+
+impl TreePin {
+    fn aggregate_keys(&self) -> nestsig_musig::Result<GroupKey> {
+        if let actual @ ..2 = self.child_keys.len() {
+            return Err(nestsig_musig::Error::TooFewChildren { minimum: 2, actual });
+        }
+        let keys = self.child_keys.iter().map(|key| PublicKey::from_bytes(&key.0));
+        GroupKey::new(keys.collect::<Result<Vec<_>, _>>()?)
+    }
+}
+
+impl TreePins {
+    /// Pins the compressed keys of the top-level nodes of `tree`, replacing any earlier pin.
+    pub fn insert_tree(&mut self, tree: &str, child_keys: impl IntoIterator<Item = [u8; 33]>) {
+        let child_keys = child_keys.into_iter().map(KeyBytes).collect();
+        self.0.insert(tree.into(), TreePin { child_keys, top_node: Arc::default() });
+    }
+
+    /// Returns whether no tree is pinned.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns the top node of `tree`. Fails with `invalid_request` unless it has a valid pin.
+    pub fn get_top_node(&self, tree: &str) -> Result<&GroupKey, Error> {
+        let pin = self.0.get(tree).ok_or_else(|| {
+            reject_request(format!(
+                "unknown tree {tree:?}: the cluster file's `trees` do not pin it; see `nestsig pin`"
+            ))
+        })?;
+        let top_node = pin.top_node.get_or_init(|| {
+            pin.aggregate_keys().map_err(|error| format!("pinned keys of tree {tree:?}: {error}"))
+        });
+        top_node.as_ref().map_err(reject_request)
+    }
+
+    /// Derives the key that `tree`, `channel` and `taproot` select, offline.
+    pub fn derive_key(
+        &self,
+        tree: &str,
+        channel: Option<u32>,
+        taproot: Option<Taproot>,
+    ) -> Result<Key, Error> {
+        let selector = parse_selector(channel, &taproot)?;
+        Ok(encode_key(self.get_top_node(tree)?.derive_key(&selector).map_err(reject_request)?))
+    }
+
+    /// Derives the key of `tree` in the 2-of-2 of `channel`, offline.
+    pub fn derive_funding_key(&self, tree: &str, channel: u32) -> Result<FundingKey, Error> {
+        let key = self.get_top_node(tree)?.derive_funding_key(channel).map_err(reject_request)?;
+        Ok(FundingKey { funding_key: Bytes::copy_from_slice(&key.to_bytes()) })
+    }
+}
+
+fn encode_key(key: PublicKey) -> Key {
+    let plain_public_key = Bytes::copy_from_slice(&key.to_bytes());
+    Key { public_key: plain_public_key.slice(1..), plain_public_key }
+}
+
+pub(crate) fn parse_selector(
+    channel: Option<u32>,
+    taproot: &Option<Taproot>,
+) -> Result<KeySelector, Error> {
+    let merkle_root = taproot.as_ref().map(Taproot::parse_merkle_root).transpose()?;
+    let taproot = merkle_root
+        .map(|root| root.map_or(nestsig_musig::Taproot::Bip86, nestsig_musig::Taproot::MerkleRoot));
+    Ok(KeySelector { channel, taproot, counterparty: None })
+}
+
+fn reject_request(cause: impl ToString) -> Error {
+    Error::new(ErrorCode::InvalidRequest, cause.to_string())
+}
