@@ -19,7 +19,8 @@ impl ClientTable {
             let name: Arc<str> = config.name.to_string().into();
             let trees =
                 config.trees.as_ref().map(|trees| trees.iter().map(ToString::to_string).collect());
-            let caller = Arc::new(Caller { name: name.clone(), trees });
+            let readable_owners = config.read_records_of.iter().map(ToString::to_string).collect();
+            let caller = Arc::new(Caller { name: name.clone(), trees, readable_owners });
             let (config, queries) = (config.clone(), ClientQueries::default());
             (name, Arc::new(Client { caller, config, queries }))
         });

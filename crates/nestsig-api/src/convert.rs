@@ -149,7 +149,7 @@ fn convert_answer(answer: Answer) -> Response {
             funding_key: copy_bytes(reservation.funding_key),
             public_nonce: copy_bytes(reservation.public_nonce),
         }),
-        Answer::ReservationState(reservation, state) => {
+        Answer::ReservationState(reservation, state, (tree, channel)) => {
             let (state, session_id) = match state {
                 ReservationState::Live => (v1::NonceState::Live, None),
                 ReservationState::Unknown => (v1::NonceState::Unknown, None),
@@ -164,7 +164,8 @@ fn convert_answer(answer: Answer) -> Response {
                 public_nonce: copy_bytes(reservation.public_nonce),
                 state: state.into(),
                 session_id,
-                ..Default::default()
+                tree: Some(tree.to_string()),
+                channel: Some(channel),
             })
         }
         Answer::NonceEpoch(epoch) => {

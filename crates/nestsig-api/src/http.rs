@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Path, Query, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response as HttpResponse};
 use axum::routing::{MethodFilter, MethodRouter, get, on, post};
@@ -203,9 +204,17 @@ impl<T: DeserializeOwned> FromRequest<Api> for Input<T> {
 
     async fn from_request(request: axum::extract::Request, api: &Api) -> Result<Self, HttpError> {
         let (mut parts, body) = request.into_parts();
-        let origin = (parts.extensions.remove())
+        let origin: Arc<Origin> = (parts.extensions.remove())
             .ok_or_else(|| Error::new(ErrorCode::Unauthorized, "expected an origin"))?;
-        let path_parameter = Option::<Path<String>>::from_request_parts(&mut parts, api)
+        let uri = parts.uri.clone();
+        (Self::parse(origin.clone(), parts, body).await)
+            .inspect_err(|error| api.audit_undecoded_request(&origin, uri.path(), &error.1))
+    }
+}
+
+impl<T: DeserializeOwned> Input<T> {
+    async fn parse(origin: Arc<Origin>, mut parts: Parts, body: Body) -> Result<Self, HttpError> {
+        let path_parameter = Option::<Path<String>>::from_request_parts(&mut parts, &())
             .await
             .map_err(|rejection| create_invalid_request_error(rejection.body_text()))?
             .map_or_else(String::new, |path| path.0);

@@ -3,6 +3,7 @@
 //! Both transports decode into the protobuf request types. From there they share one path:
 //! authorization, admission, conversion into a [`nestsig_node::coordinator::call::Call`], and the sink.
 
+mod audit;
 mod clients;
 mod convert;
 mod grpc;
@@ -15,4 +16,5 @@ mod server;
 mod service;
 mod stream;
 
-pub use service::Api;
+pub use audit::{AuditEntry, AuditSink};
+pub use service::{Api, ApiEvent};

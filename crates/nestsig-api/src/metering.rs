@@ -51,10 +51,14 @@ pub(crate) async fn meter_request(
     request: Request,
     next: Next,
 ) -> Response {
-    let policy = (transport.get_route_policy)(request.uri().path());
+    let uri = request.uri().clone();
+    let policy = (transport.get_route_policy)(uri.path());
     let (response, lease) = match admit_request(&api, &origin, policy, request).await {
         Ok((request, lease)) => (next.run(request).await, Some(lease)),
-        Err(error) => ((transport.encode_error)(error), None),
+        Err(error) => {
+            api.audit_undecoded_request(&origin, uri.path(), &error.1);
+            ((transport.encode_error)(error), None)
+        }
     };
     let quota = origin.bytes.clone();
     response.map(|body| Body::new(MeteredBody { body, quota, _request_lease: lease }))

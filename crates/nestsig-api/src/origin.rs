@@ -1,6 +1,7 @@
 //! The connection from which a call came, with its quotas.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use nestsig_proto::v1::Error;
 use nestsig_tls::Identity;
@@ -20,10 +21,17 @@ const CONNECTION_OVERHEAD_BYTES: usize = 24 << 10;
 
 /// An open connection.
 pub(crate) struct Origin {
+    pub(crate) connection_id: u64,
     pub(crate) identity: Identity,
     /// The memory of its requests, pending calls and unsent replies.
     pub(crate) bytes: Arc<Quota>,
     pub(crate) polls: Arc<Quota>,
+}
+
+impl Origin {
+    pub(crate) fn has_pending_work(&self) -> bool {
+        self.bytes.get_usage() > CONNECTION_OVERHEAD_BYTES
+    }
 }
 
 /// The resources that one class of identities shares.
@@ -64,6 +72,8 @@ impl Pools {
             self.connections.create_quota(&identity.name, 1).acquire(1)?,
             bytes.acquire(CONNECTION_OVERHEAD_BYTES)?,
         ];
-        Ok((Arc::new(Origin { identity, bytes, polls }), leases))
+        static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
+        let connection_id = NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed);
+        Ok((Arc::new(Origin { connection_id, identity, bytes, polls }), leases))
     }
 }

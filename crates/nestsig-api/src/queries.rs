@@ -54,6 +54,7 @@ pub(crate) fn is_query(request: &Request) -> bool {
 pub(crate) struct QueryRunner {
     pub(crate) api: Api,
     pub(crate) client: Arc<Client>,
+    pub(crate) connection_id: u64,
 }
 
 impl QueryRunner {
@@ -68,7 +69,7 @@ impl QueryRunner {
             let message = format!("the call waited {DEFAULT_TIMEOUT:?} behind other queries");
             return Err(Error::new(ErrorCode::Overloaded, message));
         };
-        let response = self.api.submit_query(&self.client, request)?;
+        let response = self.api.submit_query(&self.client, self.connection_id, request)?;
         // The task outlives a cancellation, since the coordinator does the work regardless.
         let (sender, receiver) = tokio::sync::oneshot::channel();
         tokio::spawn(async move {

@@ -64,6 +64,10 @@ impl Quota {
         Ok(Lease { quota: self.clone(), amount })
     }
 
+    pub(crate) fn get_usage(&self) -> usize {
+        self.usage.load(Ordering::Relaxed)
+    }
+
     fn add_usage(&self, amount: usize, scale_limit: fn(usize) -> usize) -> Result<(), Error> {
         let [connection, identity, total] =
             self.get_counters().map(|usage| usage.fetch_add(amount, Ordering::Relaxed) + amount);

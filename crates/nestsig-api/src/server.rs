@@ -93,8 +93,9 @@ async fn serve_connection(
     let max_stream_count =
         if is_client { MAX_STREAMS_PER_CONNECTION } else { MAX_STREAMS_PER_UNLISTED_CONNECTION };
     let router = TowerToHyperService::new(router);
+    let request_origin = origin.clone();
     let service = service_fn(move |mut request: hyper::Request<Incoming>| {
-        request.extensions_mut().insert(origin.clone());
+        request.extensions_mut().insert(request_origin.clone());
         router.call(request)
     });
     let mut builder = Builder::new(TokioExecutor::new());
@@ -136,6 +137,7 @@ async fn serve_connection(
             connection.await
         }
     };
+    api.report_disconnection(&origin);
     if let Err(error) = result {
         tracing::debug!(%remote_address, %error, "an API connection failed");
     }

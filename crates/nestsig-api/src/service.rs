@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestsig_config::ClientConfig;
-use nestsig_node::coordinator::call::Request as CoordinatorRequest;
+use nestsig_node::coordinator::call::{Call, Request as CoordinatorRequest};
+use nestsig_node::wire::AttemptId;
 use nestsig_proto::limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS};
 use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::reply::Response;
@@ -15,6 +16,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::audit::{AuditEntry, AuditSink};
 use crate::clients::{Client, ClientTable};
 use crate::convert::{
     convert_funding_key, convert_result, copy_bytes, create_invalid_request_error, parse_request,
@@ -28,12 +30,21 @@ pub(crate) const CALL_OVERHEAD_BYTES: usize = 1 << 10;
 /// The memory of one child in a status reply.
 const STATUS_BYTES_PER_CHILD: usize = 512;
 
+/// What the API passes to the coordinator.
+pub enum ApiEvent {
+    /// A batch of authorized requests.
+    Requests(Vec<CoordinatorRequest>),
+    /// The connection with this ID closed while it had pending calls.
+    Disconnection(u64),
+}
+
 /// The state that the gRPC and HTTP servers of one coordinator share. Cloning is cheap.
 #[derive(Clone)]
 pub struct Api(Arc<Shared>);
 
 struct Shared {
-    sink: Box<dyn Fn(Vec<CoordinatorRequest>) + Send + Sync>,
+    sink: Box<dyn Fn(ApiEvent) + Send + Sync>,
+    audit_sink: Option<AuditSink>,
     clients: RwLock<ClientTable>,
     client_pools: Pools,
     unlisted_pools: Pools,
@@ -43,13 +54,15 @@ struct Shared {
 }
 
 impl Api {
-    /// Creates the API. `sink` receives batches of authorized requests and must not block.
+    /// Creates the API. `sink` must not block.
     pub fn new(
-        sink: impl Fn(Vec<CoordinatorRequest>) + Send + Sync + 'static,
+        sink: impl Fn(ApiEvent) + Send + Sync + 'static,
+        audit_sink: Option<AuditSink>,
         clients: &[ClientConfig],
     ) -> Self {
         Self(Arc::new(Shared {
             sink: Box::new(sink),
+            audit_sink,
             clients: RwLock::new(ClientTable::new(clients)),
             client_pools: Pools::for_clients(),
             unlisted_pools: Pools::for_unlisted_identities(),
@@ -122,15 +135,35 @@ impl Api {
         Batch { api: self, origin, cancellation, client, requests: Vec::new() }
     }
 
+    pub(crate) fn report_disconnection(&self, origin: &Origin) {
+        if origin.has_pending_work() {
+            (self.0.sink)(ApiEvent::Disconnection(origin.connection_id));
+        }
+    }
+
+    pub(crate) fn audit_undecoded_request(&self, origin: &Origin, path: &str, error: &Error) {
+        self.audit_call(AuditEntry::for_path(&origin.identity, path), Some(error), &[]);
+    }
+
+    fn audit_call(&self, entry: AuditEntry, error: Option<&Error>, attempt_ids: &[AttemptId]) {
+        if let Some(audit_sink) = &self.0.audit_sink {
+            audit_sink(entry.with_outcome(error, attempt_ids));
+        }
+    }
+
     /// Passes an authorized query to the coordinator.
     pub(crate) fn submit_query(
         &self,
         client: &Client,
+        connection_id: u64,
         request: Request,
     ) -> Result<impl Future<Output = Response> + use<>, Error> {
         let (sender, receiver) = oneshot::channel();
-        let request = build_request(client, request, move |response| drop(sender.send(response)))?;
-        (self.0.sink)(vec![request]);
+        let request =
+            ParsedCall::parse(request)?.into_request(client, connection_id, move |response, _| {
+                drop(sender.send(response))
+            });
+        (self.0.sink)(ApiEvent::Requests(vec![request]));
         Ok(receive_response(receiver))
     }
 }
@@ -153,15 +186,51 @@ impl Batch<'_> {
         request: Request,
         respond: impl FnOnce(Response, Lease) + Send + 'static,
     ) -> Result<(), Error> {
+        let is_audited = self.api.0.audit_sink.is_some();
+        let mut entry =
+            is_audited.then(|| Box::new(AuditEntry::for_call(&self.origin.identity, &request)));
+        self.admit_call(request, respond, &mut entry).inspect_err(|error| {
+            if let Some(entry) = entry {
+                self.api.audit_call(*entry, Some(error), &[]);
+            }
+        })
+    }
+
+    /// Logs `audit_entry` with the call's answer, unless that is a query's success. After a rejection,
+    /// it is left for the caller.
+    fn admit_call(
+        &mut self,
+        request: Request,
+        respond: impl FnOnce(Response, Lease) + Send + 'static,
+        audit_entry: &mut Option<Box<AuditEntry>>,
+    ) -> Result<(), Error> {
         let client = self.client.as_ref().map_err(Error::clone)?;
         client.authorize_call(&request)?;
         let lease = self.origin.bytes.acquire(CALL_OVERHEAD_BYTES + request.encoded_len())?;
+        let connection_id = self.origin.connection_id;
         if !is_query(&request) {
-            let request = build_request(client, request, |response| respond(response, lease))?;
-            self.requests.push(request);
+            let call = ParsedCall::parse(request)?;
+            let audit = audit_entry.take().map(|entry| (self.api.clone(), entry));
+            self.requests.push(call.into_request(
+                client,
+                connection_id,
+                |response, attempt_ids| {
+                    if let Some((api, entry)) = audit {
+                        api.audit_call(*entry, find_error(&response), attempt_ids);
+                    }
+                    respond(response, lease);
+                },
+            ));
             return Ok(());
         }
-        let runner = QueryRunner { api: self.api.clone(), client: client.clone() };
+        let (api, entry) = (self.api.clone(), audit_entry.clone());
+        let respond = move |response, lease| {
+            if let Some((entry, error)) = entry.zip(find_error(&response)) {
+                api.audit_call(*entry, Some(error), &[]);
+            }
+            respond(response, lease);
+        };
+        let runner = QueryRunner { api: self.api.clone(), client: client.clone(), connection_id };
         if let Request::GetNonceEpoch(mut request) = request {
             let deadline = compute_poll_deadline(&request)?;
             let poll_lease = self.origin.polls.acquire(1)?;
@@ -178,7 +247,7 @@ impl Batch<'_> {
 
     pub(crate) fn submit(self) {
         if !self.requests.is_empty() {
-            (self.api.0.sink)(self.requests);
+            (self.api.0.sink)(ApiEvent::Requests(self.requests));
         }
     }
 
@@ -201,18 +270,37 @@ impl Batch<'_> {
     }
 }
 
-fn build_request(
-    client: &Client,
-    request: Request,
-    respond: impl FnOnce(Response) + Send + 'static,
-) -> Result<CoordinatorRequest, Error> {
-    let is_funding_key = matches!(request, Request::GetFundingKey(_));
-    let (call, timeout) = parse_request(request)?;
-    let respond = Box::new(move |result| {
-        let response = convert_result(result);
-        respond(if is_funding_key { convert_funding_key(response) } else { response });
-    });
-    Ok(CoordinatorRequest { call, caller: client.caller.clone(), timeout, respond })
+struct ParsedCall {
+    call: Call,
+    timeout: Duration,
+}
+
+impl ParsedCall {
+    fn parse(request: Request) -> Result<Self, Error> {
+        parse_request(request).map(|(call, timeout)| Self { call, timeout })
+    }
+
+    fn into_request(
+        self,
+        client: &Client,
+        connection_id: u64,
+        respond: impl FnOnce(Response, &[AttemptId]) + Send + 'static,
+    ) -> CoordinatorRequest {
+        let Self { call, timeout } = self;
+        let is_funding_key = matches!(call, Call::GetFundingKey { .. });
+        let respond = Box::new(move |result, attempt_ids: &_| {
+            let response = convert_result(result);
+            respond(
+                if is_funding_key { convert_funding_key(response) } else { response },
+                attempt_ids,
+            );
+        });
+        CoordinatorRequest { call, caller: client.caller.clone(), connection_id, timeout, respond }
+    }
+}
+
+fn find_error(response: &Response) -> Option<&Error> {
+    if let Response::Error(error) = response { Some(error) } else { None }
 }
 
 fn compute_poll_deadline(request: &GetNonceEpochRequest) -> Result<Instant, Error> {

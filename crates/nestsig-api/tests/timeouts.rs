@@ -35,7 +35,7 @@ async fn read_until_closed(protocol: &str, input: &str, timeout_s: u64) -> Strin
     let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &credentials).unwrap();
     let address = listener.get_local_address();
     let client = serde_json::json!({"name": "wallet", "trees": ["main"], "calls": ["sign"]});
-    let api = Api::new(|_| {}, &[serde_json::from_value(client).unwrap()]);
+    let api = Api::new(|_| {}, None, &[serde_json::from_value(client).unwrap()]);
     tokio::spawn(async move { api.serve_http(listener, Default::default()).await });
 
     let mut stream = send_bytes(&credentials, address, protocol, input).await;

@@ -87,6 +87,7 @@ pub fn build_coordinator_config(
         node,
         tls: build_tls_files(),
         store: StoreConfig::new_embedded(STORE_DIRECTORY.into()),
+        audit_log: None,
         clients: Vec::new(),
         children: Vec::new(),
         trees: Default::default(),

@@ -63,8 +63,9 @@ impl Expectation {
                 Response::NonceStatus(NonceStatus { funding_key, tree, channel, .. }),
                 Some(pins),
             ) => {
-                if let Some((tree, channel)) = tree.as_deref().zip(*channel) {
-                    check_funding_key(pins, tree, channel, funding_key)?;
+                match tree.as_deref().filter(|tree| pins.get_top_node(tree).is_ok()).zip(*channel) {
+                    Some((tree, channel)) => check_funding_key(pins, tree, channel, funding_key)?,
+                    None => funding_key.clear(),
                 }
             }
             (_, Response::CoordinatorStatus(status), Some(pins)) => {

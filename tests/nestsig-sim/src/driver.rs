@@ -93,7 +93,7 @@ fn wrap_machine<M: RoleAdapter>(machine: M) -> Box<dyn Driver> {
         last_serial_number: 0,
         jobs: BTreeMap::new(),
         store_continuations: BTreeMap::new(),
-        caller: Arc::new(Caller { name: "client".into(), trees: None }),
+        caller: Arc::new(Caller { name: "client".into(), ..Caller::default() }),
         answer_sender,
         answers,
     })
@@ -234,10 +234,13 @@ impl RoleAdapter for Coordinator {
         match input {
             Input::Submit(index, call, timeout) => {
                 let (sender, caller) = (driver.answer_sender.clone(), driver.caller.clone());
-                let respond = Box::new(move |result| {
+                let respond = Box::new(move |result, _: &_| {
                     drop(sender.send(Output::Answer(index, Box::new(result))))
                 });
-                driver.machine.submit(now, Request { call: *call, caller, timeout, respond });
+                driver.machine.submit(
+                    now,
+                    Request { call: *call, caller, connection_id: 0, timeout, respond },
+                );
             }
             Input::FinishStoreOperation(serial_number, result) => {
                 let complete = driver.store_continuations.remove(&serial_number);

@@ -5,7 +5,7 @@ mod limits;
 mod verification;
 
 use futures::future::join_all;
-use nestsig_api::Api;
+use nestsig_api::{Api, ApiEvent};
 use nestsig_client::{
     Client, ClientOptions, ClientTls, ClusterFile, CoordinatorUrls, Error, ErrorCode,
     GetNonceEpochRequest, NonceWatcher, Session, SignRequest, parse_target,
@@ -40,8 +40,12 @@ impl Server {
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &credentials).unwrap();
         let grpc_url = format!("https://{}", listener.get_local_address());
         let (sender, requests) = mpsc::unbounded_channel();
-        let sink = move |batch: Vec<_>| batch.into_iter().for_each(|item| drop(sender.send(item)));
-        let api = Api::new(sink, &[configure_client(CallKind::ALL)]);
+        let sink = move |event| {
+            if let ApiEvent::Requests(batch) = event {
+                batch.into_iter().for_each(|item| drop(sender.send(item)));
+            }
+        };
+        let api = Api::new(sink, None, &[configure_client(CallKind::ALL)]);
         let shutdown = CancellationToken::new();
         let (server, token) = (api.clone(), shutdown.clone());
         let task = tokio::spawn(async move { server.serve_grpc(listener, token).await });
@@ -78,7 +82,7 @@ impl Server {
         let mut requests = std::mem::replace(&mut self.requests, mpsc::unbounded_channel().1);
         tokio::spawn(async move {
             while let Some(Request { call, respond, .. }) = requests.recv().await {
-                respond(Ok(answer_call(call)));
+                respond(Ok(answer_call(call)), &[]);
             }
         });
     }
@@ -102,7 +106,7 @@ fn answer_session(request: Request) {
     let Call::Sign(call) = request.call else { panic!("expected a signing call") };
     let signature = Some([call.message[0]; 64]);
     let session = call::SessionResult { public_key: [0; 32], signature, partial: None };
-    (request.respond)(Ok(Answer::Session(session)));
+    (request.respond)(Ok(Answer::Session(session)), &[]);
 }
 
 #[tokio::test]
@@ -240,7 +244,7 @@ async fn unary_failure_is_aborted_and_carries_its_culprits() {
     };
     let error =
         CallError { culprits: vec![culprit], ..CallError::new(call::ErrorCode::Failed, "late") };
-    (server.receive_request().await.respond)(Err(error));
+    (server.receive_request().await.respond)(Err(error), &[]);
     let status = session.await.unwrap().unwrap_err();
     assert_eq!(status.code(), tonic::Code::Aborted);
     assert_eq!(
@@ -292,7 +296,7 @@ async fn long_poll_returns_on_a_change_or_after_its_wait() {
         let client = server.client.clone();
         let poll = tokio::spawn(async move { client.get_nonce_epoch(request).await });
         for epoch in epochs {
-            (server.receive_request().await.respond)(Ok(Answer::NonceEpoch([*epoch; 16])));
+            (server.receive_request().await.respond)(Ok(Answer::NonceEpoch([*epoch; 16])), &[]);
         }
         assert_eq!(poll.await.unwrap().unwrap().epoch.first(), epochs.last());
     }
@@ -309,17 +313,22 @@ async fn watcher_reports_a_loss_that_raced_with_the_reservation() {
         while let Some(Request { call, respond, .. }) = server.requests.recv().await {
             match call {
                 Call::ReserveNonce { .. } => held_responder = Some(respond),
-                Call::GetNonce { .. } => {
-                    respond(Ok(Answer::ReservationState(reservation, states.next().unwrap())))
-                }
+                Call::GetNonce { .. } => respond(
+                    Ok(Answer::ReservationState(
+                        reservation,
+                        states.next().unwrap(),
+                        ("main".into(), 7),
+                    )),
+                    &[],
+                ),
                 _ => {
                     poll_count += 1;
-                    respond(Ok(Answer::NonceEpoch([1; 16])));
+                    respond(Ok(Answer::NonceEpoch([1; 16])), &[]);
                 }
             }
             // The watcher has handled the only epoch change once it polls again.
             if let Some(respond) = held_responder.take_if(|_| poll_count > 1) {
-                respond(Ok(Answer::Reservation(reservation)));
+                respond(Ok(Answer::Reservation(reservation)), &[]);
             }
         }
     });

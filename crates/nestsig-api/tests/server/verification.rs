@@ -51,6 +51,9 @@ async fn coordinator_cannot_substitute_its_own_key() {
     server.answer_requests(move |call| match call {
         Call::Sign(_) | Call::GetSession { .. } => Answer::Session(forge_session(b"pay")),
         Call::ReserveNonce { .. } => Answer::Reservation(reservation),
+        Call::GetNonce { .. } => {
+            Answer::ReservationState(reservation, ReservationState::Live, ("main".into(), 7))
+        }
         Call::GetStatus => {
             Answer::Status(vec![call::TreeStatus { name: "main".into(), key, children: vec![] }])
         }
@@ -62,6 +65,7 @@ async fn coordinator_cannot_substitute_its_own_key() {
         assert_invalid(client.get_key("main", Some(7), None), "public_key: expected"),
         assert_invalid(client.get_funding_key("main", 7), "funding_key: expected"),
         assert_invalid(client.reserve_nonce("a", "main", 7), "funding_key: expected"),
+        assert_invalid(client.get_nonce("a"), "funding_key: expected"),
         assert_invalid(client.get_status(), "main: expected"),
         assert_invalid(client.sign(build_payment("pay")), "public_key: expected"),
         assert_invalid(client.look_up_session(&lookup), "public_key: expected"),

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use super::audit_log::AuditLogConfig;
 use super::client::ClientConfig;
 use super::common::{
     ChildConfig, NodeConfig, TlsFiles, ensure_unique, resolve_paths, validate_children,
@@ -36,6 +37,8 @@ pub struct CoordinatorConfig {
     pub tls: TlsFiles,
     /// The record store.
     pub store: StoreConfig,
+    /// The log of calls and their outcomes. There is none if absent.
+    pub audit_log: Option<AuditLogConfig>,
     /// The identities that may call the API.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub clients: Vec<ClientConfig>,
@@ -68,6 +71,7 @@ impl CoordinatorConfig {
         resolve_paths(path, config.tls.paths_mut());
         resolve_paths(path, [&mut config.audit_secret_key]);
         resolve_paths(path, config.store.paths_mut());
+        resolve_paths(path, config.audit_log.as_mut().map(|log| &mut log.file));
         Ok(config)
     }
 

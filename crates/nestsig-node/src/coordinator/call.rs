@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nestsig_musig::{KeySelector, PartialSignature, PublicKey};
 
-use crate::wire::Epoch;
+use crate::wire::{AttemptId, Epoch};
 
 /// The timeout of a call that gives none.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -65,12 +65,21 @@ pub struct SignCall {
 }
 
 /// The authenticated client behind a call.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Caller {
     /// The client's name. Only the client that created a record can erase or release it.
     pub name: Arc<str>,
-    /// The names of the trees that it may use and whose records it may read, or `None` for all.
+    /// The names of the trees that it may use, or `None` for all. It may use a key only if this
+    /// has all of the key's names.
     pub trees: Option<std::collections::HashSet<String>>,
+    /// The other clients whose records it may read.
+    pub readable_owners: Vec<String>,
+}
+
+impl Caller {
+    pub(super) fn can_read_records_of(&self, owner: &str) -> bool {
+        *self.name == *owner || self.readable_owners.iter().any(|name| name == owner)
+    }
 }
 
 /// The result of a call that succeeded.
@@ -84,8 +93,8 @@ pub enum Answer {
     Erased,
     /// A durably recorded reservation.
     Reservation(Reservation),
-    /// A reservation and its current state.
-    ReservationState(Reservation, ReservationState),
+    /// A reservation, its current state, and the tree and channel of its funding key.
+    ReservationState(Reservation, ReservationState, (Arc<str>, u32)),
     /// The tree's current nonce epoch.
     NonceEpoch(Epoch),
     /// Health as far as the caller may see it.
@@ -208,8 +217,9 @@ impl CallError {
     }
 }
 
-/// Receives the result of one call, exactly once. It must not block.
-pub type Responder = Box<dyn FnOnce(Result<Answer, CallError>) + Send>;
+/// Receives the result of one call, exactly once, with the IDs of the signing attempts that it
+/// started. It must not block.
+pub type Responder = Box<dyn FnOnce(Result<Answer, CallError>, &[AttemptId]) + Send>;
 
 /// A call with its origin and deadline.
 pub struct Request {
@@ -217,6 +227,8 @@ pub struct Request {
     pub call: Call,
     /// Who asks.
     pub caller: Arc<Caller>,
+    /// Identifies the client's connection in [`Coordinator::cancel_repeats`](super::Coordinator).
+    pub connection_id: u64,
     /// Time until the answer is due.
     pub timeout: Duration,
     /// Receives the answer.

@@ -61,6 +61,10 @@ impl Waiter {
         session_id: &str,
         record: &SessionRecord,
     ) -> Result<Option<[u8; 64]>, CallError> {
+        if !self.call.caller.can_read_records_of(&record.owner) {
+            let message = format!("session ID {session_id:?} is recorded for another client");
+            return Err(CallError::new(ErrorCode::Conflict, message));
+        }
         if self.request_digest != record.request_digest {
             let message = format!("session ID {session_id:?} is recorded for another request");
             return Err(CallError::new(ErrorCode::Conflict, message));
@@ -136,8 +140,18 @@ pub(super) fn authorize_session(
     let record: SessionRecord = reply.decode_read()?.ok_or_else(|| {
         CallError::new(ErrorCode::NotFound, format!("session {session_id:?} has no record"))
     })?;
+    check_read_access(caller, &record.owner, session_id)?;
     check_tree_access(caller, &record.tree)?;
     Ok(record)
+}
+
+pub(super) fn check_read_access(caller: &Caller, owner: &str, id: &str) -> Result<(), CallError> {
+    if caller.can_read_records_of(owner) {
+        return Ok(());
+    }
+    let message =
+        format!("ID {id:?} belongs to a client outside the `read_records_of` of {:?}", caller.name);
+    Err(CallError::new(ErrorCode::Unauthorized, message))
 }
 
 pub(super) fn check_owner(caller: &Caller, owner: &str, id: &str) -> Result<(), CallError> {

@@ -142,16 +142,28 @@ impl Coordinator {
     /// Accepts or rejects a client's call. `request.respond` is called once, by the timeout,
     /// which counts from `received_at`.
     pub fn submit(&mut self, received_at: Instant, request: Request) {
-        let Request { call, caller, timeout, respond } = request;
+        let Request { call, caller, connection_id, timeout, respond } = request;
         match validation::validate_call(&call, timeout)
             .and_then(|()| self.admit_call(received_at, timeout))
         {
             Ok(permit) => {
-                let context = self.context.calls.insert_call(received_at, caller, timeout, respond);
+                let context = self.context.calls.insert_call(
+                    received_at,
+                    caller,
+                    connection_id,
+                    timeout,
+                    respond,
+                );
                 self.context.intake.push_call(QueuedCall { call, context, permit });
             }
-            Err(error) => self.context.calls.send_answer(respond, Err(error)),
+            Err(error) => self.context.calls.send_answer(respond, Err(error), &[]),
         }
+    }
+
+    /// Ends the calls of a closed connection that only wait for another call's session. Its other
+    /// calls run on, so that a repeat finds their outcomes.
+    pub fn cancel_repeats(&mut self, connection_id: u64) {
+        self.context.calls.cancel_repeats(connection_id);
     }
 
     fn admit_call(&mut self, now: Instant, timeout: Duration) -> Result<Permit, CallError> {

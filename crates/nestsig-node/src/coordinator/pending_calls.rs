@@ -7,10 +7,12 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 
 use super::call::{Answer, CallError, Caller, Culprit, ErrorCode, Responder};
+use super::lookup::Waiter;
 use super::short_calls::{SHORT_TIMEOUT_BOUND, ShortCallLimit};
 use crate::fanout::{MIN_BLAME_TIMEOUT, RECORDING_MARGIN, scale_margin};
 use crate::machine::Metric;
 use crate::timers::Timers;
+use crate::wire::AttemptId;
 
 /// Identifies a pending call. Answering a call twice has no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,6 +54,11 @@ struct PendingCall {
     deadline: Instant,
     is_short: bool,
     culprits: Vec<Culprit>,
+    connection_id: u64,
+    attempt_ids: Vec<AttemptId>,
+    /// Set while the call waits for a session that another call opened, so that it ends with the
+    /// call and not with that session.
+    repeat: Option<Box<Waiter>>,
 }
 
 #[derive(Default)]
@@ -68,13 +75,25 @@ impl PendingCalls {
         &mut self,
         now: Instant,
         caller: Arc<Caller>,
+        connection_id: u64,
         timeout: Duration,
         respond: Responder,
     ) -> CallContext {
         self.last_id += 1;
         let (id, deadline) = (CallId(self.last_id), now + timeout);
         let is_short = timeout < SHORT_TIMEOUT_BOUND;
-        self.calls.insert(id, PendingCall { respond, deadline, is_short, culprits: Vec::new() });
+        self.calls.insert(
+            id,
+            PendingCall {
+                respond,
+                deadline,
+                is_short,
+                culprits: Vec::new(),
+                connection_id,
+                attempt_ids: Vec::new(),
+                repeat: None,
+            },
+        );
         self.deadlines.insert(deadline, id);
         CallContext {
             id,
@@ -93,21 +112,53 @@ impl PendingCalls {
             if call.is_short {
                 self.short_call_limit.record_answer(result.as_ref().err());
             }
-            self.send_answer(call.respond, result);
+            self.send_answer(call.respond, result, &call.attempt_ids);
         }
     }
 
     /// Answers a call that is not in the table.
-    pub(super) fn send_answer(&mut self, respond: Responder, result: Result<Answer, CallError>) {
+    pub(super) fn send_answer(
+        &mut self,
+        respond: Responder,
+        result: Result<Answer, CallError>,
+        attempt_ids: &[AttemptId],
+    ) {
         let code = result.as_ref().map_or_else(|error| error.code.as_str(), |_| "ok");
         *self.answer_counts.entry(code).or_default() += 1;
-        respond(result);
+        respond(result, attempt_ids);
     }
 
     /// Sets the culprits to report if the call ends with an unknown outcome.
     pub(super) fn set_culprits(&mut self, id: CallId, culprits: &[Culprit]) {
         if let Some(call) = self.calls.get_mut(&id) {
             call.culprits = culprits.to_vec();
+        }
+    }
+
+    pub(super) fn record_attempt(&mut self, id: CallId, attempt_id: AttemptId) {
+        if let Some(call) = self.calls.get_mut(&id) {
+            call.attempt_ids.push(attempt_id);
+        }
+    }
+
+    pub(super) fn store_repeat(&mut self, waiter: Waiter) {
+        if let Some(call) = self.calls.get_mut(&waiter.call.id) {
+            call.repeat = Some(Box::new(waiter));
+        }
+    }
+
+    /// Returns `None` if the call has ended.
+    pub(super) fn take_repeat(&mut self, id: CallId) -> Option<Waiter> {
+        Some(*self.calls.get_mut(&id)?.repeat.take()?)
+    }
+
+    pub(super) fn cancel_repeats(&mut self, connection_id: u64) {
+        let ids = (self.calls.iter())
+            .filter(|(_, call)| call.connection_id == connection_id && call.repeat.is_some())
+            .map(|(id, _)| *id);
+        for id in ids.collect::<Vec<_>>() {
+            let error = CallError::new(ErrorCode::OutcomeUnknown, "the client's connection closed");
+            self.answer_call(id, Err(error));
         }
     }
 

@@ -13,7 +13,7 @@ use super::attempt::MIN_ATTEMPT_TIMEOUT;
 use super::blame::Blame;
 use super::call::{Answer, CallError, Caller, ErrorCode, Reservation};
 use super::context::{Context, Owner, Round};
-use super::lookup::create_failure;
+use super::lookup::{check_read_access, create_failure};
 use super::operation::{Operation, OperationEvent, Progress, StepResult};
 use super::pending_calls::{CallContext, CallId, create_lateness_error};
 use super::records::{ReservationRecord, ReservedPart};
@@ -248,7 +248,7 @@ impl Reserving {
     }
 }
 
-/// Returns the record of `nonce_id` and its tree, if it exists and `caller` may use that tree.
+/// Returns the record of `nonce_id` and its tree, if it exists and `caller` may read it.
 pub(super) fn authorize_reservation(
     trees: &Trees,
     caller: &Caller,
@@ -258,6 +258,7 @@ pub(super) fn authorize_reservation(
     let record: ReservationRecord = reply.decode_read()?.ok_or_else(|| {
         CallError::new(ErrorCode::NotFound, format!("nonce {nonce_id:?} has no reservation"))
     })?;
+    check_read_access(caller, &record.owner, nonce_id)?;
     Ok((trees.find_tree(caller, &record.tree)?, record))
 }
 

@@ -110,7 +110,11 @@ impl Resolving {
     }
 
     fn create_answer(&self, state: ReservationState) -> Answer {
-        Answer::ReservationState(self.record.reservation, state)
+        Answer::ReservationState(
+            self.record.reservation,
+            state,
+            (self.record.tree.clone(), self.record.channel),
+        )
     }
 }
 

@@ -15,7 +15,7 @@ use super::claim::{Claim, ClaimStep};
 use super::context::{Context, Owner};
 use super::hedging::{HedgeState, Hedging};
 use super::lookup::Waiter;
-use super::pending_calls::{CallContext, create_lateness_error, create_unconfirmed_error};
+use super::pending_calls::{CallContext, CallId, create_lateness_error, create_unconfirmed_error};
 use super::records::{SessionOutcome, SessionRecord};
 use super::starvation::Starved;
 use super::store_queue::StoreReply;
@@ -106,7 +106,9 @@ pub(super) struct Session {
     active_attempt_count: usize,
     hedge: HedgeState,
     blame: Blame,
-    waiters: Vec<Waiter>,
+    /// `None` once the session is closed.
+    first_waiter: Option<Waiter>,
+    repeat_ids: Vec<CallId>,
 }
 
 impl Session {
@@ -128,12 +130,14 @@ impl Session {
             started_attempt_count: 0,
             active_attempt_count: 0,
             blame: Blame::default(),
-            waiters: vec![waiter],
+            first_waiter: Some(waiter),
+            repeat_ids: Vec::new(),
         }
     }
 
-    pub(super) fn add_waiter(&mut self, waiter: Waiter) {
-        self.waiters.push(waiter);
+    pub(super) fn add_repeat(&mut self, waiter: Waiter, context: &mut Context) {
+        self.repeat_ids.push(waiter.call.id);
+        context.calls.store_repeat(waiter);
     }
 
     pub(super) fn get_id(&self) -> &str {
@@ -451,9 +455,9 @@ impl Session {
 
     fn record_outcome(&mut self, outcome: SessionOutcome, context: &mut Context) {
         if let SessionOutcome::Failed(culprits) | SessionOutcome::NonceLost(culprits) = &outcome {
-            self.waiters
-                .iter()
-                .for_each(|waiter| context.calls.set_culprits(waiter.call.id, culprits));
+            for call_id in self.repeat_ids.iter().chain([&self.request.context.id]) {
+                context.calls.set_culprits(*call_id, culprits);
+            }
             context.failed_count += 1;
         } else {
             context.signed_count += 1;
@@ -484,7 +488,9 @@ impl Session {
         context: &mut Context,
     ) {
         self.state = State::Closed;
-        for waiter in std::mem::take(&mut self.waiters) {
+        let repeats: Vec<_> =
+            self.repeat_ids.iter().filter_map(|id| context.calls.take_repeat(*id)).collect();
+        for waiter in self.first_waiter.take().into_iter().chain(repeats) {
             let is_first = waiter.call.id == self.request.context.id;
             match &stored {
                 // The result may have been erased before this call started.
@@ -518,6 +524,7 @@ fn create_attempt(
 ) -> UnsentAttempt {
     let NewAttempt { request, number, nonces } = new;
     let header = context.create_round_header(&request.tree, request.context.round_deadline);
+    context.calls.record_attempt(request.context.id, header.attempt_id);
     let attempt = Attempt { request, header, number, is_overtaken: false, top, started_at: now };
     UnsentAttempt { attempt: Box::new(attempt), nonces }
 }

@@ -61,7 +61,7 @@ impl SessionTable {
         if let Some(session) =
             self.by_id.get(&call.session_id).and_then(|index| self.by_index.get_mut(index))
         {
-            return session.add_waiter(waiter);
+            return session.add_repeat(waiter, context);
         }
         self.last_index += 1;
         let index = self.last_index;

@@ -32,6 +32,8 @@ pub(super) struct Tree {
 #[derive(Debug, Default)]
 pub(super) struct Trees {
     by_name: BTreeMap<Arc<str>, Arc<Tree>>,
+    /// Trees with the same children have the same key.
+    names_by_key: BTreeMap<KeyBytes, Vec<Arc<str>>>,
     /// The children that belong to at least one tree.
     child_ids: Vec<ChildId>,
 }
@@ -92,10 +94,12 @@ impl Trees {
             key,
             child_ids: members.iter().map(|child| ids_by_name[child.name.as_str()]).collect(),
         });
-        Ok(Self {
-            by_name: trees.map(|tree| (tree.name.clone(), Arc::new(tree))).collect(),
-            child_ids,
-        })
+        let mut rebuilt = Self { child_ids, ..Self::default() };
+        for tree in trees {
+            rebuilt.names_by_key.entry(tree.key_bytes).or_default().push(tree.name.clone());
+            rebuilt.by_name.insert(tree.name.clone(), Arc::new(tree));
+        }
+        Ok(rebuilt)
     }
 
     pub(super) fn get_child_ids(&self) -> &[ChildId] {
@@ -105,10 +109,14 @@ impl Trees {
     /// Returns the tree `name` if `caller` may use it.
     pub(super) fn find_tree(&self, caller: &Caller, name: &str) -> Result<Arc<Tree>, CallError> {
         check_tree_access(caller, name)?;
-        let tree = self.by_name.get(name).cloned();
-        tree.ok_or_else(|| {
+        let tree = self.by_name.get(name).ok_or_else(|| {
             CallError::new(ErrorCode::InvalidRequest, format!("unknown tree {}", quote_input(name)))
-        })
+        })?;
+        if caller.trees.is_some() {
+            let names = &self.names_by_key[&tree.key_bytes];
+            names.iter().try_for_each(|alias| check_tree_access(caller, alias))?;
+        }
+        Ok(tree.clone())
     }
 
     /// Returns the trees that `caller` may use.

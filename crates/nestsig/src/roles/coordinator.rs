@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use nestsig_api::Api;
+use nestsig_api::{Api, ApiEvent, AuditSink};
 use nestsig_config::{ConfigFields, CoordinatorConfig, HedgingPolicy};
 use nestsig_node::coordinator::{self, Coordinator, DEFAULT_MAX_BATCH_DELAY, TreeConfig};
 use nestsig_node::report::AuditSecretKey;
@@ -15,6 +15,7 @@ use nestsig_tls::Listener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+use super::call_log::CallLog;
 use super::record_store::StoreAdapter;
 use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
 use nestsig_host::reload::{Reconfiguration, Restrictions, RunningNode, warn_about_fixed_fields};
@@ -41,6 +42,7 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
     let coordinator = build_machine_config(&initial)
         .and_then(|machine_config| Ok(Coordinator::new(machine_config, *generate_seed()?)?))
         .with_context(|| config_path.display().to_string())?;
+    let call_log = initial.audit_log.as_ref().map(CallLog::open).transpose()?;
     let store = StoreAdapter::open(&initial.store, &credentials).await?;
 
     let (thread, effect_store) = (IoThread::start()?, store.clone());
@@ -48,7 +50,7 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
         effect_store.start_operation(effect, handle);
     })?;
 
-    let api = create_api(&initial, handle.clone());
+    let api = create_api(&initial, handle.clone(), call_log.clone().map(CallLog::create_sink));
     store.forward_readiness(handle.clone(), api.clone());
     let stop_servers = start_servers(
         &api,
@@ -67,19 +69,31 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
             read_reconfiguration(&config_path, &initial, api.clone())
         }),
     };
-    let result = serve_nodes(signals, &[node], vec![Arc::new(store.clone())], stop_servers).await;
+    let mut dependencies = Vec::from_iter(call_log.as_ref().map(|log| log.get_dependency()));
+    dependencies.push(Arc::new(store.clone()));
+    let result = serve_nodes(signals, &[node], dependencies, stop_servers).await;
+    if let Some(call_log) = call_log {
+        call_log.flush().await;
+    }
     store.shut_down().await;
     result
 }
 
-fn create_api(config: &CoordinatorConfig, handle: Handle<Coordinator>) -> Api {
-    let submit_requests = move |requests: Vec<_>| {
+fn create_api(
+    config: &CoordinatorConfig,
+    handle: Handle<Coordinator>,
+    audit_sink: Option<AuditSink>,
+) -> Api {
+    let forward_event = move |event| {
         let received_at = Instant::now();
-        handle.apply_update(Box::new(move |coordinator, _| {
-            requests.into_iter().for_each(|request| coordinator.submit(received_at, request));
+        handle.apply_update(Box::new(move |coordinator, _| match event {
+            ApiEvent::Requests(requests) => {
+                requests.into_iter().for_each(|request| coordinator.submit(received_at, request))
+            }
+            ApiEvent::Disconnection(connection_id) => coordinator.cancel_repeats(connection_id),
         }));
     };
-    Api::new(submit_requests, &config.clients)
+    Api::new(forward_event, audit_sink, &config.clients)
 }
 
 /// Returns a future that stops both servers and waits for the calls in progress.
@@ -107,7 +121,7 @@ fn read_reconfiguration(
     api: Api,
 ) -> Result<Reconfiguration<Coordinator>> {
     let config = CoordinatorConfig::load(config_path)?;
-    warn_about_fixed_fields!(initial, config, [grpc_listen, http_listen, store]);
+    warn_about_fixed_fields!(initial, config, [audit_log, grpc_listen, http_listen, store]);
     let machine_config = build_machine_config(&config)?;
     Ok(Reconfiguration {
         access_policy: AccessPolicy::default(),

@@ -5,6 +5,7 @@ mod approver;
 #[cfg(feature = "fault-injection")]
 mod captured_traffic;
 mod ceremony;
+mod client_access;
 mod client_commands;
 mod completions;
 mod conformance;

@@ -174,7 +174,7 @@ impl Simulation {
             Ok(Answer::Reservation(reservation)) => {
                 read_reservation(self.now) == Some(*reservation)
             }
-            Ok(Answer::ReservationState(reservation, state)) => {
+            Ok(Answer::ReservationState(reservation, state, _)) => {
                 let is_state_durable = match state {
                     ReservationState::Consumed(id) => {
                         read_consumer(self.now) == Some(Consumption::Session(id.as_str().into()))

@@ -95,7 +95,10 @@ fn restart_loses_reservations_visibly_and_leaves_no_orphans() {
 
         assert_ne!(simulation.execute_call(epoch_call), epoch);
         let state = simulation.execute_call(Call::GetNonce { nonce_id: "queried".into() });
-        assert_eq!(state, Ok(Answer::ReservationState(queried, ReservationState::Lost)));
+        assert!(
+            matches!(&state, Ok(Answer::ReservationState(actual, ReservationState::Lost, _)) if *actual == queried),
+            "{state:?}"
+        );
         let call = simulation.create_counterparty_call("custody", CHANNEL, Some("signed"));
         assert_culprit(
             &simulation.execute_call(Call::Sign(call)),
@@ -133,7 +136,10 @@ fn reservation_beyond_the_quota_is_refused_and_evicts_nothing() {
     simulation.run_for(Duration::from_secs(3600));
     for (nonce_id, reservation) in reservations {
         let state = simulation.execute_call(Call::GetNonce { nonce_id: nonce_id.into() });
-        assert_eq!(state, Ok(Answer::ReservationState(reservation, ReservationState::Live)));
+        assert!(
+            matches!(&state, Ok(Answer::ReservationState(actual, ReservationState::Live, _)) if *actual == reservation),
+            "{state:?}"
+        );
     }
 }
 

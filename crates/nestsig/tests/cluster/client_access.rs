@@ -1,0 +1,97 @@
+//! What one client can learn of another's calls, and what the audit log records about both.
+
+use std::fs;
+
+use nestsig_client::{Client, ClientTls, ClusterFile, ErrorCode};
+use nestsig_harness::{Cluster, Signal, wait_until};
+
+use crate::support::{BINARY, SMALL_TOPOLOGY, build_request, start_cluster, wait_until_signing};
+
+/// Makes the signer `alice`, which has a certificate, a second client.
+const SECOND_CLIENT: &str =
+    "[[clients]]\nname = 'alice'\ncalls = ['sign', 'get-session', 'counterparty']";
+
+fn append_config(cluster: &Cluster, name: &str, text: &str) {
+    let path = cluster.get_process(name, 0).unwrap().data_dir.join("config.toml");
+    fs::write(&path, format!("{}\n{text}\n", fs::read_to_string(&path).unwrap())).unwrap();
+}
+
+fn extend_coordinator_config(cluster: &Cluster, text: &str) {
+    append_config(cluster, "coordinator", text);
+    cluster.send_signal("coordinator", 0, Signal::SIGHUP).unwrap();
+}
+
+async fn connect_as(cluster: &Cluster, name: &str) -> Client {
+    let directory = &cluster.get_process(name, 0).unwrap().data_dir;
+    let (certificate, key) = (directory.join("tls.crt"), directory.join("tls.key"));
+    let client_tls = ClientTls { certificate, key, ..cluster.file().client_tls.clone() };
+    Client::connect(&ClusterFile { client_tls, ..cluster.file().clone() }).await.unwrap()
+}
+
+#[tokio::test]
+async fn client_reads_the_records_of_another_only_with_a_grant() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &["--allow-counterparty"]).await;
+    let (owner, request) = (cluster.connect_client().await.unwrap(), build_request("main"));
+    let session = owner.sign(request.clone()).await.unwrap();
+    owner.reserve_nonce("nonce", "main", 7).await.unwrap();
+
+    extend_coordinator_config(&cluster, SECOND_CLIENT);
+    let other = connect_as(&cluster, "alice").await;
+    wait_until_signing(&other, "main").await;
+    let error = other.get_session(&request.session_id).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::Unauthorized);
+    assert_eq!(other.sign(request.clone()).await.unwrap_err().code(), ErrorCode::Conflict);
+    assert_eq!(other.get_nonce("nonce").await.unwrap_err().code(), ErrorCode::Unauthorized);
+
+    extend_coordinator_config(&cluster, "read_records_of = ['client']");
+    let can_read = || async { other.get_session(&request.session_id).await.is_ok() };
+    wait_until("the grant applies", can_read).await.unwrap();
+    assert_eq!(other.sign(request).await.unwrap(), session);
+    other.get_nonce("nonce").await.unwrap();
+    assert_eq!(other.release_nonce("nonce").await.unwrap_err().code(), ErrorCode::Unauthorized);
+}
+
+/// The reload fails, but its `clients` apply regardless, since they may be a restriction.
+#[tokio::test]
+async fn second_name_of_a_key_does_not_grant_it() {
+    let topology = SMALL_TOPOLOGY.replace("main =", r#"test = ["pair", "alice"], main ="#);
+    let cluster = start_cluster(&topology, &[]).await;
+    extend_coordinator_config(&cluster, &format!("{SECOND_CLIENT}\ntrees = ['test']"));
+    let client = connect_as(&cluster, "alice").await;
+    let names_other_tree = || async {
+        let error = client.sign(build_request("test")).await.unwrap_err();
+        error.to_string() == r#"unauthorized: client "alice" may not use tree "main""#
+    };
+    wait_until("the rejection names the other tree", names_other_tree).await.unwrap();
+}
+
+#[tokio::test]
+async fn repeat_is_freed_when_its_client_leaves() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    cluster.pause_process("alice", 0).await.unwrap();
+    let wait_for_pending_calls = async |expected| {
+        let has_count = || async {
+            cluster.read_metric("coordinator", 0, "nestsig_pending_calls", &[]).await.unwrap()
+                == expected
+        };
+        wait_until("the number of pending calls is as expected", has_count).await.unwrap();
+    };
+    let start_call = || {
+        let arguments = "sign --tree main --session-id a --message 00 --timeout-ms 60000 --cluster";
+        let mut command = tokio::process::Command::new(BINARY);
+        command
+            .args(arguments.split(' '))
+            .arg(cluster.get_cluster_path())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap()
+    };
+    let mut first = start_call();
+    wait_for_pending_calls(1.0).await;
+    let mut repeat = start_call();
+    wait_for_pending_calls(2.0).await;
+    repeat.kill().await.unwrap();
+    wait_for_pending_calls(1.0).await;
+    cluster.resume_process("alice", 0).unwrap();
+    assert!(first.wait().await.unwrap().success());
+}
