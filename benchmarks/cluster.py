@@ -9,6 +9,7 @@ import signal
 import subprocess
 import tempfile
 import time
+import tomllib
 import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -28,7 +29,7 @@ class Cluster:
     def __init__(self, cluster_file: Path) -> None:
         self.cluster_file = cluster_file
         self.processes: list[Json] = json.loads(cluster_file.read_text())["processes"]
-        self.restarted: list[subprocess.Popen[bytes]] = []
+        self.extra_processes: list[subprocess.Popen[bytes]] = []
 
     def run_command(self, arguments: str) -> str:
         """Runs `nestsig ARGUMENTS` against this cluster and returns its standard output."""
@@ -51,6 +52,19 @@ class Cluster:
         """Returns the cluster file's entries for `role`."""
         return [process for process in self.processes if process["role"] == role]
 
+    def list_link_ports(self, role: str) -> list[int]:
+        """Returns the port on which each process of `role` accepts links."""
+        paths = (Path(entry["data_dir"], "config.toml") for entry in self.list_processes(role))
+        return [int(tomllib.loads(path.read_text())["listen"].rsplit(":")[-1]) for path in paths]
+
+    def select_coordinator(self, index: int) -> Cluster:
+        """Returns a view of this cluster whose clients use only the coordinator `index`."""
+        contents = json.loads(self.cluster_file.read_text())
+        contents["coordinators"] = [contents["coordinators"][index]]
+        path = self.cluster_file.with_name(f"coordinator-{index}.json")
+        path.write_text(json.dumps(contents))
+        return Cluster(path)
+
     def stop_process(self, process: Json, signal_number: int) -> None:
         """Sends `signal_number` to `process` and waits until it has exited."""
         descriptor = os.pidfd_open(process["pid"])
@@ -61,8 +75,10 @@ class Cluster:
     def start_process(self, process: Json) -> None:
         """Starts a stopped `process` and waits until it is ready."""
         with (Path(process["data_dir"]) / "process.log").open("ab") as log:
-            self.restarted.append(subprocess.Popen(process["command"], stdout=log, stderr=log))
-        process["pid"] = self.restarted[-1].pid
+            self.extra_processes.append(
+                subprocess.Popen(process["command"], stdout=log, stderr=log)
+            )
+        process["pid"] = self.extra_processes[-1].pid
         deadline = time.monotonic() + READY_TIMEOUT_S
         while True:
             try:
@@ -111,7 +127,7 @@ def start_cluster(topology: str, options: str = "") -> Iterator[Cluster]:
             cluster = Cluster(data_directory / "cluster.json")
             yield cluster
         finally:
-            children = [supervisor, *(cluster.restarted if cluster else [])]
+            children = [supervisor, *(cluster.extra_processes if cluster else [])]
             for child in children:
                 child.terminate()
             for child in children:

@@ -8,7 +8,6 @@ from __future__ import annotations
 import argparse
 import itertools
 import json
-import math
 import os
 import random
 import re
@@ -16,69 +15,19 @@ import signal
 import statistics
 import time
 import tomllib
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import tail
 from cluster import ROOT, Cluster, Json, fetch_page, restrict_cores, start_cluster
 from delay_proxy import start_delay_proxy
+from measurement import DURATION_S, LARGE, PEAK_RATE, measure_load, print_roles, print_seconds
 
 CUSTODY = (ROOT / "topologies/custody.toml").read_text()
-LARGE = (ROOT / "topologies/large.toml").read_text()
 VECTOR = "--vector-nonce-generation"
 REPLICATED = "--signer-replicas 2 --group-replicas 2 --coordinators 3"
 MANY_CHANNELS = "--channels 1200000"
-PEAK_RATE = 4000
-DURATION_S = 10
-
-
-def format_latency(latency_ms: float) -> str:
-    """Formats a percentile, which is the largest float if it falls on an unsigned session."""
-    return "inf" if latency_ms > 1e300 else f"{latency_ms:.1f}"
-
-
-def measure_load(
-    label: str,
-    cluster: Cluster,
-    rate: int = PEAK_RATE,
-    options: str = "",
-    duration_s: int = DURATION_S,
-    disturb: Callable[[], None] | None = None,
-) -> Json:
-    """Warms `cluster` up for 2 s, then prints and returns one run during which `disturb` runs."""
-    cluster.run_bench(rate, 2, f"{options} --peer-signers 0")
-    with ThreadPoolExecutor() as executor:
-        future = executor.submit(cluster.run_bench, rate, duration_s, options)
-        if disturb:
-            disturb()
-        report = future.result()
-    on_time = report["signed"] - report["late"]
-    latencies = "/".join(format_latency(report[f"{name}_ms"]) for name in ("p50", "p99", "p999"))
-    print(
-        f"{label} @{rate}: {on_time / duration_s:.0f}/s missed={report['sent'] - on_time}",
-        f"ms={latencies}/{format_latency(report['signed_latency']['max_ms'])}",
-        f"cpu={report['cpu_ms_per_session'] or math.nan:.3f}",
-        f"peer={report['peer_cpu_ms_per_session']:.2f}"
-        f"/{report['loaded_peer_cpu_ms_per_session']:.2f}",
-        f"attempts={report['attempts_per_session'] or math.nan:.2f}",
-        flush=True,
-    )
-    return report
-
-
-def print_roles(report: Json) -> None:
-    """Prints each role's CPU per session and largest resident memory."""
-    costs = (
-        f"{name}={role['cpu_ms_per_session']:.3f}ms,{role['peak_resident_mb']:.0f}MB"
-        for name, role in report["roles"].items()
-    )
-    print(" ", *costs, flush=True)
-
-
-def print_seconds(report: Json) -> None:
-    """Prints the p99 of each second."""
-    print("  p99 by second:", *(format_latency(second["p99_ms"]) for second in report["seconds"]))
 
 
 def format_topology(
@@ -112,37 +61,6 @@ def run_load() -> None:
             for rate in range(step, 20 * step, step):
                 if measure_load(label, cluster, rate)["p99_ms"] > 100:
                     break
-
-
-def run_slow() -> None:
-    """Every leaf delays 1% of its replies by 250 ms."""
-    for policy in ("off", "sequential", "doubling"):
-        with start_cluster(LARGE, f"--hedging {policy}") as cluster:
-            for signer in cluster.list_processes("signer"):
-                cluster.inject_fault(signer["name"], "slow --probability 0.01 --delay-ms 250")
-            measure_load(f"slow {policy}", cluster, duration_s=20)
-
-
-def pause_signers(cluster: Cluster, duration_s: int) -> None:
-    """Pauses each signer process for 200 ms at random times, 1% of the time on average."""
-    events = []
-    for signer in cluster.list_processes("signer"):
-        at_s = 0.0
-        while (at_s := at_s + random.expovariate(1 / 19.8) + 0.2) < duration_s:
-            events += [(at_s - 0.2, signer["pid"], signal.SIGSTOP)]
-            events += [(at_s, signer["pid"], signal.SIGCONT)]
-    started_at = time.monotonic()
-    for at_s, pid, signal_number in sorted(events):
-        time.sleep(max(0, started_at + at_s - time.monotonic()))
-        os.kill(pid, signal_number)
-
-
-def run_paused() -> None:
-    """Every leaf process is paused 1% of the time."""
-    for replicas, policy in ((1, "sequential"), (2, "off"), (2, "sequential"), (2, "doubling")):
-        with start_cluster(LARGE, f"--hedging {policy} --signer-replicas {replicas}") as cluster:
-            disturb = partial(pause_signers, cluster, 23)
-            measure_load(f"paused x{replicas} {policy}", cluster, duration_s=20, disturb=disturb)
 
 
 def run_distant() -> None:
@@ -333,20 +251,17 @@ def run_counterparty() -> None:
         }
         for label, options in modes.items():
             print_roles(measure_load(label, cluster, options=options, duration_s=20))
-        for signer in cluster.list_processes("signer"):
-            cluster.inject_fault(signer["name"], "slow --probability 0.01 --delay-ms 250")
-        for label in ("fresh", "reserved"):
-            measure_load(f"slow {label}", cluster, options=modes[label])
+        for model, label in itertools.product(tail.MODELS, ("fresh", "reserved")):
+            with tail.delay_leaves(cluster, model):
+                measure_load(f"{model} {label}", cluster, options=modes[label])
 
 
 SCENARIOS = {
-    run.__name__.removeprefix("run_"): run
+    run.__name__.removeprefix("run_").replace("_", "-"): run
     for run in (
         run_custody,
         run_cost,
         run_load,
-        run_slow,
-        run_paused,
         run_distant,
         run_failover,
         run_rolling,
@@ -356,6 +271,7 @@ SCENARIOS = {
         run_replicas,
         run_shapes,
         run_counterparty,
+        *tail.SCENARIOS,
     )
 }
 
@@ -365,5 +281,8 @@ if __name__ == "__main__":
         epilog="`ms` is p50/p99/p99.9/slowest signed; `cpu` and `peer` (idle/loaded) are ms each.",
     )
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
-    for scenario in parser.parse_args().scenarios:
+    tail.SETTINGS.add_arguments(parser)
+    arguments = parser.parse_args()
+    tail.SETTINGS.apply_arguments(arguments)
+    for scenario in arguments.scenarios:
         SCENARIOS[scenario]()

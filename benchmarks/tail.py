@@ -1,0 +1,290 @@
+"""The scenarios with slow leaves: tail latency over delayed links, and the held rate."""
+
+from __future__ import annotations
+
+import argparse
+import dataclasses
+import itertools
+import math
+import os
+import random
+import re
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, contextmanager
+from functools import partial
+from pathlib import Path
+
+from cluster import NESTSIG, Cluster, Json, start_cluster
+from measurement import LARGE, PEAK_RATE, format_latency, measure_load
+from namespace import bypass_delay, drop_packets, run_in_namespace
+
+# Delayed replies and held requests, by the names of their faults.
+MODELS = ("slow", "hold")
+PROBABILITY = 0.01
+DELAY_MS = 250
+HELD_P99_MS = 100
+# The search ends when a held rate is within this ratio of a rate that is not held.
+SEARCH_PRECISION = 1.06
+MIN_SEARCH_RATE = 100
+WARM_UP_S = 3
+OLD_KERNEL_ENVIRONMENT = {"NESTSIG_NO_TCP_RTO_MIN": "1"}
+
+
+@dataclasses.dataclass
+class Settings:
+    """The command-line options of the scenarios `tail-*`, `round-trips` and `held-rate-*`."""
+
+    rate: int = 500
+    link_delay_ms: int = 10
+    duration_s: int = 10
+    repeat_count: int = 3
+    first_search_rate: int = PEAK_RATE
+
+    def add_arguments(self, parser: argparse.ArgumentParser) -> None:
+        """Adds one option per field to `parser`."""
+        group = parser.add_argument_group("tail-*, round-trips and held-rate-*")
+        for name, default in dataclasses.asdict(self).items():
+            option = "--" + name.replace("_", "-")
+            group.add_argument(option, type=int, default=default, help=f"default: {default}")
+
+    def apply_arguments(self, arguments: argparse.Namespace) -> None:
+        """Takes every field from `arguments`."""
+        for name in dataclasses.asdict(self):
+            setattr(self, name, getattr(arguments, name))
+
+
+SETTINGS = Settings()
+
+
+@contextmanager
+def delay_leaves(cluster: Cluster, model: str) -> Iterator[None]:
+    """Gives every signer the fault `model`."""
+    names = {signer["name"] for signer in cluster.list_processes("signer")}
+    for name in names:
+        cluster.inject_fault(name, f"{model} --probability {PROBABILITY} --delay-ms {DELAY_MS}")
+    yield
+    for name in names:
+        cluster.inject_fault(name, "clear")
+
+
+def pause_signers(cluster: Cluster, duration_s: int) -> None:
+    """Pauses each signer process for 200 ms at random times, 1% of the time on average."""
+    events = []
+    for signer in cluster.list_processes("signer"):
+        at_s = 0.0
+        while (at_s := at_s + random.expovariate(1 / 19.8) + 0.2) < duration_s:
+            events += [(at_s - 0.2, signer["pid"], signal.SIGSTOP)]
+            events += [(at_s, signer["pid"], signal.SIGCONT)]
+    started_at = time.monotonic()
+    for at_s, pid, signal_number in sorted(events):
+        time.sleep(max(0, started_at + at_s - time.monotonic()))
+        os.kill(pid, signal_number)
+
+
+@contextmanager
+def pause_signers_during_load(cluster: Cluster) -> Iterator[None]:
+    """Runs `pause_signers` for the length of one measurement."""
+    with ThreadPoolExecutor() as executor:
+        pauses = executor.submit(pause_signers, cluster, SETTINGS.duration_s + 2 * WARM_UP_S)
+        yield
+        pauses.result()
+
+
+def run_slow() -> None:
+    """Each hedging policy under each model of slow leaves, on loopback."""
+    for policy in ("off", "sequential", "doubling"):
+        with start_cluster(LARGE, f"--hedging {policy}") as cluster:
+            for model in MODELS:
+                with delay_leaves(cluster, model):
+                    measure_load(f"{model} {policy}", cluster, duration_s=20)
+
+
+def run_paused() -> None:
+    """Every leaf process is paused 1% of the time."""
+    for replicas, policy in ((1, "sequential"), (2, "off"), (2, "sequential"), (2, "doubling")):
+        with start_cluster(LARGE, f"--hedging {policy} --signer-replicas {replicas}") as cluster:
+            disturb = partial(pause_signers, cluster, 23)
+            measure_load(f"paused x{replicas} {policy}", cluster, duration_s=20, disturb=disturb)
+
+
+def format_delay_option() -> str:
+    """Returns the option of `nestsig bench` that delays every link but the witnesses'."""
+    return f"--link-delay-ms {SETTINGS.link_delay_ms}"
+
+
+def compare_tails(
+    label: str,
+    cluster: Cluster,
+    apply_fault: Callable[[], AbstractContextManager[None]],
+    options: str,
+) -> None:
+    """Alternates runs without and with a fault, and prints the ratio of each pair's p99."""
+
+    def measure_p99_ms(name: str) -> float:
+        report = measure_load(name, cluster, SETTINGS.rate, options, SETTINGS.duration_s)
+        return float(report["p99_ms"])
+
+    ratios = []
+    for _ in range(SETTINGS.repeat_count):
+        healthy_ms = measure_p99_ms("healthy")
+        with apply_fault():
+            ratios.append(measure_p99_ms(label) / healthy_ms)
+    print(f"{label}: p99 ratios", *(f"{ratio:.3g}" for ratio in ratios), flush=True)
+
+
+def run_tail_replies() -> None:
+    """Every leaf delays 1% of its replies."""
+    with start_cluster(LARGE) as cluster:
+        apply_fault = partial(delay_leaves, cluster, "slow")
+        compare_tails("delayed replies", cluster, apply_fault, format_delay_option())
+
+
+def run_tail_held() -> None:
+    """Every leaf holds 1% of its requests."""
+    with start_cluster(LARGE) as cluster:
+        apply_fault = partial(delay_leaves, cluster, "hold")
+        compare_tails("held requests", cluster, apply_fault, format_delay_option())
+
+
+def run_tail_reserved() -> None:
+    """Sessions with a reserved nonce, which allows no hedge, under each model."""
+    options = f"{format_delay_option()} --counterparty --reservations {2 * SETTINGS.rate}"
+    with start_cluster(LARGE, "--allow-counterparty") as cluster:
+        for model in MODELS:
+            apply_fault = partial(delay_leaves, cluster, model)
+            compare_tails(f"reserved {model}", cluster, apply_fault, options)
+
+
+def run_tail_paused() -> None:
+    """Each of the two replicas of every leaf is paused 1% of the time."""
+    with start_cluster(LARGE, "--signer-replicas 2") as cluster:
+        apply_fault = partial(pause_signers_during_load, cluster)
+        compare_tails("paused", cluster, apply_fault, format_delay_option())
+
+
+def run_tail_approver() -> None:
+    """Every leaf asks an approver that delays 1% of its answers."""
+    with start_cluster(LARGE) as cluster:
+        signers = cluster.list_processes("signer")
+        # The approver needs an identity from the cluster's CA, and borrows a witness's.
+        identity = cluster.list_processes("witness")[0]
+
+        def start_approver(probability: float) -> str:
+            options = f"dev approver --probability {probability} --delay-ms {DELAY_MS} --tls-dir"
+            command = [NESTSIG, *options.split(), identity["data_dir"]]
+            approver = subprocess.Popen(command, stdout=subprocess.PIPE)
+            cluster.extra_processes.append(approver)
+            assert approver.stdout
+            return approver.stdout.readline().decode().strip()
+
+        def select_approver(address: str) -> None:
+            policy = f'[policy]\nkind = "approver"\nname = "{identity["name"]}"\n'
+            policy += f'address = "{address}"\ntimeout_ms = 1000\n\n'
+            for signer in signers:
+                path = Path(signer["data_dir"], "config.toml")
+                text, count = re.subn(r"\[policy\][^\[]*", policy, path.read_text())
+                assert count == 1, f"expected one [policy] in {path}"
+                path.write_text(text)
+                cluster.stop_process(signer, signal.SIGKILL)
+                cluster.start_process(signer)
+
+        punctual_address, late_address = start_approver(0), start_approver(PROBABILITY)
+
+        @contextmanager
+        def delay_answers() -> Iterator[None]:
+            select_approver(late_address)
+            yield
+            select_approver(punctual_address)
+
+        select_approver(punctual_address)
+        compare_tails("late approver", cluster, delay_answers, format_delay_option())
+
+
+def measure_packet_loss(label: str) -> None:
+    """Compares tails in a namespace of `run_in_namespace`."""
+    with start_cluster(LARGE) as cluster:
+        signer_ports, witness_ports = map(cluster.list_link_ports, ("signer", "witness"))
+        bypass_delay(witness_ports)
+        apply_fault = partial(drop_packets, PROBABILITY, signer_ports, witness_ports)
+        compare_tails(label, cluster, apply_fault, "")
+
+
+def run_tail_loss() -> None:
+    """1% of the packets that a leaf sends are lost. Needs root, `ip` and `nft`."""
+    run_in_namespace(SETTINGS.link_delay_ms, {}, partial(measure_packet_loss, "loss"))
+
+
+def run_tail_loss_old_kernel() -> None:
+    """As `tail-loss`, without the socket option of Linux 6.15."""
+    measure = partial(measure_packet_loss, "loss with probes")
+    run_in_namespace(SETTINGS.link_delay_ms, OLD_KERNEL_ENVIRONMENT, measure)
+
+
+def run_tail_loss_route() -> None:
+    """As `tail-loss-old-kernel`, with `rto_min` on the routes to the peers."""
+    measure = partial(measure_packet_loss, "loss with rto_min on the route")
+    run_in_namespace(SETTINGS.link_delay_ms, OLD_KERNEL_ENVIRONMENT, measure, "rto_min 5ms")
+
+
+def run_round_trips() -> None:
+    """The healthy p50 through each of three coordinators, in round trips of a link."""
+    with start_cluster(LARGE, "--coordinators 3") as cluster:
+        for _, index in itertools.product(range(SETTINGS.repeat_count), range(3)):
+            single = cluster.select_coordinator(index)
+            label, options = f"coordinator {index}", format_delay_option()
+            report = measure_load(label, single, SETTINGS.rate, options, SETTINGS.duration_s)
+            print(f"  round trips: {report['p50_ms'] / SETTINGS.link_delay_ms:.2f}")
+
+
+def is_held(report: Json) -> bool:
+    """Returns whether p99 is short enough and every session was signed in time."""
+    on_time_count = report["signed"] - report["late"]
+    return bool(report["p99_ms"] <= HELD_P99_MS and on_time_count == report["sent"])
+
+
+def search_held_rate(model: str) -> None:
+    """Finds the highest rate that `is_held` with default settings and slow leaves."""
+    held: Json = {"offered_rate": 0, "p99_ms": math.nan}
+    missed_rate, rate = math.inf, SETTINGS.first_search_rate
+    with start_cluster(LARGE) as cluster, delay_leaves(cluster, model):
+        while missed_rate > max(held["offered_rate"] * SEARCH_PRECISION, MIN_SEARCH_RATE):
+            report = measure_load(model, cluster, rate, duration_s=SETTINGS.duration_s)
+            if is_held(report):
+                held = report
+            else:
+                missed_rate = rate
+            low = held["offered_rate"] or missed_rate / 2
+            rate = round(math.sqrt(low * min(missed_rate, 2 * low)))
+    p99_ms = format_latency(held["p99_ms"])
+    print(f"held rate ({model}): {held['offered_rate']:.0f} sessions/s at p99 {p99_ms} ms")
+
+
+def run_held_rate_slow() -> None:
+    """The held rate with delayed replies. It uses only commands that commit 9d3e81e has."""
+    search_held_rate("slow")
+
+
+def run_held_rate_hold() -> None:
+    """The held rate with held requests."""
+    search_held_rate("hold")
+
+
+SCENARIOS = (
+    run_slow,
+    run_paused,
+    run_tail_replies,
+    run_tail_held,
+    run_tail_reserved,
+    run_tail_paused,
+    run_tail_approver,
+    run_tail_loss,
+    run_tail_loss_old_kernel,
+    run_tail_loss_route,
+    run_round_trips,
+    run_held_rate_slow,
+    run_held_rate_hold,
+)
