@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from coincurve import PrivateKey
 
+from capabilities import ANNOUNCEMENT_REQUEST_KEY, CAPABILITIES, ReleasedReplies, keep_bookmark
 from protocol import SecretNonce, aggregate_path, sign_message
 from report import Reason, seal_report
 from wire import ChildRecord, Header, ParentRecord, Reader
@@ -41,6 +42,8 @@ class Signer:
     def __init__(self, secret_key: PrivateKey, enrollments: list[Enrollment]) -> None:
         self.secret_key = secret_key
         self.epoch = secrets.token_bytes(16)
+        self.replica_id = secrets.token_bytes(16)
+        self.bookmarks_by_parent: dict[str, dict[bytes, bytes]] = defaultdict(dict)
         self.reserved_by_parent: dict[str, dict[bytes, IssuedNonce]] = defaultdict(dict)
         self.enrollments: dict[bytes, Enrollment] = {}
         self.parent_keys: set[bytes] = set()
@@ -62,6 +65,8 @@ class Link:
         self.parent_name = parent_name
         self.reserved = signer.reserved_by_parent[parent_name]
         self.pooled: dict[bytes, IssuedNonce] = {}
+        self.bookmarks = signer.bookmarks_by_parent[parent_name]
+        self.replies = ReleasedReplies()
         self.due_count = 0
         self.has_hello = False
 
@@ -81,6 +86,8 @@ class Link:
                 if parent_keys.isdisjoint(self.signer.parent_keys):
                     raise ValueError("no enrollment is directly under a key in the hello")
                 self.has_hello = True
+                if ANNOUNCEMENT_REQUEST_KEY in parent_keys:
+                    yield from self.encode_announcement()
                 key = self.signer.secret_key.public_key.format()
                 yield ChildRecord.HELLO.encode_fields(key, self.signer.epoch)
             case _ if not self.has_hello:
@@ -103,6 +110,16 @@ class Link:
                 for nonce_id, nonce in list(self.reserved.items()):
                     if nonce.attempt_id == attempt_id:
                         del self.reserved[nonce_id]
+            case ParentRecord.REPEAT:
+                if record := self.replies.find_reply(reader.read_bytes(8)):
+                    yield record
+            case ParentRecord.BOOKMARK:
+                keep_bookmark(self.bookmarks, reader.read_bytes(16), reader.read_bytes(96))
+
+    def encode_announcement(self) -> Iterator[bytes]:
+        yield ChildRecord.ANNOUNCEMENT.encode_fields(CAPABILITIES, self.signer.replica_id)
+        for issuer, payload in self.bookmarks.items():
+            yield ChildRecord.BOOKMARK.encode_fields(issuer, payload)
 
     def find_enrollment(self, tree_key: bytes) -> Enrollment | None:
         """Returns the enrollment for `tree_key`, if this link's parent may use it."""
@@ -150,7 +167,9 @@ class Link:
             )
         except ValueError:
             return self.encode_failure(header, Reason.INVALID_CONTEXT)
-        return ChildRecord.PARTIAL_SIGNATURE.encode_fields(header.request_id, signature)
+        record = ChildRecord.PARTIAL_SIGNATURE.encode_fields(header.request_id, signature)
+        self.replies.keep_reply(header.request_id, header.timeout_us, record)
+        return record
 
     def remove_nonce(self, nonce_id: bytes) -> IssuedNonce | None:
         return self.pooled.pop(nonce_id, None) or self.reserved.pop(nonce_id, None)

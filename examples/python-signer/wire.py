@@ -16,6 +16,8 @@ class ParentRecord(enum.IntEnum):
     QUERY = 5
     RELEASE = 6
     CANCEL = 7
+    REPEAT = 8
+    BOOKMARK = 9
 
 
 class ChildRecord(enum.IntEnum):
@@ -26,6 +28,8 @@ class ChildRecord(enum.IntEnum):
     PARTIAL_SIGNATURE = 3
     NONCE_STATE = 4
     FAILURE = 5
+    ANNOUNCEMENT = 7
+    BOOKMARK = 8
 
     def encode_fields(self, *fields: bytes) -> bytes:
         return bytes([self]) + b"".join(fields)

@@ -23,6 +23,8 @@ macro_rules! list_checks {
     };
 }
 
+pub(crate) use list_checks;
+
 /// The checks that every signer must pass.
 pub const CHECKS: &[Check] = list_checks! {
     "serves refills with distinct nonces" => check_refills,
@@ -61,7 +63,7 @@ fn add_counterparty(selector: KeySelector) -> Result<KeySelector> {
     Ok(KeySelector { channel: selector.channel.or(Some(4)), counterparty, ..selector })
 }
 
-async fn prepare_with_new_nonce(
+pub(crate) async fn prepare_with_new_nonce(
     link: &mut ChildLink,
     tree: &SyntheticTree,
 ) -> Result<PreparedRequest> {

@@ -1,5 +1,6 @@
 //! Checks a signer implementation against `docs/signer-interface.md`, by acting as its parent.
 
+mod capabilities;
 mod checks;
 mod link;
 
@@ -8,6 +9,7 @@ use nestsig_musig::{MAX_DEPTH, PublicKey};
 use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_tls::{Credentials, Target};
 
+pub use crate::capabilities::CAPABILITY_CHECKS;
 pub use crate::checks::{CHECKS, COUNTERPARTY_CHECKS, Check};
 pub use crate::link::{ChildLink, IssuedNonce, PreparedRequest};
 

@@ -11,8 +11,9 @@ use nestsig_musig::{Contribution, KeySelector, PublicNonce, verify_partial_signa
 use nestsig_node::report::{Reason, open_report};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticSession, SyntheticTree};
 use nestsig_node::wire::{
-    ChildRecord, Failure, KeyBytes, NonceId, NonceState, ParentRecord, RequestHeader, SignRequest,
-    decode_frame, encode_frame,
+    ANNOUNCEMENT_REQUEST_KEY, Announcement, Bookmark, ChildRecord, Failure, KeyBytes,
+    MAX_BOOKMARKS, NonceId, NonceState, ParentRecord, RequestHeader, SignRequest, decode_frame,
+    encode_frame,
 };
 use nestsig_proto::v1::Frame;
 use nestsig_proto::v1::link_client::LinkClient;
@@ -38,7 +39,7 @@ pub struct IssuedNonce {
 pub struct PreparedRequest {
     /// The record to send. A check may alter it first.
     pub request: SignRequest,
-    session: SyntheticSession,
+    pub(crate) session: SyntheticSession,
 }
 
 /// An open link to a child.
@@ -47,6 +48,10 @@ pub struct ChildLink {
     receiver: tonic::Streaming<Frame>,
     unread_records: VecDeque<ChildRecord>,
     request_count: u64,
+    /// What the child announced, if it was asked and has optional capabilities.
+    pub announcement: Option<Announcement>,
+    /// The bookmarks that the child returned.
+    pub(crate) bookmarks: Vec<Bookmark>,
 }
 
 /// Returns the record's name in error messages and the request that it answers.
@@ -66,10 +71,10 @@ fn describe_record(record: &ChildRecord) -> (&'static str, Option<u64>) {
 }
 
 impl ChildLink {
-    /// Opens a link as the device's parent in every test tree.
+    /// Opens a link as the device's parent in every test tree, and asks for an announcement.
     pub async fn open(device: &Device) -> Result<Self> {
         let parent_keys = device.trees.list_trees().map(|(tree, _)| tree.parent_key());
-        Self::open_as_parent(device, parent_keys.into()).await
+        Self::open_as_parent(device, [&parent_keys[..], &[ANNOUNCEMENT_REQUEST_KEY]].concat()).await
     }
 
     /// Opens a link whose hello has `parent_keys`, and checks the key in the device's hello.
@@ -91,8 +96,23 @@ impl ChildLink {
             receiver: response.into_inner(),
             unread_records: VecDeque::new(),
             request_count: 0,
+            announcement: None,
+            bookmarks: Vec::new(),
         };
-        match link.receive_record(None).await? {
+        let mut record = link.receive_record(None).await?;
+        if let ChildRecord::Announcement(announcement) = record {
+            link.announcement = Some(announcement);
+            record = link.receive_record(None).await?;
+            while let ChildRecord::Bookmark(bookmark) = record {
+                ensure!(
+                    link.bookmarks.len() < MAX_BOOKMARKS,
+                    "expected at most {MAX_BOOKMARKS} bookmarks"
+                );
+                link.bookmarks.push(bookmark);
+                record = link.receive_record(None).await?;
+            }
+        }
+        match record {
             ChildRecord::Hello { key, .. } if key == device.key.to_bytes() => Ok(link),
             ChildRecord::Hello { key, .. } => {
                 bail!("expected key {}, got {}", device.key, hex::encode(key))
@@ -128,6 +148,11 @@ impl ChildLink {
                 self.unread_records.push_back(record?);
             }
         }
+    }
+
+    /// Returns whether a record that answers `request_id` has arrived and is still unread.
+    pub(crate) fn has_unread_reply(&self, request_id: u64) -> bool {
+        self.unread_records.iter().any(|record| describe_record(record).1 == Some(request_id))
     }
 
     /// Returns a header with new request and attempt IDs.

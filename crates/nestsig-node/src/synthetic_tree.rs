@@ -43,6 +43,8 @@ pub struct SessionParameters {
 pub struct SyntheticSession {
     /// The context that the node's parent sends.
     pub context: SigningContext,
+    /// The correct hint for `context`, which has none.
+    pub final_nonce: [u8; 64],
     key: PublicKey,
     nonce: PublicNonce,
     values: SessionValues,
@@ -186,7 +188,13 @@ impl SyntheticTree {
                     final_nonce_hint: None,
                 };
                 let (key, nonce) = (self.key_path.own_key(), entry.contribution.nonce);
-                Ok(SyntheticSession { context, key, nonce, values })
+                Ok(SyntheticSession {
+                    context,
+                    final_nonce: top_session.final_nonce(),
+                    key,
+                    nonce,
+                    values,
+                })
             })
             .collect()
     }

@@ -34,6 +34,8 @@ pub struct ClusterSpec {
     pub self_audited_groups: BTreeSet<String>,
     /// The signers that ask an external approver.
     pub approver_signers: BTreeSet<String>,
+    /// The signers and groups that announce no capability, like a device or an older version.
+    pub unannounced_nodes: BTreeSet<String>,
     /// The round trip that distance adds to the links from the parents of each name. It is no fault.
     pub link_delays: BTreeMap<String, Duration>,
     /// The coordinators' hedging policy.
@@ -50,6 +52,7 @@ impl ClusterSpec {
             replica_counts: BTreeMap::new(),
             self_audited_groups: BTreeSet::new(),
             approver_signers: BTreeSet::new(),
+            unannounced_nodes: BTreeSet::new(),
             link_delays: BTreeMap::new(),
             hedging: HedgingPolicy::default(),
             // All simulated signers share one RLIMIT_MEMLOCK.

@@ -5,6 +5,7 @@
 //! cluster, a workload and a fault schedule from one number; scenario tests script their own.
 
 mod calls;
+mod capabilities;
 mod capacity;
 mod checkers;
 mod cluster;

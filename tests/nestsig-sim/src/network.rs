@@ -283,6 +283,7 @@ impl Simulation {
         let event = match (segment, socket) {
             (Segment::Close, _) => return self.close_socket(id, socket),
             (Segment::Frame(frame), Socket::Inbound(link)) => {
+                let frame = self.hide_capabilities(id, link, frame);
                 Event::InboundFrame { link, frame: self.intercept_requests(id, link, frame) }
             }
             (Segment::Frame(frame), Socket::Outbound(peer)) => Event::OutboundFrame { peer, frame },

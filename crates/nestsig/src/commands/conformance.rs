@@ -9,7 +9,9 @@ use nestsig_ceremony::{CertificateAuthority, NodeDirectory};
 use nestsig_config::{
     Address, Enrollment, FormatVersion, HexBytes, Name, encode_enrollments, files,
 };
-use nestsig_conformance::{CHECKS, COUNTERPARTY_CHECKS, ChildLink, Device, TestTrees};
+use nestsig_conformance::{
+    CAPABILITY_CHECKS, CHECKS, COUNTERPARTY_CHECKS, ChildLink, Device, TestTrees,
+};
 use nestsig_musig::PublicKey;
 use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_tls::{CredentialFiles, Credentials, Target};
@@ -109,11 +111,21 @@ async fn run_checks(arguments: RunArguments) -> Result<()> {
         [CA_CERTIFICATE, TLS_CERTIFICATE, TLS_KEY].map(|file| tls_dir.join(file));
     let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
     let device = Device::new(public_key, Target::for_node(&name, &address), credentials)?;
-    ChildLink::open(&device)
+    let announcement = ChildLink::open(&device)
         .await
-        .with_context(|| format!("cannot open a link to `{name}` at {address}"))?;
+        .with_context(|| format!("cannot open a link to `{name}` at {address}"))?
+        .announcement;
 
-    let checks = [CHECKS, if counterparty { COUNTERPARTY_CHECKS } else { &[] }].concat();
+    let mut checks = [CHECKS, if counterparty { COUNTERPARTY_CHECKS } else { &[] }].concat();
+    for (capabilities, optional_checks) in CAPABILITY_CHECKS {
+        if announcement.is_some_and(|announced| announced.capabilities.contains(*capabilities)) {
+            checks.extend_from_slice(optional_checks);
+        } else {
+            for (requirement, _) in *optional_checks {
+                print_line(format!("skip  {requirement}: not announced"))?;
+            }
+        }
+    }
     let mut failure_count = 0;
     for (requirement, run_check) in &checks {
         match run_check(&device).await {

@@ -35,17 +35,24 @@ fn check_captures(cluster: &Cluster, captures: &TempDir) -> BTreeMap<String, Tra
     report.traffic
 }
 
-/// Returns the type byte and size of each distinct kind of record that the node `name` sent.
-fn read_record_formats(captures: &TempDir, name: &str) -> BTreeSet<(u8, usize)> {
+fn read_released_records(captures: &TempDir, name: &str) -> Vec<ChildRecord> {
     let files = captures.path().read_dir().unwrap().map(Result::unwrap);
     files
         .filter(|file| file.file_name().to_str().unwrap().starts_with(&format!("{name}.")))
         .flat_map(|file| CaptureReader::open(&file.path()).unwrap().map(Result::unwrap))
         .filter(|entry| entry.kind == CaptureKind::Released)
         .flat_map(|entry| decode_frame::<ChildRecord>(entry.payload))
+        .map(Result::unwrap)
+        .collect()
+}
+
+/// Returns the type byte and size of each distinct kind of record that the node `name` sent.
+fn read_record_formats(captures: &TempDir, name: &str) -> BTreeSet<(u8, usize)> {
+    read_released_records(captures, name)
+        .iter()
         .map(|record| {
             let mut bytes = BytesMut::new();
-            record.unwrap().encode(&mut bytes);
+            record.encode(&mut bytes);
             (bytes[0], bytes.len())
         })
         .collect()
@@ -176,6 +183,29 @@ async fn leaf_and_depth_3_group_send_the_same_record_types_and_sizes() {
     assert_eq!(leaf_formats, group_formats);
     let type_bytes: Vec<_> = leaf_formats.iter().map(|(type_byte, _)| *type_byte).collect();
     assert_eq!(type_bytes, [1, 2, 3, 4, 5, 6, 7], "expected every record type, with one size each");
+}
+
+#[tokio::test]
+async fn leaf_and_group_announce_the_same_capabilities_and_repeat_alike() {
+    let (captures, cluster) = start_capturing(&["--hedging", "off"]).await;
+    let client = cluster.connect_client().await.unwrap();
+    let mut announcements = Vec::new();
+    for name in ["alice", "region"] {
+        cluster.inject_fault(name, 0, "slow --probability 0.5 --delay-ms 300").await.unwrap();
+        let has_repeated = || async {
+            sign_and_verify(&client, &build_request("main")).await;
+            check_captures(&cluster, &captures)[name].repeated_signature_count > 0
+        };
+        wait_until("the child repeats a partial signature", has_repeated).await.unwrap();
+        announcements.extend(read_released_records(&captures, name).into_iter().find_map(
+            |record| match record {
+                ChildRecord::Announcement(announcement) => Some(announcement),
+                _ => None,
+            },
+        ));
+    }
+    assert_eq!(announcements[0].capabilities, announcements[1].capabilities);
+    assert_ne!(announcements[0].replica_id, announcements[1].replica_id);
 }
 
 #[tokio::test]

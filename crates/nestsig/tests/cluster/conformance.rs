@@ -17,6 +17,8 @@ use crate::support::{BINARY, SMALL_TOPOLOGY, build_request, sign_and_verify, sta
 
 const PYTHON_SIGNER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/python-signer");
 
+const ANNOUNCEMENT_CONDITION: &str = "ANNOUNCEMENT_REQUEST_KEY in parent_keys";
+
 /// Starts the Python signer in `source_directory` and returns its process and port.
 async fn start_python_signer(
     source_directory: &Path,
@@ -99,6 +101,24 @@ async fn python_signer_conforms() {
     assert_eq!(check_python_signer(Path::new(PYTHON_SIGNER)).await, [""; 0]);
 }
 
+/// Returns a copy of the Python signer with `original` replaced.
+fn edit_python_signer(original: &str, replacement: &str) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    for path in fs::read_dir(PYTHON_SIGNER).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.extension().is_some_and(|extension| extension == "py") {
+            let source = fs::read_to_string(&path).unwrap().replace(original, replacement);
+            fs::write(directory.path().join(path.file_name().unwrap()), source).unwrap();
+        }
+    }
+    directory
+}
+
+#[tokio::test]
+async fn signer_without_an_announcement_conforms() {
+    let directory = edit_python_signer(ANNOUNCEMENT_CONDITION, "False");
+    assert_eq!(check_python_signer(directory.path()).await, [""; 0]);
+}
+
 #[tokio::test]
 async fn checks_find_planted_defects() {
     let defects = [
@@ -106,15 +126,17 @@ async fn checks_find_planted_defects() {
         ("if data[offset : offset + 32] != digest", "if False", "refuses an altered nonce path"),
         ("public_key + secrets", "secrets.token_bytes(32) + secrets", "with dummy slots"),
         ("not enrollment.allow_counterparty", "False", "refuses a counterparty"),
+        (ANNOUNCEMENT_CONDITION, "True", "announces itself only on request"),
+        ("timeout_us, record)", "timeout_us, record[:-8] + bytes(8))", "byte for byte"),
+        (
+            "= ReleasedReplies()",
+            "= vars(signer).setdefault('replies', ReleasedReplies())",
+            "another link",
+        ),
+        ("bookmarks.pop(issuer, None)", "pass", "the latest bookmark"),
     ];
     for (original, replacement, expected) in defects {
-        let directory = TempDir::new().unwrap();
-        for path in fs::read_dir(PYTHON_SIGNER).unwrap().map(|entry| entry.unwrap().path()) {
-            if path.extension().is_some_and(|extension| extension == "py") {
-                let source = fs::read_to_string(&path).unwrap().replace(original, replacement);
-                fs::write(directory.path().join(path.file_name().unwrap()), source).unwrap();
-            }
-        }
+        let directory = edit_python_signer(original, replacement);
         let failures = check_python_signer(directory.path()).await;
         assert!(failures.iter().any(|line| line.contains(expected)), "{expected}: {failures:?}");
     }

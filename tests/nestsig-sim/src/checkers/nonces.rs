@@ -66,6 +66,7 @@ impl IssuedNonces {
 pub(super) struct NonceHistory {
     /// The `ancestor` of the signer that published each nonce.
     publishers: HashMap<PublicNonce, ProcessId>,
+    group_digests: BTreeSet<[u8; 32]>,
     released_signatures: HashMap<PublicNonce, [u8; 32]>,
 }
 
@@ -75,13 +76,18 @@ impl Simulation {
         let (address, issued) = (&process.address, &mut process.issued_nonces);
         for record in decode_frame(frame.clone()).flatten() {
             match record {
-                ChildRecord::Nonce { nonce_id, nonce, .. } => {
+                ChildRecord::Nonce { nonce_id, nonce, digest, .. } => {
                     issued.unused.insert(nonce_id, nonce);
-                    // Copies of one memory may publish equal nonces, and so may a group that
-                    // aggregates released nonces again.
+                    assert!(
+                        process.role != Role::Group
+                            || history.group_digests.insert(digest)
+                                && !history.publishers.contains_key(&nonce),
+                        "promise 5: the group {address} repeated a contribution, which no signer does"
+                    );
+                    // Copies of one signer's memory may publish equal nonces.
                     let publisher = *history.publishers.entry(nonce).or_insert(process.ancestor);
                     assert!(
-                        publisher == process.ancestor || process.role == Role::Group,
+                        publisher == process.ancestor,
                         "promise 2: {address} published a nonce of process {publisher}, which was started separately"
                     );
                 }

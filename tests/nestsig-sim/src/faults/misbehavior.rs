@@ -38,6 +38,8 @@ pub enum Misbehavior {
     SpuriousNotices,
     /// A parent sends two signing requests for each nonce, which differ in at most one field.
     ReusedNonces,
+    /// A parent sends hints that are not the final nonce.
+    WrongHints,
     /// A parent never releases or cancels a nonce.
     WithheldReleases,
     /// A node sends truncated frames and unknown record types.
@@ -45,7 +47,7 @@ pub enum Misbehavior {
 }
 
 impl Misbehavior {
-    pub(crate) const ALL: [Self; 11] = [
+    pub(crate) const ALL: [Self; 12] = [
         Self::CorruptSignatures,
         Self::InvalidNonces,
         Self::SubstitutedNonces,
@@ -55,6 +57,7 @@ impl Misbehavior {
         Self::WrongReplyTypes,
         Self::SpuriousNotices,
         Self::ReusedNonces,
+        Self::WrongHints,
         Self::WithheldReleases,
         Self::MalformedFrames,
     ];
@@ -62,7 +65,7 @@ impl Misbehavior {
     pub(crate) fn applies_to(self, role: Role) -> bool {
         match self {
             Self::MalformedFrames => true,
-            Self::ReusedNonces | Self::WithheldReleases => {
+            Self::ReusedNonces | Self::WrongHints | Self::WithheldReleases => {
                 matches!(role, Role::Group | Role::Coordinator)
             }
             _ => role.is_child(),
@@ -96,8 +99,10 @@ impl Simulation {
             _ if self.processes[id].role == Role::Signer => return frame,
             _ => rewrite_frame(&frame, |record| self.rewrite_parent_record(misbehavior, record)),
         };
-        // After a wrong partial signature both sides still agree on the state of their link.
-        if rewritten != frame && misbehavior != Misbehavior::CorruptSignatures {
+        // After a wrong partial signature or hint, both sides still agree on the state of their link.
+        if rewritten != frame
+            && !matches!(misbehavior, Misbehavior::CorruptSignatures | Misbehavior::WrongHints)
+        {
             self.mark_corrupted(id, socket);
         }
         rewritten
@@ -134,6 +139,14 @@ impl Simulation {
         record: ParentRecord,
     ) -> Vec<ParentRecord> {
         match (misbehavior, &record) {
+            (Misbehavior::WrongHints, ParentRecord::Sign(request)) => {
+                let mut request = request.clone();
+                if let Some(hint) = &mut request.context.final_nonce_hint {
+                    let point = create_counterparty("wrong hint").key.to_uncompressed();
+                    *hint = [point, [0; 64], self.rng.random(), *hint][self.rng.random_range(0..4)];
+                }
+                vec![ParentRecord::Sign(request)]
+            }
             (Misbehavior::ReusedNonces, ParentRecord::Sign(request)) => {
                 let mut second = request.clone();
                 second.header.request_id = !request.header.request_id;

@@ -32,6 +32,7 @@ pub(super) fn generate_spec(rng: &mut impl Rng) -> ClusterSpec {
     let mut spec = ClusterSpec::new(&text)
         .with_replicas(COORDINATOR, if rng.random() { 1 } else { 3 })
         .with_replicas(WITNESS, rng.random_range(1..=3));
+    spec.unannounced_nodes.extend(nodes.iter().filter(|_| rng.random_ratio(1, 6)).cloned());
     let replication_probability = [0.0, 0.3, 1.0][rng.random_range(0..3)];
     spec.replica_counts.extend(
         nodes

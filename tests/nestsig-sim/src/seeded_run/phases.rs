@@ -32,7 +32,7 @@ enum Impact {
 fn predict_impact(fault: Fault) -> Option<Impact> {
     use Misbehavior::{
         CorruptSignatures, ForgedReports, InvalidNonces, SpuriousNotices, SubstitutedNonces,
-        WithheldRefills, WithheldSignatures, WrongReplyTypes,
+        WithheldRefills, WithheldSignatures, WrongHints, WrongReplyTypes,
     };
 
     Some(match fault {
@@ -40,7 +40,7 @@ fn predict_impact(fault: Fault) -> Option<Impact> {
         | Fault::LinkReset
         | Fault::SlowNetwork(_)
         | Fault::SlowJobs(_)
-        | Fault::Dishonest(SpuriousNotices) => Impact::None,
+        | Fault::Dishonest(SpuriousNotices | WrongHints) => Impact::None,
         Fault::Crash | Fault::Dishonest(WithheldRefills) => Impact::Failure("timeout"),
         Fault::Dishonest(CorruptSignatures | SubstitutedNonces | WrongReplyTypes) => {
             Impact::Failure("invalid_partial_signature")

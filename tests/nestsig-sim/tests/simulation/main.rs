@@ -4,6 +4,7 @@ mod blame;
 mod checkers;
 mod pools;
 mod records;
+mod repeats;
 mod replicas;
 mod reservations;
 mod seeds;

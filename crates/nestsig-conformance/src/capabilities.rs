@@ -1,0 +1,134 @@
+//! The checks of the optional capabilities.
+
+use anyhow::{Context, Result, ensure};
+use nestsig_musig::PublicKey;
+use nestsig_node::wire::{Bookmark, Capabilities, MAX_BOOKMARKS, ParentRecord};
+
+use crate::checks::{list_checks, prepare_with_new_nonce};
+use crate::{Check, ChildLink, Device};
+
+/// The checks for a signer whose announcement contains the given capabilities.
+pub const CAPABILITY_CHECKS: &[(Capabilities, &[Check])] = &[
+    (
+        Capabilities(0),
+        list_checks! {
+            "announces itself only on request, and alike on every link" => check_announcement,
+        },
+    ),
+    (
+        Capabilities::REPEAT,
+        list_checks! {
+            "repeats a partial signature byte for byte" => check_repeat,
+            "ignores a repeat for another link or an unknown request" => check_repeat_scope,
+        },
+    ),
+    (
+        Capabilities::BOOKMARKS,
+        list_checks! {
+            "returns the latest bookmark of each recent issuer" => check_bookmarks,
+        },
+    ),
+    (
+        Capabilities::HINTS,
+        list_checks! {
+            "signs correctly with a right or a wrong hint" => check_hints,
+        },
+    ),
+];
+
+/// Signs once. Records take effect in order, so the signer has then handled all earlier ones.
+async fn synchronize_link(link: &mut ChildLink, device: &Device) -> Result<u64> {
+    let prepared = prepare_with_new_nonce(link, &device.trees.flat).await?;
+    link.sign_request(&prepared).await?;
+    Ok(prepared.request.header.request_id)
+}
+
+async fn check_announcement(device: &Device) -> Result<()> {
+    let unasked = ChildLink::open_as_parent(device, vec![device.trees.flat.parent_key()]).await?;
+    ensure!(
+        unasked.announcement.is_none(),
+        "expected no announcement unless the hello asks for it"
+    );
+    let first = ChildLink::open(device).await?.announcement;
+    let second = ChildLink::open(device).await?.announcement;
+    ensure!(first == second, "expected {first:?} again, got {second:?}");
+    Ok(())
+}
+
+async fn check_repeat(device: &Device) -> Result<()> {
+    let mut link = ChildLink::open(device).await?;
+    let prepared = prepare_with_new_nonce(&mut link, &device.trees.nested).await?;
+    let request_id = prepared.request.header.request_id;
+    link.send_requests([&prepared]);
+    let expected = link.receive_record(Some(request_id)).await?;
+    for _ in 0..2 {
+        synchronize_link(&mut link, device).await?;
+        link.send_records([ParentRecord::Repeat { request_id }]);
+        let actual = link.receive_record(Some(request_id)).await.context("repeated reply")?;
+        ensure!(actual == expected, "the repeated reply differs from the first");
+    }
+    Ok(())
+}
+
+async fn check_repeat_scope(device: &Device) -> Result<()> {
+    let (mut owner, mut other) = (ChildLink::open(device).await?, ChildLink::open(device).await?);
+    // `other` does not reach the second of these request IDs.
+    synchronize_link(&mut owner, device).await?;
+    let request_ids = [synchronize_link(&mut owner, device).await?, u64::MAX];
+    other.send_records(request_ids.map(|request_id| ParentRecord::Repeat { request_id }));
+    synchronize_link(&mut other, device).await?;
+    for request_id in request_ids {
+        ensure!(
+            !other.has_unread_reply(request_id),
+            "expected no reply for request ID {request_id}"
+        );
+    }
+    Ok(())
+}
+
+async fn check_bookmarks(device: &Device) -> Result<()> {
+    let mut link = ChildLink::open(device).await?;
+    // Issuer 0 is updated, so the additional issuer evicts issuer 1.
+    let issuers = (0..MAX_BOOKMARKS as u8).chain([0, u8::MAX]);
+    let sent: Vec<_> =
+        issuers.map(|issuer| Bookmark { issuer: [issuer; 16], payload: rand::random() }).collect();
+    link.send_records(sent.iter().copied().map(ParentRecord::Bookmark));
+    synchronize_link(&mut link, device).await?;
+    drop(link);
+    let returned = ChildLink::open(device).await?.bookmarks;
+    let missing_count = sent[2..].iter().filter(|bookmark| !returned.contains(bookmark)).count();
+    ensure!(
+        missing_count == 0,
+        "{missing_count} of the latest {MAX_BOOKMARKS} bookmarks are missing"
+    );
+    Ok(())
+}
+
+async fn check_hints(device: &Device) -> Result<()> {
+    let mut link = ChildLink::open(device).await?;
+    for kind in ["right", "negated", "unrelated", "zero", "out-of-range"] {
+        // A wrong hint must not affect another request of its batch either.
+        let mut requests = Vec::new();
+        for request_kind in [kind, "right"] {
+            let mut prepared = prepare_with_new_nonce(&mut link, &device.trees.nested).await?;
+            let final_nonce = prepared.session.final_nonce;
+            prepared.request.context.final_nonce_hint = Some(match request_kind {
+                "right" => final_nonce,
+                "negated" => negate_point(&final_nonce)?,
+                "unrelated" => device.key.to_uncompressed(),
+                "zero" => [0; 64],
+                _ => [0xff; 64],
+            });
+            requests.push(prepared);
+        }
+        link.send_requests(&requests);
+        link.expect_signatures(&requests).await.with_context(|| format!("{kind} hint"))?;
+    }
+    Ok(())
+}
+
+fn negate_point(point: &[u8; 64]) -> Result<[u8; 64]> {
+    let mut compressed = PublicKey::from_uncompressed(point)?.to_bytes();
+    compressed[0] ^= 1;
+    Ok(PublicKey::from_bytes(&compressed)?.to_uncompressed())
+}

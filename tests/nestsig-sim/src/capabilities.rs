@@ -1,0 +1,39 @@
+//! Emulates a child that has none of the optional capabilities.
+
+use bytes::Bytes;
+use nestsig_node::machine::LinkId;
+use nestsig_node::wire::{ANNOUNCEMENT_REQUEST_KEY, ParentRecord, encode_frame};
+
+use crate::Simulation;
+use crate::driver::Socket;
+use crate::faults::rewrite_frame;
+use crate::process::ProcessId;
+
+/// Every child accepts the parent record types from 1 to this one.
+const LAST_REQUIRED_TYPE: u8 = 7;
+
+impl Simulation {
+    /// Keeps the request for an announcement from a node in `unannounced_nodes`, and checks that its
+    /// parent then sends no optional record.
+    pub(crate) fn hide_capabilities(&mut self, id: ProcessId, link: LinkId, frame: Bytes) -> Bytes {
+        if !self.cluster.spec.unannounced_nodes.contains(&self.processes[id].name)
+            || self
+                .get_connection(id, Socket::Inbound(link))
+                .is_some_and(|connection| connection.is_corrupted)
+        {
+            return frame;
+        }
+        rewrite_frame(&frame, |mut record: ParentRecord| {
+            let record_type = encode_frame([record.clone()])[0];
+            assert!(
+                record_type <= LAST_REQUIRED_TYPE,
+                "compatibility: {} announced nothing, but got record type {record_type}",
+                self.processes[id].address
+            );
+            if let ParentRecord::Hello { parent_keys } = &mut record {
+                parent_keys.retain(|key| *key != ANNOUNCEMENT_REQUEST_KEY);
+            }
+            vec![record]
+        })
+    }
+}
