@@ -7,12 +7,13 @@ use anyhow::{Context, Result, ensure};
 use nestsig_config::{Name, files};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateSigningRequestParams, DnType, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose,
+    KeyUsagePurpose,
 };
 use time::{Duration, OffsetDateTime};
 
-use crate::certificate::{build_node_parameters, generate_key_pair, read_key_pair};
+use crate::certificate::build_node_parameters;
 use crate::file_names::CA_CERTIFICATE;
+use crate::tls_key::TlsKey;
 
 const CA_KEY: &str = "ca.key";
 const CA_VALIDITY_DAYS: u16 = 3650;
@@ -21,7 +22,7 @@ const CLOCK_SKEW: Duration = Duration::days(1);
 
 /// A CA key with its self-signed certificate.
 pub struct CertificateAuthority {
-    issuer: Issuer<'static, KeyPair>,
+    issuer: Issuer<'static, TlsKey>,
     certificate_pem: String,
 }
 
@@ -36,7 +37,7 @@ impl CertificateAuthority {
             certificate_path.display()
         );
         files::create_private_directory(directory)?;
-        let key_pair = generate_key_pair(&directory.join(CA_KEY))?;
+        let key_pair = TlsKey::generate(&directory.join(CA_KEY))?;
         let mut parameters = CertificateParams::default();
         // Distinct subjects keep two CAs apart in one trust bundle during a CA rotation.
         let subject = format!("nestsig CA {:08x}", getrandom::u32()?);
@@ -51,7 +52,7 @@ impl CertificateAuthority {
     /// Reads the CA in `directory`.
     pub fn open(directory: &Path) -> Result<Self> {
         let certificate_pem = files::read_text(&directory.join(CA_CERTIFICATE))?;
-        let key_pair = read_key_pair(&directory.join(CA_KEY))?;
+        let key_pair = TlsKey::read(&directory.join(CA_KEY))?;
         let issuer = Issuer::from_ca_cert_pem(&certificate_pem, key_pair)
             .with_context(|| format!("invalid {CA_CERTIFICATE} in {}", directory.display()))?;
         Ok(Self { issuer, certificate_pem })

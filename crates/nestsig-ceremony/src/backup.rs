@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::edit::encode_item;
-use crate::{NodeDirectory, file_names};
+use crate::{NodeDirectory, WitnessDescriptor, file_names};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,6 +34,8 @@ pub struct RestoreOptions {
     pub listen: Option<SocketAddr>,
     /// Replaces `node.metrics_listen`.
     pub metrics_listen: Option<SocketAddr>,
+    /// Replaces `witnesses`, unless it is empty.
+    pub witnesses: Vec<WitnessDescriptor>,
 }
 
 impl NodeDirectory {
@@ -102,8 +104,16 @@ impl NodeDirectory {
                 if let Some(metrics_listen) = &options.metrics_listen {
                     config["node"]["metrics_listen"] = encode_item(metrics_listen)?;
                 }
+                if !options.witnesses.is_empty() {
+                    let peers =
+                        Vec::from_iter(options.witnesses.iter().map(WitnessDescriptor::to_peer));
+                    let tables = encode_item(&peers)?.into_array_of_tables();
+                    config.remove("witnesses");
+                    config["witnesses"] = tables.map_or_else(|item| item, Into::into);
+                }
                 Ok(())
-            })
+            })?;
+            Ok(SignerConfig::load(&directory.join(file_names::CONFIG)).map(drop)?)
         })
     }
 }

@@ -1,87 +1,115 @@
-//! A node's TLS key, signing requests and certificate.
+//! A node's signing requests and certificate.
 
 use std::fs;
-use std::path::Path;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use nestsig_config::{HexBytes, Name, files};
-use nestsig_tls::{CredentialFiles, Credentials};
-use pem::{EncodeConfig, LineEnding};
+use nestsig_config::{HexBytes, Name, TlsFiles, files};
+use nestsig_host::settings::load_tls_files;
+use nestsig_tls::{Credentials, Side};
+use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::{
-    CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose, PublicKeyData,
+    CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, KeyUsagePurpose,
 };
-use sha2::{Digest, Sha256};
-use zeroize::Zeroizing;
+use x509_parser::extensions::GeneralName;
 
-use crate::file_names::{
-    CA_CERTIFICATE, DESCRIPTOR, NEXT_TLS_KEY, TLS_CERTIFICATE, TLS_KEY, TLS_REQUEST,
-};
+use crate::file_names::{DESCRIPTOR, TLS_KEY, TLS_REQUEST};
+use crate::tls_key::TlsKey;
+use crate::tls_settings::TlsSettings;
 use crate::{NodeDirectory, WitnessDescriptor};
 
+/// RFC 5280's `ub-common-name`.
+const MAX_COMMON_NAME_LENGTH: usize = 64;
+
+/// The files that `certificate install` is given.
+pub struct NewCertificate {
+    /// The certificate, followed by any intermediate certificates.
+    pub certificate: PathBuf,
+    /// Replaces the CAs that the node trusts.
+    pub ca: Option<PathBuf>,
+    /// The CAs that the node's peers trust, if they are not the node's own.
+    pub peer_ca: Option<PathBuf>,
+}
+
 impl NodeDirectory {
-    /// Returns a certificate signing request for the node's TLS key, which is generated if absent.
+    /// Returns a certificate signing request for `tls.key`, which is generated if absent.
     pub fn request_certificate(&self, name: &Name, hosts: &[String]) -> Result<String> {
         build_request(&self.join(TLS_KEY), name, hosts)
     }
 
-    /// Returns the value by which signers pin this witness.
+    /// Returns the value by which signers pin this new witness.
     pub fn read_tls_pin(&self) -> Result<HexBytes<32>> {
-        read_pin(&self.join(TLS_KEY))
+        Ok(TlsKey::read(&self.join(TLS_KEY))?.compute_pin())
     }
 
-    /// Writes `tls.csr` for the identity in the installed certificate. With `use_new_key` the request
-    /// is for `tls.next.key`, and the node keeps its current key until the certificate is installed.
-    pub fn request_renewal(&self, hosts: &[String], use_new_key: bool) -> Result<()> {
-        let name = nestsig_tls::read_identity(&self.join(TLS_CERTIFICATE))?.name.parse()?;
-        let key_path = self.join(if use_new_key { NEXT_TLS_KEY } else { TLS_KEY });
-        Ok(files::replace_public_file(
-            &self.join(TLS_REQUEST),
-            build_request(&key_path, &name, hosts)?,
-        )?)
-    }
-
-    /// Installs a certificate that is valid now and matches `tls.key` or `tls.next.key`, and the
-    /// trusted CAs in `ca_path`. A superseded key is kept as `tls.PIN.key`, and a witness's
-    /// descriptor gets the new pin.
-    pub fn install_certificate(
-        &self,
-        certificate_path: &Path,
-        ca_path: Option<&Path>,
-    ) -> Result<()> {
-        let _lock = self.lock_directory()?;
-        let identity = nestsig_tls::read_identity(certificate_path)?;
-        if let Ok(installed) = nestsig_tls::read_identity(&self.join(TLS_CERTIFICATE)) {
-            let (expected, actual) = (&installed.name, &identity.name);
-            ensure!(
-                expected == actual,
-                "expected a certificate for `{expected}`, got one for `{actual}`"
-            );
-        }
-        ensure!(
-            ca_path.is_some() || self.join(CA_CERTIFICATE).exists(),
-            "--ca is required, because {} has no {CA_CERTIFICATE}",
-            self.path().display()
-        );
-        let (key_path, next_key_path) = (self.join(TLS_KEY), self.join(NEXT_TLS_KEY));
-        let uses_next_key = next_key_path.exists() && read_pin(&next_key_path)?.0 == identity.pin;
-        let candidate = CredentialFiles {
-            ca: ca_path.map_or_else(|| self.join(CA_CERTIFICATE), Path::to_owned),
-            certificate: certificate_path.to_owned(),
-            key: if uses_next_key { next_key_path.clone() } else { key_path.clone() },
+    /// Writes `tls.csr` for the node's identity and `hosts`, which default to those in the installed
+    /// certificate. With `use_new_key` the request is for a new key beside the configured one, and
+    /// the node keeps its current key until the certificate is installed.
+    pub fn request_renewal(&self, mut hosts: Vec<String>, use_new_key: bool) -> Result<()> {
+        let TlsSettings { name, files: tls, .. } = self.read_tls_settings()?;
+        let name = match name {
+            Some(name) => name,
+            None => nestsig_tls::read_identity(&tls.certificate)?.name.parse()?,
         };
-        Credentials::load(&candidate)?;
-        let chain = read_certificate_blocks(certificate_path)?;
-        let ca_certificates = read_certificate_blocks(&candidate.ca)?;
-
-        if uses_next_key {
-            if key_path.exists() {
-                fs::rename(&key_path, self.join(&format!("tls.{}.key", read_pin(&key_path)?)))?;
-            }
-            fs::rename(next_key_path, key_path)?;
+        if hosts.is_empty() && tls.certificate.exists() {
+            hosts = read_hosts(&tls.certificate)?;
         }
-        files::replace_public_file(&self.join(TLS_CERTIFICATE), chain)?;
+        let key_path = if use_new_key { get_next_key_path(&tls) } else { tls.key };
+        let request = build_request(&key_path, &name, &hosts)?;
+        Ok(files::replace_public_file(&self.join(TLS_REQUEST), request)?)
+    }
+
+    /// Writes `new` to the configured paths, if peers would accept it and it matches the current or
+    /// the next key. A superseded key is kept with its pin in its name, and a witness's descriptor
+    /// gets the new pin. Returns warnings.
+    pub fn install_certificate(&self, new: NewCertificate) -> Result<Vec<String>> {
+        let _lock = self.lock_directory()?;
+        let TlsSettings { name, files: installed, sides } = self.read_tls_settings()?;
+        ensure!(
+            new.ca.is_some() || installed.ca.exists(),
+            "--ca is required, because {} does not exist",
+            installed.ca.display()
+        );
+        let identity = nestsig_tls::read_identity(&new.certificate)?;
+        let installed_name = nestsig_tls::read_identity(&installed.certificate).map(|old| old.name);
+        if let Some(expected) = name.as_deref().or(installed_name.as_deref().ok()) {
+            identity.check_name(expected)?;
+        }
+        let next_key_path = get_next_key_path(&installed);
+        let uses_next_key =
+            next_key_path.exists() && TlsKey::read(&next_key_path)?.compute_pin().0 == identity.pin;
+        let candidate = TlsFiles {
+            ca: new.ca.clone().unwrap_or_else(|| installed.ca.clone()),
+            certificate: new.certificate,
+            key: if uses_next_key { next_key_path } else { installed.key.clone() },
+            revoked_keys: installed.revoked_keys.clone(),
+        };
+        let mut warnings = load_tls_files(&candidate)?.list_expiry_warnings();
+        let ca = new.peer_ca.unwrap_or_else(|| candidate.ca.clone());
+        let peer_view = TlsFiles { ca, ..candidate.clone() };
+        verify_certificate(&load_tls_files(&peer_view)?, &peer_view, sides)?;
+        let new_hosts = read_hosts(&candidate.certificate)?;
+        let old_hosts = read_hosts(&installed.certificate).unwrap_or_default();
+        warnings.extend(old_hosts.iter().filter(|host| !new_hosts.contains(host)).map(|host| {
+            format!("the new certificate lacks the host {host}, so clients that use it will fail")
+        }));
+
+        let mut outputs =
+            vec![(&installed.certificate, encode_certificates(&candidate.certificate)?)];
+        if let Some(ca) = &new.ca {
+            outputs.push((&installed.ca, encode_certificates(ca)?));
+        }
+        for (path, _) in &outputs {
+            let has_key = files::read_text(path).is_ok_and(|text| text.contains("PRIVATE KEY-"));
+            ensure!(!has_key, "cannot replace {}: it also contains a private key", path.display());
+        }
+        if uses_next_key {
+            replace_key(&installed.key, &candidate.key)?;
+        }
+        outputs.into_iter().try_for_each(|(path, text)| files::replace_public_file(path, text))?;
         self.update_witness_pin(HexBytes(identity.pin))?;
-        Ok(files::replace_public_file(&self.join(CA_CERTIFICATE), ca_certificates)?)
+        Ok(warnings)
     }
 
     /// Does nothing in the directory of another role.
@@ -97,44 +125,83 @@ impl NodeDirectory {
     }
 }
 
+/// Fails if peers that trust `tls.ca` would reject `credentials`, which were loaded from `tls`.
+pub(crate) fn verify_certificate(
+    credentials: &Credentials,
+    tls: &TlsFiles,
+    sides: &[Side],
+) -> Result<()> {
+    let (certificate, ca) = (tls.certificate.display(), tls.ca.display());
+    (sides.iter().try_for_each(|side| credentials.verify_own_certificate(*side)))
+        .with_context(|| format!("peers that trust {ca} would reject {certificate}"))
+}
+
+/// Returns the DNS names and IP addresses in a certificate, other than its identity.
+pub(crate) fn read_hosts(path: &Path) -> Result<Vec<String>> {
+    let leaf = nestsig_tls::read_certificates(path)?.swap_remove(0);
+    let (_, leaf) = x509_parser::parse_x509_certificate(&leaf)?;
+    let names = leaf.subject_alternative_name()?.into_iter();
+    let hosts = names.flat_map(|names| &names.value.general_names).filter_map(|name| match *name {
+        GeneralName::DNSName(host) => {
+            nestsig_tls::parse_dns_name(host).is_none().then(|| host.into())
+        }
+        GeneralName::IPAddress(bytes) => (<[u8; 4]>::try_from(bytes).map(IpAddr::from))
+            .or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from))
+            .map(|address| address.to_string())
+            .ok(),
+        _ => None,
+    });
+    Ok(hosts.collect())
+}
+
+fn get_next_key_path(tls: &TlsFiles) -> PathBuf {
+    tls.key.with_extension("next.key")
+}
+
+fn replace_key(key_path: &Path, next_key_path: &Path) -> Result<()> {
+    let describe_failure = || format!("cannot replace {}", key_path.display());
+    if key_path.exists() {
+        files::copy_owner_and_mode(key_path, &fs::File::open(next_key_path)?)
+            .with_context(describe_failure)?;
+        let extension = format!("{}.key", TlsKey::read(key_path)?.compute_pin());
+        fs::rename(key_path, key_path.with_extension(extension)).with_context(describe_failure)?;
+    }
+    fs::rename(next_key_path, key_path).with_context(describe_failure)?;
+    Ok(fs::File::open(files::get_parent_directory(key_path))?.sync_all()?)
+}
+
 /// Returns only the certificates of a PEM file, since a bundle may also contain a private key.
-fn read_certificate_blocks(path: &Path) -> Result<String> {
-    let mut blocks = pem::parse_many(files::read_text(path)?)
-        .with_context(|| format!("{}: expected PEM certificates", path.display()))?;
-    blocks.retain(|block| block.tag() == "CERTIFICATE");
+fn encode_certificates(path: &Path) -> Result<String> {
+    let certificates = nestsig_tls::read_certificates(path)?;
+    let blocks = Vec::from_iter(certificates.iter().map(|der| Pem::new("CERTIFICATE", &**der)));
     Ok(pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF)))
 }
 
-fn read_pin(key_path: &Path) -> Result<HexBytes<32>> {
-    let key_pair = read_key_pair(key_path)?;
-    Ok(HexBytes(Sha256::digest(key_pair.subject_public_key_info()).into()))
-}
-
 fn build_request(key_path: &Path, name: &Name, hosts: &[String]) -> Result<String> {
-    let key_pair =
-        if key_path.exists() { read_key_pair(key_path) } else { generate_key_pair(key_path) }?;
-    Ok(build_node_parameters(name, hosts)?.serialize_request(&key_pair)?.pem()?)
+    let parameters = build_node_parameters(name, hosts)?;
+    let key = if key_path.exists() { TlsKey::read(key_path) } else { TlsKey::generate(key_path) }?;
+    Ok(parameters.serialize_request(&key)?.pem()?)
 }
 
 /// All roles get the same extensions, so a certificate does not tell a signer from a group.
 pub(crate) fn build_node_parameters(name: &Name, hosts: &[String]) -> Result<CertificateParams> {
-    let mut parameters =
-        CertificateParams::new([&[nestsig_tls::get_dns_name(name)], hosts].concat())?;
-    parameters.distinguished_name.push(DnType::CommonName, name.as_str());
+    for host in hosts {
+        let is_host =
+            rustls::pki_types::ServerName::try_from(host.trim_start_matches("*.")).is_ok();
+        ensure!(
+            is_host && nestsig_tls::parse_dns_name(host).is_none(),
+            "--host: expected a DNS name outside nestsig.internal or an IP address, got {host:?}"
+        );
+    }
+    let dns_name = nestsig_tls::get_dns_name(name);
+    let mut parameters = CertificateParams::new([std::slice::from_ref(&dns_name), hosts].concat())?;
+    // A CA that is limited to a domain also applies that limit to the common name.
+    parameters.distinguished_name = DistinguishedName::new();
+    if dns_name.len() <= MAX_COMMON_NAME_LENGTH {
+        parameters.distinguished_name.push(DnType::CommonName, dns_name);
+    }
     parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     parameters.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     Ok(parameters)
-}
-
-pub(crate) fn generate_key_pair(path: &Path) -> Result<KeyPair> {
-    // rcgen defaults to P-384, which is far slower in ring. See `journal/test-cluster-start-up.md`.
-    let key_pair = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
-    files::create_secret_file(path, Zeroizing::new(key_pair.serialize_pem()).as_bytes())?;
-    Ok(key_pair)
-}
-
-pub(crate) fn read_key_pair(path: &Path) -> Result<KeyPair> {
-    KeyPair::from_pem(&files::read_secret_text(path)?)
-        .with_context(|| format!("{}: expected a PKCS #8 private key", path.display()))
 }

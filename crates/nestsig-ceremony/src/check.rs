@@ -1,5 +1,6 @@
 //! Offline validation of a configuration and of every file that it names.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -7,15 +8,75 @@ use nestsig_config::{
     CoordinatorConfig, GroupConfig, HexBytes, SignerConfig, StoreConfig, Topology, WitnessConfig,
     files, read_enrollments,
 };
+use nestsig_host::settings::load_tls_files;
 
+use crate::certificate::{read_hosts, verify_certificate};
 use crate::descriptor::{compute_group_key, parse_key};
 use crate::directory::{read_audit_public_key, read_public_key};
 use crate::file_kind::FileKind;
+use crate::tls_settings::TlsSettings;
 use crate::{load_credentials, verify_enrollments};
 
-/// Validates a role's configuration or a topology, and returns a one-line summary of it.
-pub fn check_file(path: &Path) -> Result<String> {
-    match FileKind::detect(path)? {
+/// What [`check_file`] found in a valid file.
+pub struct CheckReport {
+    /// One line that describes the file.
+    pub summary: String,
+    /// What will fail soon, or may fail depending on other nodes.
+    pub warnings: Vec<String>,
+    /// The configuration if it is a coordinator's, whose record store the caller checks.
+    pub coordinator: Option<CoordinatorConfig>,
+}
+
+/// Validates a role's configuration, a topology or the TLS files of a cluster file.
+pub fn check_file(path: &Path) -> Result<CheckReport> {
+    if path.extension().is_some_and(|extension| extension == "json") {
+        let warnings = check_tls_files(path, &TlsSettings::read_cluster_file(path)?)?;
+        return Ok(CheckReport {
+            summary: "client credentials".into(),
+            warnings,
+            coordinator: None,
+        });
+    }
+    let kind = FileKind::detect(path)?;
+    let summary = summarize_file(path, kind)?;
+    let mut report = CheckReport { summary, warnings: Vec::new(), coordinator: None };
+    if !matches!(kind, FileKind::Topology) {
+        report.warnings = check_tls_files(path, &TlsSettings::read_config(path)?)?;
+    }
+    if let FileKind::Coordinator = kind {
+        let certificate =
+            &report.coordinator.insert(CoordinatorConfig::load(path)?).tls.certificate;
+        if read_hosts(certificate)?.is_empty() {
+            let certificate = certificate.display();
+            report.warnings.push(format!("{certificate} lists no host for clients' URLs"));
+        }
+    }
+    Ok(report)
+}
+
+/// Verifies the certificate as its peers will, and returns warnings.
+fn check_tls_files(config_path: &Path, settings: &TlsSettings) -> Result<Vec<String>> {
+    let credentials = load_tls_files(&settings.files)?;
+    let mut warnings = credentials.list_expiry_warnings();
+    if let Err(error) = verify_certificate(&credentials, &settings.files, settings.sides) {
+        // The peers may trust other CAs than this node does.
+        if !error.downcast_ref().is_some_and(nestsig_tls::Error::is_unknown_issuer) {
+            return Err(error);
+        }
+        warnings.push(format!("{error:#}"));
+    }
+    let (key, directory) = (&settings.files.key, files::get_parent_directory(config_path));
+    let (key_metadata, user_id) = (key.metadata()?, directory.metadata()?.uid());
+    if ![0, key_metadata.uid()].contains(&user_id) && key_metadata.mode() & 0o040 == 0 {
+        let (key, directory) = (key.display(), directory.display());
+        warnings.push(format!("user {user_id}, who owns {directory}, cannot read {key}"));
+    }
+    Ok(warnings)
+}
+
+/// Loads the file as its node does, and returns one line that describes it.
+fn summarize_file(path: &Path, kind: FileKind) -> Result<String> {
+    match kind {
         FileKind::Signer => {
             let config = SignerConfig::load(path)?;
             load_credentials(&config.node, &config.tls)?;

@@ -18,6 +18,7 @@ pub(crate) fn build_tls_files() -> TlsFiles {
         ca: file_names::CA_CERTIFICATE.into(),
         certificate: file_names::TLS_CERTIFICATE.into(),
         key: file_names::TLS_KEY.into(),
+        revoked_keys: Vec::new(),
     }
 }
 

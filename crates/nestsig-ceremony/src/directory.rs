@@ -29,8 +29,6 @@ pub mod file_names {
     pub const TLS_CERTIFICATE: &str = "tls.crt";
     /// The private key of the node's certificate.
     pub const TLS_KEY: &str = "tls.key";
-    /// The key that replaces `tls.key` when its certificate is installed.
-    pub(crate) const NEXT_TLS_KEY: &str = "tls.next.key";
     /// A client's cluster file.
     pub const CLUSTER: &str = "cluster.json";
     /// The latest certificate signing request.
@@ -73,6 +71,8 @@ impl NodeDirectory {
             .permissions(Permissions::from_mode(0o700))
             .tempdir_in(parent)
             .with_context(describe_failure)?;
+        let owner_source = if self.0.exists() { &self.0 } else { parent };
+        files::copy_owner(owner_source, &File::open(&staging)?).with_context(describe_failure)?;
         let result = populate(&Self::new(staging.path()))?;
         fs::rename(&staging, &self.0).with_context(describe_failure)?;
         staging.disable_cleanup(true);

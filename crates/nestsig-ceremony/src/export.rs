@@ -1,15 +1,24 @@
 //! A tree's key in the form that watch-only wallets import.
 
-use nestsig_musig::GroupKey;
+use anyhow::Result;
 
+/// BIP-32's version bytes of a public key on testnet, which signet and regtest also use.
+const TPUB_VERSION: [u8; 4] = [0x04, 0x35, 0x87, 0xcf];
 /// The constants of the BIP-380 checksum.
 const INPUT_CHARSET: &str = "0123456789()[],'/*abcdefgh@:$%{}IJKLMNOPQRSTUVWXYZ&+-.;<=>?!^_|~ijklmnopqrstuvwxyzABCDEFGH`#\"\\ ";
 const CHECKSUM_CHARSET: &[u8; 32] = b"qpzry9x8gf2tvdw0s3jn54khce6mua7l";
 const GENERATOR: [u64; 5] = [0xf5dee51989, 0xa9fdca3312, 0x1bab10e32d, 0x3706b1677a, 0x644d626ffd];
 
 /// Returns `tr(XPUB/*)` with its checksum. Index `i` is channel `i` with the BIP-86 tweak.
-pub fn build_output_descriptor(tree_key: &GroupKey) -> String {
-    append_checksum(&format!("tr({}/*)", tree_key.to_xpub()))
+pub fn build_output_descriptor(extended_key: &str) -> String {
+    append_checksum(&format!("tr({extended_key}/*)"))
+}
+
+/// Returns the form of a mainnet `xpub` that wallets on test networks accept.
+pub fn convert_to_tpub(xpub: &str) -> Result<String> {
+    let payload = bs58::decode(xpub).with_check(None).into_vec()?;
+    let payload = TPUB_VERSION.into_iter().chain(payload.into_iter().skip(TPUB_VERSION.len()));
+    Ok(bs58::encode(Vec::from_iter(payload)).with_check().into_string())
 }
 
 fn append_checksum(descriptor: &str) -> String {

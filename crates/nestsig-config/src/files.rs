@@ -1,8 +1,8 @@
-//! Atomic, durable file writes with explicit modes, and TOML encoding.
+//! Atomic, durable file writes with explicit modes and owners, and TOML encoding.
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use serde::Serialize;
@@ -15,22 +15,34 @@ use crate::error::{FileContext, Result, invalid};
 const PRIVATE_FILE_MODE: u32 = 0o600;
 const PUBLIC_FILE_MODE: u32 = 0o644;
 
-/// Reads a UTF-8 file.
+pub(crate) const BYTE_ORDER_MARK: char = '\u{feff}';
+
+/// Reads a UTF-8 file, without its byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).in_file(path)
+    let mut text = fs::read_to_string(path).in_file(path)?;
+    if text.starts_with(BYTE_ORDER_MARK) {
+        text.remove(0);
+    }
+    Ok(text)
 }
 
 /// Reads a UTF-8 file that holds a secret, and refuses one that every user can access.
+pub fn read_secret_text(path: &Path) -> Result<Zeroizing<String>> {
+    check_secret_mode(path)?;
+    read_text(path).map(Zeroizing::new)
+}
+
+/// Fails if every user can access the file at `path`.
 ///
 /// Group access is accepted because systemd grants credentials through an ACL, which shows in the
 /// group bits.
-pub fn read_secret_text(path: &Path) -> Result<Zeroizing<String>> {
+pub fn check_secret_mode(path: &Path) -> Result<()> {
     let mode = fs::metadata(path).in_file(path)?.permissions().mode() & 0o777;
     if mode & 0o007 != 0 {
         return Err(format!("secret is accessible to all users: expected mode 600, got {mode:o}"))
             .in_file(path);
     }
-    read_text(path).map(Zeroizing::new)
+    Ok(())
 }
 
 /// Reads a private file that holds a 32-byte key in hex.
@@ -86,7 +98,8 @@ pub fn ensure_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()>
     create_public_file(path, contents)
 }
 
-/// Creates or replaces a file with mode 0644. A reader sees the old or the new contents in full.
+/// Creates a file with mode 0644, or replaces it and keeps its mode. A reader sees the old or the
+/// new contents in full.
 pub fn replace_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     if has_contents(path, contents.as_ref()) {
         return Ok(());
@@ -99,6 +112,21 @@ pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Gives `file` the mode of `source` and, if root created it, the owner.
+pub fn copy_owner_and_mode(source: &Path, file: &File) -> io::Result<()> {
+    copy_owner(source, file)?;
+    file.set_permissions(fs::metadata(source)?.permissions())
+}
+
+/// Gives a `file` that root created the owner of `source`, so that the node's user can read it.
+pub fn copy_owner(source: &Path, file: &File) -> io::Result<()> {
+    let (source, created) = (fs::metadata(source)?, file.metadata()?);
+    if created.uid() != 0 || (source.uid(), source.gid()) == (0, created.gid()) {
+        return Ok(());
+    }
+    fchown(file, Some(source.uid()), Some(source.gid()))
+}
+
 fn has_contents(path: &Path, contents: &[u8]) -> bool {
     fs::read(path).is_ok_and(|existing| existing == contents)
 }
@@ -108,6 +136,11 @@ fn write_atomically(path: &Path, contents: &[u8], mode: u32, overwrite: bool) ->
     let mut file = tempfile::Builder::new()
         .permissions(Permissions::from_mode(mode))
         .tempfile_in(directory)?;
+    if overwrite && path.exists() {
+        copy_owner_and_mode(path, file.as_file())?;
+    } else {
+        copy_owner(directory, file.as_file())?;
+    }
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     if overwrite { file.persist(path) } else { file.persist_noclobber(path) }?;

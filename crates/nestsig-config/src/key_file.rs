@@ -67,9 +67,16 @@ impl KeyProtection {
         let (Self::PassphraseFile(secret_path) | Self::IdentityFile(secret_path)) = self;
         let plaintext = match self {
             Self::PassphraseFile(_) => {
-                let mut identity = age::scrypt::Identity::new(read_passphrase(secret_path)?);
-                identity.set_max_work_factor(MAX_SCRYPT_LOG_N);
-                decrypt(&identity, &ciphertext)
+                let decrypt_with = |passphrase| {
+                    let mut identity = age::scrypt::Identity::new(passphrase);
+                    identity.set_max_work_factor(MAX_SCRYPT_LOG_N);
+                    decrypt(&identity, &ciphertext)
+                };
+                let passphrase = read_passphrase(secret_path)?;
+                // Files written by 9d3e81e have the file's byte order mark in their passphrase.
+                let marked = [&files::BYTE_ORDER_MARK.to_string(), passphrase.expose_secret()];
+                let marked = SecretString::from(marked.concat());
+                decrypt_with(passphrase).or_else(|_| decrypt_with(marked))
             }
             Self::IdentityFile(_) => decrypt(&read_identity(secret_path)?, &ciphertext),
         };

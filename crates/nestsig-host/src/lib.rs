@@ -7,3 +7,6 @@ pub mod reload;
 pub mod settings;
 
 pub use key_paths::verify_enrollments;
+
+/// The version with the commit, target, profile and features of this build.
+pub const VERSION: &str = env!("NESTSIG_VERSION");

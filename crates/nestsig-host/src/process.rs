@@ -9,9 +9,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use nestsig_config::{Arithmetic, NodeConfig};
 use nestsig_node::machine::StateMachine;
+use nestsig_runtime::logging::{create_unlimited_span, flush_log, write_last_line};
 use nestsig_runtime::process::{SignalRequest, Signals, initialize_process};
 use nestsig_runtime::{Dependency, Handle, Monitor, WorkerPool};
 use tokio::runtime::Builder;
+use tracing::Instrument;
 
 use crate::reload::{ReloadStatus, RunningNode};
 
@@ -26,7 +28,7 @@ pub struct Arguments {
 /// Prints the error in a command's `result`, and returns the exit code for it.
 pub fn report_result(result: Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
-    eprintln!("error: {error:#}");
+    write_last_line(format_args!("error: {error:#}"));
     ExitCode::FAILURE
 }
 
@@ -44,7 +46,7 @@ pub fn run_process(
     // The handlers come first, so that a SIGHUP during a slow start does not end the process.
     let result = runtime.block_on(async { role(Signals::install()?).await });
     let result = result.inspect(|()| tracing::info!("stopped"));
-    nestsig_runtime::logging::flush_log();
+    flush_log();
     result
 }
 
@@ -80,14 +82,14 @@ pub async fn serve_nodes<M: StateMachine>(
     }
     for handle in &monitor.nodes {
         let listen = handle.get_listen_address().map(tracing::field::display);
-        let version = env!("CARGO_PKG_VERSION");
+        let version = crate::VERSION;
         tracing::info!(node = handle.get_name(), listen, version, "started");
     }
     #[cfg(feature = "fault-injection")]
     tracing::warn!("this build accepts fault injection on its metrics port: use it only for tests");
 
     while signals.receive_request().await == SignalRequest::Reload {
-        reload_status.reload_nodes(nodes).await;
+        reload_status.reload_nodes(nodes).instrument(create_unlimited_span()).await;
     }
     tracing::info!("shutting down");
     stop_intake.await;

@@ -55,6 +55,9 @@ impl<M: StateMachine> RunningNode<M> {
         let result = self.apply_reconfiguration().await;
         let fields = ConfigFields::read(&self.config_path)?;
         let tls = fields.get_tls_files();
+        if let Some(tls) = &tls {
+            self.handle.get_credentials().revoke_keys(tls.revoked_keys.iter().map(|pin| pin.0));
+        }
         if result.is_err() {
             self.apply_restrictions(fields).await?;
         }
@@ -68,7 +71,7 @@ impl<M: StateMachine> RunningNode<M> {
     async fn apply_reconfiguration(&self) -> Result<()> {
         let read_reconfiguration = self.read_reconfiguration.clone();
         let Reconfiguration { node, access_policy, change_machine } =
-            tokio::task::spawn_blocking(move || read_reconfiguration()).await??;
+            run_blocking(move || read_reconfiguration()).await??;
         let (expected, actual) = (&self.config.name, &node.name);
         ensure!(actual == expected, "node.name: expected `{expected}`, got `{actual}`");
         warn_about_fixed_fields!(self.config, node, [metrics_listen, worker_threads, arithmetic]);
@@ -81,12 +84,26 @@ impl<M: StateMachine> RunningNode<M> {
     async fn apply_restrictions(&self, fields: ConfigFields) -> Result<()> {
         let read_restrictions = self.read_restrictions.clone();
         let Restrictions { access_policy, change_machine } =
-            tokio::task::spawn_blocking(move || read_restrictions(&fields)).await?;
+            run_blocking(move || read_restrictions(&fields)).await?;
         self.handle.call_machine(|machine, _| change_machine(machine)).await;
         if let Some(access_policy) = access_policy {
             self.handle.set_access_policy(access_policy).await;
         }
         Ok(())
+    }
+}
+
+/// Runs `read_files` on a new thread. At the process's limit on threads, where `spawn_blocking` would
+/// panic, it runs on this one, because a reload must still be able to freeze a signer.
+async fn run_blocking<T: Send + 'static>(
+    read_files: impl Fn() -> T + Send + Sync + 'static,
+) -> Result<T> {
+    let (read_files, span) = (Arc::new(read_files), tracing::Span::current());
+    let (shared, (sender, receiver)) = (read_files.clone(), tokio::sync::oneshot::channel());
+    let thread = std::thread::Builder::new().name("reload".into());
+    match thread.spawn(move || _ = sender.send(span.in_scope(&*shared))) {
+        Ok(_) => Ok(receiver.await?),
+        Err(_) => Ok(read_files()),
     }
 }
 
@@ -144,6 +161,10 @@ impl Dependency for ReloadStatus {
         let count = self.finished_count.load(Ordering::SeqCst) as f64;
         let has_failed = self.has_last_failed.load(Ordering::SeqCst).into();
         metrics.extend([
+            Metric::new("build_info", "Always 1. The labels identify the binary.", 1.0)
+                .with_label("version", env!("CARGO_PKG_VERSION"))
+                .with_label("commit", env!("NESTSIG_COMMIT"))
+                .with_label("fault_injection", cfg!(feature = "fault-injection")),
             Metric::new("config_reloads_total", "Finished reloads, including failed ones.", count),
             Metric::new("config_reload_failed", "1 if the last reload failed.", has_failed),
         ]);

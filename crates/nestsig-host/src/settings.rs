@@ -7,11 +7,18 @@ use nestsig_runtime::AccessPolicy;
 use nestsig_tls::{CredentialFiles, Credentials};
 use zeroize::Zeroizing;
 
-/// Loads a node's TLS files. The key file must be private, and the certificate must name the node.
-pub fn load_credentials(node: &NodeConfig, tls: &TlsFiles) -> Result<Credentials> {
-    files::read_secret_text(&tls.key)?;
-    let TlsFiles { ca, certificate, key } = tls.clone();
+/// Loads the TLS files of a node or client. The key file must be private.
+pub fn load_tls_files(tls: &TlsFiles) -> Result<Credentials> {
+    files::check_secret_mode(&tls.key)?;
+    let TlsFiles { ca, certificate, key, revoked_keys } = tls.clone();
     let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
+    credentials.revoke_keys(revoked_keys.into_iter().map(|pin| pin.0));
+    Ok(credentials)
+}
+
+/// Loads a node's TLS files, whose certificate must name the node.
+pub fn load_credentials(node: &NodeConfig, tls: &TlsFiles) -> Result<Credentials> {
+    let credentials = load_tls_files(tls)?;
     let identity = credentials.get_identity();
     identity.check_name(&node.name).with_context(|| tls.certificate.display().to_string())?;
     Ok(credentials)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use nestsig_node::machine::Metric;
+use nestsig_tls::Credentials;
 use prometheus::TextEncoder;
 use prometheus::proto::{self, LabelPair, MetricFamily, MetricType};
 
@@ -24,6 +25,20 @@ pub(crate) fn encode_metrics(metrics: Vec<Metric>) -> prometheus::Result<String>
         family.mut_metric().push(sample);
     }
     TextEncoder::new().encode_to_string(&Vec::from_iter(families.into_values()))
+}
+
+/// Appends the times at which the certificates of a node and of its peers expire.
+pub(crate) fn collect_expiries(credentials: &Credentials, metrics: &mut Vec<Metric>) {
+    for (file, _, expiry) in credentials.list_expiries() {
+        let (name, help) =
+            ("certificate_expiry_timestamp_seconds", "The earliest expiry in a file.");
+        metrics.push(Metric::new(name, help, expiry.unix_seconds as f64).with_label("file", file));
+    }
+    for (peer, expiry) in credentials.get_peer_expiries().list_expiries() {
+        let name = "peer_certificate_expiry_timestamp_seconds";
+        let help = "The expiry of the certificate in a peer's latest handshake.";
+        metrics.push(Metric::new(name, help, expiry.unix_seconds as f64).with_label("peer", peer));
+    }
 }
 
 fn convert_metric(metric: Metric) -> (MetricType, proto::Metric) {

@@ -8,7 +8,7 @@ use nix::time::ClockId;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::error::{Result, describe_failure};
-use crate::logging::{initialize_logging, log_panic};
+use crate::logging::{initialize_logging, write_last_line};
 
 /// Prepares a long-running process. It logs to standard error as `NESTSIG_LOG` and
 /// `NESTSIG_LOG_FORMAT` select, may open as many files as its hard limit allows, and aborts on a
@@ -16,7 +16,7 @@ use crate::logging::{initialize_logging, log_panic};
 pub fn initialize_process() -> Result<()> {
     initialize_logging()?;
     std::panic::set_hook(Box::new(|information| {
-        log_panic(information);
+        write_last_line(format_args!("{information}\n{}", std::backtrace::Backtrace::capture()));
         std::process::abort();
     }));
     getrlimit(Resource::RLIMIT_NOFILE)

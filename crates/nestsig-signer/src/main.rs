@@ -9,7 +9,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The signer and the witness of nestsig.
 #[derive(Parser)]
-#[command(name = "nestsig-signer", version)]
+#[command(name = "nestsig-signer", version = nestsig_host::VERSION)]
 struct Cli {
     #[command(subcommand)]
     command: nestsig_signer::Command,

@@ -1,17 +1,21 @@
 //! The client side: authenticated streams and gRPC channels.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
-use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
+use rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::TlsConnector;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::{Channel, Endpoint};
+use tracing::Instrument;
 
+use crate::dial::connect_socket;
+use crate::verified_stream::Peer;
 use crate::{
-    ClientStream, Credentials, Error, HANDSHAKE_TIMEOUT, Identity, PublicKeyPin, Result,
-    get_dns_name,
+    ClientStream, Credentials, Error, Identity, PublicKeyPin, Result, Stage, get_dns_name,
+    race_attempts, resolve_host,
 };
 
 const FLOW_CONTROL_WINDOW_BYTES: u32 = 16 * 1024 * 1024;
@@ -42,19 +46,22 @@ impl Target {
         Self { pin: Some(pin), ..self }
     }
 
+    fn split_address(&self) -> Result<(&str, u16)> {
+        let parts = self.address.rsplit_once(':');
+        parts
+            .and_then(|(host, port)| Some((host.trim_matches(['[', ']']), port.parse().ok()?)))
+            .ok_or_else(|| Error::InvalidServerName(self.address.to_string()))
+    }
+
     fn get_server_name(&self) -> Result<ServerName<'static>> {
         let text = match &self.name {
             Some(name) => get_dns_name(name),
-            None => {
-                let host = self.address.rsplit_once(':').map_or(&*self.address, |(host, _)| host);
-                host.trim_matches(['[', ']']).to_owned()
-            }
+            None => self.split_address()?.0.into(),
         };
         ServerName::try_from(text.clone()).map_err(|_| Error::InvalidServerName(text))
     }
 
-    fn check_peer(&self, stream: &ClientStream) -> Result<()> {
-        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+    fn check_peer(&self, chain: &[CertificateDer<'_>]) -> Result<()> {
         // rustls also accepts a wildcard, or a certificate with several node names.
         if let Some(name) = &self.name {
             Identity::from_chain(chain)?.check_name(name)?;
@@ -70,21 +77,38 @@ impl Target {
     }
 }
 
-/// Connects to `target` with `TCP_NODELAY`, within [`HANDSHAKE_TIMEOUT`].
+/// Connects to the first address of `target` that completes a handshake.
 ///
 /// In TLS 1.3 the client finishes first, so the server's rejection appears on the first read.
 pub async fn connect(credentials: &Credentials, target: &Target) -> Result<ClientStream> {
+    let (host, port) = target.split_address()?;
+    let addresses = resolve_host(host, port).await?.into_iter();
+    let attempts = addresses.map(|address| connect_address(credentials, target, address)).collect();
+    race_attempts(attempts).await.map_err(|errors| {
+        // An address without a listener must not hide the error of one that got further.
+        let get_progress = |error: &Error| match error {
+            Error::Connect { stage, .. } => *stage,
+            _ => Stage::Handshake,
+        };
+        errors.into_iter().max_by_key(get_progress).unwrap_or(Error::InvalidServerName(host.into()))
+    })
+}
+
+async fn connect_address(
+    credentials: &Credentials,
+    target: &Target,
+    address: SocketAddr,
+) -> Result<ClientStream> {
     let server_name = target.get_server_name()?;
-    let handshake = async {
-        let socket = crate::prepare_socket(TcpStream::connect(&*target.address).await?)?;
-        TlsConnector::from(credentials.get_client_config()).connect(server_name, socket).await
-    };
-    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)
-        .await
-        .map_err(|_| Error::HandshakeTimeout)??
-        .into();
-    target.check_peer(&stream)?;
-    Ok(stream)
+    let socket = crate::prepare_socket(connect_socket(address).await?)?;
+    let state = credentials.get_state();
+    let handshake = TlsConnector::from(state.client_config.clone()).connect(server_name, socket);
+    let stream = Stage::Handshake.run_operation(address, handshake).await?;
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+    target.check_peer(&chain)?;
+    let name = target.name.as_ref().unwrap_or(&target.address).clone();
+    let peer = Peer { name, side: crate::Side::Server, chain, verified_state: state };
+    ClientStream::new(stream.into(), peer, credentials)
 }
 
 /// Returns the default HTTP/2 settings for [`create_channel`]: 16 MiB flow-control windows, and a
@@ -105,6 +129,10 @@ pub fn create_channel(credentials: &Credentials, target: Target, endpoint: Endpo
     let credentials = credentials.clone();
     endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
         let (credentials, target) = (credentials.clone(), target.clone());
-        async move { connect(&credentials, &target).await.map(TokioIo::new) }
+        // tonic polls its connector only while a call waits, and calls may time out sooner.
+        let task =
+            tokio::spawn(async move { connect(&credentials, &target).await }.in_current_span());
+        let task = AbortOnDropHandle::new(task);
+        async move { task.await.map_err(std::io::Error::other)?.map(TokioIo::new) }
     }))
 }

@@ -1,18 +1,24 @@
-//! Loading and replacing a node's certificate, key and trusted CAs.
+//! Loading and replacing a node's certificate, key, trusted CAs and revoked keys.
 
-use std::fmt::Display;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, cipher_suite, kx_group};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::CertificateDer;
 use rustls::server::WebPkiClientVerifier;
+use rustls::sign::SigningKey;
 use rustls::version::TLS13;
-use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ServerConfig};
+use tokio::sync::watch;
 
-use crate::{Error, Identity, Result};
+use crate::error::blame_file;
+use crate::pem::{read_certificates, read_private_key};
+use crate::trust::Trust;
+use crate::{Error, Expiry, Identity, PeerExpiries, PublicKeyPin, Result, Side};
+
+const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// The paths of a node's PEM files.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,16 +31,23 @@ pub struct CredentialFiles {
     pub key: PathBuf,
 }
 
-/// A node's TLS credentials. Clones share one state, so [`replace`](Self::replace) affects every
-/// later handshake of every listener and channel. Established connections stay open.
+/// A node's TLS credentials. Clones share one state, so a change affects every later handshake of
+/// every listener and channel, and closes the connections whose peers are no longer trusted.
 #[derive(Clone, Debug)]
-pub struct Credentials(Arc<RwLock<State>>);
+pub struct Credentials {
+    state: watch::Sender<Arc<State>>,
+    peer_expiries: PeerExpiries,
+}
 
 #[derive(Clone, Debug)]
-struct State {
+pub(crate) struct State {
+    files: CredentialFiles,
     identity: Identity,
-    client_config: Arc<ClientConfig>,
-    server_config: Arc<ServerConfig>,
+    chain: Vec<CertificateDer<'static>>,
+    ca_expiry: Option<Expiry>,
+    pub(crate) trust: Trust,
+    pub(crate) client_config: Arc<ClientConfig>,
+    pub(crate) server_config: Arc<ServerConfig>,
 }
 
 impl Credentials {
@@ -43,27 +56,20 @@ impl Credentials {
     pub fn load(files: &CredentialFiles) -> Result<Self> {
         let chain = read_certificates(&files.certificate)?;
         let identity = Identity::from_chain(&chain).map_err(blame_file(&files.certificate))?;
-        // The PEM parser's errors can quote a line of the file.
-        let key = PrivateKeyDer::from_pem_file(&files.key).map_err(|error| match error {
-            rustls::pki_types::pem::Error::Io(error) => blame_file(&files.key)(error),
-            _ => blame_file(&files.key)("expected an unencrypted private key in PEM format"),
-        })?;
-        let mut roots = RootCertStore::empty();
-        for certificate in read_certificates(&files.ca)? {
-            roots.add(certificate).map_err(blame_file(&files.ca))?;
-        }
-        let roots = Arc::new(roots);
-        let provider = Arc::new(create_provider());
+        let key = read_private_key(&files.key)?;
+        let ca_certificates = read_certificates(&files.ca)?;
+        let trust = Trust::new(&ca_certificates).map_err(blame_file(&files.ca))?;
+        let (roots, provider) = (Arc::new(trust.roots.clone()), Arc::new(create_provider()));
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .build()
             .map_err(blame_file(&files.ca))?;
 
         // Only the validity period counts here: a node need not trust the CA that its peers trust.
-        if let [leaf, intermediates @ ..] = chain.as_slice()
-            && let Err(rustls::Error::InvalidCertificate(
-                error @ (CertificateError::ExpiredContext { .. }
-                | CertificateError::NotValidYetContext { .. }),
-            )) = verifier.verify_client_cert(leaf, intermediates, UnixTime::now())
+        if let Err(
+            error @ Error::InvalidCertificate(
+                webpki::Error::CertExpired { .. } | webpki::Error::CertNotValidYet { .. },
+            ),
+        ) = trust.verify_chain(&chain, Side::Client)
         {
             return Err(blame_file(&files.certificate)(error));
         }
@@ -82,7 +88,7 @@ impl Credentials {
             .with_protocol_versions(&[&TLS13])
             .map_err(blame_key)?
             .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)
+            .with_client_auth_cert(chain.clone(), key)
             .map_err(blame_key)?;
         server_config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         client_config.alpn_protocols = vec![b"h2".to_vec()];
@@ -90,32 +96,84 @@ impl Credentials {
         server_config.send_tls13_tickets = 0;
         client_config.resumption = rustls::client::Resumption::disabled();
 
-        let (client_config, server_config) = (Arc::new(client_config), Arc::new(server_config));
-        Ok(Self(Arc::new(RwLock::new(State { identity, client_config, server_config }))))
+        let state = State {
+            files: files.clone(),
+            identity,
+            chain,
+            ca_expiry: Expiry::find_earliest(&ca_certificates),
+            trust,
+            client_config: Arc::new(client_config),
+            server_config: Arc::new(server_config),
+        };
+        Ok(Self { state: watch::Sender::new(state.into()), peer_expiries: PeerExpiries::default() })
     }
 
-    /// Switches this value and all of its clones to the certificate, key and CAs of `replacement`.
+    /// Switches this value and all of its clones to the certificate, key, CAs and revoked keys of
+    /// `replacement`.
     pub fn replace(&self, replacement: &Self) {
-        let state = replacement.get_state();
-        *self.0.write().unwrap_or_else(PoisonError::into_inner) = state;
+        self.state.send_replace(replacement.get_state());
+    }
+
+    /// Rejects every peer whose own, intermediate or root certificate has a key in `pins`.
+    pub fn revoke_keys(&self, pins: impl IntoIterator<Item = PublicKeyPin>) {
+        self.state.send_modify(|state| Arc::make_mut(state).trust.revoked_keys.extend(pins));
+    }
+
+    /// Fails if a peer that has the CAs and revoked keys of these credentials would reject their
+    /// certificate on `side` of a connection.
+    pub fn verify_own_certificate(&self, side: Side) -> Result<()> {
+        let state = self.get_state();
+        state.trust.verify_chain(&state.chain, side)
     }
 
     /// Returns the identity in this node's own certificate.
     pub fn get_identity(&self) -> Identity {
-        self.get_state().identity
+        self.get_state().identity.clone()
     }
 
     /// Returns the current client configuration, which offers HTTP/2.
     pub fn get_client_config(&self) -> Arc<ClientConfig> {
-        self.get_state().client_config
+        self.get_state().client_config.clone()
     }
 
-    pub(crate) fn get_server_config(&self) -> Arc<ServerConfig> {
-        self.get_state().server_config
+    /// Returns the name in [`CredentialFiles`], path and earliest expiry of both certificate files.
+    pub fn list_expiries(&self) -> Vec<(&'static str, PathBuf, Expiry)> {
+        let State { files, chain, ca_expiry, .. } = &*self.get_state();
+        let own_expiry = Expiry::find_earliest(chain);
+        [("certificate", &files.certificate, own_expiry), ("ca", &files.ca, *ca_expiry)]
+            .into_iter()
+            .filter_map(|(name, path, expiry)| Some((name, path.clone(), expiry?)))
+            .collect()
     }
 
-    fn get_state(&self) -> State {
-        self.0.read().unwrap_or_else(PoisonError::into_inner).clone()
+    /// Returns one message for each file with a certificate that expires within 30 days.
+    pub fn list_expiry_warnings(&self) -> Vec<String> {
+        let describe_expiry = |(_, path, expiry): (_, PathBuf, Expiry)| {
+            Some(format!("{}: a certificate {}", path.display(), expiry.get_warning()?))
+        };
+        self.list_expiries().into_iter().filter_map(describe_expiry).collect()
+    }
+
+    /// Logs the expiry warnings now, after each change and once an hour. Never returns.
+    pub async fn log_expiry_warnings(self) {
+        let mut states = self.subscribe_to_state();
+        loop {
+            self.list_expiry_warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+            let _ = tokio::time::timeout(EXPIRY_WARNING_INTERVAL, states.changed()).await;
+        }
+    }
+
+    /// Returns the expiries of the peers' certificates.
+    pub fn get_peer_expiries(&self) -> &PeerExpiries {
+        &self.peer_expiries
+    }
+
+    pub(crate) fn get_state(&self) -> Arc<State> {
+        self.state.borrow().clone()
+    }
+
+    pub(crate) fn subscribe_to_state(&self) -> watch::Receiver<Arc<State>> {
+        self.state.subscribe()
     }
 }
 
@@ -124,11 +182,17 @@ pub fn read_identity(path: &Path) -> Result<Identity> {
     Identity::from_chain(&read_certificates(path)?).map_err(blame_file(path))
 }
 
+/// Reads a private key of any format and algorithm that [`Credentials::load`] accepts.
+pub fn read_signing_key(path: &Path) -> Result<Arc<dyn SigningKey>> {
+    let key = read_private_key(path)?;
+    create_provider().key_provider.load_private_key(key).map_err(blame_file(path))
+}
+
 #[allow(
     deprecated,
     reason = "ring has no post-quantum key exchange, but links carry no secret key"
 )]
-fn create_provider() -> CryptoProvider {
+pub(crate) fn create_provider() -> CryptoProvider {
     let cipher_suites = vec![
         cipher_suite::TLS13_AES_128_GCM_SHA256,
         cipher_suite::TLS13_AES_256_GCM_SHA384,
@@ -138,18 +202,4 @@ fn create_provider() -> CryptoProvider {
     // See `journal/test-cluster-start-up.md`.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
-}
-
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(blame_file(path))?;
-    if certificates.is_empty() {
-        return Err(blame_file(path)("expected at least 1 certificate in PEM format, found 0"));
-    }
-    Ok(certificates)
-}
-
-fn blame_file<E: Display>(path: &Path) -> impl Fn(E) -> Error {
-    move |error| Error::InvalidFile { path: path.to_owned(), reason: error.to_string() }
 }

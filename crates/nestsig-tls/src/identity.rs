@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use rustls::pki_types::CertificateDer;
-use sha2::{Digest, Sha256};
 
 use crate::{Error, Result};
 
@@ -59,12 +58,12 @@ impl Identity {
     /// Parses an end-entity certificate without verifying it. Host names and IP addresses beside
     /// the node name are ignored.
     pub(crate) fn from_certificate(certificate: &CertificateDer<'_>) -> Result<Self> {
+        let pin = crate::compute_pin(certificate)?;
         let certificate = webpki::EndEntityCert::try_from(certificate)?;
         let names: Vec<_> = certificate.valid_dns_names().filter_map(parse_dns_name).collect();
         let [name] = names.as_slice() else {
             return Err(Error::IdentityCount { actual: names.len() });
         };
-        let pin = Sha256::digest(certificate.subject_public_key_info()).into();
         Ok(Self { name: name.as_str().into(), pin })
     }
 

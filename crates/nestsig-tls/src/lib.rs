@@ -5,26 +5,36 @@
 
 mod connector;
 mod credentials;
+mod dial;
 mod error;
+mod expiry;
 mod identity;
 mod listener;
+mod pem;
 mod socket;
 mod status_details;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod trust;
+mod verified_stream;
 
 use std::time::Duration;
 
 pub use connector::{Target, connect, create_channel, create_endpoint};
-pub use credentials::{CredentialFiles, Credentials, read_identity};
+pub use credentials::{CredentialFiles, Credentials, read_identity, read_signing_key};
+pub use dial::{Stage, race_attempts, resolve_host};
 pub use error::{Error, Result};
+pub use expiry::{Expiry, PeerExpiries};
 pub use identity::{Identity, PublicKeyPin, get_dns_name, parse_dns_name};
 pub use listener::{Connection, Listener, MAX_CONCURRENT_HANDSHAKES};
+pub use pem::{read_certificates, read_private_key, read_roots};
 use socket::prepare_socket;
 #[cfg(feature = "fault-injection")]
 pub use socket::set_link_delay;
 pub use socket::{ClientStream, ProbedStream, ServerStream};
 pub use status_details::{FilteredChannel, remove_status_details};
+pub use trust::{Side, compute_pin};
+pub use verified_stream::VerifiedStream;
 
-/// The limit on a TLS handshake, including the TCP connection on the client side.
+/// The limit on a TLS handshake.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -11,18 +11,17 @@ use futures::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
+use tracing::Instrument;
 
-use crate::{Credentials, Error, HANDSHAKE_TIMEOUT, Identity, Result, ServerStream};
+use crate::verified_stream::Peer;
+use crate::{Credentials, Error, HANDSHAKE_TIMEOUT, Identity, Result, ServerStream, Side};
 
 /// Connections beyond this many handshakes wait in the kernel's backlog.
 pub const MAX_CONCURRENT_HANDSHAKES: usize = 512;
 const BACKLOG: u32 = 4096;
 /// Avoids a busy loop while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Unauthenticated peers must not be able to fill the log.
-const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A listening socket that requires a client certificate from a trusted CA.
 #[derive(Debug)]
@@ -31,7 +30,6 @@ pub struct Listener {
     local_address: SocketAddr,
     credentials: Credentials,
     handshakes: JoinSet<(SocketAddr, Result<Connection>)>,
-    next_warning_time: Instant,
 }
 
 impl Listener {
@@ -49,7 +47,6 @@ impl Listener {
             socket,
             credentials: credentials.clone(),
             handshakes: JoinSet::new(),
-            next_warning_time: Instant::now(),
         })
     }
 
@@ -66,17 +63,16 @@ impl Listener {
             tokio::select! {
                 Some(handshake) = self.handshakes.join_next() => match handshake {
                     Ok((_, Ok(connection))) => return connection,
-                    Ok((address, Err(error))) => self.log_failure(format!("{address}: {error}")),
-                    Err(error) => self.log_failure(error.to_string()),
+                    Ok((address, Err(error))) => self.log_failed_handshake(address, &error),
+                    Err(error) => tracing::warn!(%error, "a handshake task failed"),
                 },
                 accepted = self.socket.accept(), if has_capacity => match accepted {
                     Ok((socket, address)) => {
-                        let acceptor = TlsAcceptor::from(self.credentials.get_server_config());
-                        let handshake = perform_handshake(acceptor, socket, address);
+                        let handshake = perform_handshake(self.credentials.clone(), socket, address).in_current_span();
                         self.handshakes.spawn(async move { (address, handshake.await) });
                     }
                     Err(error) => {
-                        self.log_failure(error.to_string());
+                        tracing::warn!(listen = %self.local_address, %error, "cannot accept");
                         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                     }
                 },
@@ -91,26 +87,35 @@ impl Listener {
         })
     }
 
-    fn log_failure(&mut self, error: String) {
-        let now = Instant::now();
-        if now >= self.next_warning_time {
-            self.next_warning_time = now + WARNING_INTERVAL;
-            tracing::warn!(listen = %self.local_address, error, "cannot accept a connection");
+    fn log_failed_handshake(&self, remote_address: SocketAddr, error: &Error) {
+        let listen = self.local_address;
+        match error.get_io_kind() {
+            // This is what the TCP health check of a load balancer does.
+            Some(io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset) => {
+                tracing::debug!(%listen, %remote_address, "a client left without a handshake");
+            }
+            _ => tracing::warn!(%listen, %remote_address, %error, "cannot accept a connection"),
         }
     }
 }
 
 async fn perform_handshake(
-    acceptor: TlsAcceptor,
+    credentials: Credentials,
     socket: TcpStream,
     remote_address: SocketAddr,
 ) -> Result<Connection> {
     let socket = crate::socket::prepare_accepted_socket(socket)?;
+    let state = credentials.get_state();
+    let acceptor = TlsAcceptor::from(state.server_config.clone());
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket))
         .await
         .map_err(|_| Error::HandshakeTimeout)??;
-    let peer = Identity::from_chain(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
-    Ok(Connection { stream: stream.into(), peer, remote_address })
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+    let identity = Identity::from_chain(&chain)?;
+    let peer =
+        Peer { name: identity.name.clone(), side: Side::Client, chain, verified_state: state };
+    let stream = ServerStream::new(stream.into(), peer, &credentials)?;
+    Ok(Connection { stream, peer: identity, remote_address })
 }
 
 /// An accepted connection. Under tonic, each request has the peer's [`Identity`] as an extension.

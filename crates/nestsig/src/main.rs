@@ -14,7 +14,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A tree of cosigners that produces one BIP-340 signature.
 #[derive(Parser)]
-#[command(name = "nestsig", version)]
+#[command(name = "nestsig", version = nestsig_host::VERSION)]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,

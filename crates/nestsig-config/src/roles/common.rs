@@ -65,7 +65,7 @@ pub enum Arithmetic {
     Library,
 }
 
-/// The `[tls]` table: paths of PEM files.
+/// The `[tls]` table: paths of PEM files, and revoked keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsFiles {
@@ -75,9 +75,18 @@ pub struct TlsFiles {
     pub certificate: PathBuf,
     /// The certificate's private key.
     pub key: PathBuf,
+    /// The pins of the peers' and CAs' keys that are not trusted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked_keys: Vec<HexBytes<32>>,
 }
 
 impl TlsFiles {
+    /// Makes each relative path relative to the directory of `config_path`.
+    pub fn resolve_paths(mut self, config_path: &Path) -> Self {
+        resolve_paths(config_path, self.paths_mut());
+        self
+    }
+
     pub(crate) fn paths_mut(&mut self) -> [&mut PathBuf; 3] {
         [&mut self.ca, &mut self.certificate, &mut self.key]
     }

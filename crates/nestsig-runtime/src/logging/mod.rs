@@ -5,7 +5,7 @@ mod rate_limit;
 mod writer;
 
 use std::env::VarError;
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::sync::{Arc, OnceLock};
 
 use nestsig_node::machine::Metric;
@@ -59,12 +59,12 @@ pub(crate) fn initialize_logging() -> Result<()> {
     thread.map(drop).map_err(describe_failure("start the log thread"))
 }
 
-/// Logs a panic through the queue, since the default hook would wait for a blocked standard error.
-pub(crate) fn log_panic(information: &std::panic::PanicHookInfo<'_>) {
-    let text = format!("{information}\n{}\n", std::backtrace::Backtrace::capture());
+/// Writes why the process exits. Unlike `eprintln!`, it does not keep a node with a blocked standard
+/// error from exiting.
+pub fn write_last_line(line: std::fmt::Arguments<'_>) {
     match QUEUE.get() {
-        Some(queue) => queue.push_line(text.as_bytes()),
-        None => eprint!("{text}"),
+        Some(queue) => queue.push_line(format!("{line}\n").as_bytes()),
+        None => _ = writeln!(std::io::stderr(), "{line}"),
     }
     flush_log();
 }

@@ -97,6 +97,7 @@ mod tests {
     fn full_queue_drops_and_counts_lines() {
         let (queue, line) = (LogQueue::default(), [b'x'; MAX_QUEUED_BYTES / 16]);
         (0..19).for_each(|_| queue.push_line(&line));
-        assert_eq!((queue.lock_state().lines.len(), queue.get_dropped_count()), (16, 3));
+        assert_eq!(queue.lock_state().lines.len(), 16);
+        assert_eq!(queue.get_dropped_count(), 3);
     }
 }

@@ -22,8 +22,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// A link that ends sooner than this counts as a failed attempt.
 const STABLE_LINK_DURATION: Duration = Duration::from_secs(1);
 /// Shorter outages, such as a peer that starts slightly later, are not logged.
-const FIRST_WARNING_DELAY: Duration = Duration::from_secs(1);
-const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Shared by all nodes of the process.
 static DIAL_LIMITER: DialLimiter = DialLimiter::new();
@@ -97,7 +96,7 @@ impl Dialer {
 
 async fn dial_until_open(credentials: &Credentials, target: &Target) -> Link {
     let mut backoff = Duration::ZERO;
-    let mut next_warning_time = Instant::now() + FIRST_WARNING_DELAY;
+    let mut next_warning_time = Instant::now() + WARNING_INTERVAL;
     let mut is_unresponsive = false;
     loop {
         let start = Instant::now();
@@ -106,15 +105,14 @@ async fn dial_until_open(credentials: &Credentials, target: &Target) -> Link {
             Ok(link) => return link,
             Err(error) => error,
         };
-        is_unresponsive = matches!(error, LinkError::Tls(nestsig_tls::Error::HandshakeTimeout));
+        let kind = if let LinkError::Tls(error) = &error { error.get_io_kind() } else { None };
+        is_unresponsive = kind == Some(ErrorKind::TimedOut);
         if Instant::now() >= next_warning_time {
             next_warning_time = Instant::now() + WARNING_INTERVAL;
             tracing::warn!(%error, "cannot open a link");
         }
         backoff = double_backoff(backoff);
-        if let LinkError::Tls(nestsig_tls::Error::Io(error)) = error
-            && error.kind() == ErrorKind::ConnectionRefused
-        {
+        if kind == Some(ErrorKind::ConnectionRefused) {
             backoff = backoff.min(MAX_REFUSED_BACKOFF);
         }
         tokio::time::sleep_until((start + backoff).into()).await;

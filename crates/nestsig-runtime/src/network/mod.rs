@@ -75,6 +75,7 @@ pub(crate) struct Network {
     credentials: Credentials,
     policy: watch::Sender<AccessPolicy>,
     acceptor: Option<AbortOnDropHandle<()>>,
+    _expiry_warnings: AbortOnDropHandle<()>,
     dialers: FxHashMap<PeerId, Dialer>,
     new_link_sender: mpsc::UnboundedSender<NewLink>,
     new_link_receiver: mpsc::UnboundedReceiver<NewLink>,
@@ -106,7 +107,9 @@ impl Network {
         });
         let mut keepalive = tokio::time::interval(KEEPALIVE_INTERVAL);
         keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let expiry_warnings = credentials.clone().log_expiry_warnings().in_current_span();
         Self {
+            _expiry_warnings: AbortOnDropHandle::new(tokio::spawn(expiry_warnings)),
             credentials,
             policy,
             acceptor,
@@ -235,6 +238,7 @@ impl Network {
     }
 
     pub(crate) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        crate::metrics::collect_expiries(&self.credentials, metrics);
         let inbound_count = self.iterate_inbound_links().count();
         for (direction, count) in
             [("inbound", inbound_count), ("outbound", self.links.len() - inbound_count)]

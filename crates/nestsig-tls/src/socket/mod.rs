@@ -29,9 +29,9 @@ type AcceptedSocket = Socket;
 type AcceptedSocket = delay::DelayedSocket;
 
 /// The client side of an established connection.
-pub type ClientStream = ProbedStream<client::TlsStream<Socket>>;
+pub type ClientStream = crate::VerifiedStream<ProbedStream<client::TlsStream<Socket>>>;
 /// The server side of an established connection.
-pub type ServerStream = ProbedStream<server::TlsStream<AcceptedSocket>>;
+pub type ServerStream = crate::VerifiedStream<ProbedStream<server::TlsStream<AcceptedSocket>>>;
 
 pub(crate) fn prepare_socket(socket: TcpStream) -> io::Result<Socket> {
     socket.set_nodelay(true)?;
@@ -45,7 +45,7 @@ pub(crate) fn prepare_accepted_socket(socket: TcpStream) -> io::Result<AcceptedS
     socket
 }
 
-impl From<client::TlsStream<Socket>> for ClientStream {
+impl From<client::TlsStream<Socket>> for ProbedStream<client::TlsStream<Socket>> {
     fn from(stream: client::TlsStream<Socket>) -> Self {
         let (socket, session) = stream.get_ref();
         let needs_probes = configure_loss_recovery(socket.get_ref(), session);
@@ -55,7 +55,7 @@ impl From<client::TlsStream<Socket>> for ClientStream {
     }
 }
 
-impl From<server::TlsStream<AcceptedSocket>> for ServerStream {
+impl From<server::TlsStream<AcceptedSocket>> for ProbedStream<server::TlsStream<AcceptedSocket>> {
     fn from(stream: server::TlsStream<AcceptedSocket>) -> Self {
         let (socket, session) = stream.get_ref();
         let needs_probes = configure_loss_recovery(socket.get_ref(), session);

@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 
-use crate::commands::print_line;
+use crate::commands::{print_line, print_warning};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Validate a topology, or a role's configuration with its keys, certificate and enrollments.
     Check {
-        /// The TOML files. No socket or record store is opened, so the node may be running.
+        /// The TOML files, or a client's cluster.json. No socket or record store is opened, so the node may be running.
         #[arg(value_name = "FILE", required = true)]
         paths: Vec<PathBuf>,
     },
@@ -16,7 +16,9 @@ pub(crate) enum Command {
 
 pub(crate) fn run(Command::Check { paths }: Command) -> anyhow::Result<()> {
     for path in paths {
-        print_line(format!("valid: {}", nestsig_ceremony::check_file(&path)?))?;
+        let report = nestsig_ceremony::check_file(&path)?;
+        report.warnings.iter().for_each(print_warning);
+        print_line(format!("valid: {}", report.summary))?;
     }
     Ok(())
 }

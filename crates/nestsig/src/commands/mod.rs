@@ -57,3 +57,7 @@ impl Command {
 fn print_line(line: impl std::fmt::Display) -> Result<()> {
     writeln!(std::io::stdout().lock(), "{line}").context("cannot write to standard output")
 }
+
+fn print_warning(warning: impl std::fmt::Display) {
+    let _ = writeln!(std::io::stderr().lock(), "warning: {warning}");
+}

@@ -7,25 +7,35 @@ use anyhow::Result;
 use nestsig_ceremony::{NodeDirectory, RestoreOptions};
 use nestsig_config::KeyProtection;
 
-use super::options::ProtectionOptions;
+use super::options::{ProtectionOptions, read_descriptors};
+use crate::commands::print_warning;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Write a signer's key, configuration, enrollments and TLS identity to a new encrypted file.
     Create(BackupOptions),
-    /// Create a signer's directory from a backup, as a replacement or as a further replica.
-    Restore {
-        #[command(flatten)]
-        backup: BackupOptions,
-        #[command(flatten)]
-        protection: ProtectionOptions,
-        /// Replace the address to bind.
-        #[arg(long, value_name = "IP:PORT")]
-        listen: Option<SocketAddr>,
-        /// Replace the metrics address.
-        #[arg(long, value_name = "IP:PORT")]
-        metrics_listen: Option<SocketAddr>,
-    },
+    /// Create a signer's directory from a backup, to replace the original.
+    Restore(RestoreArguments),
+    /// Create the directory of a further replica from a backup, with witnesses of its own.
+    #[command(mut_arg("witnesses", |argument| argument.required(true)))]
+    Replicate(RestoreArguments),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct RestoreArguments {
+    #[command(flatten)]
+    backup: BackupOptions,
+    #[command(flatten)]
+    protection: ProtectionOptions,
+    /// Replace the address to bind.
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Replace the metrics address.
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+    /// The descriptor of a witness to pin instead of those in the backup. Repeatable.
+    #[arg(long = "witness", value_name = "FILE")]
+    witnesses: Vec<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -47,9 +57,17 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let passphrase = KeyProtection::PassphraseFile(backup.backup_passphrase_file);
             backup.directory.create_backup(&backup.file, &passphrase)
         }
-        Command::Restore { backup, protection, listen, metrics_listen } => {
+        Command::Restore(arguments) | Command::Replicate(arguments) => {
+            let RestoreArguments { backup, protection, listen, metrics_listen, witnesses } =
+                arguments;
+            if listen.is_some() && witnesses.is_empty() {
+                print_warning(
+                    "keeping the original's witnesses; add a replica with `backup replicate`",
+                );
+            }
             let passphrase = KeyProtection::PassphraseFile(backup.backup_passphrase_file);
             let options = RestoreOptions {
+                witnesses: read_descriptors(&witnesses)?,
                 protection: protection.prepare_protection()?,
                 listen,
                 metrics_listen,

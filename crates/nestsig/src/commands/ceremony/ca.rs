@@ -7,6 +7,9 @@ use anyhow::{Context, Result};
 use nestsig_ceremony::CertificateAuthority;
 use nestsig_config::{Name, files};
 
+const MIN_DEFAULT_VALIDITY_DAYS: NonZeroU16 = NonZeroU16::new(365).unwrap();
+const MAX_EXTRA_VALIDITY_DAYS: u32 = 30;
+
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Create ca.key and the public ca.crt.
@@ -29,9 +32,9 @@ pub(crate) enum Command {
         /// For a coordinator, a DNS name or IP address in clients' URLs. Repeatable.
         #[arg(long = "host", value_name = "HOST")]
         hosts: Vec<String>,
-        /// The certificate's lifetime.
-        #[arg(long, value_name = "DAYS", default_value = "365")]
-        validity_days: NonZeroU16,
+        /// The certificate's lifetime [default: 365 to 395 at random, so that expiries are spread]
+        #[arg(long, value_name = "DAYS")]
+        validity_days: Option<NonZeroU16>,
         /// The certificate file to create.
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -42,6 +45,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { directory } => CertificateAuthority::create(&directory),
         Command::Issue { directory, request, name, hosts, validity_days, output } => {
+            let extra_days = (getrandom::u32()? % (MAX_EXTRA_VALIDITY_DAYS + 1)) as u16;
+            let validity_days =
+                validity_days.unwrap_or(MIN_DEFAULT_VALIDITY_DAYS.saturating_add(extra_days));
             let certificate = CertificateAuthority::open(&directory)?
                 .issue_certificate(&files::read_text(&request)?, &name, &hosts, validity_days)
                 .with_context(|| request.display().to_string())?;

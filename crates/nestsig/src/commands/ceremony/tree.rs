@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use nestsig_ceremony::{Invitation, NodeDirectory, build_output_descriptor};
+use nestsig_ceremony::{Invitation, NodeDirectory, build_output_descriptor, convert_to_tpub};
 use nestsig_config::{Name, files};
 
 use super::options::read_descriptors;
@@ -34,6 +34,9 @@ pub(crate) enum Command {
         /// The encoding.
         #[arg(long, default_value = "key")]
         format: ExportFormat,
+        /// The wallet's network. Test networks need a tpub.
+        #[arg(long, default_value = "mainnet")]
+        network: Network,
     },
 }
 
@@ -47,18 +50,32 @@ pub(crate) enum ExportFormat {
     Descriptor,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub(crate) enum Network {
+    #[value(alias = "bitcoin")]
+    Mainnet,
+    #[value(alias = "testnet4")]
+    Testnet,
+    Signet,
+    Regtest,
+}
+
 pub(crate) fn run(command: Command) -> Result<()> {
-    let (invitation, format): (Invitation, _) = match command {
+    match command {
         Command::Create { directory, name, children, output } => {
             let invitation = directory.add_tree(&name, &read_descriptors(&children)?, &output)?;
-            (invitation, ExportFormat::Key)
+            print_line(invitation.compute_tree_key()?.key())
         }
-        Command::Export { invitation, format } => (files::read_toml(&invitation)?, format),
-    };
-    let tree_key = invitation.compute_tree_key()?;
-    match format {
-        ExportFormat::Key => print_line(tree_key.key()),
-        ExportFormat::Xpub => print_line(tree_key.to_xpub()),
-        ExportFormat::Descriptor => print_line(build_output_descriptor(&tree_key)),
+        Command::Export { invitation, format, network } => {
+            let tree_key = files::read_toml::<Invitation>(&invitation)?.compute_tree_key()?;
+            let xpub = tree_key.to_xpub();
+            let extended_key =
+                if network == Network::Mainnet { xpub } else { convert_to_tpub(&xpub)? };
+            match format {
+                ExportFormat::Key => print_line(tree_key.key()),
+                ExportFormat::Xpub => print_line(extended_key),
+                ExportFormat::Descriptor => print_line(build_output_descriptor(&extended_key)),
+            }
+        }
     }
 }

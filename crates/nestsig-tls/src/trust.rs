@@ -1,0 +1,98 @@
+//! Which certificate chains a node accepts: those of its CAs that contain no revoked key.
+
+use std::collections::HashSet;
+
+use rustls::RootCertStore;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use sha2::{Digest, Sha256};
+use webpki::{EndEntityCert, KeyUsage, VerifiedPath};
+
+use crate::{Error, PublicKeyPin, Result};
+
+/// The end of a connection at which a certificate is presented.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// The end that dials.
+    Client,
+    /// The end that listens.
+    Server,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Trust {
+    pub(crate) roots: RootCertStore,
+    /// The pin of each of `roots`. It is `None` for an X.509 version 1 certificate.
+    root_pins: Vec<Option<PublicKeyPin>>,
+    pub(crate) revoked_keys: HashSet<PublicKeyPin>,
+}
+
+impl Trust {
+    pub(crate) fn new(
+        ca_certificates: &[CertificateDer<'_>],
+    ) -> std::result::Result<Self, rustls::Error> {
+        Ok(Self {
+            roots: crate::pem::build_roots(ca_certificates)?,
+            root_pins: ca_certificates.iter().map(|ca| compute_pin(ca).ok()).collect(),
+            revoked_keys: HashSet::new(),
+        })
+    }
+
+    /// Returns whether every chain that `previous` accepts is still accepted.
+    pub(crate) fn includes(&self, previous: &Self) -> bool {
+        self.revoked_keys.is_subset(&previous.revoked_keys)
+            && previous.roots.roots.iter().all(|root| self.roots.roots.contains(root))
+    }
+
+    /// Returns whether a key in `chain` or of a CA is revoked. It verifies no signature.
+    pub(crate) fn may_be_revoked(&self, chain: &[CertificateDer<'_>]) -> bool {
+        let chain_pins = chain.iter().map(|certificate| compute_pin(certificate).ok());
+        let mut pins = chain_pins.chain(self.root_pins.iter().copied()).flatten();
+        pins.any(|pin| self.revoked_keys.contains(&pin))
+    }
+
+    /// Verifies `chain` at the current time as a handshake does, and also rejects revoked keys.
+    pub(crate) fn verify_chain(&self, chain: &[CertificateDer<'_>], side: Side) -> Result<()> {
+        let (leaf, intermediates) =
+            chain.split_first().ok_or(Error::IdentityCount { actual: 0 })?;
+        let revoked_pin = std::cell::Cell::new(None);
+        let reject_revoked_keys = |path: &VerifiedPath<'_>| {
+            let Some(pin) = self.find_revoked_key(path) else { return Ok(()) };
+            revoked_pin.set(Some(pin));
+            Err(webpki::Error::CertRevoked)
+        };
+        let usage = match side {
+            Side::Client => KeyUsage::client_auth(),
+            Side::Server => KeyUsage::server_auth(),
+        };
+        let leaf = EndEntityCert::try_from(leaf)?;
+        let result = leaf.verify_for_usage(
+            crate::credentials::create_provider().signature_verification_algorithms.all,
+            &self.roots.roots,
+            intermediates,
+            UnixTime::now(),
+            usage,
+            None,
+            Some(&reject_revoked_keys),
+        );
+        result.map(drop).map_err(|error| match revoked_pin.get() {
+            Some(pin) => Error::Revoked { pin: hex::encode(pin) },
+            None => error.into(),
+        })
+    }
+
+    fn find_revoked_key(&self, path: &VerifiedPath<'_>) -> Option<PublicKeyPin> {
+        let certificates =
+            [&**path.end_entity()].into_iter().chain(path.intermediate_certificates());
+        let mut roots = self.roots.roots.iter().zip(&self.root_pins);
+        let root_pin = roots.find(|(root, _)| *root == path.anchor()).and_then(|(_, pin)| *pin);
+        certificates
+            .map(|certificate| Sha256::digest(certificate.subject_public_key_info()).into())
+            .chain(root_pin)
+            .find(|pin| self.revoked_keys.contains(pin))
+    }
+}
+
+/// Returns the hash of the public key in a node's or a CA's `certificate`.
+pub fn compute_pin(certificate: &CertificateDer<'_>) -> Result<PublicKeyPin> {
+    Ok(Sha256::digest(EndEntityCert::try_from(certificate)?.subject_public_key_info()).into())
+}

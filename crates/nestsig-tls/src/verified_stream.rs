@@ -1,0 +1,176 @@
+//! Ends a connection as soon as a new handshake with the same peer would fail: when its certificate
+//! expires, its key is revoked, or its CA is removed. Every connection passes through this type.
+
+use std::io::{self, IoSlice};
+use std::ops::{Deref, DerefMut};
+use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::task::AtomicWaker;
+use rustls::pki_types::CertificateDer;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use crate::credentials::State;
+use crate::{Credentials, Error, Expiry, Result, Side};
+
+/// Timers ignore a suspension of the machine and steps of the system clock, which expiry follows.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A stream whose reads and writes fail once its peer is no longer trusted.
+#[derive(Debug)]
+pub struct VerifiedStream<S> {
+    stream: S,
+    rejection: Arc<Rejection>,
+    _watcher: AbortOnDropHandle<()>,
+}
+
+#[derive(Debug, Default)]
+struct Rejection {
+    reason: OnceLock<String>,
+    reader: AtomicWaker,
+    writer: AtomicWaker,
+}
+
+/// The other end of a connection whose handshake succeeded.
+pub(crate) struct Peer {
+    pub(crate) name: Arc<str>,
+    pub(crate) side: Side,
+    pub(crate) chain: Vec<CertificateDer<'static>>,
+    /// The credentials under which `chain` was last verified.
+    pub(crate) verified_state: Arc<State>,
+}
+
+impl Peer {
+    async fn wait_for_rejection(&mut self, credentials: &Credentials) -> Error {
+        let mut states = credentials.subscribe_to_state();
+        let mut next_expiry = Expiry::find_earliest(&self.chain);
+        loop {
+            let state = states.borrow_and_update().clone();
+            let remaining = next_expiry.map_or(Some(Duration::MAX), Expiry::get_remaining_time);
+            if (remaining.is_none() || !state.trust.includes(&self.verified_state.trust))
+                && let Err(error) = state.trust.verify_chain(&self.chain, self.side)
+            {
+                return error;
+            }
+            self.verified_state = state;
+            if let Some(remaining) = remaining {
+                let timeout = remaining.min(CLOCK_CHECK_INTERVAL);
+                let _ = tokio::time::timeout(timeout, states.changed()).await;
+            } else {
+                // The certificate that expired is not on the path to the CA.
+                let expiries = self.chain.iter().filter_map(Expiry::from_certificate);
+                next_expiry = expiries.filter(|expiry| Some(*expiry) > next_expiry).min();
+            }
+        }
+    }
+}
+
+impl<S: Unpin> VerifiedStream<S> {
+    /// Fails if `peer` has a revoked key.
+    pub(crate) fn new(stream: S, mut peer: Peer, credentials: &Credentials) -> Result<Self> {
+        let trust = &credentials.get_state().trust;
+        if trust.may_be_revoked(&peer.chain) || !trust.includes(&peer.verified_state.trust) {
+            trust.verify_chain(&peer.chain, peer.side)?;
+        }
+        let expiry = Expiry::find_earliest(&peer.chain);
+        credentials.get_peer_expiries().record_expiry(&peer.name, expiry);
+        let rejection = Arc::<Rejection>::default();
+        let (shared, credentials) = (rejection.clone(), credentials.clone());
+        let watch_peer = async move {
+            let error = peer.wait_for_rejection(&credentials).await;
+            tracing::warn!(peer = &*peer.name, %error, "closing a connection");
+            let _ = shared.reason.set(format!("`{}` is no longer trusted: {error}", peer.name));
+            shared.reader.wake();
+            shared.writer.wake();
+        };
+        let watcher = AbortOnDropHandle::new(tokio::spawn(watch_peer.in_current_span()));
+        Ok(Self { stream, rejection, _watcher: watcher })
+    }
+
+    fn poll_operation<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        select_waker: impl FnOnce(&Rejection) -> &AtomicWaker,
+        operation: impl FnOnce(Pin<&mut S>, &mut Context<'_>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        if self.rejection.reason.get().is_none() {
+            if let Poll::Ready(result) = operation(Pin::new(&mut self.stream), context) {
+                return Poll::Ready(result);
+            }
+            select_waker(&self.rejection).register(context.waker());
+        }
+        self.rejection.reason.get().map_or(Poll::Pending, |reason| {
+            Poll::Ready(Err(io::Error::new(io::ErrorKind::ConnectionAborted, reason.as_str())))
+        })
+    }
+}
+
+impl<S> Deref for VerifiedStream<S> {
+    type Target = S;
+
+    fn deref(&self) -> &S {
+        &self.stream
+    }
+}
+
+impl<S> DerefMut for VerifiedStream<S> {
+    fn deref_mut(&mut self) -> &mut S {
+        &mut self.stream
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for VerifiedStream<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.poll_operation(
+            context,
+            |wakers| &wakers.reader,
+            |stream, context| stream.poll_read(context, buffer),
+        )
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for VerifiedStream<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_operation(
+            context,
+            |wakers| &wakers.writer,
+            |stream, context| stream.poll_write(context, buffer),
+        )
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffers: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_operation(
+            context,
+            |wakers| &wakers.writer,
+            |stream, context| stream.poll_write_vectored(context, buffers),
+        )
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_operation(context, |wakers| &wakers.writer, S::poll_flush)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_operation(context, |wakers| &wakers.writer, S::poll_shutdown)
+    }
+}

@@ -1,0 +1,105 @@
+//! Established connections end when their peer is no longer trusted.
+#![cfg(test)]
+
+use std::time::{Duration, SystemTime};
+
+use nestsig_tls::testing::TestAuthority;
+use nestsig_tls::{
+    ClientStream, Connection, Credentials, Error, Listener, Target, compute_pin, connect,
+    get_dns_name, read_certificates,
+};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+
+async fn open_connection(
+    client: &Credentials,
+    server: &Credentials,
+) -> Result<(ClientStream, Connection), Error> {
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), server).unwrap();
+    let target = Target::for_node("server", &listener.get_local_address().to_string());
+    let run_client = async {
+        let mut stream = connect(client, &target).await?;
+        stream.read_u8().await?;
+        Ok(stream)
+    };
+    tokio::try_join!(run_client, async {
+        let mut connection = listener.accept().await;
+        connection.write_u8(0).await?;
+        Ok(connection)
+    })
+}
+
+/// Calls `trigger` while a read waits, and returns the error of that read.
+async fn interrupt_read(mut stream: impl AsyncRead + Unpin, trigger: impl FnOnce()) -> String {
+    let read = tokio::time::timeout(Duration::from_secs(60), stream.read_u8());
+    tokio::join!(biased; read, async { trigger() }).0.unwrap().unwrap_err().to_string()
+}
+
+#[tokio::test]
+async fn revocation_ends_connections_of_the_key_and_keeps_the_name_usable() {
+    let authority = TestAuthority::generate();
+    let [server, old, new] = ["server", "a", "a"].map(|name| authority.issue_credentials(name));
+    let (_old_stream, mut old_connection) = open_connection(&old, &server).await.unwrap();
+    let (mut new_stream, mut new_connection) = open_connection(&new, &server).await.unwrap();
+
+    let revoke_client = || server.revoke_keys([old.get_identity().pin]);
+    assert!(interrupt_read(&mut old_connection, revoke_client).await.contains("is revoked"));
+    old_connection.write_u8(1).await.unwrap_err();
+    open_connection(&old, &server).await.unwrap_err();
+    new_stream.write_u8(1).await.unwrap();
+    assert_eq!(new_connection.read_u8().await.unwrap(), 1);
+    open_connection(&new, &server).await.unwrap();
+
+    let revoke_server = || new.revoke_keys([server.get_identity().pin]);
+    assert!(interrupt_read(new_stream, revoke_server).await.contains("is revoked"));
+    assert!(matches!(open_connection(&new, &server).await, Err(Error::Revoked { .. })));
+}
+
+#[tokio::test]
+async fn removing_or_revoking_a_ca_ends_its_connections() {
+    let authority = TestAuthority::generate();
+    let (client, files) = (authority.issue_credentials("a"), authority.issue_files("server"));
+    let ca_pin = compute_pin(&read_certificates(&files.ca).unwrap()[0]).unwrap();
+    let other = TestAuthority::generate().issue_credentials("server");
+    let changes: [&dyn Fn(&Credentials); 2] =
+        [&|server| server.replace(&other), &|server| server.revoke_keys([ca_pin])];
+    for apply_change in changes {
+        let server = Credentials::load(&files).unwrap();
+        let (_stream, connection) = open_connection(&client, &server).await.unwrap();
+        let error = interrupt_read(connection, || apply_change(&server)).await;
+        assert!(error.starts_with("`a` is no longer trusted"), "{error}");
+        open_connection(&client, &server).await.unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn both_ends_close_when_the_peers_certificate_expires() {
+    let mut parameters = rcgen::CertificateParams::new([get_dns_name("server")]).unwrap();
+    let not_after = SystemTime::now() + Duration::from_secs(5);
+    parameters.not_after = not_after.into();
+    let authority = TestAuthority::generate();
+    let credentials = Credentials::load(&authority.issue_custom_files(&parameters)).unwrap();
+    let (mut stream, mut connection) = open_connection(&credentials, &credentials).await.unwrap();
+    assert!(credentials.list_expiry_warnings()[0].ends_with("expires in 0 d 0 h"));
+    assert!(credentials.get_peer_expiries().list_expiries().contains_key("server"));
+
+    assert!(interrupt_read(&mut stream, || ()).await.contains("certificate expired"));
+    assert!(SystemTime::now() > not_after);
+    assert!(interrupt_read(&mut connection, || ()).await.contains("certificate expired"));
+}
+
+#[test]
+fn no_certificate_of_a_bundle_is_skipped_silently() {
+    let authority = TestAuthority::generate();
+    let path = authority.issue_files("a").ca;
+    let text = std::fs::read_to_string(&path).unwrap();
+    for (bundle, expected_count) in [
+        (format!("\u{feff}{text}\u{feff}{}", text.replace('\n', "\r\n")), Some(2)),
+        (format!("  {text}{text}"), None),
+        (format!("{}{text}", text.trim_end()), None),
+        (format!("{text}{}", &text[..100]), None),
+    ] {
+        std::fs::write(&path, &bundle).unwrap();
+        let count = read_certificates(&path).ok().map(|certificates| certificates.len());
+        assert_eq!(count, expected_count, "{bundle}");
+    }
+}
