@@ -10,7 +10,7 @@ const INIT_SIGNER: &str = "nestsig init signer --address 127.0.0.1:7101 --witnes
     --policy allow-all";
 
 /// Creates the signers `a`, `b` and `c`, and the coordinator `top` with the tree `t = [a, b]`.
-fn prepare_workspace() -> Workspace {
+pub(crate) fn prepare_workspace() -> Workspace {
     let workspace = Workspace::new();
     let script = format!(
         "nestsig ca create --dir ca
@@ -28,7 +28,7 @@ fn prepare_workspace() -> Workspace {
     workspace
 }
 
-fn assert_refusals(workspace: &Workspace, cases: &[(&str, &str)]) {
+pub(crate) fn assert_refusals(workspace: &Workspace, cases: &[(&str, &str)]) {
     let hash_files =
         || workspace.run_script(".", "find . -type f -exec cksum {} + | sort").unwrap();
     let expected_files = hash_files();
@@ -71,8 +71,11 @@ fn no_command_overwrites_a_key() {
 
 #[test]
 fn certificate_is_bound_to_its_name_and_key() {
+    let workspace = prepare_workspace();
+    let script = "nestsig init witness --dir b2 --name b --address 127.0.0.1:7100 --signer a";
+    workspace.run_script(".", script).unwrap();
     assert_refusals(
-        &prepare_workspace(),
+        &workspace,
         &[
             (
                 "nestsig ca issue --dir ca --name b --request a/tls.csr --output x.crt",
@@ -80,7 +83,11 @@ fn certificate_is_bound_to_its_name_and_key() {
             ),
             ("nestsig certificate install --dir a --certificate b.crt", "for `a`, got one for `b`"),
             ("nestsig certificate install --dir w --certificate b.crt", "--ca is required"),
-            ("nestsig certificate install --dir w --certificate b.crt --ca ca/ca.crt", "w/tls.key"),
+            ("nestsig certificate install --dir w --certificate b.crt --ca ca/ca.crt", "for `w`"),
+            (
+                "nestsig certificate install --dir b2 --certificate b.crt --ca ca/ca.crt",
+                "b2/tls.key",
+            ),
         ],
     );
 }
