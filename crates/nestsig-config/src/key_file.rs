@@ -136,3 +136,27 @@ fn read_identity(path: &Path) -> Result<age::pq::Identity> {
         .parse()
         .in_file(path)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn byte_order_mark_is_not_part_of_a_new_passphrase_but_opens_an_old_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let [passphrase_path, old_path, new_path] =
+            ["passphrase", "old", "new"].map(|name| directory.path().join(name));
+        files::create_secret_file(&passphrase_path, "\u{feff}words\r\n").unwrap();
+        let protection = KeyProtection::PassphraseFile(passphrase_path);
+
+        let mut recipient = age::scrypt::Recipient::new("\u{feff}words".into());
+        recipient.set_work_factor(1);
+        std::fs::write(&old_path, age::encrypt(&recipient, b"old").unwrap()).unwrap();
+        assert_eq!(*protection.read_encrypted_file(&old_path).unwrap(), b"old");
+
+        protection.create_encrypted_file(&new_path, b"new").unwrap();
+        let mut identity = age::scrypt::Identity::new("words".into());
+        identity.set_max_work_factor(SCRYPT_LOG_N);
+        assert_eq!(*decrypt(&identity, &std::fs::read(new_path).unwrap()).unwrap(), b"new");
+    }
+}

@@ -257,3 +257,19 @@ fn layout_with_an_invalid_tuning_value_writes_nothing() {
         workspace.run_script(".", &script).unwrap();
     }
 }
+
+#[test]
+fn test_networks_export_the_same_key_as_a_tpub() {
+    let workspace = prepare_workspace();
+    let export_key = |options: &str| {
+        let script = format!("nestsig tree export --invitation t.toml --format {options}");
+        workspace.run_script(".", &script).unwrap().trim().to_owned()
+    };
+    let xpub = export_key("xpub").parse().unwrap();
+    let tpub = bitcoin::bip32::Xpub { network: bitcoin::NetworkKind::Test, ..xpub };
+    for network in ["testnet", "signet", "regtest"] {
+        assert_eq!(export_key(&format!("xpub --network {network}")), tpub.to_string());
+        let descriptor = export_key(&format!("descriptor --network {network}"));
+        assert!(descriptor.starts_with(&format!("tr({tpub}/*)#")), "{descriptor}");
+    }
+}

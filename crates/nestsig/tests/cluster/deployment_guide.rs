@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify, wait_until_signing};
 use crate::workspace::{Workspace, allocate_host};
 
-const GUIDE: &str = include_str!("../../../../docs/deployment.md");
+pub(crate) const GUIDE: &str = include_str!("../../../../docs/deployment.md");
 
 struct Deployment {
     workspace: Workspace,
@@ -98,7 +98,12 @@ async fn owners_sign_restore_rotate_and_refuse() {
     assert_eq!(culprit.reason, "refused");
 
     deployment.run_section("Add a tree");
+    let client = connect_client(&deployment.workspace, "operator/client/cluster.json").await;
     wait_until_signing(&client, "treasury").await;
+    sign_and_verify(&client, &build_request("treasury")).await;
+
+    deployment.run_section("Add a replica");
+    deployment.workspace.run_script("bob", "kill -KILL $(cat signer.pid witness.pid)").unwrap();
     sign_and_verify(&client, &build_request("treasury")).await;
 
     for entry in fs::read_dir(deployment.workspace.join("public")).unwrap() {

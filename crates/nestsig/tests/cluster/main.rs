@@ -5,6 +5,7 @@ mod approver;
 #[cfg(feature = "fault-injection")]
 mod captured_traffic;
 mod ceremony;
+mod certificates;
 mod client_access;
 mod client_commands;
 mod completions;
@@ -18,8 +19,10 @@ mod store_backup;
 #[cfg(feature = "fault-injection")]
 mod fault_harness;
 mod http_api;
+mod logging;
 mod operations;
 mod promises;
 mod replication;
+mod revocation;
 mod support;
 mod workspace;
