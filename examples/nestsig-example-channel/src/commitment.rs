@@ -111,11 +111,11 @@ mod tests {
     use super::*;
     use crate::chain::{Chain, create_taproot_output};
 
+    #[test_with::env(NESTSIG_VECTORS_DIR)]
     #[test]
     fn commitment_matches_bolt_taproot() {
-        let Some(directory) = std::env::var_os("NESTSIG_VECTORS_DIR") else {
-            return eprintln!("skipped: NESTSIG_VECTORS_DIR is not set");
-        };
+        // Read at compile time, so that Cargo rebuilds the test when the variable changes.
+        let directory = option_env!("NESTSIG_VECTORS_DIR").unwrap_or_default();
         let path = Path::new(&directory).join("bolt-taproot/test-vectors.json");
         let vectors: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
         let get_text = |pointer: &str| vectors.pointer(pointer).unwrap().as_str().unwrap();

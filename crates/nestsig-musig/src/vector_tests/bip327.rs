@@ -84,18 +84,20 @@ fn verify_case(file: &Value, case: &Value, signature: &Value) -> Result<bool, Fa
     }))
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn key_order_matches_bip327() {
-    let Some(file) = read_json("bip327-1.0.5/key_sort_vectors.json") else { return };
+    let file = read_json("bip327-1.0.5/key_sort_vectors.json");
     let mut keys = parse_key_array(&file["pubkeys"]);
     assert_eq!(keys.len(), 6);
     keys.sort();
     assert_eq!(keys, parse_key_array(&file["sorted_pubkeys"]));
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn key_aggregation_matches_bip327() {
-    let Some(file) = read_json("bip327-1.0.5/key_agg_vectors.json") else { return };
+    let file = read_json("bip327-1.0.5/key_agg_vectors.json");
     for case in get_cases(&file, "valid_test_cases", 5) {
         let key = derive_case_key(&file, case).unwrap().public_key();
         assert_eq!(key.to_x_only_bytes(), decode_array(&case["expected"]), "{case}");
@@ -105,9 +107,10 @@ fn key_aggregation_matches_bip327() {
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn nonce_generation_matches_bip327() {
-    let Some(file) = read_json("bip327-1.0.5/nonce_gen_vectors.json") else { return };
+    let file = read_json("bip327-1.0.5/nonce_gen_vectors.json");
     for case in get_cases(&file, "test_cases", 7) {
         let decode_optional = |name| case[name].is_string().then(|| decode_hex(&case[name]));
         let mut seed = decode_array(&case["rand_"]);
@@ -132,9 +135,10 @@ fn nonce_generation_matches_bip327() {
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn nonce_aggregation_matches_bip327() {
-    let Some(file) = read_json("bip327-1.0.5/nonce_agg_vectors.json") else { return };
+    let file = read_json("bip327-1.0.5/nonce_agg_vectors.json");
     for case in get_cases(&file, "valid_test_cases", 2) {
         let sum = aggregate_nonces(&parse_nonces(&file, &case["pnonce_indices"]).unwrap());
         assert_eq!(sum.to_bytes(), decode_array(&case["expected"]), "{case}");
@@ -155,9 +159,10 @@ fn assert_valid_signing_cases(file: &Value, expected_count: usize) {
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn signing_and_verification_match_bip327() {
-    let Some(file) = read_json("bip327-1.0.5/sign_verify_vectors.json") else { return };
+    let file = read_json("bip327-1.0.5/sign_verify_vectors.json");
     assert_valid_signing_cases(&file, 7);
 
     // Membership of the signer's key is checked once, at enrollment.
@@ -178,18 +183,20 @@ fn signing_and_verification_match_bip327() {
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn tweaked_signing_matches_bip327() {
-    let Some(file) = read_json("bip327-1.0.5/tweak_vectors.json") else { return };
+    let file = read_json("bip327-1.0.5/tweak_vectors.json");
     assert_valid_signing_cases(&file, 6);
     for case in get_cases(&file, "error_test_cases", 1) {
         assert_failure(sign_case(&file, case), case);
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn signature_aggregation_matches_bip327() {
-    let Some(file) = read_json("bip327-1.0.5/sig_agg_vectors.json") else { return };
+    let file = read_json("bip327-1.0.5/sig_agg_vectors.json");
     let parse_signatures = |case: &Value| {
         parse_entries(&file["psigs"], &case["psig_indices"], PartialSignature::from_bytes, "psig")
     };
@@ -208,9 +215,10 @@ fn signature_aggregation_matches_bip327() {
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn xpub_matches_bip328() {
-    let Some(file) = read_json("bip328/vectors.json") else { return };
+    let file = read_json("bip328/vectors.json");
     assert_eq!(get_array(&file).len(), 3);
     for case in get_array(&file) {
         let key = aggregate_keys(&parse_key_array(&case["keys"])).key;

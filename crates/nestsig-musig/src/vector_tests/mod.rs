@@ -23,20 +23,16 @@ use crate::{
     Contribution, Error, InternalNonce, KeySelector, PublicKey, PublicNonce, Result, SessionKey,
 };
 
-fn read_text(relative_path: &str) -> Option<String> {
-    let Some(directory) = std::env::var_os("NESTSIG_VECTORS_DIR") else {
-        eprintln!("SKIPPED {relative_path}: NESTSIG_VECTORS_DIR is not set");
-        return None;
-    };
-    let path = Path::new(&directory).join(relative_path);
-    Some(
-        std::fs::read_to_string(&path)
-            .unwrap_or_else(|error| panic!("{}: {error}", path.display())),
-    )
+/// Read at compile time, as by `test_with::env`, so that Cargo rebuilds the tests when it changes.
+const VECTORS_DIRECTORY: Option<&str> = option_env!("NESTSIG_VECTORS_DIR");
+
+fn read_text(relative_path: &str) -> String {
+    let path = Path::new(VECTORS_DIRECTORY.unwrap_or_default()).join(relative_path);
+    std::fs::read_to_string(&path).unwrap_or_else(|error| panic!("{}: {error}", path.display()))
 }
 
-fn read_json(relative_path: &str) -> Option<Value> {
-    read_text(relative_path).map(|text| serde_json::from_str(&text).unwrap())
+fn read_json(relative_path: &str) -> Value {
+    serde_json::from_str(&read_text(relative_path)).unwrap()
 }
 
 /// Returns the cases, after checking that none is missing.

@@ -188,9 +188,10 @@ impl Tree<'_> {
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn key_aggregation_matches_draft() {
-    let Some(file) = read_json("nested/key_agg_vectors.json") else { return };
+    let file = read_json("nested/key_agg_vectors.json");
     for tree in get_trees(&file, "valid_test_cases", 14) {
         for (path, expected) in tree.get_expected_values() {
             let key = match path.as_str() {
@@ -205,9 +206,10 @@ fn key_aggregation_matches_draft() {
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn nonce_aggregation_matches_draft() {
-    let Some(file) = read_json("nested/nonce_agg_vectors.json") else { return };
+    let file = read_json("nested/nonce_agg_vectors.json");
     for tree in get_trees(&file, "valid_test_cases", 14) {
         for (path, expected) in tree.get_expected_values() {
             let internal = tree.compute_internal_nonce(path).unwrap().to_bytes();
@@ -233,9 +235,10 @@ fn nonce_aggregation_matches_draft() {
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn signing_and_verification_match_draft() {
-    let Some(file) = read_json("nested/sign_verify_vectors.json") else { return };
+    let file = read_json("nested/sign_verify_vectors.json");
     for tree in get_trees(&file, "valid_test_cases", 14) {
         let expected = &tree.case["expected"];
         assert_eq!(
@@ -257,9 +260,10 @@ fn signing_and_verification_match_draft() {
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn signature_aggregation_matches_draft() {
-    let Some(file) = read_json("nested/sig_agg_vectors.json") else { return };
+    let file = read_json("nested/sig_agg_vectors.json");
     for tree in get_trees(&file, "valid_test_cases", 4) {
         for (path, expected) in tree.get_expected_values() {
             match path.as_str() {

@@ -14,9 +14,10 @@ const COMMITMENT_SIGHASHES: [&str; 3] = [
     "09d5a1ec883fe023923b3d19a2189fc4aed8281ce2ac1f3747694db2849301fd",
 ];
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn signature_verification_matches_bip340() {
-    let Some(text) = read_text("bip340/test-vectors.csv") else { return };
+    let text = read_text("bip340/test-vectors.csv");
     let rows: Vec<_> = text.lines().skip(1).collect();
     assert_eq!(rows.len(), 19);
     for row in rows {
@@ -28,9 +29,10 @@ fn signature_verification_matches_bip340() {
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn output_keys_match_bip341() {
-    let Some(file) = read_json("bip341/wallet-test-vectors.json") else { return };
+    let file = read_json("bip341/wallet-test-vectors.json");
     let derive_output_key = |internal_key: &Value, merkle_root: &Value| {
         let key = PublicKey::from_point(Point::from_x_only(&decode_array(internal_key)).unwrap())
             .unwrap();
@@ -63,9 +65,10 @@ fn output_keys_match_bip341() {
     }
 }
 
+#[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn outer_level_matches_bolt_taproot() {
-    let Some(file) = read_json("bolt-taproot/test-vectors.json") else { return };
+    let file = read_json("bolt-taproot/test-vectors.json");
     let signers = ["local", "remote"].map(|side| {
         let bytes = decode_array(&file["params"]["keys"][format!("{side}_funding_privkey")]);
         (side, SecretKey::from_bytes(&bytes).unwrap())
