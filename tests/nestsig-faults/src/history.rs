@@ -84,10 +84,34 @@ impl Call {
     }
 }
 
+/// What a fault does to a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// SIGKILL, and a start after the fault's duration.
+    Kill,
+    /// SIGTERM, and a start at once.
+    Restart,
+    /// SIGSTOP.
+    Pause,
+    /// Delayed replies, or many short pauses of a coordinator or witness.
+    Slow,
+    /// Signing requests that wait before they are signed.
+    Hold,
+    /// Wrong partial signatures.
+    Corrupt,
+    /// A restart with an earlier copy of the store.
+    OldDisk,
+    /// A restart without the store.
+    EmptyDisk,
+}
+
 /// An injected fault.
 #[derive(Clone, Debug, Serialize)]
 pub struct Fault {
     /// What was done to the process.
+    pub kind: FaultKind,
+    /// The kind, and whether the process was the store's leader.
     pub description: String,
     /// The role of the process.
     pub role: Role,

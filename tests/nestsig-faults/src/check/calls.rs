@@ -62,6 +62,9 @@ impl<'a> CallChecker<'a> {
                 (Some(start_ms), Some(_)) => {
                     record_result(Check::Blame, expectations.check_blame(call, start_ms));
                     record_result(Check::Deadline, expectations.check_deadline(call));
+                    for culprit in &call.culprits {
+                        *self.report.culprit_counts.entry(culprit.reason.clone()).or_default() += 1;
+                    }
                 }
                 (Some(_), None) => {
                     *self.report.signed_counts.entry(call.tree.clone()).or_default() += 1

@@ -50,6 +50,8 @@ pub struct Report {
     pub signed_counts: BTreeMap<String, u64>,
     /// Calls by kind and answer.
     pub call_counts: BTreeMap<String, u64>,
+    /// The culprits of distinct failed sessions, by reason.
+    pub culprit_counts: BTreeMap<String, u64>,
     /// Injected faults by role and kind.
     pub fault_counts: BTreeMap<String, u64>,
     /// Captured records by node.

@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::{Run, lock_mutex};
-use crate::history::Fault;
+use crate::history::{Fault, FaultKind};
 
 /// With replicas, this many signers and groups can have a fault at once.
 const NODE_SCHEDULE_COUNT: usize = 3;
@@ -28,19 +28,6 @@ const NODE_SCHEDULE_COUNT: usize = 3;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(600);
 /// A slow coordinator or witness alternates between stopped and running for this long each.
 const SLOW_PERIOD: Duration = Duration::from_millis(30);
-
-#[derive(Clone, Copy, Debug)]
-enum FaultKind {
-    /// SIGKILL, and a start after the fault's duration.
-    Kill,
-    /// SIGTERM, and a start at once.
-    Restart,
-    Pause,
-    Slow,
-    Corrupt,
-    OldDisk,
-    EmptyDisk,
-}
 
 /// Injects faults until the run stops. Returns the errors of processes that ended or did not recover.
 pub(super) async fn inject_faults(run: &Run, cluster: &Cluster) -> Result<Vec<Error>> {
@@ -78,7 +65,9 @@ impl Schedule<'_> {
         let mean_interval = Duration::from_millis(self.run.options.fault_interval_ms);
         // A single coordinator would rarely be drawn among all processes.
         let get_weight = |process: &&Process| if process.role == Role::Coordinator { 3 } else { 1 };
-        while let Ok(process) = processes.choose_weighted(&mut self.random, get_weight) {
+        let mut targets = processes.to_vec();
+        targets.retain(|process| !self.list_fault_kinds(process).is_empty());
+        while let Ok(process) = targets.choose_weighted(&mut self.random, get_weight) {
             let interval = mean_interval.mul_f64(self.random.random_range(0.5..1.5));
             if self.run.stop.run_until_cancelled(sleep(interval)).await.is_none() {
                 break;
@@ -97,17 +86,29 @@ impl Schedule<'_> {
         errors
     }
 
-    async fn inject_random_fault(&mut self, process: &Process) -> Result<()> {
-        use FaultKind::{Corrupt, EmptyDisk, Kill, OldDisk, Pause, Restart, Slow};
-        let is_store_member = process.role == Role::Coordinator && self.run.options.replicas;
+    fn list_fault_kinds(&self, process: &Process) -> Vec<FaultKind> {
+        use FaultKind::{Corrupt, EmptyDisk, Hold, Kill, OldDisk, Pause, Restart, Slow};
+        let options = &self.run.options;
         let kinds: &[_] = match process.role {
-            Role::Signer | Role::Group => &[Kill, Restart, Pause, Slow, Corrupt],
-            _ if is_store_member => &[Kill, Kill, Restart, Pause, Pause, Slow, OldDisk, EmptyDisk],
+            role if !options.fault_roles.iter().any(|name| name == role.as_str()) => &[],
+            Role::Signer | Role::Group => &[Kill, Restart, Pause, Slow, Hold, Corrupt],
+            Role::Coordinator if options.replicas => {
+                &[Kill, Kill, Restart, Pause, Pause, Slow, OldDisk, EmptyDisk]
+            }
             _ => &[Kill, Restart, Pause, Slow],
         };
+        let is_selected =
+            |kind: &FaultKind| options.fault_kinds.is_empty() || options.fault_kinds.contains(kind);
+        kinds.iter().copied().filter(is_selected).collect()
+    }
+
+    async fn inject_random_fault(&mut self, process: &Process) -> Result<()> {
+        let (options, kinds) = (&self.run.options, self.list_fault_kinds(process));
+        let is_store_member = process.role == Role::Coordinator && options.replicas;
         let kind = kinds[self.random.random_range(0..kinds.len())];
-        let duration =
-            Duration::from_millis(self.random.random_range(0..=self.run.options.max_fault_ms));
+        let duration = Duration::from_millis(
+            self.random.random_range(options.min_fault_ms..=options.max_fault_ms),
+        );
         let leader = if is_store_member { self.find_leader(process).await? } else { None };
         let replica =
             self.random.random_bool(0.25).then_some(leader).flatten().unwrap_or(process.replica);
@@ -116,6 +117,7 @@ impl Schedule<'_> {
         self.wait_until_ready(process).await?;
 
         let mut fault = Fault {
+            kind,
             description: format!(
                 "{kind:?}{}",
                 if leader == Some(replica) { " (leader)" } else { "" }
@@ -168,10 +170,13 @@ impl Schedule<'_> {
                     sleep(SLOW_PERIOD).await;
                 }
             }
-            FaultKind::Slow | FaultKind::Corrupt => {
+            FaultKind::Slow | FaultKind::Hold | FaultKind::Corrupt => {
                 let probability = [0.01, 0.1, 1.0][self.random.random_range(0..3)];
-                let fault =
-                    if matches!(kind, FaultKind::Slow) { "slow --delay-ms 250" } else { "corrupt" };
+                let fault = match kind {
+                    FaultKind::Slow => "slow --delay-ms 250",
+                    FaultKind::Hold => "hold --delay-ms 250",
+                    _ => "corrupt",
+                };
                 cluster
                     .inject_fault(name, replica, &format!("{fault} --probability {probability}"))
                     .await?;

@@ -11,7 +11,7 @@ use std::fs;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nestsig_harness::Cluster;
 pub use options::RunOptions;
 use tokio_util::sync::CancellationToken;
@@ -45,6 +45,11 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// Runs a new cluster under load and faults until the duration ends or `stop` is cancelled, then
 /// reads the sessions back and returns the checker's report.
 pub async fn run_cluster(options: RunOptions, stop: CancellationToken) -> Result<Report> {
+    let RunOptions { min_fault_ms, max_fault_ms, .. } = options;
+    ensure!(
+        min_fault_ms <= max_fault_ms,
+        "--min-fault-ms: expected at most {max_fault_ms}, got {min_fault_ms}"
+    );
     let topology_text = fs::read_to_string(&options.topology).context("cannot read --topology")?;
     let (output_directory, capture_directory) =
         (options.output_dir.clone(), options.get_capture_directory()?);

@@ -4,6 +4,10 @@ use std::path::PathBuf;
 
 use clap::value_parser;
 
+use crate::history::FaultKind;
+
+const ROLE_NAMES: [&str; 4] = ["coordinator", "group", "signer", "witness"];
+
 /// The parameters of [`run_cluster`](super::run_cluster).
 #[derive(Clone, Debug, clap::Parser)]
 pub struct RunOptions {
@@ -34,6 +38,15 @@ pub struct RunOptions {
     /// The mean time from a process's recovery to the next fault of its schedule.
     #[arg(long, default_value_t = 2000)]
     pub fault_interval_ms: u64,
+    /// The roles whose processes get faults.
+    #[arg(long, value_delimiter = ',', default_values = ROLE_NAMES, value_parser = ROLE_NAMES)]
+    pub fault_roles: Vec<String>,
+    /// The kinds of fault [default: all]
+    #[arg(long, value_delimiter = ',')]
+    pub fault_kinds: Vec<FaultKind>,
+    /// The shortest fault.
+    #[arg(long, default_value_t = 0)]
+    pub min_fault_ms: u64,
     /// The longest fault. The default exceeds the timeouts of calls and of silent links.
     #[arg(long, default_value_t = 4000)]
     pub max_fault_ms: u64,

@@ -12,6 +12,7 @@ use nestsig_faults::history::{Call, Hex};
 use nestsig_faults::lookup::{LookupOptions, look_up_sessions};
 use nestsig_faults::run::{RunOptions, run_cluster};
 use nestsig_harness::{Signal, wait_until};
+use nestsig_proto::limits::DEFAULT_TIMEOUT_MS;
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
 use tempfile::TempDir;
@@ -19,9 +20,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::support::{BINARY, SMALL_TOPOLOGY, start_cluster};
 
-/// Long enough that a loaded machine misses no deadline.
-const TIMEOUT_MS: u32 = 60_000;
 const WITH_FAULTS: &str = "--rate 50 --duration-s 10 --fault-interval-ms 300 --max-fault-ms 1000";
+const SHORT_RUN: &str = "--rate 100 --duration-s 8 --fault-interval-ms 1000";
 const WITHOUT_FAULTS: &str = "--fault-interval-ms 3600000";
 
 async fn run_harness(directory: &Path, arguments: &str, stop: CancellationToken) -> Report {
@@ -29,18 +29,19 @@ async fn run_harness(directory: &Path, arguments: &str, stop: CancellationToken)
     fs::write(&paths[0], SMALL_TOPOLOGY).unwrap();
     let command = ["run", "--binary", BINARY, "--topology", &paths[0], "--output-dir", &paths[1]];
     let options = RunOptions::parse_from(command.into_iter().chain(arguments.split(' ')));
-    run_cluster(RunOptions { timeout_ms: TIMEOUT_MS, ..options }, stop).await.unwrap()
+    run_cluster(options, stop).await.unwrap()
 }
 
 fn get_violated_checks(report: Report) -> Vec<Check> {
     report.violations.into_keys().collect()
 }
 
-async fn check_run_with_faults(arguments: &str) {
+async fn check_run_with_faults(arguments: &str) -> Report {
     let report =
         run_harness(TempDir::new().unwrap().path(), arguments, CancellationToken::new()).await;
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
     assert!(report.signed_counts["main"] > 100 && !report.fault_counts.is_empty(), "{report:#?}");
+    report
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -51,6 +52,13 @@ async fn run_with_replicas_violates_no_promise() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn run_without_replicas_violates_no_promise() {
     check_run_with_faults(WITH_FAULTS).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_with_outages_beyond_the_deadline_names_each_culprit_in_time() {
+    let faults = "--fault-roles signer,group --fault-kinds kill,pause --min-fault-ms 2500";
+    let report = check_run_with_faults(&format!("{SHORT_RUN} {faults}")).await;
+    assert!(report.culprit_counts["timeout"] > 10, "{report:#?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -79,7 +87,7 @@ async fn lookups_reveal_an_answer_without_a_record() {
     let request = SignRequest {
         session_id: "recorded".into(),
         tree: "main".into(),
-        timeout_ms: Some(TIMEOUT_MS),
+        timeout_ms: Some(DEFAULT_TIMEOUT_MS),
         ..SignRequest::default()
     };
     let session = cluster.connect_client().await.unwrap().sign(request).await.unwrap();
@@ -106,7 +114,7 @@ async fn lookups_reveal_an_answer_without_a_record() {
         history: vec![lookup.history, lookup.output],
         capture_dir: Vec::new(),
         require_signed: true,
-        timeout_ms: TIMEOUT_MS,
+        timeout_ms: DEFAULT_TIMEOUT_MS,
     })
     .unwrap();
     assert_eq!([report.call_counts["lookup ok"], report.call_counts["lookup not_found"]], [1, 1]);

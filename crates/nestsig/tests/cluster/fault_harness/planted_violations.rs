@@ -6,13 +6,13 @@ use std::path::Path;
 use bytes::BytesMut;
 use nestsig_client::{ClusterFile, Culprit, Role};
 use nestsig_faults::check::{CallChecker, Check, CheckOptions, Topology, check_files};
-use nestsig_faults::history::{Call, CallKind, Fault, Hex, read_records};
-use nestsig_node::wire::{ChildRecord, Record, decode_frame};
+use nestsig_faults::history::{Call, CallKind, Fault, FaultKind, Hex, read_records};
+use nestsig_node::wire::{ChildRecord, Record, decode_frame, encode_frame};
 use nestsig_runtime::fault::{CaptureEntry, CaptureKind, CaptureReader};
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 
-use super::{TIMEOUT_MS, WITHOUT_FAULTS, get_violated_checks, run_harness};
+use super::{DEFAULT_TIMEOUT_MS, WITHOUT_FAULTS, get_violated_checks, run_harness};
 use crate::support::SMALL_TOPOLOGY;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -27,7 +27,7 @@ async fn each_check_catches_a_planted_violation() {
         history: vec![directory.path().join("run/history.jsonl")],
         capture_dir: vec![directory.path().join("run/captures")],
         require_signed: true,
-        timeout_ms: TIMEOUT_MS,
+        timeout_ms: DEFAULT_TIMEOUT_MS,
     };
     assert_eq!(get_violated_checks(check_files(&options).unwrap()), []);
     let history = History {
@@ -63,7 +63,7 @@ impl History {
 
     /// Checks `calls` as a history in which each call starts after the previous one has ended.
     fn check_sequence(&self, calls: &[&Call], is_redundant: bool, faults: &[Fault]) -> Vec<Check> {
-        let mut checker = CallChecker::new(&self.topology, TIMEOUT_MS, is_redundant);
+        let mut checker = CallChecker::new(&self.topology, DEFAULT_TIMEOUT_MS, is_redundant);
         for (index, &call) in calls.iter().enumerate() {
             checker.check_calls(
                 &[Call { start_ms: 2.0 * index as f64, ..call.clone() }],
@@ -95,7 +95,15 @@ fn build_failure(call: &Call, path: &str) -> Call {
 
 fn build_bob_fault() -> [Fault; 1] {
     let (description, name) = ("Kill".into(), "bob".into());
-    [Fault { description, role: Role::Signer, name, replica: 0, start_ms: 0.0, end_ms: 10.0 }]
+    [Fault {
+        kind: FaultKind::Kill,
+        description,
+        role: Role::Signer,
+        name,
+        replica: 0,
+        start_ms: 0.0,
+        end_ms: 10.0,
+    }]
 }
 
 fn plant_invalid_results(history: &History) {
@@ -161,7 +169,8 @@ fn plant_inconsistent_answers(history: &History) {
 
 fn plant_unexplained_failures(history: &History) {
     let [signed, _] = history.find_signed_calls(false);
-    let (failure, latency_ms) = (build_failure(&signed, "pair/bob"), f64::from(TIMEOUT_MS + 1));
+    let (failure, latency_ms) =
+        (build_failure(&signed, "pair/bob"), f64::from(DEFAULT_TIMEOUT_MS + 1));
     for (call, is_redundant, expected) in [
         (replace_answer(&signed, "failed"), false, Check::Blame),
         (build_failure(&signed, "pair/carol"), false, Check::Blame),
@@ -221,6 +230,27 @@ fn plant_capture_violations(options: &CheckOptions) {
         check_entries(&path, &[entries.clone(), replay.collect()].concat()),
         [Check::NonceReuse]
     );
+    // A `Repeat` allows the same bytes again, but no others.
+    let (link, reply) = (entries.iter().filter(|entry| entry.kind == CaptureKind::Released))
+        .flat_map(|entry| {
+            decode_frame(entry.payload.clone()).map(|record| (entry.link, record.unwrap()))
+        })
+        .find(|(_, record)| matches!(record, ChildRecord::PartialSignature { .. }))
+        .unwrap();
+    let reply = encode_frame([reply]);
+    for (signature, expected) in [(&reply[9..], &[][..]), (&[1; 32], &[Check::NonceReuse])] {
+        let exchange = [
+            (CaptureKind::Received, [&[8], &reply[1..9]].concat()),
+            (CaptureKind::Released, [&reply[..9], signature].concat()),
+        ]
+        .map(|(kind, frame)| CaptureEntry {
+            kind,
+            link,
+            payload: frame.into(),
+            unix_time_us: 0,
+        });
+        assert_eq!(check_entries(&path, &[&entries[..], &exchange].concat()), expected);
+    }
     assert_eq!(check_entries(&path, &append_release(&[5; 921])), [Check::Uniformity]);
     assert_eq!(check_entries(&path, &append_release(&[5; 923])), [Check::Uniformity]);
     assert_eq!(check_entries(&path, &entries[..1]), [Check::Coverage]);
