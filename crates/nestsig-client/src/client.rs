@@ -145,6 +145,11 @@ impl Client {
             && self.pins.as_ref().is_some_and(|pins| pins.get_top_node(tree).is_ok())
     }
 
+    /// Describes each of the client's certificates that expires soon.
+    pub fn list_expiry_warnings(&self) -> Vec<String> {
+        self.credentials.credentials.list_expiry_warnings()
+    }
+
     /// Starts any call, from any thread. `callback` runs once, and must neither block nor panic.
     pub fn submit_call(
         &self,

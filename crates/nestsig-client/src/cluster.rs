@@ -47,13 +47,23 @@ pub struct ClientTls {
     pub certificate: PathBuf,
     /// The client's private key.
     pub key: PathBuf,
+    /// The TLS keys that no coordinator may use any more.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked_keys: Vec<TlsKeyHash>,
 }
+
+/// The SHA-256 hash of a certificate's public key, written in hex.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct TlsKeyHash(#[serde(with = "hex")] pub [u8; 32]);
 
 impl ClientTls {
     /// Reads and checks the PEM files.
     pub fn load_credentials(&self) -> nestsig_tls::Result<Credentials> {
-        let Self { ca, certificate, key } = self.clone();
-        Credentials::load(&CredentialFiles { ca, certificate, key })
+        let Self { ca, certificate, key, revoked_keys } = self.clone();
+        let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
+        credentials.revoke_keys(revoked_keys.iter().map(|hash| hash.0));
+        Ok(credentials)
     }
 }
 

@@ -34,7 +34,9 @@ mod watcher;
 
 pub use bytes::Bytes;
 pub use client::{Client, ClientOptions, ConnectError};
-pub use cluster::{ClientTls, ClusterFile, ClusterFileError, CoordinatorUrls, Process, Role};
+pub use cluster::{
+    ClientTls, ClusterFile, ClusterFileError, CoordinatorUrls, Process, Role, TlsKeyHash,
+};
 pub use connection::parse_target;
 pub use nestsig_proto::v1::call::Request;
 pub use nestsig_proto::v1::reply::Response;

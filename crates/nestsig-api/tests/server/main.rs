@@ -53,7 +53,7 @@ impl Server {
         let CredentialFiles { ca, certificate, key } = authority.issue_files("wallet");
         let cluster = ClusterFile {
             coordinators: vec![CoordinatorUrls { http_url: String::new(), grpc_url }],
-            client_tls: ClientTls { ca, certificate, key },
+            client_tls: ClientTls { ca, certificate, key, revoked_keys: Vec::new() },
             trees: None,
             signer_keys: Default::default(),
             processes: Vec::new(),

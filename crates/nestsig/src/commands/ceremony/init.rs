@@ -253,5 +253,6 @@ pub(crate) fn build_client_tls(client_directory: &Path) -> ClientTls {
         ca: client_directory.join(file_names::CA_CERTIFICATE),
         certificate: client_directory.join(file_names::TLS_CERTIFICATE),
         key: client_directory.join(file_names::TLS_KEY),
+        revoked_keys: Vec::new(),
     }
 }

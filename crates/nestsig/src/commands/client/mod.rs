@@ -16,7 +16,7 @@ use anyhow::Result;
 use nestsig_client::{Client, ClusterFile};
 use serde_json::{Value, json};
 
-use crate::commands::print_line;
+use crate::commands::{print_line, print_warning};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -70,6 +70,7 @@ impl CommonArguments {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         self.print_api_error(runtime.block_on(async {
             let client = Client::connect(&cluster).await?;
+            client.list_expiry_warnings().iter().for_each(print_warning);
             action(client).await
         }))
     }
@@ -99,8 +100,8 @@ impl CommonArguments {
 
 fn warn_unless_pinned(client: &Client, tree: &str) {
     if !client.is_pinned(tree) {
-        eprintln!(
-            "warning: tree {tree:?} is not pinned, so its keys are unverified; see `nestsig pin`"
-        );
+        print_warning(format!(
+            "tree {tree:?} is not pinned, so its keys are unverified; see `nestsig pin`"
+        ));
     }
 }
