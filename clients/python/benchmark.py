@@ -21,7 +21,7 @@ def send_sequentially(cluster: nestsig.Cluster, tree: str, duration_s: float) ->
     with nestsig.Client(cluster) as client:
         while (start := time.monotonic()) < end:
             message = secrets.token_bytes(32)
-            session = client.sign(secrets.token_hex(16), tree=tree, message=message)
+            session = client.sign(nestsig.generate_id(), tree=tree, message=message)
             samples.append((message, session.signature, time.monotonic() - start))
     return samples
 
@@ -34,7 +34,7 @@ async def send_open_loop(
     async def sign_message(start: float) -> None:
         message = secrets.token_bytes(32)
         try:
-            session = await client.sign(secrets.token_hex(16), tree=tree, message=message)
+            session = await client.sign(nestsig.generate_id(), tree=tree, message=message)
             samples.append((message, session.signature, time.monotonic() - start))
         except nestsig.NestsigError:
             samples.append((message, None, math.inf))

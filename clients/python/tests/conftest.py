@@ -58,10 +58,13 @@ class DevCluster:
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:
+def cluster(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[DevCluster]:
     directory = tmp_path_factory.mktemp("cluster")
     (directory / "topology.toml").write_text(TOPOLOGY)
     arguments = ["--topology", "topology.toml", "--data-dir", "data", "--allow-counterparty"]
+    arguments += getattr(request.module, "CLUSTER_OPTIONS", [])
     command = [os.environ.get("NESTSIG_BINARY", "nestsig"), "dev", "up", *arguments]
     cluster_path = directory / "data" / "cluster.json"
     with subprocess.Popen(command, cwd=directory) as supervisor:

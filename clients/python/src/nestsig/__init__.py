@@ -1,10 +1,13 @@
 """The Python client of nestsig, a nested MuSig2 signing service."""
 
+import pkgutil
+
 from ._async_client import AsyncClient
 from ._cluster import Cluster
 from ._errors import (
     ConflictError,
     ErasedError,
+    ExpiredError,
     FailedError,
     InvalidRequestError,
     NestsigError,
@@ -28,6 +31,7 @@ from ._models import (
     Taproot,
     TreeStatus,
 )
+from ._native import generate_id
 from ._sync_client import Client
 from ._watcher import AsyncNonceWatcher, NonceWatcher
 
@@ -41,6 +45,7 @@ __all__ = [
     "CounterpartySession",
     "Culprit",
     "ErasedError",
+    "ExpiredError",
     "FailedError",
     "InvalidRequestError",
     "Key",
@@ -59,4 +64,8 @@ __all__ = [
     "Taproot",
     "TreeStatus",
     "UnauthorizedError",
+    "generate_id",
 ]
+
+# protoc puts the stubs of the .proto files in `nestsig/v1/`, which this package would shadow.
+__path__ = pkgutil.extend_path(__path__, __name__)

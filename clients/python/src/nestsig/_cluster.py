@@ -1,23 +1,28 @@
-"""The coordinators' addresses and the client's credentials."""
+"""The coordinators' addresses, the client's credentials and the pinned trees."""
 
 import json
-import ssl
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
-import grpc
+from . import _native
+from ._errors import InvalidRequestError, parse_result
+from ._models import Json, Key, Taproot, parse_key
 
 
 @dataclass(frozen=True)
 class Cluster:
-    """The coordinators' gRPC URLs, and the PEM files for mutual TLS."""
+    """The coordinators' gRPC URLs, the PEM files for mutual TLS, and the pinned trees."""
 
     grpc_urls: Sequence[str]
     ca: str | Path
     certificate: str | Path
     key: str | Path
+    trees: Mapping[str, Sequence[str]] | None = None
+    """Each tree's top-level keys in hex. With `None`, the client trusts the coordinators' keys."""
+    revoked_keys: Sequence[str] = ()
+    """The hashes, in hex, of the TLS keys that no coordinator may use any more."""
 
     def __post_init__(self) -> None:
         if not self.grpc_urls or not all(url.startswith("https://") for url in self.grpc_urls):
@@ -26,23 +31,37 @@ class Cluster:
     @classmethod
     def load(cls, path: str | Path) -> Self:
         """Read a cluster file. A relative path in it starts at the file's directory."""
-        path = Path(path)
-        document = json.loads(path.read_bytes())
-        try:
-            grpc_urls = [coordinator["grpc_url"] for coordinator in document["coordinators"]]
-            pem_paths = [document["client_tls"][name] for name in ("ca", "certificate", "key")]
-        except KeyError as error:
-            raise ValueError(f"{path}: missing field {error}") from None
-        return cls(grpc_urls, *(path.parent / pem_path for pem_path in pem_paths))
+        document = json.loads(_native.load_cluster(path))
+        grpc_urls = [coordinator["grpc_url"] for coordinator in document["coordinators"]]
+        return cls(grpc_urls, trees=document.get("trees"), **document["client_tls"])
 
-    def load_credentials(self) -> grpc.ChannelCredentials:
-        """Read and check the PEM files."""
-        pems = [Path(path).read_bytes() for path in (self.ca, self.key, self.certificate)]
-        # gRPC would report an invalid file only as a failed connection.
+    def derive_key(
+        self, tree: str, *, channel: int | None = None, taproot: Taproot | None = None
+    ) -> Key:
+        """Derive the key that `tree`, `channel` and `taproot` select, offline, from its pin."""
+        return parse_key(self._derive_from_pin("get_key", tree, channel=channel, taproot=taproot))
+
+    def derive_funding_key(self, tree: str, *, channel: int) -> bytes:
+        """Derive the 33-byte key of `tree` in the 2-of-2 of `channel`, offline, from its pin."""
+        reply = self._derive_from_pin("get_funding_key", tree, channel=channel)
+        return bytes.fromhex(reply["funding_key"])
+
+    def _derive_from_pin(self, method: str, tree: str, **fields: object) -> Json:
+        pins = {tree: list(self.trees[tree])} if self.trees and tree in self.trees else {}
         try:
-            ssl.create_default_context(cafile=self.ca).load_cert_chain(
-                self.certificate, self.key, ""
-            )
-        except ssl.SSLError as error:
-            raise ValueError(f"invalid or mismatched PEM files in {self}: {error}") from None
-        return grpc.ssl_channel_credentials(*pems)
+            result = _native.derive_key(json.dumps(pins), method, {"tree": tree, **fields})
+        except _native.RangeError as error:
+            raise InvalidRequestError(str(error)) from None
+        return parse_result(result)
+
+
+def encode_cluster(cluster: Cluster) -> str:
+    """Return `cluster` in the format of a cluster file."""
+    names = ("ca", "certificate", "key")
+    paths = {name: str(Path(getattr(cluster, name)).absolute()) for name in names}
+    document = {
+        "coordinators": [{"grpc_url": url, "http_url": ""} for url in cluster.grpc_urls],
+        "client_tls": {**paths, "revoked_keys": list(cluster.revoked_keys)},
+        "trees": None if cluster.trees is None else dict(cluster.trees),
+    }
+    return json.dumps(document)

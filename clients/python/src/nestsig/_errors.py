@@ -1,9 +1,9 @@
 """One exception per error code of the API."""
 
+import json
 from typing import ClassVar
 
-from ._messages import Message, get_enum_name
-from ._models import Culprit, parse_culprit
+from ._models import Culprit, Json, parse_culprit
 
 
 class NestsigError(Exception):
@@ -32,6 +32,12 @@ class ErasedError(NestsigError):
     """The session's result was erased."""
 
     code = "erased"
+
+
+class ExpiredError(NestsigError):
+    """The ID is older than the retention period, and is never signed again."""
+
+    code = "expired"
 
 
 class ConflictError(NestsigError):
@@ -80,6 +86,7 @@ ERROR_TYPES = {
         FailedError,
         NonceLostError,
         ErasedError,
+        ExpiredError,
         ConflictError,
         NotFoundError,
         InvalidRequestError,
@@ -89,6 +96,15 @@ ERROR_TYPES = {
 }
 
 
-def parse_error(error: Message) -> NestsigError:
-    error_type = ERROR_TYPES.get(get_enum_name(error, "code", "ERROR_CODE_"), OutcomeUnknownError)
-    return error_type(error.message, tuple(map(parse_culprit, error.culprits)))
+def parse_error(error: Json) -> NestsigError:
+    error_type = ERROR_TYPES.get(error["code"], OutcomeUnknownError)
+    return error_type(error["message"], tuple(map(parse_culprit, error.get("culprits", ()))))
+
+
+def parse_result(text: str | None) -> Json:
+    """Return the value of a finished task's serialized Rust `Result`, or raise its error."""
+    assert text is not None
+    result = json.loads(text)
+    if "Err" in result:
+        raise parse_error(result["Err"])
+    return result["Ok"]

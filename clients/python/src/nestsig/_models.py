@@ -1,9 +1,9 @@
-"""The results of calls, and their conversion from protobuf messages."""
+"""The results of calls, and their conversion from the JSON form of the API."""
 
 from dataclasses import dataclass
-from typing import Literal, cast
+from typing import Any, Literal, TypeAlias
 
-from ._messages import Message, get_enum_name
+Json: TypeAlias = Any
 
 Taproot = Literal["bip86"] | bytes
 """A BIP-341 tweak: "bip86", or the 32-byte root of a script tree."""
@@ -90,30 +90,44 @@ class TreeStatus:
     children: tuple[ChildStatus, ...]
 
 
-def parse_session(session: Message) -> Session:
-    return Session(session.signature, session.public_key)
+def parse_bytes(fields: Json, *names: str) -> list[bytes]:
+    return [bytes.fromhex(fields.get(name, "")) for name in names]
 
 
-def parse_counterparty_session(session: Message) -> CounterpartySession:
-    contribution = (session.public_nonce, session.partial_signature)
-    return CounterpartySession(session.signature or None, session.public_key, *contribution)
+def parse_key(key: Json) -> Key:
+    return Key(*parse_bytes(key, "public_key", "plain_public_key"))
 
 
-def parse_nonce_status(status: Message) -> NonceStatus:
-    state = cast(NonceState, get_enum_name(status, "state", "NONCE_STATE_"))
-    return NonceStatus(status.funding_key, status.public_nonce, state, status.session_id or None)
+def parse_session(session: Json) -> Session:
+    return Session(*parse_bytes(session, "signature", "public_key"))
 
 
-def parse_culprit(culprit: Message) -> Culprit:
-    return Culprit(tuple(culprit.path), culprit.reason, culprit.sealed_report or None)
+def parse_counterparty_session(session: Json) -> CounterpartySession:
+    names = ("signature", "public_key", "public_nonce", "partial_signature")
+    signature, *other_fields = parse_bytes(session, *names)
+    return CounterpartySession(signature or None, *other_fields)
 
 
-def parse_child_status(child: Message) -> ChildStatus:
-    fault = parse_culprit(child.fault) if child.HasField("fault") else None
-    replicas = (ReplicaStatus(replica.state, replica.latency_ms) for replica in child.replicas)
-    return ChildStatus(child.name, child.pooled_nonce_count, fault, tuple(replicas))
+def parse_reservation(reservation: Json) -> Reservation:
+    return Reservation(*parse_bytes(reservation, "funding_key", "public_nonce"))
 
 
-def parse_tree_status(tree: Message) -> TreeStatus:
-    children = tuple(map(parse_child_status, tree.children))
-    return TreeStatus(tree.name, tree.plain_public_key, children)
+def parse_nonce_status(status: Json) -> NonceStatus:
+    funding_key, public_nonce = parse_bytes(status, "funding_key", "public_nonce")
+    return NonceStatus(funding_key, public_nonce, status["state"], status.get("session_id"))
+
+
+def parse_culprit(culprit: Json) -> Culprit:
+    [sealed_report] = parse_bytes(culprit, "sealed_report")
+    return Culprit(tuple(culprit["path"]), culprit["reason"], sealed_report or None)
+
+
+def parse_child_status(child: Json) -> ChildStatus:
+    fault = parse_culprit(child["fault"]) if "fault" in child else None
+    replicas = (ReplicaStatus(item["state"], item["latency_ms"]) for item in child["replicas"])
+    return ChildStatus(child["name"], child["pooled_nonce_count"], fault, tuple(replicas))
+
+
+def parse_tree_status(tree: Json) -> TreeStatus:
+    children = tuple(map(parse_child_status, tree["children"]))
+    return TreeStatus(tree["name"], bytes.fromhex(tree["plain_public_key"]), children)

@@ -1,0 +1,149 @@
+//! A Rust client with a runtime of its own.
+
+use std::os::fd::RawFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nestsig_client::{Client, ClientOptions, ClientTls, ClusterFile};
+use parking_lot::Mutex;
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::convert_error;
+use crate::request::parse_request;
+use crate::task::{CompletionQueue, Output, Task};
+
+#[pyclass(frozen)]
+pub(crate) struct Connection {
+    pub(crate) client: Client,
+    tls_files: ClientTls,
+    /// `None` once closed.
+    runtime: Mutex<Option<Runtime>>,
+    completions: Arc<CompletionQueue>,
+    /// The runtime's threads do not exist in a forked child.
+    process_id: u32,
+}
+
+impl Connection {
+    /// Starts `future`. With a `tag`, its completion is reported through [`Self::take_tags`].
+    pub(crate) fn spawn_task(
+        &self,
+        tag: Option<u64>,
+        future: impl Future<Output: Output> + Send + 'static,
+    ) -> PyResult<Task> {
+        if self.process_id != std::process::id() {
+            return Err(PyRuntimeError::new_err("the client was created in another process"));
+        }
+        match &*self.runtime.lock() {
+            Some(runtime) => {
+                Ok(Task::spawn(runtime, tag.map(|tag| (self.completions.clone(), tag)), future))
+            }
+            None => Err(PyRuntimeError::new_err("the client is closed")),
+        }
+    }
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(cluster: &str, silence_timeout_s: f64) -> PyResult<Self> {
+        let cluster: ClusterFile = serde_json::from_str(cluster).map_err(convert_error)?;
+        let options = ClientOptions {
+            silence_timeout: Duration::try_from_secs_f64(silence_timeout_s)
+                .map_err(convert_error)?,
+            waits_for_connection: false,
+            ..ClientOptions::default()
+        };
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("nestsig")
+            .enable_all()
+            .build()?;
+        let client = runtime.block_on(Client::connect_with_options(&cluster, &options));
+        Ok(Self {
+            client: client.map_err(convert_error)?,
+            tls_files: cluster.client_tls,
+            runtime: Mutex::new(Some(runtime)),
+            completions: Arc::new(CompletionQueue::new()?),
+            process_id: std::process::id(),
+        })
+    }
+
+    fn start_call(
+        &self,
+        method: &str,
+        fields: &Bound<'_, PyDict>,
+        tag: Option<u64>,
+    ) -> PyResult<Task> {
+        let (client, request) = (self.client.clone(), parse_request(method, fields)?);
+        self.spawn_task(tag, async move { client.execute_call(request).await })
+    }
+
+    fn start_lookup(
+        &self,
+        method: &str,
+        fields: &Bound<'_, PyDict>,
+        tag: Option<u64>,
+    ) -> PyResult<Task> {
+        let (client, request) = (self.client.clone(), parse_request(method, fields)?);
+        self.spawn_task(tag, async move { client.look_up_session(&request).await })
+    }
+
+    /// An item that is out of range gets its own error, like one that the coordinator rejects.
+    fn start_batch(
+        &self,
+        method: &str,
+        items: Vec<Bound<'_, PyDict>>,
+        tag: Option<u64>,
+    ) -> PyResult<Task> {
+        let (mut requests, mut rejections) = (Vec::new(), Vec::new());
+        for (index, fields) in items.iter().enumerate() {
+            match parse_request(method, fields) {
+                Err(error) if error.is_instance_of::<crate::request::RangeError>(fields.py()) => {
+                    rejections.push((index, error.value(fields.py()).to_string()));
+                }
+                request => requests.push(request?),
+            }
+        }
+        let client = self.client.clone();
+        self.spawn_task(tag, async move {
+            let mut results = client.execute_calls(requests).await;
+            for (index, message) in rejections {
+                let code = nestsig_client::ErrorCode::InvalidRequest;
+                results.insert(index, Err(nestsig_client::Error::new(code, message)));
+            }
+            Ok(results)
+        })
+    }
+
+    fn fileno(&self) -> RawFd {
+        self.completions.get_descriptor()
+    }
+
+    fn take_tags(&self) -> PyResult<Vec<u64>> {
+        Ok(self.completions.take_tags()?)
+    }
+
+    fn reload_credentials(&self) -> PyResult<()> {
+        self.client.reload_credentials(&self.tls_files).map_err(convert_error)
+    }
+
+    fn list_expiry_warnings(&self) -> Vec<String> {
+        self.client.list_expiry_warnings()
+    }
+
+    fn close(&self) {
+        match self.runtime.lock().take() {
+            Some(runtime) if self.process_id == std::process::id() => runtime.shutdown_background(),
+            runtime => std::mem::forget(runtime),
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.close();
+    }
+}

@@ -1,0 +1,69 @@
+//! The Rust client's watcher of reservations.
+
+use std::sync::Arc;
+
+use nestsig_client::{Error, NonceWatcher, Request};
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+
+use crate::connection::Connection;
+use crate::request::parse_request;
+use crate::task::{Output, Task};
+
+#[pyclass(frozen)]
+pub(crate) struct Watcher {
+    connection: Py<Connection>,
+    watcher: Arc<NonceWatcher>,
+}
+
+/// Lost reservations. If Python never takes them, they are tracked, and so reported, again.
+struct Losses {
+    watcher: Arc<NonceWatcher>,
+    nonce_ids: Result<Vec<String>, Error>,
+}
+
+impl Output for Losses {
+    fn take_json(&mut self) -> PyResult<String> {
+        std::mem::replace(&mut self.nonce_ids, Ok(Vec::new())).take_json()
+    }
+}
+
+impl Drop for Losses {
+    fn drop(&mut self) {
+        self.nonce_ids.iter().flatten().for_each(|nonce_id| self.watcher.track_nonce(nonce_id));
+    }
+}
+
+#[pymethods]
+impl Watcher {
+    #[new]
+    fn new(connection: Py<Connection>, tree: &str) -> Self {
+        let watcher = Arc::new(NonceWatcher::new(connection.get().client.clone(), tree));
+        Self { connection, watcher }
+    }
+
+    fn start_reservation(&self, fields: &Bound<'_, PyDict>, tag: Option<u64>) -> PyResult<Task> {
+        let Request::ReserveNonce(request) = parse_request("reserve_nonce", fields)? else {
+            unreachable!("the method determines the kind of request")
+        };
+        let watcher = self.watcher.clone();
+        self.connection
+            .get()
+            .spawn_task(tag, async move { watcher.execute_reservation(request).await })
+    }
+
+    fn start_wait(&self, tag: Option<u64>) -> PyResult<Task> {
+        let watcher = self.watcher.clone();
+        self.connection.get().spawn_task(tag, async move {
+            Losses { nonce_ids: watcher.wait_for_losses().await, watcher }
+        })
+    }
+
+    fn track_nonce(&self, nonce_id: &str) {
+        self.watcher.track_nonce(nonce_id);
+    }
+
+    fn untrack_nonce(&self, nonce_id: &str) {
+        self.watcher.untrack_nonce(nonce_id);
+    }
+}

@@ -1,0 +1,64 @@
+"""The package in an application: beside generated stubs, across forks and certificate renewals."""
+
+import dataclasses
+import os
+import shutil
+import subprocess
+import sys
+import uuid
+from pathlib import Path
+
+import pytest
+from conftest import TIMEOUT_MS, DevCluster
+
+import nestsig
+
+
+def test_generated_stubs_are_importable_beside_the_package(tmp_path: Path) -> None:
+    (tmp_path / "nestsig" / "v1").mkdir(parents=True)
+    (tmp_path / "nestsig" / "v1" / "coordinator_pb2.py").touch()
+    program = "from nestsig.v1 import coordinator_pb2; from nestsig import Client"
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, check=True)
+
+
+def test_generated_id_is_a_uuid_v7() -> None:
+    assert uuid.UUID(nestsig.generate_id()).version == 7
+
+
+def test_missing_cluster_file_is_named(tmp_path: Path) -> None:
+    with pytest.raises(FileNotFoundError, match="absent"):
+        nestsig.Cluster.load(tmp_path / "absent")
+
+
+def test_forked_child_gets_an_error_and_leaves_the_parent_connected(client: nestsig.Client) -> None:
+    expected = client.get_key("main")
+    if (pid := os.fork()) == 0:
+        try:
+            with client:
+                client.get_key("main")
+        finally:
+            os._exit(0 if "another process" in str(sys.exception()) else 1)
+    assert os.waitpid(pid, 0)[1] == 0
+    assert client.get_key("main") == expected
+
+
+def test_reconnection_reads_the_certificate_again(cluster: DevCluster, tmp_path: Path) -> None:
+    witness = next(process for process in cluster.processes if process["role"] == "witness")
+    certificate = shutil.copy(Path(witness["data_dir"], "tls.crt"), tmp_path)
+    key = shutil.copy(Path(witness["data_dir"], "tls.key"), tmp_path)
+    config = dataclasses.replace(cluster.config, certificate=certificate, key=key)
+
+    def is_authorized() -> bool:
+        try:
+            client.sign("renewed", tree="main", message=b"", timeout_ms=TIMEOUT_MS)
+        except nestsig.UnauthorizedError:
+            return False
+        return True
+
+    with nestsig.Client(config) as client:
+        assert not is_authorized()
+        shutil.copy(cluster.config.certificate, certificate)
+        with pytest.raises(ValueError, match="client_tls"):
+            client.reload_credentials()
+        shutil.copy(cluster.config.key, key)
+        assert any(is_authorized() for _ in range(1500))

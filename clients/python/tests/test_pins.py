@@ -1,0 +1,39 @@
+"""Keys come from the cluster file's pins, not from the coordinator."""
+
+import dataclasses
+
+import pytest
+from conftest import GENERATOR, TIMEOUT_MS, DevCluster
+
+import nestsig
+
+
+def test_offline_keys_equal_those_of_the_coordinator(cluster: DevCluster) -> None:
+    config = cluster.config
+    with nestsig.Client(dataclasses.replace(config, trees=None)) as client:
+        key = client.get_key("main", channel=7, taproot="bip86")
+        funding_key = client.get_funding_key("main", channel=7)
+    assert config.derive_key("main", channel=7, taproot="bip86") == key
+    assert config.derive_funding_key("main", channel=7) == funding_key
+    with pytest.raises(nestsig.InvalidRequestError, match="do not pin it"):
+        config.derive_key("other")
+
+
+def test_reply_under_another_key_is_not_returned(
+    cluster: DevCluster, client: nestsig.Client
+) -> None:
+    client.sign("pinned", tree="main", message=b"", timeout_ms=TIMEOUT_MS)
+    trees = {"main": [GENERATOR.hex(), "03" + GENERATOR[1:].hex()]}
+    with nestsig.Client(dataclasses.replace(cluster.config, trees=trees)) as other_client:
+        with pytest.raises(nestsig.OutcomeUnknownError, match="funding_key: expected"):
+            other_client.get_funding_key("main", channel=7)
+        with pytest.raises(nestsig.OutcomeUnknownError, match="public_key: expected"):
+            other_client.sign("pinned", tree="main", message=b"")
+
+
+def test_recorded_only_starts_no_session(client: nestsig.Client) -> None:
+    arguments = {"tree": "main", "message": b"pay", "timeout_ms": TIMEOUT_MS}
+    with pytest.raises(nestsig.NotFoundError):
+        client.sign("lookup", recorded_only=True, **arguments)
+    session = client.sign("lookup", **arguments)
+    assert client.sign("lookup", recorded_only=True, **arguments) == session
