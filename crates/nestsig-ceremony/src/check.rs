@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use nestsig_config::{
-    CoordinatorConfig, GroupConfig, HexBytes, SignerConfig, StoreConfig, Topology, WitnessConfig,
-    files, read_enrollments,
+    CoordinatorConfig, GroupConfig, HexBytes, Name, SignerConfig, StoreConfig, Topology,
+    WitnessConfig, files, read_enrollments,
 };
 use nestsig_host::settings::load_tls_files;
 
@@ -80,8 +80,11 @@ fn summarize_file(path: &Path, kind: FileKind) -> Result<String> {
         FileKind::Signer => {
             let config = SignerConfig::load(path)?;
             load_credentials(&config.node, &config.tls)?;
-            let enrollments =
-                check_enrollments(&config.enrollments, read_public_key(&config.key)?)?;
+            let enrollments = check_enrollments(
+                &config.enrollments,
+                read_public_key(&config.key)?,
+                &config.parents,
+            )?;
             Ok(format!("signer `{}`, {enrollments}", config.node.name))
         }
         FileKind::Group => {
@@ -92,7 +95,7 @@ fn summarize_file(path: &Path, kind: FileKind) -> Result<String> {
             Ok(format!(
                 "group `{}`, {}",
                 config.node.name,
-                check_enrollments(&config.enrollments, key)?
+                check_enrollments(&config.enrollments, key, &config.parents)?
             ))
         }
         FileKind::Witness => {
@@ -133,9 +136,9 @@ fn summarize_file(path: &Path, kind: FileKind) -> Result<String> {
     }
 }
 
-fn check_enrollments(path: &Path, own_key: HexBytes<33>) -> Result<String> {
+fn check_enrollments(path: &Path, own_key: HexBytes<33>, parents: &[Name]) -> Result<String> {
     let enrollments = read_enrollments(path)?;
-    verify_enrollments(&enrollments, parse_key(&own_key)?)
+    verify_enrollments(&enrollments, parse_key(&own_key)?, parents)
         .with_context(|| path.display().to_string())?;
     Ok(format!("key {own_key}, trees: {}", enrollments.len()))
 }

@@ -51,6 +51,8 @@ pub fn build_signer_config(
         tls: build_tls_files(),
         key: KeyFile { file: file_names::SIGNER_KEY.into(), protection },
         policy,
+        audit_log: None,
+        cordoned: false,
         nonces: Default::default(),
         witnesses: witnesses.iter().map(WitnessDescriptor::to_peer).collect(),
     }
@@ -69,6 +71,7 @@ pub fn build_group_config(
         enrollments: file_names::ENROLLMENTS.into(),
         node,
         tls: build_tls_files(),
+        cordoned: false,
         children: children.iter().map(Descriptor::to_child_config).collect(),
     }
 }

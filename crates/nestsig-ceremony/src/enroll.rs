@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use nestsig_config::{
-    GroupConfig, HexBytes, Name, SignerConfig, encode_enrollments, files, read_enrollments,
+    ConfigFields, Enrollment, GroupConfig, HexBytes, Name, SignerConfig, encode_enrollments, files,
+    read_enrollments,
 };
 
 use crate::descriptor::{compute_group_key, parse_key};
@@ -28,7 +29,42 @@ pub struct Review {
     _lock: std::fs::File,
 }
 
+/// Sets `parent` where none is named, for `trees` or else for all trees. Returns the number changed.
+fn assign_parent(enrollments: &mut [Enrollment], parent: &Name, trees: &[Name]) -> usize {
+    let mut changed_count = 0;
+    for enrollment in enrollments {
+        if enrollment.parent.is_none() && (trees.is_empty() || trees.contains(&enrollment.tree)) {
+            enrollment.parent = Some(parent.clone());
+            changed_count += 1;
+        }
+    }
+    changed_count
+}
+
 impl NodeDirectory {
+    /// Names `parent` in the enrollments that have none: those of `trees`, or all if it is empty.
+    /// Returns the number of changed enrollments.
+    pub fn set_missing_parent(&self, parent: &Name, trees: &[Name]) -> Result<usize> {
+        let _lock = self.lock_directory()?;
+        let config_path = self.join(file_names::CONFIG);
+        let fields = ConfigFields::read(&config_path)?;
+        let (parents, path): (Vec<Name>, _) =
+            fields.get("parents").zip(fields.get_path("enrollments")).with_context(|| {
+                format!("{}: expected `parents` and `enrollments`", config_path.display())
+            })?;
+        ensure!(parents.contains(parent), "--parent: expected one of `parents`, got `{parent}`");
+        let mut enrollments = read_enrollments(&path)?;
+        for tree in trees {
+            ensure!(
+                enrollments.iter().any(|entry| entry.tree == *tree),
+                "--tree: `{tree}` is not enrolled"
+            );
+        }
+        let changed_count = assign_parent(&mut enrollments, parent, trees);
+        files::replace_public_file(&path, encode_enrollments(&enrollments)?)?;
+        Ok(changed_count)
+    }
+
     /// Verifies that the path in `invitation` leads from this signer or group to the tree key.
     pub fn review_invitation(&self, invitation: Invitation) -> Result<Review> {
         let _lock = self.lock_directory()?;
@@ -47,7 +83,11 @@ impl NodeDirectory {
             }
             _ => bail!("{}: expected the configuration of a signer or a group", path.display()),
         };
-        verify_enrollments(&[invitation.to_enrollment(&own_key, false)?], parse_key(&own_key)?)?;
+        verify_enrollments(
+            &[invitation.to_enrollment(&own_key, false)?],
+            parse_key(&own_key)?,
+            &parents,
+        )?;
         let tree_key = HexBytes(invitation.compute_tree_key()?.key().to_bytes());
         let directory = self.clone();
         Ok(Review {
@@ -97,7 +137,11 @@ impl Review {
         } else {
             enrollments.push(enrollment);
         }
-        verify_enrollments(&enrollments, parse_key(&self.own_key)?)?;
+        // The inviting parent must not make an implied parent ambiguous.
+        if let [only_parent] = &self.parents[..] {
+            assign_parent(&mut enrollments, only_parent, &[]);
+        }
+        verify_enrollments(&enrollments, parse_key(&self.own_key)?, &self.parents)?;
         if let Some((invitation, path)) = self.child_invitation.as_ref().zip(output_path) {
             invitation.write_file(path)?;
         }

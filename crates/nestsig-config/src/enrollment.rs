@@ -20,7 +20,8 @@ pub struct Enrollment {
     pub version: FormatVersion,
     /// The tree's name.
     pub tree: Name,
-    /// The only parent that may send requests for this tree. Any of `parents` may if it is absent.
+    /// The only parent that may send requests for this tree. It may be absent only while the
+    /// node has at most one parent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub parent: Option<Name>,
     /// The sorted child keys of each ancestor, top node first. The last level has this node's key.

@@ -60,7 +60,9 @@ fn signer_errors_name_their_cause() {
         SignerConfig::load,
         &[
             ("[policy]\nkind = \"allow-all\"", "", "missing field `policy`"),
-            ("\"allow-all\"", "\"allow-all\"\nfrozen = true", "unknown field `frozen`"),
+            ("\"allow-all\"", "\"allow-all\"\ntrees = []", "unknown field `trees`"),
+            ("\"allow-all\"", "\"rules\"\nname = 'a'", "unknown field `name`"),
+            ("\"allow-all\"", "\"approver\"\nname = 'a'", "`name` and `address`"),
             ("\"allow-all\"", "\"rules\"\nfreeze = true", "unknown field `freeze`"),
             ("\"allow-all\"", "\"rules\"\nchannels = [{first = 2, last = 1}]", "got 2 and 1"),
             ("version = 1", "version = 2", "expected 1, got 2"),

@@ -16,7 +16,7 @@ use nestsig_conformance::{ChildLink, Device, TestTrees};
 use nestsig_musig::{KeySelector, SecretKey};
 use nestsig_node::enrollment::Enrollments;
 use nestsig_node::parents::ParentLimits;
-use nestsig_node::signer::{Policy, Signer, SignerSettings, WitnessAddress};
+use nestsig_node::signer::{Policy, Signer, SignerSettings, SigningKey, WitnessAddress};
 use nestsig_node::wire::ParentRecord;
 use nestsig_node::witness::Witness;
 use nestsig_runtime::{AccessPolicy, IoThread, NodeOptions, WorkerPool};
@@ -108,9 +108,8 @@ fn start_signer(arguments: &Arguments, threads: &[IoThread; 2]) -> Result<Device
     let key = secret_key.public_key();
     let settings = SignerSettings {
         name: "signer".into(),
-        secret_key,
         enrollments: Enrollments::new(vec![TestTrees::new(key)?.nested.create_enrollment(true)])?,
-        policy: Policy::AllowAll,
+        policy: Policy::default(),
         limits: ParentLimits {
             max_reserved_nonces: arguments.reservations,
             ..ParentLimits::default()
@@ -118,8 +117,11 @@ fn start_signer(arguments: &Arguments, threads: &[IoThread; 2]) -> Result<Device
         witnesses: vec![WitnessAddress { name: "witness".into(), address }],
     };
     let options = create_options("signer", "parent")?;
-    let signer =
-        threads[1].spawn_node(Signer::new(settings, &rand::random())?, options, |_, _| {})?;
+    let signer = threads[1].spawn_node(
+        Signer::new(settings, SigningKey::new(secret_key)?, &rand::random())?,
+        options,
+        |_, _| {},
+    )?;
     let address = signer.get_listen_address().context("no signer address")?.to_string();
     Device::new(key, Target::for_node("signer", &address), authority.issue_credentials("parent"))
 }

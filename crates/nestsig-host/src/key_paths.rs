@@ -1,24 +1,52 @@
 //! Verifies stored enrollments and turns them into the form that a running node uses.
 
 use std::collections::HashMap;
+use std::path::Path;
 
-use anyhow::{Context, Result};
-use nestsig_config::{Enrollment, HexBytes};
+use anyhow::{Context, Result, bail};
+use nestsig_config::{ConfigFields, Enrollment, HexBytes, Name, read_enrollments};
 use nestsig_musig::{GroupKey, KeyPath, PublicKey};
 use nestsig_node::enrollment::{self, Enrollments};
 use nestsig_node::report::AuditPublicKey;
 
 use crate::settings::parse_key;
 
-/// Verifies that each path leads from `own_key` to a tree key, and that no two conflict.
-pub fn verify_enrollments(enrollments: &[Enrollment], own_key: PublicKey) -> Result<Enrollments> {
-    let mut cache = KeyCache::default();
-    let verified = enrollments.iter().map(|enrollment| {
-        cache
-            .verify_enrollment(enrollment, own_key)
-            .with_context(|| format!("invalid path of key {own_key} in tree `{}`", enrollment.tree))
-    });
-    Ok(Enrollments::new(verified.collect::<Result<_>>()?)?)
+/// Reads and verifies the enrollment file at `path`.
+pub fn load_enrollments(path: &Path, own_key: PublicKey, parents: &[Name]) -> Result<Enrollments> {
+    verify_enrollments(&read_enrollments(path)?, own_key, parents)
+        .with_context(|| path.display().to_string())
+}
+
+/// Like [`load_enrollments`], for a configuration that is invalid as a whole.
+pub fn load_valid_enrollments(fields: &ConfigFields, own_key: PublicKey) -> Option<Enrollments> {
+    let parents: Vec<_> = fields.get("parents").unwrap_or_default();
+    load_enrollments(&fields.get_path("enrollments")?, own_key, &parents).ok()
+}
+
+/// Verifies that each path leads from `own_key` to a tree key, and that no two conflict. An
+/// enrollment without a parent belongs to the only one of `parents`.
+pub fn verify_enrollments(
+    enrollments: &[Enrollment],
+    own_key: PublicKey,
+    parents: &[Name],
+) -> Result<Enrollments> {
+    let (mut cache, mut verified) = (KeyCache::default(), Vec::new());
+    for enrollment @ Enrollment { tree, .. } in enrollments {
+        let parent_name = match (&enrollment.parent, parents) {
+            (Some(name), _) | (None, [name]) => name,
+            (None, []) => continue,
+            (None, _) => bail!(
+                "tree `{tree}`: expected a `parent`, since the node has {} parents; set it with \
+                 `nestsig config set-parent`",
+                parents.len()
+            ),
+        };
+        let result = cache.verify_enrollment(enrollment, own_key, parent_name);
+        verified.push(
+            result.with_context(|| format!("invalid path of key {own_key} in tree `{tree}`"))?,
+        );
+    }
+    Ok(Enrollments::new(verified)?)
 }
 
 /// Trees over one fleet repeat the same keys and lower levels, so each is computed once.
@@ -33,13 +61,14 @@ impl<'a> KeyCache<'a> {
         &mut self,
         stored: &'a Enrollment,
         own_key: PublicKey,
+        parent_name: &Name,
     ) -> Result<enrollment::Enrollment> {
         let groups = stored.key_path.iter().map(|level| self.aggregate_level(level));
         let groups = groups.collect::<Result<Vec<_>>>()?;
         Ok(enrollment::Enrollment {
             tree_name: stored.tree.to_string(),
             key_path: KeyPath::from_groups(&Vec::from_iter(&groups), own_key)?,
-            parent_name: stored.parent.as_ref().map(|name| name.as_str().into()),
+            parent_name: parent_name.as_str().into(),
             audit_key: AuditPublicKey::from_bytes(&stored.audit_public_key.0)?,
             allow_counterparty: stored.allow_counterparty,
         })

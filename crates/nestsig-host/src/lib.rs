@@ -6,7 +6,7 @@ pub mod process;
 pub mod reload;
 pub mod settings;
 
-pub use key_paths::verify_enrollments;
+pub use key_paths::{load_enrollments, load_valid_enrollments, verify_enrollments};
 
 /// The version with the commit, target, profile and features of this build.
 pub const VERSION: &str = env!("NESTSIG_VERSION");

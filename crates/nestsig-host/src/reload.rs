@@ -53,7 +53,7 @@ pub struct RunningNode<M: StateMachine> {
 impl<M: StateMachine> RunningNode<M> {
     async fn reload_files(&self) -> Result<()> {
         let result = self.apply_reconfiguration().await;
-        let fields = ConfigFields::read(&self.config_path)?;
+        let fields = ConfigFields::read(&self.config_path).unwrap_or_default();
         let tls = fields.get_tls_files();
         if let Some(tls) = &tls {
             self.handle.get_credentials().revoke_keys(tls.revoked_keys.iter().map(|pin| pin.0));

@@ -15,8 +15,8 @@ pub struct Enrollment {
     pub tree_name: String,
     /// The node's ancestors.
     pub key_path: KeyPath,
-    /// The parent that may send requests for the tree, or `None` for every authorized parent.
-    pub parent_name: Option<Arc<str>>,
+    /// The parent that may send requests for the tree.
+    pub parent_name: Arc<str>,
     /// The key to which the node seals its findings.
     pub audit_key: AuditPublicKey,
     /// Whether the node reserves nonces for, and signs with, a BIP-327 counterparty.
@@ -78,6 +78,28 @@ impl Enrollments {
         self.0.by_tree_key.values().filter_map(|aliases| aliases.first())
     }
 
+    /// Returns the key of each tree that allows a counterparty, once per enrollment, with its parent.
+    pub(crate) fn iter_reserving_parents(&self) -> impl Iterator<Item = (&KeyBytes, &Arc<str>)> {
+        self.0.by_tree_key.iter().flat_map(|(tree_key, aliases)| {
+            let allowing = aliases.iter().filter(|alias| alias.allow_counterparty);
+            allowing.map(move |alias| (tree_key, &alias.parent_name))
+        })
+    }
+
+    /// Returns the permissions that both `self` and `other` grant.
+    pub(crate) fn intersect(&self, other: &Self) -> Self {
+        let shared = self.0.by_tree_key.iter().flat_map(|(tree_key, aliases)| {
+            let kept =
+                aliases.iter().filter(|alias| other.allows_parent(tree_key, &alias.parent_name));
+            kept.map(|alias| Enrollment {
+                allow_counterparty: alias.allow_counterparty
+                    && other.get_for_mode(tree_key, true).is_some(),
+                ..Enrollment::clone(alias)
+            })
+        });
+        Self::new(shared.collect()).expect("the enrollments of one tree key still agree")
+    }
+
     /// Returns whether the node is a direct child of `parent_key` in some tree.
     pub(crate) fn has_parent(&self, parent_key: &KeyBytes) -> bool {
         self.0.parent_keys.contains(parent_key)
@@ -96,7 +118,7 @@ impl Enrollments {
     /// children also form another tree could sign for that tree, and nothing would be recorded.
     pub(crate) fn allows_parent(&self, tree_key: &KeyBytes, parent_name: &str) -> bool {
         let mut aliases = self.0.by_tree_key.get(tree_key).into_iter().flatten();
-        aliases.any(|alias| alias.parent_name.as_deref().is_none_or(|name| name == parent_name))
+        aliases.any(|alias| *alias.parent_name == *parent_name)
     }
 
     pub(crate) fn find_tree_key(&self, tree_name: &str) -> Option<KeyBytes> {

@@ -9,7 +9,6 @@ pub mod enrollment;
 mod estimators;
 mod fanout;
 pub mod group;
-mod hash;
 pub mod machine;
 pub mod metrics;
 pub mod outbox;
@@ -23,3 +22,4 @@ pub mod witness;
 
 pub use config_error::ConfigError;
 pub use fanout::ChildConfig;
+use nestsig_signer_core::hash;

@@ -113,7 +113,7 @@ impl SyntheticTree {
     /// Returns the enrollment that the node needs.
     pub fn create_enrollment(&self, allow_counterparty: bool) -> Enrollment {
         Enrollment {
-            parent_name: None,
+            parent_name: "parent".into(),
             tree_name: self.name.clone(),
             key_path: self.key_path.clone(),
             audit_key: Self::get_audit_key().public_key(),

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use nestsig_musig::{Contribution, GroupKey, KeySelector, PublicNonce, SecretKey, Taproot};
 use nestsig_node::ChildConfig;
-use nestsig_node::enrollment::Enrollments;
+use nestsig_node::enrollment::{Enrollment, Enrollments};
 use nestsig_node::group::{Group, GroupConfig};
 use nestsig_node::machine::{Action, Event, LinkId, PeerId, StateMachine};
+use nestsig_node::outbox::MAX_DEFERRAL;
 use nestsig_node::parents::ParentLimits;
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticTree};
 use nestsig_node::wire::{
@@ -35,7 +36,15 @@ impl Fixture {
         let config = GroupConfig {
             name: "group".into(),
             children: keys.map(create_child).into(),
-            enrollments: Enrollments::new(vec![tree.create_enrollment(true)]).unwrap(),
+            enrollments: Enrollments::new(
+                ["parent", "other"]
+                    .map(|name| Enrollment {
+                        parent_name: name.into(),
+                        ..tree.create_enrollment(true)
+                    })
+                    .into(),
+            )
+            .unwrap(),
             limits: ParentLimits {
                 parent_count: 1,
                 max_pooled_nonces: 16,
@@ -59,6 +68,32 @@ impl Fixture {
         }
         fixture.send_parent_records(vec![hello]);
         fixture
+    }
+
+    /// Returns the headers of the parent's request and of the one that the group forwards.
+    fn start_reservation(&mut self) -> (RequestHeader, RequestHeader) {
+        let header = RequestHeader {
+            request_id: 1,
+            timeout: Duration::from_secs(2),
+            attempt_id: [1; 16],
+            tree_key: self.tree.tree_key(),
+        };
+        self.send_parent_records(vec![ParentRecord::Commit { header, is_reserved: true }]);
+        let Some(ParentRecord::Commit { header: forwarded, .. }) = self.sent_to_first_child.pop()
+        else {
+            panic!("expected a commit request")
+        };
+        (header, forwarded)
+    }
+
+    fn finish_reservation(&mut self, forwarded: RequestHeader) {
+        let counterparty = SyntheticTree::create_counterparty().unwrap();
+        for peer in PEERS {
+            let (request_id, nonce) = (forwarded.request_id, counterparty.nonce.to_uncompressed());
+            let reply =
+                ChildRecord::Nonce { request_id, nonce_id: [2; 16], nonce, digest: [3; 32] };
+            self.send_child_record(peer, reply);
+        }
     }
 
     fn send_parent_records(&mut self, records: Vec<ParentRecord>) {
@@ -99,23 +134,9 @@ impl Fixture {
 #[test]
 fn cancel_does_not_overtake_a_signing_request() {
     let mut fixture = Fixture::start_group();
-    let header = RequestHeader {
-        request_id: 1,
-        timeout: Duration::from_secs(2),
-        attempt_id: [1; 16],
-        tree_key: fixture.tree.tree_key(),
-    };
-    fixture.send_parent_records(vec![ParentRecord::Commit { header, is_reserved: true }]);
-    let Some(ParentRecord::Commit { header: forwarded, .. }) = fixture.sent_to_first_child.pop()
-    else {
-        panic!("expected a commit request")
-    };
+    let (header, forwarded) = fixture.start_reservation();
     let counterparty = SyntheticTree::create_counterparty().unwrap();
-    for peer in PEERS {
-        let (request_id, nonce) = (forwarded.request_id, counterparty.nonce.to_uncompressed());
-        let reply = ChildRecord::Nonce { request_id, nonce_id: [2; 16], nonce, digest: [3; 32] };
-        fixture.send_child_record(peer, reply);
-    }
+    fixture.finish_reservation(forwarded);
     let Some(ChildRecord::Nonce { nonce_id, nonce, digest, .. }) = fixture.sent_to_parent.pop()
     else {
         panic!("expected a nonce")
@@ -166,4 +187,28 @@ fn released_nonces_give_unrelated_contributions() {
         fixture.send_parent_records(vec![ParentRecord::Release { nonce_id }]);
     }
     assert_eq!(values.len(), 300 * 5);
+}
+
+#[test]
+fn parent_cannot_cancel_or_claim_the_reservation_of_another() {
+    let (mut fixture, link) = (Fixture::start_group(), LinkId(2));
+    fixture.deliver_event(Event::InboundOpened { link, peer_name: "other".into() });
+    let (header, forwarded) = fixture.start_reservation();
+    let cancel = ParentRecord::Cancel { attempt_id: header.attempt_id };
+    let frame = encode_frame([
+        ParentRecord::Hello { parent_keys: vec![fixture.tree.parent_key()] },
+        ParentRecord::Commit { header, is_reserved: true },
+        cancel.clone(),
+    ]);
+    fixture.deliver_event(Event::InboundFrame { link, frame: frame.clone() });
+    fixture.finish_reservation(forwarded);
+    fixture.deliver_event(Event::InboundFrame { link, frame });
+    fixture.send_parent_records(vec![cancel.clone()]);
+
+    fixture.now += MAX_DEFERRAL;
+    fixture.deliver_event(Event::InboundClosed { link });
+    fixture.sent_to_first_child.retain(|record| {
+        matches!(record, ParentRecord::Commit { .. } | ParentRecord::Cancel { .. })
+    });
+    assert_eq!(fixture.sent_to_first_child, [cancel]);
 }

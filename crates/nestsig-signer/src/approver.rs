@@ -3,100 +3,164 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use nestsig_config::PolicyConfig;
 use nestsig_musig::Taproot;
+use nestsig_node::machine::Metric;
 use nestsig_node::signer::{Approval, ApprovalRequest, Signer};
 use nestsig_proto::v1::approver_client::ApproverClient;
 use nestsig_proto::v1::{self, ApproveRequest};
-use nestsig_runtime::Handle;
+use nestsig_runtime::{Dependency, Handle};
 use nestsig_tls::{
     Credentials, FilteredChannel, Target, create_channel, create_endpoint, remove_status_details,
 };
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
 
-/// Refusals are logged at most this often. The metric `signer_refusals_total` counts all of them.
-const LOG_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RESPONSE_BYTES: usize = 4096;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The connection to the approver that the current policy names. Clones share it.
-#[derive(Clone)]
-pub(super) struct Approver {
+/// The connection to the approver that the current policy names.
+pub(crate) struct Approver {
     credentials: Credentials,
-    state: Arc<Mutex<State>>,
+    state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    client: Option<ApproverClient<FilteredChannel>>,
-    logged_at: Option<Instant>,
+    channel: Option<FilteredChannel>,
+    is_up: bool,
+    /// Indexed by [`Approval`].
+    call_counts: [u64; 3],
+    total_call_duration: Duration,
 }
 
 impl Approver {
-    pub(super) fn new(credentials: Credentials, policy: &PolicyConfig) -> Self {
-        let approver = Self { credentials, state: Arc::default() };
-        approver.set_policy(policy);
-        approver
+    pub(crate) fn new(credentials: Credentials) -> Arc<Self> {
+        Arc::new(Self { credentials, state: Mutex::default() })
     }
 
-    /// Directs later calls to the approver in `policy`.
-    pub(super) fn set_policy(&self, policy: &PolicyConfig) {
-        self.lock_state().client = match policy {
-            PolicyConfig::Approver { name, address, .. } => {
-                let target = Target::for_node(name, address);
-                let channel = create_channel(&self.credentials, target, create_endpoint());
-                Some(
-                    ApproverClient::new(remove_status_details(channel))
-                        .max_decoding_message_size(MAX_RESPONSE_BYTES),
+    /// Directs later calls to the approver in `policy`. The connection runs on the calling thread,
+    /// which should be the signer's, so that a call needs no thread switch.
+    pub(crate) fn set_policy(&self, policy: &PolicyConfig) {
+        self.lock_state().channel = policy.get_approver().map(|(name, address)| {
+            let target = Target::for_node(name, address);
+            remove_status_details(create_channel(&self.credentials, target, create_endpoint()))
+        });
+    }
+
+    /// Keeps the connection open and the health metric current while nothing is signed. An approver
+    /// need not implement the gRPC health service.
+    pub(crate) async fn probe_periodically(self: Arc<Self>) {
+        loop {
+            if let Some(channel) = self.get_channel() {
+                let mut client =
+                    HealthClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
+                let is_up = match tokio::time::timeout(
+                    PROBE_TIMEOUT,
+                    client.check(HealthCheckRequest::default()),
                 )
+                .await
+                {
+                    Ok(Ok(response)) => response.get_ref().status() == ServingStatus::Serving,
+                    Ok(Err(status)) => status.code() == tonic::Code::Unimplemented,
+                    Err(_) => false,
+                };
+                self.lock_state().is_up = is_up;
             }
-            _ => None,
-        };
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
     }
 
-    /// Starts a call and passes its result to `signer`. Each call belongs to one nonce, so the nonce
+    /// Starts a call and passes its result to `signer`. The calls per nonce are bounded, so the nonce
     /// quotas bound their number.
-    pub(super) fn request_approval(&self, request: ApprovalRequest, signer: &Handle<Signer>) {
+    pub(crate) fn request_approval(
+        self: &Arc<Self>,
+        request: ApprovalRequest,
+        signer: &Handle<Signer>,
+    ) {
         let (approver, signer) = (self.clone(), signer.clone());
         tokio::spawn(async move {
+            let started_at = Instant::now();
             let (approval, reason) = match approver.call_approver(&request).await {
                 Ok(response) if response.is_approved => (Approval::Approved, None),
                 Ok(response) => (Approval::Denied, Some(response.reason)),
                 Err(error) => (Approval::Unavailable, Some(error.to_string())),
             };
-            if let Some(reason) = reason
-                && approver.acquire_log_permit()
-            {
+            if let Some(reason) = reason {
                 let (tree, channel) = (&request.enrollment.tree_name, request.selector.channel);
-                tracing::warn!(tree, channel, ?approval, ?reason, "refusing to sign");
+                tracing::warn!(tree, channel, ?approval, ?reason, "the approver did not approve");
             }
             signer.apply_update(Box::new(move |signer, _| {
                 signer.handle_approval(request.id, approval)
             }));
+            let mut state = approver.lock_state();
+            state.call_counts[approval as usize] += 1;
+            state.total_call_duration += started_at.elapsed();
         });
     }
 
-    async fn call_approver(
-        &self,
-        request: &ApprovalRequest,
-    ) -> anyhow::Result<v1::ApproveResponse> {
-        let Some(mut client) = self.lock_state().client.clone() else {
-            anyhow::bail!("the policy names no approver");
-        };
+    async fn call_approver(&self, request: &ApprovalRequest) -> Result<v1::ApproveResponse> {
+        let channel = self.get_channel().context("the policy names no approver")?;
+        let mut client = ApproverClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
         let call = client.approve(encode_request(request));
-        Ok(tokio::time::timeout(request.timeout, call).await??.into_inner())
+        let response = tokio::time::timeout(request.timeout, call).await??.into_inner();
+        ensure!(
+            !response.is_approved || response.request_id == request.id.request_id[..],
+            "request_id: expected the approver to echo it, got {}",
+            if response.request_id.is_empty() { "none" } else { "that of another request" }
+        );
+        Ok(response)
     }
 
-    fn acquire_log_permit(&self) -> bool {
-        let logged_at = &mut self.lock_state().logged_at;
-        let is_due = logged_at.is_none_or(|time| time.elapsed() >= LOG_INTERVAL);
-        if is_due {
-            *logged_at = Some(Instant::now());
-        }
-        is_due
+    fn get_channel(&self) -> Option<FilteredChannel> {
+        self.lock_state().channel.clone()
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Dependency for Approver {
+    fn get_name(&self) -> &str {
+        "approver"
+    }
+
+    /// A signer without its approver still answers, with refusals.
+    fn is_ready(&self) -> bool {
+        true
+    }
+
+    fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let state = self.lock_state();
+        let is_up = state.is_up || state.channel.is_none();
+        metrics.extend([
+            Metric::new(
+                "signer_approver_up",
+                "0 if the policy's approver does not answer",
+                is_up.into(),
+            ),
+            Metric::new(
+                "signer_approver_call_seconds_total",
+                "Duration of approver calls",
+                state.total_call_duration.as_secs_f64(),
+            ),
+        ]);
+        for (approval, label) in [
+            (Approval::Approved, "approved"),
+            (Approval::Denied, "denied"),
+            (Approval::Unavailable, "failed"),
+        ] {
+            let count = state.call_counts[approval as usize] as f64;
+            metrics.push(
+                Metric::new("signer_approver_calls_total", "Finished approver calls", count)
+                    .with_label("result", label),
+            );
+        }
     }
 }
 
@@ -117,5 +181,6 @@ fn encode_request(request: &ApprovalRequest) -> ApproveRequest {
             .map(|other| Bytes::from_owner(other.key.to_bytes())),
         message: message.clone(),
         policy_data: policy_data.clone(),
+        request_id: Bytes::from_owner(request.id.request_id),
     }
 }

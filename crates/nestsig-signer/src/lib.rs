@@ -1,25 +1,30 @@
 //! The signer and witness processes, which `nestsig-signer` and `nestsig` both run.
 
 mod approver;
+mod audit;
+mod freeze;
 mod signer;
 mod witness;
 
 use nestsig_host::process::Arguments;
 
-/// The roles that a key's owner runs.
+/// The commands that a key's owner runs.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a signer, which holds one secret key.
     Signer(Arguments),
     /// Run a witness, which stops a rolled-back signer from reusing a nonce.
     Witness(Arguments),
+    /// Make every replica of a signer refuse all requests, even after a restart.
+    Freeze(freeze::Arguments),
 }
 
 impl Command {
-    /// Runs the role until SIGTERM or SIGINT.
+    /// Runs the command. A role runs until SIGTERM or SIGINT.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Signer(arguments) => signer::run(arguments.config_path),
+            Self::Freeze(arguments) => freeze::run(arguments),
             Self::Witness(arguments) => witness::run(arguments.config_path),
         }
     }

@@ -1,154 +1,259 @@
 //! `nestsig signer`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
-use nestsig_config::{PolicyConfig, SignerConfig, WitnessPeer, read_enrollments};
-use nestsig_host::verify_enrollments;
-use nestsig_musig::{PublicKey, SecretKey};
-use nestsig_node::enrollment::Enrollments;
-use nestsig_node::parents::ParentLimits;
-use nestsig_node::signer::{Policy, Rules, Signer, SignerSettings, WitnessAddress};
-use nestsig_runtime::process::disable_core_dumps;
-use nestsig_runtime::{AccessPolicy, IoThread, NodeOptions};
-
-use super::approver::Approver;
+use anyhow::{Context, Result};
+use nestsig_config::{ConfigFields, KeyFile, Name, PolicyConfig, SignerConfig, WitnessPeer};
+use nestsig_host::audit_log::AuditLog;
 use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
 use nestsig_host::reload::{Reconfiguration, Restrictions, RunningNode, warn_about_fixed_fields};
 use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
+use nestsig_host::{load_enrollments, load_valid_enrollments};
+use nestsig_musig::{PublicKey, SecretKey};
+use nestsig_node::enrollment::Enrollments;
+use nestsig_node::parents::ParentLimits;
+use nestsig_node::signer::{
+    Policy, Signer, SignerEffect, SignerSettings, SigningKey, WitnessAddress,
+};
+use nestsig_runtime::process::{Signals, disable_core_dumps};
+use nestsig_runtime::{AccessPolicy, Dependency, Handle, IoThread, NodeOptions};
 
-pub(super) fn run(config_path: PathBuf) -> Result<()> {
+use crate::approver::Approver;
+use crate::audit::AuditLine;
+use crate::freeze::FreezeFile;
+
+pub(crate) fn run(config_path: PathBuf) -> Result<()> {
     disable_core_dumps()?;
-    run_process(0, async |signals| {
-        let thread = IoThread::start()?;
-        serve_nodes(signals, &[start_signer(&thread, config_path)?], Vec::new(), async {}).await
-    })
+    run_process(0, |signals| serve_signer(signals, config_path))
 }
 
-/// What a running signer cannot change.
-struct InitialState {
-    config: SignerConfig,
+/// What a running signer has outside its state machine.
+struct SignerHost {
+    config_path: PathBuf,
+    initial: SignerConfig,
     public_key: PublicKey,
     reserved_quota: usize,
-    approver: Approver,
+    approver: Arc<Approver>,
+    audit_log: Option<Arc<AuditLog<AuditLine>>>,
+    freeze_file: FreezeFile,
+    /// The latest valid `parents` and `witnesses`.
+    peers: std::sync::Mutex<(Vec<Name>, Vec<WitnessPeer>)>,
 }
 
-fn start_signer(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<Signer>> {
+async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     let config = SignerConfig::load(&config_path)?;
     nestsig_curve::set_vector_nonce_generation(config.vector_nonce_generation);
-    let options = NodeOptions {
-        credentials: load_credentials(&config.node, &config.tls)?,
-        listen: Some(config.listen),
-        access_policy: build_signer_access_policy(&config),
-        workers: configure_arithmetic(&config.node)?,
-    };
-    let secret_key = SecretKey::from_bytes(&*config.key.read_secret_key()?)
-        .with_context(|| config.key.file.display().to_string())?;
-    let public_key = secret_key.public_key();
-    let (enrollments, reserved_quota) = load_enrollments(&config, public_key)?;
-    let convert_witness = |witness: &WitnessPeer| WitnessAddress {
-        name: witness.name.as_str().into(),
-        address: witness.address.as_str().into(),
-    };
-    let settings = SignerSettings {
-        name: config.node.name.as_str().into(),
-        secret_key,
-        enrollments,
-        policy: convert_policy(&config.policy),
-        limits: ParentLimits {
-            parent_count: config.parents.len(),
-            max_pooled_nonces: config.nonces.pooled,
-            max_reserved_nonces: reserved_quota,
-            ..ParentLimits::default()
-        },
-        witnesses: config.witnesses.iter().map(convert_witness).collect(),
-    };
-    let signer = Signer::new(settings, &*generate_seed()?)?;
-    let approver = Approver::new(options.credentials.clone(), &config.policy);
-    let initial = InitialState { config, public_key, reserved_quota, approver: approver.clone() };
-    Ok(RunningNode {
-        handle: thread.spawn_node(signer, options, move |request, signer| {
-            approver.request_approval(request, signer)
-        })?,
-        config: initial.config.node.clone(),
+    let credentials = load_credentials(&config.node, &config.tls)?;
+    let workers = configure_arithmetic(&config.node)?;
+    let key = load_key(&config.key)?;
+    let enrollments = load_enrollments(&config.enrollments, key.public_key(), &config.parents)?;
+    let host = Arc::new(SignerHost {
+        public_key: key.public_key(),
+        reserved_quota: get_reserved_quota(&config, &enrollments),
+        approver: Approver::new(credentials.clone()),
+        audit_log: config.audit_log.as_ref().map(AuditLog::open).transpose()?,
+        freeze_file: FreezeFile::new(&config_path),
+        peers: (config.parents.clone(), config.witnesses.clone()).into(),
         config_path: config_path.clone(),
-        read_restrictions: Arc::new(|_| Restrictions {
-            access_policy: None,
-            change_machine: Box::new(|_| {}),
-        }),
-        read_reconfiguration: Arc::new(move || read_reconfiguration(&config_path, &initial)),
-    })
-}
-
-fn read_reconfiguration(
-    config_path: &Path,
-    initial: &InitialState,
-) -> Result<Reconfiguration<Signer>> {
-    let config = SignerConfig::load(config_path)?;
-    let (enrollments, reserved_quota) = load_enrollments(&config, initial.public_key)?;
-    warn_about_fixed_fields!(
-        initial.config,
-        config,
-        [listen, vector_nonce_generation, key, nonces]
-    );
-    if reserved_quota > initial.reserved_quota {
-        tracing::warn!(reserved_quota, "the larger quota of reserved nonces needs a restart");
-    }
-    let is_dialed = |witness: &WitnessPeer| {
-        let mut dialed = initial.config.witnesses.iter();
-        dialed.any(|other| other.name == witness.name && other.address == witness.address)
+        initial: config,
+    });
+    let options = NodeOptions {
+        credentials,
+        listen: Some(host.initial.listen),
+        access_policy: host.update_peers(None, None).0,
+        workers,
     };
-    ensure!(
-        config.witnesses.iter().any(is_dialed),
-        "witnesses: a new witness needs a restart, so expected at least 1 current one, got 0"
-    );
-    if !config.witnesses.iter().all(is_dialed) {
-        tracing::warn!("a new witness is used only after a restart");
-    }
-    let (policy, parent_count) = (convert_policy(&config.policy), config.parents.len());
-    let approver = initial.approver.clone();
-    Ok(Reconfiguration {
-        access_policy: build_signer_access_policy(&config),
-        node: config.node,
-        change_machine: Box::new(move |signer| {
-            approver.set_policy(&config.policy);
-            signer.reload(enrollments, policy, parent_count);
-            Ok(())
+    let thread = IoThread::start()?;
+    let [effect_host, policy_host, restriction_host, reload_host] = [(); 4].map(|()| host.clone());
+    let handle = thread.spawn_node(
+        host.create_signer(key, enrollments)?,
+        options,
+        move |effect, handle| {
+            effect_host.start_effect(effect, handle);
+        },
+    )?;
+    handle
+        .call_machine(move |signer, _| {
+            policy_host.apply_policy(signer, Some(&policy_host.initial.policy), false);
+            tokio::spawn(policy_host.approver.clone().probe_periodically());
+        })
+        .await;
+    let node = RunningNode {
+        handle,
+        config: host.initial.node.clone(),
+        config_path,
+        read_restrictions: Arc::new(move |fields| {
+            restriction_host.clone().read_restrictions(fields)
         }),
-    })
+        read_reconfiguration: Arc::new(move || reload_host.clone().read_reconfiguration()),
+    };
+    let mut dependencies: Vec<Arc<dyn Dependency>> = vec![host.approver.clone()];
+    dependencies.extend(host.audit_log.clone().map(|log| log as Arc<dyn Dependency>));
+    serve_nodes(signals, &[node], dependencies, async {}).await
 }
 
-/// Returns the verified enrollments and the quota of reserved nonces that they need.
-fn load_enrollments(config: &SignerConfig, public_key: PublicKey) -> Result<(Enrollments, usize)> {
-    let stored = read_enrollments(&config.enrollments)?;
-    let enrollments = verify_enrollments(&stored, public_key)
-        .with_context(|| config.enrollments.display().to_string())?;
-    let allows_counterparty = stored.iter().any(|enrollment| enrollment.allow_counterparty);
-    Ok((enrollments, config.nonces.get_reserved_quota(allows_counterparty)))
+/// Decrypts the key on a thread of its own, whose registers end with it.
+fn load_key(key_file: &KeyFile) -> Result<SigningKey> {
+    let read_key = || {
+        SecretKey::from_bytes(&*key_file.read_secret_key()?)
+            .with_context(|| key_file.file.display().to_string())
+    };
+    std::thread::scope(|scope| scope.spawn(|| SigningKey::load(read_key)).join())
+        .expect("a panic aborts the process")
 }
 
-fn build_signer_access_policy(config: &SignerConfig) -> AccessPolicy {
-    let pins = config.witnesses.iter().map(|witness| (witness.address.to_string(), witness.pin.0));
-    AccessPolicy { outbound_pins: Some(pins.collect()), ..build_access_policy(&config.parents) }
-}
-
-fn convert_policy(policy: &PolicyConfig) -> Policy {
-    match policy {
-        PolicyConfig::AllowAll {} => Policy::AllowAll,
-        PolicyConfig::Rules { trees, channels, max_signatures_per_second, frozen } => {
-            Policy::Rules(Rules {
-                trees: trees.as_ref().map(|names| names.iter().map(ToString::to_string).collect()),
-                channels: channels
-                    .as_ref()
-                    .map(|ranges| ranges.iter().map(|range| range.first..=range.last).collect()),
-                max_signatures_per_second: *max_signatures_per_second,
-                is_frozen: *frozen,
-            })
+impl SignerHost {
+    /// The signer is frozen until [`apply_policy`](Self::apply_policy) has run on its thread.
+    fn create_signer(&self, key: SigningKey, enrollments: Enrollments) -> Result<Signer> {
+        let config = &self.initial;
+        let settings = SignerSettings {
+            name: config.node.name.as_str().into(),
+            enrollments,
+            policy: Policy { is_frozen: true, ..Policy::default() },
+            limits: ParentLimits {
+                parent_count: config.parents.len(),
+                max_pooled_nonces: config.nonces.pooled,
+                max_reserved_nonces: self.reserved_quota,
+                ..ParentLimits::default()
+            },
+            witnesses: self.update_peers(None, None).1,
+        };
+        let mut signer = Signer::new(settings, key, &*generate_seed()?)?;
+        signer.set_cordoned(Instant::now(), config.cordoned);
+        if self.audit_log.is_some() {
+            signer.enable_audit_log();
         }
-        PolicyConfig::Approver { timeout_ms, .. } => {
-            Policy::Approver { timeout: Duration::from_millis(*timeout_ms) }
+        Ok(signer)
+    }
+
+    fn start_effect(&self, effect: SignerEffect, handle: &Handle<Signer>) {
+        match effect {
+            SignerEffect::Approve(request) => self.approver.request_approval(request, handle),
+            SignerEffect::WriteAuditLog(entries) => {
+                let audit_log = self.audit_log.as_ref().expect("the audit log was enabled");
+                let handle = handle.clone();
+                audit_log.append_entries(
+                    entries.into_iter().map(AuditLine).collect(),
+                    move |is_written| {
+                        handle.apply_update(Box::new(move |signer, now| {
+                            signer.finish_audit_write(now, is_written)
+                        }));
+                    },
+                );
+            }
+            // This blocks the signer's thread, so no reload can read the file in between.
+            SignerEffect::Freeze(link) => {
+                let result = self.freeze_file.create().map_err(|error| error.to_string());
+                tracing::warn!(error = result.as_ref().err(), "frozen at the owner's request");
+                handle.apply_update(Box::new(move |signer, now| {
+                    signer.finish_freeze(now, link, result)
+                }));
+            }
         }
+    }
+
+    fn read_reconfiguration(self: Arc<Self>) -> Result<Reconfiguration<Signer>> {
+        let config = SignerConfig::load(&self.config_path)?;
+        let enrollments = load_enrollments(&config.enrollments, self.public_key, &config.parents)?;
+        warn_about_fixed_fields!(
+            self.initial,
+            config,
+            [listen, vector_nonce_generation, key, nonces, audit_log]
+        );
+        let reserved_quota = get_reserved_quota(&config, &enrollments);
+        if reserved_quota > self.reserved_quota {
+            tracing::warn!(reserved_quota, "the larger quota of reserved nonces needs a restart");
+        }
+        let parent_count = config.parents.len();
+        let (access_policy, witnesses) =
+            self.update_peers(Some(config.parents), Some(config.witnesses));
+        let change_machine = move |signer: &mut Signer| {
+            signer.set_enrollments(enrollments, parent_count);
+            self.apply_policy(signer, Some(&config.policy), false);
+            signer.set_witnesses(witnesses);
+            signer.set_cordoned(Instant::now(), config.cordoned);
+            Ok(())
+        };
+        Ok(Reconfiguration {
+            access_policy,
+            node: config.node,
+            change_machine: Box::new(change_machine),
+        })
+    }
+
+    fn read_restrictions(self: Arc<Self>, fields: &ConfigFields) -> Restrictions<Signer> {
+        let policy =
+            fields.get::<PolicyConfig>("policy").filter(|policy| policy.validate().is_ok());
+        let is_frozen = fields.get("policy.frozen") == Some(true);
+        let is_cordoned = fields.get("cordoned") == Some(true);
+        let enrollments = load_valid_enrollments(fields, self.public_key);
+        // A witness without a pin is only disconnected: an invalid file must not erase reservations.
+        let (access_policy, _) = self.update_peers(fields.get("parents"), fields.get("witnesses"));
+        let change_machine = move |signer: &mut Signer| {
+            if let Some(enrollments) = &enrollments {
+                signer.restrict_enrollments(enrollments);
+            }
+            self.apply_policy(signer, policy.as_ref(), is_frozen);
+            if is_cordoned {
+                signer.set_cordoned(Instant::now(), true);
+            }
+        };
+        Restrictions {
+            access_policy: Some(access_policy),
+            change_machine: Box::new(change_machine),
+        }
+    }
+
+    /// Replaces the policy by `config`, if given. `must_freeze` and the freeze file override it.
+    fn apply_policy(&self, signer: &mut Signer, config: Option<&PolicyConfig>, must_freeze: bool) {
+        config.inspect(|config| self.approver.set_policy(config));
+        let mut policy = config.map_or_else(|| signer.policy().clone(), convert_policy);
+        policy.is_frozen |= must_freeze || self.freeze_file.exists();
+        if policy.is_frozen {
+            tracing::warn!("this replica is frozen; `nestsig freeze` stops all replicas");
+        }
+        signer.set_policy(Instant::now(), policy);
+    }
+
+    /// Replaces the given lists, and returns the resulting access policy and witnesses.
+    fn update_peers(
+        &self,
+        parents: Option<Vec<Name>>,
+        witnesses: Option<Vec<WitnessPeer>>,
+    ) -> (AccessPolicy, Vec<WitnessAddress>) {
+        let mut peers = self.peers.lock().expect("a panic aborts the process");
+        let (previous_parents, previous_witnesses) = std::mem::take(&mut *peers);
+        *peers = (parents.unwrap_or(previous_parents), witnesses.unwrap_or(previous_witnesses));
+        let (parents, witnesses) = &*peers;
+        let mut access_policy = build_access_policy(parents);
+        access_policy.inbound_names.insert(self.initial.node.name.to_string());
+        let pins = witnesses.iter().map(|witness| (witness.address.to_string(), witness.pin.0));
+        access_policy.outbound_pins = Some(pins.collect());
+        let addresses = witnesses.iter().map(|witness| WitnessAddress {
+            name: witness.name.as_str().into(),
+            address: witness.address.as_str().into(),
+        });
+        (access_policy, addresses.collect())
+    }
+}
+
+fn get_reserved_quota(config: &SignerConfig, enrollments: &Enrollments) -> usize {
+    config
+        .nonces
+        .get_reserved_quota(enrollments.iter().any(|enrollment| enrollment.allow_counterparty))
+}
+
+fn convert_policy(config: &PolicyConfig) -> Policy {
+    Policy {
+        trees: config.trees.as_ref().map(|names| names.iter().map(ToString::to_string).collect()),
+        channels: config
+            .channels
+            .as_ref()
+            .map(|ranges| ranges.iter().map(|range| range.first..=range.last).collect()),
+        max_signatures_per_second: config.max_signatures_per_second,
+        is_frozen: config.frozen,
+        approver_timeout: config.get_approver_timeout(),
     }
 }

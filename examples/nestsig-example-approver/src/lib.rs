@@ -55,7 +55,7 @@ impl Approver for SpendingApprover {
                 self.signer_name
             )));
         }
-        let ApproveRequest { message, policy_data, .. } = request.get_ref();
+        let ApproveRequest { message, policy_data, request_id, .. } = request.get_ref();
         let decision = verify_spend(message, policy_data).and_then(|spend| {
             self.limit
                 .lock()
@@ -66,6 +66,7 @@ impl Approver for SpendingApprover {
         Ok(Response::new(ApproveResponse {
             is_approved: reason.is_none(),
             reason: reason.unwrap_or_default(),
+            request_id: request_id.clone(),
         }))
     }
 }

@@ -22,7 +22,8 @@ use nestsig_node::enrollment::Enrollments;
 use nestsig_node::machine::{Action, Job, StateMachine};
 use nestsig_node::parents::ParentLimits;
 use nestsig_node::signer::{
-    Approval, ApprovalRequest, Policy, Signer, SignerSettings, WitnessAddress,
+    Approval, ApprovalRequest, Policy, Signer, SignerEffect, SignerSettings, SigningKey,
+    WitnessAddress,
 };
 use nestsig_runtime::{AccessPolicy, Handle, IoThread, NodeOptions, WorkerPool};
 use nestsig_tls::{CredentialFiles, Credentials, read_identity};
@@ -48,9 +49,8 @@ fn main() -> Result<()> {
         .map(|(tree, allow_counterparty)| tree.create_enrollment(allow_counterparty));
     let settings = SignerSettings {
         name: "signer".into(),
-        secret_key,
         enrollments: Enrollments::new(enrollments.into())?,
-        policy: Policy::Approver { timeout: Duration::from_secs(60) },
+        policy: Policy { approver_timeout: Some(Duration::from_secs(60)), ..Policy::default() },
         limits: ParentLimits {
             max_pooled_nonces: 64,
             max_reserved_nonces: 64,
@@ -73,8 +73,9 @@ fn main() -> Result<()> {
     };
     let (job_sender, held_jobs) = mpsc::channel();
     let io_thread = IoThread::start()?;
-    let signer = Signer::new(settings, &rand::random())?;
-    let handle = io_thread.spawn_node(signer, options, move |request, handle| {
+    let signer = Signer::new(settings, SigningKey::new(secret_key)?, &rand::random())?;
+    let handle = io_thread.spawn_node(signer, options, move |effect, handle| {
+        let SignerEffect::Approve(request) = effect else { panic!("unexpected {effect:?}") };
         approve_request(request, handle, job_sender.clone())
     })?;
     println!("{public_key} {}", handle.get_listen_address().expect("the signer listens"));

@@ -161,7 +161,9 @@ impl Cluster {
     pub(crate) fn create_config(&self, name: &str) -> NodeConfig {
         match self.roles[name] {
             Role::Witness => NodeConfig::Witness,
-            Role::Signer => NodeConfig::Signer(self.create_signer_settings(name)),
+            Role::Signer => {
+                NodeConfig::Signer(self.create_signer_settings(name), self.derive_secret_key(name))
+            }
             Role::Group => NodeConfig::Group(GroupConfig {
                 name: name.into(),
                 children: self.create_child_configs(self.get_children(name)),
@@ -191,11 +193,14 @@ impl Cluster {
             .map(|address| WitnessAddress { name: WITNESS.into(), address: address.into() });
         SignerSettings {
             name: name.into(),
-            secret_key: self.derive_secret_key(name),
             enrollments: self.create_enrollments(name),
-            policy: match self.spec.approver_signers.contains(name) {
-                true => Policy::Approver { timeout: Duration::from_millis(500) },
-                false => Policy::AllowAll,
+            policy: Policy {
+                approver_timeout: self
+                    .spec
+                    .approver_signers
+                    .contains(name)
+                    .then(|| Duration::from_millis(500)),
+                ..Policy::default()
             },
             limits: self.spec.limits,
             witnesses: witnesses.collect(),
@@ -222,7 +227,7 @@ impl Cluster {
             let ancestors: Vec<_> = std::iter::once(&top).chain(groups).collect();
             let auditor = path.iter().find(|node| self.spec.self_audited_groups.contains(*node));
             Some(Enrollment {
-                parent_name: None,
+                parent_name: path.iter().nth_back(1).map_or(COORDINATOR, String::as_str).into(),
                 tree_name: tree.to_string(),
                 key_path: KeyPath::from_groups(&ancestors, self.keys[name])
                     .expect("the path is valid"),

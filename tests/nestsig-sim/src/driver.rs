@@ -8,20 +8,23 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use nestsig_musig::SecretKey;
 use nestsig_node::coordinator::call::{Answer, Call, CallError, Caller, Request};
 use nestsig_node::coordinator::{
     Coordinator, CoordinatorConfig, StoreEffect, StoreOperation, StoreResult,
 };
 use nestsig_node::group::{Group, GroupConfig};
 use nestsig_node::machine::{Action, Event, Job, LinkId, Metric, PeerId, StateMachine, Update};
-use nestsig_node::signer::{Approval, ApprovalId, ApprovalRequest, Signer, SignerSettings};
+use nestsig_node::signer::{
+    Approval, ApprovalId, Signer, SignerEffect, SignerSettings, SigningKey,
+};
 use nestsig_node::witness::Witness;
 
 use crate::calls::CallIndex;
 
 #[derive(Clone, Debug)]
 pub(crate) enum NodeConfig {
-    Signer(SignerSettings),
+    Signer(SignerSettings, SecretKey),
     Witness,
     Group(GroupConfig),
     Coordinator(CoordinatorConfig),
@@ -73,8 +76,10 @@ pub(crate) trait Driver {
 
 pub(crate) fn create_driver(config: NodeConfig, seed: [u8; 32]) -> Box<dyn Driver> {
     match config {
-        NodeConfig::Signer(settings) => {
-            wrap_machine(Signer::new(settings, &seed).unwrap_or_else(|error| panic!("{error}")))
+        NodeConfig::Signer(settings, secret_key) => {
+            let signer =
+                SigningKey::new(secret_key).and_then(|key| Signer::new(settings, key, &seed));
+            wrap_machine(signer.unwrap_or_else(|error| panic!("{error}")))
         }
         NodeConfig::Witness => wrap_machine(Witness::new(seed)),
         NodeConfig::Group(config) => {
@@ -185,21 +190,21 @@ trait RoleAdapter: StateMachine {
 }
 
 impl RoleAdapter for Signer {
-    fn apply_role_input(driver: &mut MachineDriver<Self>, _: Instant, input: Input) {
+    fn apply_role_input(driver: &mut MachineDriver<Self>, now: Instant, input: Input) {
         match input {
             Input::Approve(id) => driver.machine.handle_approval(id, Approval::Approved),
-            Input::Reconfigure(config) if let NodeConfig::Signer(settings) = *config.clone() => {
-                driver.machine.reload(
-                    settings.enrollments,
-                    settings.policy,
-                    settings.limits.parent_count,
-                );
+            Input::Reconfigure(config) if let NodeConfig::Signer(settings, _) = *config.clone() => {
+                driver.machine.set_enrollments(settings.enrollments, settings.limits.parent_count);
+                driver.machine.set_policy(now, settings.policy);
             }
             input => unreachable!("a signer does not accept {input:?}"),
         }
     }
 
-    fn convert_effect(_: &mut MachineDriver<Self>, request: ApprovalRequest) -> Output {
+    fn convert_effect(_: &mut MachineDriver<Self>, effect: SignerEffect) -> Output {
+        let SignerEffect::Approve(request) = effect else {
+            unreachable!("a simulated signer has no audit log or owner")
+        };
         Output::RequestApproval(request.id)
     }
 }

@@ -7,6 +7,7 @@ use nestsig_node::coordinator::StoreOperation;
 use nestsig_node::coordinator::records::{
     SessionOutcome, SessionRecord, decode_record, encode_record,
 };
+use nestsig_node::machine::PeerId;
 use nestsig_node::wire::{
     ChildRecord, ParentRecord, REPORT_BYTES, REPORT_SLOT_BYTES, decode_frame, encode_frame,
 };
@@ -26,6 +27,8 @@ pub enum PlantedBug {
     UnverifiedSignature,
     /// A signer treats each of its batches as acknowledged.
     NoWitnessCheck,
+    /// A signer does so only in an incarnation that no longer issues nonces.
+    NoInactiveWitnessCheck,
     /// The store acknowledges a write before it is durable.
     ReplyBeforeSync,
     /// A group forwards the sum of its children's partial signatures although one was wrong.
@@ -53,6 +56,14 @@ impl Simulation {
         }
     }
 
+    fn is_active_witness(&self, id: ProcessId, socket: Socket) -> bool {
+        let metrics = self.processes[id].driver.iter().flat_map(|driver| driver.collect_metrics());
+        let mut gauges = metrics.filter(|metric| metric.name == "signer_witness_active");
+        gauges
+            .position(|gauge| gauge.value == 1.0)
+            .is_some_and(|index| socket == Socket::Outbound(PeerId(index as u32)))
+    }
+
     pub(crate) fn plant_output_bug(&mut self, id: ProcessId, output: &mut Output) {
         let Some(bug) = self.options.planted_bug else { return };
         match (bug, self.processes[id].role, output) {
@@ -76,10 +87,10 @@ impl Simulation {
                 }
             }
             (
-                PlantedBug::NoWitnessCheck,
+                PlantedBug::NoWitnessCheck | PlantedBug::NoInactiveWitnessCheck,
                 Role::Signer,
                 Output::Send(socket @ Socket::Outbound(_), frame),
-            ) => {
+            ) if bug == PlantedBug::NoWitnessCheck || !self.is_active_witness(id, *socket) => {
                 *frame = rewrite_frame(frame, |request| {
                     let WitnessRequest::Extend { token, previous_head, batch_digest } = request
                     else {

@@ -24,6 +24,9 @@ pub struct GroupConfig {
     pub parents: Vec<Name>,
     /// The file for [`read_enrollments`](crate::read_enrollments).
     pub enrollments: PathBuf,
+    /// Stops this replica from issuing reserved nonces.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cordoned: bool,
     /// Settings common to all roles.
     pub node: NodeConfig,
     /// The TLS identity.

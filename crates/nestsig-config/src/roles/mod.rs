@@ -5,6 +5,7 @@ mod client;
 mod common;
 mod coordinator;
 mod group;
+mod policy;
 mod signer;
 mod store;
 mod witness;
@@ -16,6 +17,7 @@ pub use common::{
 };
 pub use coordinator::{CoordinatorConfig, HedgingPolicy};
 pub use group::GroupConfig;
-pub use signer::{ChannelRange, NonceQuotas, PolicyConfig, SignerConfig, WitnessPeer};
+pub use policy::{ChannelRange, PolicyConfig, PolicyKind};
+pub use signer::{NonceQuotas, SignerConfig, WitnessPeer};
 pub use store::{StoreConfig, StoreMember};
 pub use witness::WitnessConfig;

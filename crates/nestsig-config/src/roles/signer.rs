@@ -1,14 +1,13 @@
 //! The configuration of `nestsig signer`.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
 use super::common::{NodeConfig, TlsFiles, ensure_in_range, ensure_unique, resolve_paths};
 use crate::error::{FileContext, Result, ensure};
-use crate::{Address, FormatVersion, HexBytes, KeyFile, Name, files};
+use crate::{Address, AuditLogConfig, FormatVersion, HexBytes, KeyFile, Name, PolicyConfig, files};
 
 /// A signer's configuration file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +28,9 @@ pub struct SignerConfig {
     /// untrusted code. See `journal/vector-nonce-generation.md`.
     #[serde(default)]
     pub vector_nonce_generation: bool,
+    /// Stops this replica from issuing reserved nonces.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cordoned: bool,
     /// Settings common to all roles.
     pub node: NodeConfig,
     /// The TLS identity.
@@ -40,7 +42,9 @@ pub struct SignerConfig {
     /// Limits on outstanding secret nonces.
     #[serde(default)]
     pub nonces: NonceQuotas,
-    /// The witnesses. The signer registers with the first one that answers.
+    /// The log of signing requests. None is written if absent.
+    pub audit_log: Option<AuditLogConfig>,
+    /// The witnesses. The signer issues nonces through the first one that answers.
     pub witnesses: Vec<WitnessPeer>,
 }
 
@@ -54,66 +58,6 @@ pub struct WitnessPeer {
     pub address: Address,
     /// The SHA-256 hash of the SubjectPublicKeyInfo in the witness's certificate.
     pub pin: HexBytes<32>,
-}
-
-/// The `[policy]` table, selected by its `kind`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
-pub enum PolicyConfig {
-    /// Signs every request for an enrolled tree.
-    // Serde ignores unknown fields beside the tag of a unit variant, so this one has braces.
-    AllowAll {},
-    /// Signs requests that satisfy every given rule.
-    Rules {
-        /// The allowed trees. All enrolled trees if absent.
-        trees: Option<Vec<Name>>,
-        /// The allowed channels. If present, a request without a channel is refused.
-        channels: Option<Vec<ChannelRange>>,
-        /// The highest rate of partial signatures. Unlimited if absent.
-        max_signatures_per_second: Option<NonZeroU32>,
-        /// Refuses every request.
-        #[serde(default)]
-        frozen: bool,
-    },
-    /// Asks an external gRPC approver, and refuses if it does not answer.
-    Approver {
-        /// The identity in the approver's certificate.
-        name: Name,
-        /// The approver's address.
-        address: Address,
-        /// The time to wait for a decision.
-        #[serde(default = "get_default_approver_timeout_ms")]
-        timeout_ms: u64,
-    },
-}
-
-fn get_default_approver_timeout_ms() -> u64 {
-    500
-}
-
-/// An inclusive range of channel indexes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ChannelRange {
-    /// The lowest index.
-    pub first: u32,
-    /// The highest index.
-    pub last: u32,
-}
-
-impl ChannelRange {
-    pub(super) fn validate_all(
-        field: impl std::fmt::Display,
-        ranges: &Option<Vec<Self>>,
-    ) -> Result<()> {
-        for Self { first, last } in ranges.iter().flatten() {
-            ensure!(
-                first <= last && *last < 1 << 31,
-                "{field}: expected first <= last < 2^31, got {first} and {last}"
-            );
-        }
-        Ok(())
-    }
 }
 
 /// The `[nonces]` table. Each nonce takes 32 bytes of locked memory.
@@ -158,6 +102,7 @@ impl SignerConfig {
         resolve_paths(path, config.tls.paths_mut());
         let KeyFile { file, protection } = &mut config.key;
         resolve_paths(path, [&mut config.enrollments, file, protection.path_mut()]);
+        resolve_paths(path, config.audit_log.as_mut().map(|log| &mut log.file));
         Ok(config)
     }
 
@@ -168,15 +113,11 @@ impl SignerConfig {
         ensure_unique("parents", &self.parents)?;
         ensure!(!self.witnesses.is_empty(), "witnesses: expected at least 1, got 0");
         ensure_unique("witnesses", self.witnesses.iter().map(|witness| &witness.address))?;
-        match &self.policy {
-            PolicyConfig::AllowAll {} => {}
-            PolicyConfig::Rules { channels, .. } => {
-                ChannelRange::validate_all("policy.channels", channels)?
-            }
-            PolicyConfig::Approver { timeout_ms, .. } => {
-                ensure_in_range("policy.timeout_ms", Some(*timeout_ms), 1..=60_000)?
-            }
-        }
-        Ok(())
+        ensure!(
+            !self.parents.contains(&self.node.name),
+            "parents: expected other names than node.name, got `{}`",
+            self.node.name
+        );
+        self.policy.validate()
     }
 }

@@ -28,6 +28,17 @@ impl Handshake {
         Ok(())
     }
 
+    /// Consumes an announcement that arrived after the hello.
+    pub(super) fn update_announcement(&mut self, announcement: Announcement) -> Result<(), String> {
+        let current = self
+            .announcement
+            .as_mut()
+            .filter(|current| current.replica_id == announcement.replica_id);
+        *current.ok_or("expected the replica ID that it announced before its hello")? =
+            announcement;
+        Ok(())
+    }
+
     /// Returns the replica's capabilities and identity, if it announced them.
     pub(super) fn announcement(&self) -> Option<Announcement> {
         self.announcement

@@ -386,8 +386,11 @@ impl<T> Fanout<T> {
                 self.handle_hello(now, peer, &key, epoch)?
             }
             _ if !replica.is_connected() => replica.handshake.receive_record(record)?,
-            ChildRecord::Hello { .. } | ChildRecord::Announcement(_) | ChildRecord::Bookmark(_) => {
-                return Err("sent a hello, announcement or bookmark after its hello".into());
+            ChildRecord::Announcement(announcement) => {
+                replica.handshake.update_announcement(announcement)?
+            }
+            ChildRecord::Hello { .. } | ChildRecord::Bookmark(_) => {
+                return Err("sent a hello or bookmark after its hello".into());
             }
             ChildRecord::Notice { epoch, kind } => {
                 if kind == NoticeKind::Draining {

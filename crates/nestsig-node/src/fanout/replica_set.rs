@@ -12,7 +12,7 @@ use super::replica::{Health, Replica};
 use super::{ChildConfig, ChildId, ChildNonce, Fault};
 use crate::machine::{Action, Metric, PeerId, StateMachine};
 use crate::report::Reason;
-use crate::wire::{Epoch, KeyBytes, NonceId};
+use crate::wire::{Capabilities, Epoch, KeyBytes, NonceId};
 
 /// A batch whose nonces come from two replicas splits in two, and again at each level below. Long
 /// runs of one replica's nonces keep most batches whole.
@@ -207,6 +207,29 @@ impl ReplicaSet {
     ) -> Option<ChildNonce> {
         let peer = *self.children[child_id.0].peers.get(replica_index)?;
         Some(ChildNonce { peer, generation: None, id, contribution, was_aggregated: false })
+    }
+
+    /// Chooses the replica to ask for one nonce. A cordoned one gets a request for a reserved nonce
+    /// only if no other can, so that its refusal explains the failure.
+    pub(super) fn select_issuer(
+        &mut self,
+        now: Instant,
+        child_id: ChildId,
+        is_reserved: bool,
+    ) -> Option<PeerId> {
+        let selected = self.select_replica(now, child_id, 1)?;
+        let accepts_request = |peer: PeerId| {
+            !is_reserved || !self.get_replica(peer).handshake.supports(Capabilities::CORDONED)
+        };
+        let peers = &self.children[child_id.0].peers;
+        let candidates =
+            peers.iter().cycle().skip_while(|peer| **peer != selected).take(peers.len());
+        let healths = candidates
+            .filter(|peer| accepts_request(**peer))
+            .map(|peer| (*peer, self.get_replica(*peer).get_health(now)));
+        let best =
+            healths.filter(|(_, health)| *health <= Health::Slow).min_by_key(|(_, health)| *health);
+        Some(best.map_or(selected, |(peer, _)| peer))
     }
 
     /// Chooses the replica to ask for `count` nonces, by stride scheduling with shares inversely

@@ -107,7 +107,7 @@ impl<T> RoundTable<T> {
             };
             if let Some(nonce) = pooled.into_iter().flatten().next() {
                 replies.push((nonce.peer, Some(Reply::Nonce(Box::new(nonce)))));
-            } else if let Some(peer) = children.replicas.select_replica(now, child_id, 1) {
+            } else if let Some(peer) = children.replicas.select_issuer(now, child_id, is_reserved) {
                 replies.push((peer, None));
             } else {
                 fault = Some(children.replicas.explain_missing_child(now, child_id));

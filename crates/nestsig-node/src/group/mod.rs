@@ -84,6 +84,16 @@ impl Group {
         Ok(())
     }
 
+    /// Withdraws each permission of the current enrollments that `enrollments` lacks.
+    pub fn restrict_enrollments(&mut self, enrollments: &Enrollments) {
+        self.parents.restrict_enrollments(enrollments);
+    }
+
+    /// Stops or resumes issuing reserved nonces.
+    pub fn set_cordoned(&mut self, now: Instant, is_cordoned: bool) {
+        self.parents.set_cordoned(now, is_cordoned);
+    }
+
     fn start_commit(&mut self, now: Instant, request: Request) {
         let (header, is_reserved) = (create_round_header(&request), request.is_reserved());
         self.fanout.start_commit(now, header, &self.child_ids, is_reserved, Round::Commit(request));
@@ -113,7 +123,7 @@ impl Group {
             },
             ParentItem::Released(aggregate) => self.fanout.return_nonces(now, aggregate.children),
             // The fan-out finds an overdue reply sooner than the parent can.
-            ParentItem::Repeat(_) => {}
+            ParentItem::Repeat(_) | ParentItem::RefusedSigning { .. } => {}
             ParentItem::Cancel(attempt_id) => {
                 // An earlier signing request may need the nonces that the children would discard.
                 self.start_signing(now);
@@ -136,7 +146,7 @@ impl Group {
             (Round::Commit(request), Outcome::Failed(fault)) => {
                 // Unlike a timeout, an exceeded quota is not retryable.
                 if !request.is_reserved() && !fault.is_retryable {
-                    self.parents.evict_largest_pool(&request);
+                    self.parents.evict_largest_pool(now, &request);
                     self.handle_parent_items(now);
                 }
                 self.send_fault(request, fault);

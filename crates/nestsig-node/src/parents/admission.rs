@@ -12,7 +12,7 @@ use crate::machine::LinkId;
 use crate::report::Reason;
 use crate::wire::{
     ANNOUNCEMENT_REQUEST_KEY, ChildRecord, DecodeError, NonceState, NoticeKind, ParentRecord,
-    RequestHeader, SignRequest, decode_frame,
+    RequestHeader, SignRequest, SigningContext, decode_frame,
 };
 
 /// Why a node closes a parent's link.
@@ -65,6 +65,7 @@ impl<T> Parents<T> {
                     return Err(LinkError::NotMember(parent_keys.len()));
                 }
                 if parent_keys.contains(&ANNOUNCEMENT_REQUEST_KEY) {
+                    link.accepts_announcements = true;
                     link.outbox.push(now, &ChildRecord::Announcement(self.announcement));
                     for bookmark in self.bookmarks.iter(link.parent_index) {
                         link.outbox.push(now, &ChildRecord::Bookmark(bookmark));
@@ -78,6 +79,7 @@ impl<T> Parents<T> {
             }
             _ if link.announced_epoch.is_none() => return Err(LinkError::MissingHello),
             Refill { count, is_urgent } => {
+                link.refills.max_pooled_count = None;
                 link.refills.due_count = link.refills.due_count.saturating_add(count as usize);
                 if is_urgent {
                     link.refills.urgent_count = link.refills.due_count;
@@ -85,17 +87,32 @@ impl<T> Parents<T> {
                 }
             }
             Commit { header, is_reserved } => {
-                let account = link.get_account(is_reserved);
+                let account =
+                    self.quotas.select_share(link.get_account(is_reserved), &header.tree_key);
                 let is_full = is_overloaded || self.quotas.get_available(account) == 0;
                 match self.check_request(link_id, &header, is_reserved, is_full) {
                     Ok(_) if self.is_draining => {
                         self.refuse_request(link_id, header, Reason::NonceLost)
                     }
+                    Ok(_)
+                        if is_reserved
+                            && (self.is_cordoned()
+                                || self.is_foreign_attempt(account, &header.attempt_id)) =>
+                    {
+                        self.refuse_request(link_id, header, Reason::Refused)
+                    }
                     Ok(enrollment) => {
                         self.quotas.acquire(account);
                         let deadline = now + header.timeout;
-                        let request =
-                            Request { header, deadline, enrollment, link: link_id, account };
+                        let request = Request {
+                            header,
+                            deadline,
+                            enrollment,
+                            link: link_id,
+                            account,
+                            creates_reservation: is_reserved,
+                        };
+                        self.pending_reservations.insert(&request);
                         self.items.push_back(ParentItem::Commit(request));
                     }
                     Err(reason) => self.refuse_request(link_id, header, reason),
@@ -139,7 +156,7 @@ impl<T> Parents<T> {
         let SignRequest { header, nonce_id, context } = request;
         // The nonce leaves the table before any check, so no outcome lets it be used again.
         let Some((account, nonce)) = self.remove_nonce(link, nonce_id) else {
-            return self.refuse_request(link, header, Reason::NonceLost);
+            return self.refuse_signing(link, header, context, Reason::NonceLost);
         };
         let has_counterparty = context.selector.counterparty.is_some();
         let checked = if account.is_reserved && !has_counterparty {
@@ -150,7 +167,14 @@ impl<T> Parents<T> {
         match checked {
             Ok(enrollment) => {
                 let deadline = now + header.timeout;
-                let request = Request { header, deadline, enrollment, link, account };
+                let request = Request {
+                    header,
+                    deadline,
+                    enrollment,
+                    link,
+                    account,
+                    creates_reservation: false,
+                };
                 self.items.push_back(ParentItem::Sign {
                     request,
                     context: Box::new(context),
@@ -159,9 +183,21 @@ impl<T> Parents<T> {
             }
             Err(reason) => {
                 self.release_nonce(account, nonce);
-                self.refuse_request(link, header, reason);
+                self.refuse_signing(link, header, context, reason);
             }
         }
+    }
+
+    fn refuse_signing(
+        &mut self,
+        link: LinkId,
+        header: RequestHeader,
+        context: SigningContext,
+        reason: Reason,
+    ) {
+        let (parent_name, context) = (self.links[&link].parent_name.clone(), Box::new(context));
+        self.items.push_back(ParentItem::RefusedSigning { parent_name, header, context, reason });
+        self.refuse_request(link, header, reason);
     }
 
     fn check_request(

@@ -1,8 +1,9 @@
 //! Remembers recent cancellations, because one can precede the nonce that it cancels: the commit
 //! request may still be in a job, or in transit on an earlier link.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use super::Request;
 use crate::wire::AttemptId;
 
 /// Four seconds of releases at 4,000 per second, which is how long a silent link stays open.
@@ -27,5 +28,35 @@ impl RecentCancellations {
 
     pub(super) fn contains(&self, parent_index: usize, attempt_id: AttemptId) -> bool {
         self.keys.contains(&(parent_index, attempt_id))
+    }
+}
+
+/// The parent's index and the number of unanswered requests, for each attempt that awaits a reservation.
+#[derive(Default)]
+pub(super) struct PendingReservations(BTreeMap<AttemptId, (usize, usize)>);
+
+impl PendingReservations {
+    pub(super) fn get_parent(&self, attempt_id: &AttemptId) -> Option<usize> {
+        self.0.get(attempt_id).map(|(parent_index, _)| *parent_index)
+    }
+
+    pub(super) fn insert(&mut self, request: &Request) {
+        if request.creates_reservation {
+            self.0
+                .entry(request.header.attempt_id)
+                .or_insert((request.account.parent_index, 0))
+                .1 += 1;
+        }
+    }
+
+    pub(super) fn remove(&mut self, request: &Request) {
+        if request.creates_reservation
+            && let Some((_, count)) = self.0.get_mut(&request.header.attempt_id)
+        {
+            *count -= 1;
+            if *count == 0 {
+                self.0.remove(&request.header.attempt_id);
+            }
+        }
     }
 }

@@ -1,26 +1,30 @@
 //! Reclaims pooled nonces from a parent that starves the others.
 
-use super::{Parents, Request};
+use std::time::Instant;
+
+use super::{ParentItem, Parents, Request};
+use crate::wire::NoticeKind;
 
 impl<T> Parents<T> {
-    /// Closes the link of another parent that holds more than half of the pooled nonce quota.
+    /// Withdraws the nonces of another link that holds more than half of the pooled nonce quota. Its
+    /// parent sees what it sees when a signer changes its witness (promise 5).
     ///
     /// A group calls it when it cannot obtain a pooled nonce for `request`. Its own quota keeps a
     /// share for each parent, but one parent can use up the group's share at a child.
-    pub(crate) fn evict_largest_pool(&mut self, request: &Request) {
+    pub(crate) fn evict_largest_pool(&mut self, now: Instant, request: &Request) {
         let limit = self.quotas.limits.max_pooled_nonces / 2;
-        let mut links = self.links.iter();
-        if let Some((&link_id, link)) =
+        let mut links = self.links.iter_mut();
+        if let Some((_, link)) =
             links.find(|(id, link)| **id != request.link && link.pooled.len() > limit)
         {
-            let reason = format!(
-                "`{}` has no nonce for another parent while `{}` holds {}, expected at most {limit}",
-                self.name,
-                link.parent_name,
-                link.pooled.len()
-            );
-            self.links_to_close.push((link_id, reason));
-            self.remove_link(link_id);
+            tracing::warn!(node = %self.name, parent = %link.parent_name, "withdrawing an oversized pool");
+            link.send_notice(now, self.epoch, NoticeKind::Lost);
+            link.refills.max_pooled_count = Some(limit);
+            let account = link.get_account(false);
+            for nonce in link.pooled.drain() {
+                self.quotas.release(account);
+                self.items.push_back(ParentItem::Released(nonce.value));
+            }
         }
     }
 }

@@ -76,6 +76,7 @@ impl<T> Parents<T> {
         finding: Finding,
         inner: Option<Report>,
     ) {
+        self.pending_reservations.remove(&request);
         let Request { link, header, enrollment, account, .. } = request;
         self.quotas.release(account);
         let enrollment = Some(enrollment);
@@ -91,6 +92,7 @@ impl<T> Parents<T> {
 
     /// Answers `request` with a finding about this node. A lost nonce and a timeout are retryable.
     pub(crate) fn reject_request(&mut self, request: Request, reason: Reason) {
+        self.pending_reservations.remove(&request);
         let Request { link, header, enrollment, account, .. } = request;
         self.quotas.release(account);
         self.queue_failure(UnsealedFailure::from_reason(link, header, Some(enrollment), reason));

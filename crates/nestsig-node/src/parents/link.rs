@@ -28,12 +28,8 @@ pub(super) struct Refills {
     pub taken_count: usize,
     /// This many of the next nonces are sent without deferral.
     pub urgent_count: usize,
-}
-
-impl Refills {
-    pub(crate) fn count_credits(&self, is_urgent: bool) -> usize {
-        if is_urgent { self.urgent_count } else { self.due_count }.saturating_sub(self.taken_count)
-    }
+    /// From an eviction until the next refill request, the link holds at most this many nonces.
+    pub max_pooled_count: Option<usize>,
 }
 
 pub(super) struct Link<T> {
@@ -41,6 +37,7 @@ pub(super) struct Link<T> {
     pub parent_index: usize,
     /// The epoch that the parent knows. `None` until the hello.
     pub announced_epoch: Option<Epoch>,
+    pub accepts_announcements: bool,
     pub outbox: Outbox,
     /// Whether the next flush also sends records that are not yet due.
     pub must_flush: bool,
@@ -61,6 +58,7 @@ impl<T> Link<T> {
             parent_name,
             parent_index,
             announced_epoch: None,
+            accepts_announcements: false,
             outbox: Outbox::default(),
             must_flush: false,
             request_count: 0,
@@ -74,7 +72,13 @@ impl<T> Link<T> {
     }
 
     pub(crate) fn get_account(&self, is_reserved: bool) -> Account {
-        Account { parent_index: self.parent_index, is_reserved }
+        Account { parent_index: self.parent_index, is_reserved, share_index: None }
+    }
+
+    pub(crate) fn count_credits(&self, is_urgent: bool) -> usize {
+        let Refills { due_count, taken_count, urgent_count, max_pooled_count } = self.refills;
+        let limit = max_pooled_count.unwrap_or(usize::MAX).saturating_sub(self.pooled.len());
+        if is_urgent { urgent_count } else { due_count }.min(limit).saturating_sub(taken_count)
     }
 
     pub(crate) fn insert_pooled(&mut self, now: Instant, nonce_id: NonceId, value: T) {

@@ -24,7 +24,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use self::bookmarks::Bookmarks;
-use self::cancellations::RecentCancellations;
+use self::cancellations::{PendingReservations, RecentCancellations};
 use self::failures::Failures;
 use self::link::Link;
 pub use self::link::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
@@ -61,6 +61,7 @@ pub(crate) struct Parents<T> {
     last_refilled: LinkId,
     reserved: ReservedNonces<T>,
     cancellations: RecentCancellations,
+    pending_reservations: PendingReservations,
     quotas: Quotas,
     items: VecDeque<ParentItem<T>>,
     failures: Failures,
@@ -76,6 +77,8 @@ impl<T> Parents<T> {
         seed: [u8; 32],
     ) -> Self {
         let mut rng = ChaCha20Rng::from_seed(hash_parts("nestsig/parents-seed", &[&seed]));
+        let mut quotas = Quotas::new(limits);
+        quotas.assign_shares(&enrollments);
         Self {
             name,
             key,
@@ -95,7 +98,8 @@ impl<T> Parents<T> {
             last_refilled: LinkId(0),
             reserved: ReservedNonces::default(),
             cancellations: RecentCancellations::default(),
-            quotas: Quotas::new(limits),
+            pending_reservations: PendingReservations::default(),
+            quotas,
             items: VecDeque::new(),
             failures: Failures::default(),
         }
@@ -103,8 +107,38 @@ impl<T> Parents<T> {
 
     /// Replaces the enrollments and [`ParentLimits::parent_count`] for later requests.
     pub(crate) fn reload(&mut self, enrollments: Enrollments, parent_count: usize) {
+        self.quotas.assign_shares(&enrollments);
         self.enrollments = enrollments;
         self.quotas.limits.parent_count = parent_count;
+    }
+
+    /// Withdraws each permission of the current enrollments that `enrollments` lacks.
+    pub(crate) fn restrict_enrollments(&mut self, enrollments: &Enrollments) {
+        self.reload(self.enrollments.intersect(enrollments), self.quotas.limits.parent_count);
+    }
+
+    /// Stops or resumes issuing reserved nonces, and tells the parents. Issued ones can still sign.
+    pub(crate) fn set_cordoned(&mut self, now: Instant, is_cordoned: bool) {
+        if is_cordoned != self.is_cordoned() {
+            self.announcement.capabilities.0 ^= Capabilities::CORDONED.0;
+            for link in self.links.values_mut().filter(|link| link.accepts_announcements) {
+                link.outbox.push(now, &ChildRecord::Announcement(self.announcement));
+            }
+        }
+    }
+
+    fn is_cordoned(&self) -> bool {
+        self.announcement.capabilities.contains(Capabilities::CORDONED)
+    }
+
+    /// Returns the identity that sent `request`.
+    pub(crate) fn get_parent_name(&self, request: &Request) -> &Arc<str> {
+        self.quotas.get_parent_name(request.account)
+    }
+
+    /// Returns how many items are queued.
+    pub(crate) fn count_items(&self) -> usize {
+        self.items.len()
     }
 
     /// Returns the current enrollments.
@@ -112,11 +146,13 @@ impl<T> Parents<T> {
         &self.enrollments
     }
 
-    /// Makes all later nonce IDs and epochs depend on `entropy`. No reserved nonce may exist.
+    /// Makes all later nonce IDs and epochs depend on `entropy`.
     pub(crate) fn mix_entropy(&mut self, entropy: &[u8; 32]) {
         let state: [u8; 32] = self.rng.random();
         self.rng = ChaCha20Rng::from_seed(hash_parts("nestsig/parents-reseed", &[&state, entropy]));
-        self.reservation_id_key = self.rng.random();
+        if self.reserved.is_empty() {
+            self.reservation_id_key = self.rng.random();
+        }
     }
 
     /// Consumes an inbound event. Outbound events are ignored.
@@ -225,6 +261,11 @@ impl<T> Parents<T> {
     pub(crate) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         let request_count: usize = self.links.values().map(|link| link.request_count).sum();
         metrics.extend([
+            Metric::new(
+                "cordoned",
+                "1 if this replica issues no reservations",
+                self.is_cordoned().into(),
+            ),
             Metric::new("parent_links", "Open links from parents", self.links.len() as f64),
             Metric::new("parent_requests", "Unanswered requests of parents", request_count as f64),
         ]);

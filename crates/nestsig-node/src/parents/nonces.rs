@@ -1,5 +1,6 @@
 //! Refill credits and the table of issued nonces.
 
+use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use rand::RngExt;
@@ -9,7 +10,7 @@ use super::{NonceTicket, ParentItem, Parents, Query, RefillCredit, RefillDemand}
 use crate::hash::hash_parts;
 use crate::machine::LinkId;
 use crate::report::Reason;
-use crate::wire::{AttemptId, ChildRecord, NonceId, NoticeKind};
+use crate::wire::{AttemptId, ChildRecord, NonceId};
 
 /// This many leading bytes of a reserved nonce's ID are a keyed hash of its attempt ID, so that a
 /// cancellation finds the nonce without a second index.
@@ -20,10 +21,10 @@ impl<T> Parents<T> {
     /// can return now. A count is 0 only if it can return none.
     pub(crate) fn get_refill_demand(&self) -> RefillDemand {
         let mut demand = RefillDemand::default();
-        for link in self.links.values().filter(|link| link.refills.count_credits(false) > 0) {
+        for link in self.links.values().filter(|link| link.count_credits(false) > 0) {
             let available = self.quotas.get_available(link.get_account(false));
-            demand.count += link.refills.count_credits(false).min(available);
-            demand.urgent_count += link.refills.count_credits(true).min(available);
+            demand.count += link.count_credits(false).min(available);
+            demand.urgent_count += link.count_credits(true).min(available);
         }
         if self.is_draining { RefillDemand::default() } else { demand }
     }
@@ -44,7 +45,7 @@ impl<T> Parents<T> {
             let links = self.links.iter_mut().filter(|(id, _)| (**id <= cursor) == is_wrapped);
             for (&link_id, link) in links {
                 let account = link.get_account(false);
-                let count = link.refills.count_credits(is_urgent).min(max_count - tickets.len());
+                let count = link.count_credits(is_urgent).min(max_count - tickets.len());
                 for _ in 0..count.min(self.quotas.get_available(account)) {
                     self.quotas.acquire(account);
                     self.last_refilled = link_id;
@@ -88,7 +89,8 @@ impl<T> Parents<T> {
                     &request.header.attempt_id,
                     nonce_id,
                 );
-                self.reserved.insert((account.parent_index, nonce_id), value);
+                self.reserved.insert(account, nonce_id, value);
+                self.pending_reservations.remove(request);
             }
             _ => link.insert_pooled(now, nonce_id, value),
         }
@@ -124,21 +126,18 @@ impl<T> Parents<T> {
         self.reserved.get(&query.key)
     }
 
-    /// Returns whether the table holds a reserved nonce.
-    pub(crate) fn has_reserved_nonces(&self) -> bool {
-        !self.reserved.is_empty()
-    }
-
-    /// Drops every issued nonce and announces a new epoch.
-    pub(crate) fn erase_nonces(&mut self, now: Instant) {
+    /// Drops the issued nonces that match `predicate`, whose second argument says whether the nonce
+    /// is reserved. Returns how many were reserved. The node then sends a notice.
+    pub(crate) fn erase_nonces(&mut self, predicate: impl Fn(&T, bool) -> bool) -> usize {
         for link in self.links.values_mut() {
             let account = link.get_account(false);
-            link.pooled.drain().for_each(|_| self.quotas.release(account));
+            link.pooled
+                .extract_if(|nonce| predicate(&nonce.value, false))
+                .for_each(|_| self.quotas.release(account));
         }
-        for parent_index in std::mem::take(&mut self.reserved).into_parent_indexes() {
-            self.quotas.release(Account { parent_index, is_reserved: true });
-        }
-        self.send_notice(now, NoticeKind::Lost, true);
+        let accounts = self.reserved.remove_if(|value| predicate(value, true));
+        accounts.iter().for_each(|account| self.quotas.release(*account));
+        accounts.len()
     }
 
     /// Removes a nonce that `link` may use. It still counts against the returned account.
@@ -146,16 +145,34 @@ impl<T> Parents<T> {
         let link = self.links.get_mut(&link)?;
         match link.pooled.remove(&id) {
             Some(nonce) => Some((link.get_account(false), nonce.value)),
-            None => Some((link.get_account(true), self.reserved.remove(&(link.parent_index, id))?)),
+            None => self.reserved.remove(&(link.parent_index, id)),
         }
     }
 
+    /// Returns whether another parent has, or awaits, a reservation under `attempt_id`. A group's
+    /// children cannot tell its parents apart, so an attempt ID belongs to the first that uses it.
+    pub(super) fn is_foreign_attempt(&self, account: Account, attempt_id: &AttemptId) -> bool {
+        let holder = self.reserved.find_parent(self.derive_reserved_ids(attempt_id));
+        let owner = holder.or_else(|| self.pending_reservations.get_parent(attempt_id));
+        owner.is_some_and(|parent_index| parent_index != account.parent_index)
+    }
+
+    fn derive_reserved_ids(&self, attempt_id: &AttemptId) -> RangeInclusive<NonceId> {
+        let first = derive_reserved_id(&self.reservation_id_key, attempt_id, [0; 16]);
+        let mut last = first;
+        last[RESERVATION_PREFIX_BYTES..].fill(0xff);
+        first..=last
+    }
+
     pub(super) fn cancel_reservation(&mut self, account: Account, attempt_id: AttemptId) {
-        let [first, last] = [[0; 16], [0xff; 16]]
-            .map(|suffix| derive_reserved_id(&self.reservation_id_key, &attempt_id, suffix));
-        while let Some(value) = self.reserved.remove_first(account.parent_index, first..=last) {
-            self.quotas.release(account);
-            self.items.push_back(ParentItem::Released(value));
+        if self.is_foreign_attempt(account, &attempt_id) {
+            return;
+        }
+        let nonce_ids = self.derive_reserved_ids(&attempt_id);
+        while let Some((account, value)) =
+            self.reserved.remove_first(account.parent_index, nonce_ids.clone())
+        {
+            self.release_nonce(account, value);
         }
         self.cancellations.insert(account.parent_index, attempt_id);
         self.items.push_back(ParentItem::Cancel(attempt_id));

@@ -1,12 +1,17 @@
 //! Divides a node's nonce capacity among its parents.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+
+use crate::enrollment::Enrollments;
+use crate::wire::KeyBytes;
 
 /// Bounds on what parents can make a node hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ParentLimits {
     /// The number of names that may act as a parent. One eighth of each nonce quota is divided
-    /// evenly among them as a guarantee, and the rest is shared.
+    /// evenly among them as a guarantee, and the rest is shared. A parent's guarantee of reserved
+    /// nonces is divided evenly among its trees, since they may serve different parents of that parent.
     pub parent_count: usize,
     /// Pooled nonces over all parents, including those being generated or signed with.
     pub max_pooled_nonces: usize,
@@ -33,27 +38,83 @@ impl Default for ParentLimits {
 pub(super) struct Account {
     pub parent_index: usize,
     pub is_reserved: bool,
+    /// For a reserved nonce, the index of its tree's share.
+    pub share_index: Option<u32>,
 }
 
 /// Nonce counts, indexed by `is_reserved`.
 type Usage = [usize; 2];
 
+/// The reserved nonces of one parent for one tree.
+#[derive(Debug, Default)]
+struct TreeShare {
+    held_count: usize,
+    is_enrolled: bool,
+}
+
+#[derive(Debug)]
+struct ParentUsage {
+    name: Arc<str>,
+    held: Usage,
+    /// The number of its trees that allow a counterparty.
+    tree_count: usize,
+}
+
 #[derive(Debug)]
 pub(super) struct Quotas {
     pub limits: ParentLimits,
     total: Usage,
-    parents: Vec<(Arc<str>, Usage)>,
+    parents: Vec<ParentUsage>,
+    shares: Vec<TreeShare>,
+    /// By parent index and tree key.
+    share_indexes: BTreeMap<(usize, KeyBytes), u32>,
 }
 
 impl Quotas {
     pub(super) fn new(limits: ParentLimits) -> Self {
-        Self { limits, total: Usage::default(), parents: Vec::new() }
+        Self {
+            limits,
+            total: Usage::default(),
+            parents: Vec::new(),
+            shares: Vec::new(),
+            share_indexes: BTreeMap::new(),
+        }
+    }
+
+    /// Gives each tree that allows a counterparty a share of its parent's guarantee.
+    pub(super) fn assign_shares(&mut self, enrollments: &Enrollments) {
+        self.parents.iter_mut().for_each(|parent| parent.tree_count = 0);
+        self.shares.iter_mut().for_each(|share| share.is_enrolled = false);
+        for (tree_key, parent_name) in enrollments.iter_reserving_parents() {
+            let parent_index = self.register_parent(parent_name);
+            let index = *self.share_indexes.entry((parent_index, *tree_key)).or_insert_with(|| {
+                self.shares.push(TreeShare::default());
+                self.shares.len() as u32 - 1
+            });
+            if !std::mem::replace(&mut self.shares[index as usize].is_enrolled, true) {
+                self.parents[parent_index].tree_count += 1;
+            }
+        }
+    }
+
+    /// Returns the account for a new nonce of `account` in the tree `tree_key`.
+    pub(super) fn select_share(&self, account: Account, tree_key: &KeyBytes) -> Account {
+        let index = self.share_indexes.get(&(account.parent_index, *tree_key));
+        Account { share_index: index.copied().filter(|_| account.is_reserved), ..account }
+    }
+
+    pub(super) fn get_parent_name(&self, account: Account) -> &Arc<str> {
+        &self.parents[account.parent_index].name
     }
 
     /// Returns the index that all links and replicas of the parent `name` share.
     pub(crate) fn register_parent(&mut self, name: &Arc<str>) -> usize {
-        self.parents.iter().position(|(known, _)| known == name).unwrap_or_else(|| {
-            self.parents.push((name.clone(), Usage::default()));
+        self.parents.iter().position(|known| known.name == *name).unwrap_or_else(|| {
+            self.parents.push(ParentUsage {
+                name: name.clone(),
+                held: Usage::default(),
+                tree_count: 0,
+            });
             self.parents.len() - 1
         })
     }
@@ -69,19 +130,31 @@ impl Quotas {
         let parent_count = self.limits.parent_count.max(1);
         let guarantee = (quota / parent_count).div_ceil(8);
         let free = quota - self.get_total(account.is_reserved);
-        let held = self.parents[account.parent_index].1[usize::from(account.is_reserved)];
-        let within_guarantee = guarantee.saturating_sub(held).min(free);
-        within_guarantee.max(free.saturating_sub(guarantee * (parent_count - 1)))
+        let parent = &self.parents[account.parent_index];
+        let (own_guarantee, held) = match account.share_index {
+            Some(index) if (2..=guarantee).contains(&parent.tree_count) => {
+                (guarantee / parent.tree_count, self.shares[index as usize].held_count)
+            }
+            _ => (guarantee, parent.held[usize::from(account.is_reserved)]),
+        };
+        let within_guarantee = own_guarantee.saturating_sub(held).min(free);
+        within_guarantee.max(free.saturating_sub(guarantee * parent_count - own_guarantee))
     }
 
     /// Counts one nonce. The caller has checked [`get_available`](Self::get_available).
     pub(super) fn acquire(&mut self, account: Account) {
         self.total[usize::from(account.is_reserved)] += 1;
-        self.parents[account.parent_index].1[usize::from(account.is_reserved)] += 1;
+        self.parents[account.parent_index].held[usize::from(account.is_reserved)] += 1;
+        if let Some(index) = account.share_index {
+            self.shares[index as usize].held_count += 1;
+        }
     }
 
     pub(super) fn release(&mut self, account: Account) {
         self.total[usize::from(account.is_reserved)] -= 1;
-        self.parents[account.parent_index].1[usize::from(account.is_reserved)] -= 1;
+        self.parents[account.parent_index].held[usize::from(account.is_reserved)] -= 1;
+        if let Some(index) = account.share_index {
+            self.shares[index as usize].held_count -= 1;
+        }
     }
 }

@@ -10,6 +10,7 @@ use super::quota::Account;
 use super::reserved::ReservationKey;
 use crate::enrollment::Enrollment;
 use crate::machine::LinkId;
+use crate::report::Reason;
 use crate::wire::{AttemptId, RequestHeader, SigningContext};
 
 /// Work for the node. `T` is what the node keeps per issued nonce.
@@ -21,6 +22,13 @@ pub enum ParentItem<T> {
     Commit(Request),
     /// Answer with `send_partial_signature` or `send_failure`. `nonce` has left the table.
     Sign { request: Request, context: Box<SigningContext>, nonce: T },
+    /// A signing request was not admitted. It is already answered.
+    RefusedSigning {
+        parent_name: Arc<str>,
+        header: RequestHeader,
+        context: Box<SigningContext>,
+        reason: Reason,
+    },
     /// Answer with `send_nonce_state`.
     Query(Query),
     /// No parent can use this nonce any more.
@@ -51,6 +59,7 @@ pub struct Request {
     pub enrollment: Arc<Enrollment>,
     pub(super) link: LinkId,
     pub(super) account: Account,
+    pub(super) creates_reservation: bool,
 }
 
 impl Request {

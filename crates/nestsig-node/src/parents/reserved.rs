@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use slab::Slab;
 
+use super::quota::Account;
 use crate::wire::NonceId;
 
 /// A parent's index and the ID of a nonce reserved for it.
@@ -15,7 +16,7 @@ pub(super) type ReservationKey = (usize, NonceId);
 pub(super) struct ReservedNonces<T> {
     /// One tree per parent. The nonce quota keeps the slab's indexes far below 2^32.
     indexes: Vec<BTreeMap<NonceId, u32>>,
-    values: Slab<T>,
+    values: Slab<(Account, T)>,
 }
 
 impl<T> Default for ReservedNonces<T> {
@@ -30,18 +31,23 @@ impl<T> ReservedNonces<T> {
     }
 
     pub(super) fn get(&self, (parent_index, nonce_id): &ReservationKey) -> Option<&T> {
-        self.values.get(*self.indexes.get(*parent_index)?.get(nonce_id)? as usize)
+        let index = *self.indexes.get(*parent_index)?.get(nonce_id)?;
+        self.values.get(index as usize).map(|(_, value)| value)
     }
 
-    pub(super) fn insert(&mut self, (parent_index, nonce_id): ReservationKey, value: T) {
+    pub(super) fn insert(&mut self, account: Account, nonce_id: NonceId, value: T) {
+        let parent_index = account.parent_index;
         self.indexes.resize_with(self.indexes.len().max(parent_index + 1), BTreeMap::new);
-        let index = self.values.insert(value) as u32;
+        let index = self.values.insert((account, value)) as u32;
         if let Some(replaced_index) = self.indexes[parent_index].insert(nonce_id, index) {
             self.values.remove(replaced_index as usize);
         }
     }
 
-    pub(super) fn remove(&mut self, (parent_index, nonce_id): &ReservationKey) -> Option<T> {
+    pub(super) fn remove(
+        &mut self,
+        (parent_index, nonce_id): &ReservationKey,
+    ) -> Option<(Account, T)> {
         self.values.try_remove(self.indexes.get_mut(*parent_index)?.remove(nonce_id)? as usize)
     }
 
@@ -50,14 +56,26 @@ impl<T> ReservedNonces<T> {
         &mut self,
         parent_index: usize,
         nonce_ids: RangeInclusive<NonceId>,
-    ) -> Option<T> {
+    ) -> Option<(Account, T)> {
         let (&nonce_id, _) = self.indexes.get(parent_index)?.range(nonce_ids).next()?;
         self.remove(&(parent_index, nonce_id))
     }
 
-    /// Drops all values, and returns the parent index of each.
-    pub(crate) fn into_parent_indexes(self) -> impl Iterator<Item = usize> {
-        let trees = self.indexes.into_iter().enumerate();
-        trees.flat_map(|(parent_index, tree)| std::iter::repeat_n(parent_index, tree.len()))
+    /// Returns the index of the first parent with a nonce whose ID is in `nonce_ids`.
+    pub(super) fn find_parent(&self, nonce_ids: RangeInclusive<NonceId>) -> Option<usize> {
+        self.indexes.iter().position(|tree| tree.range(nonce_ids.clone()).next().is_some())
+    }
+
+    /// Drops the values that match `predicate`, and returns the account of each.
+    pub(super) fn remove_if(&mut self, predicate: impl Fn(&T) -> bool) -> Vec<Account> {
+        let mut accounts = Vec::new();
+        for tree in &mut self.indexes {
+            tree.retain(|_, &mut index| {
+                let is_match = predicate(&self.values[index as usize].1);
+                accounts.extend(is_match.then(|| self.values.remove(index as usize).0));
+                !is_match
+            });
+        }
+        accounts
     }
 }

@@ -4,17 +4,26 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use nestsig_musig::KeySelector;
+use nestsig_signer_core::Token;
 
-use super::signing::SigningTask;
+use super::signing::UnsignedTask;
 use crate::enrollment::Enrollment;
+use crate::hash::hash_parts;
+use crate::parents::RequestKey;
+use crate::wire::{Record, put_bytes};
+
+/// The most calls for one signing request, however often its parent repeats it.
+pub const MAX_APPROVER_CALLS: u8 = 3;
 
 /// Identifies an [`ApprovalRequest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ApprovalId {
     deadline: Instant,
-    serial_number: u64,
+    /// What an approval must echo. It is a hash of the incarnation and the whole request, because a
+    /// restored process accepts the recorded TLS traffic that answered another request.
+    pub request_id: [u8; 32],
 }
 
 /// Asks the driver to consult the approver and call
@@ -39,55 +48,122 @@ pub struct ApprovalRequest {
 /// The result of consulting the approver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Approval {
-    /// The approver allows the request.
+    /// The approver allows the request, and has echoed its [`ApprovalId::request_id`].
     Approved,
     /// The approver refuses the request.
     Denied,
-    /// The call failed, which also refuses the request.
+    /// The call failed, which refuses the request unless another call is in progress.
     Unavailable,
+}
+
+struct PendingApproval {
+    task: UnsignedTask,
+    call_count: u8,
+    failure_count: u8,
 }
 
 #[derive(Default)]
 pub(super) struct PendingApprovals {
-    tasks: BTreeMap<ApprovalId, SigningTask>,
+    approvals: BTreeMap<ApprovalId, Box<PendingApproval>>,
+    ids: BTreeMap<RequestKey, ApprovalId>,
+    unsent_calls: Vec<ApprovalRequest>,
     request_count: u64,
+    encoding_buffer: BytesMut,
 }
 
 impl PendingApprovals {
+    /// Queues the first call for `task`, whose nonce belongs to the incarnation `token`.
     pub(super) fn insert(
         &mut self,
         now: Instant,
         timeout: Duration,
-        task: SigningTask,
-    ) -> ApprovalRequest {
+        token: &Token,
+        task: UnsignedTask,
+    ) {
+        let (request, context) = (&task.0.request, &task.0.context);
         // The margin lets the refusal reach the parent before it reports a timeout instead.
-        let timeout = timeout.min((task.request.deadline - now) * 3 / 4);
+        let deadline = now + timeout.min((request.deadline - now) * 3 / 4);
         self.request_count += 1;
-        let request = ApprovalRequest {
-            id: ApprovalId { deadline: now + timeout, serial_number: self.request_count },
-            timeout,
-            enrollment: task.request.enrollment.clone(),
-            selector: task.context.selector,
-            message: task.context.message.clone(),
-            policy_data: task.context.policy_data.clone(),
-        };
-        self.tasks.insert(request.id, task);
-        request
+        self.encoding_buffer.clear();
+        context.selector.encode(&mut self.encoding_buffer);
+        put_bytes(&mut self.encoding_buffer, &context.message);
+        put_bytes(&mut self.encoding_buffer, &context.policy_data);
+        let request_id = hash_parts(
+            "nestsig/approval-request",
+            &[
+                token,
+                &self.request_count.to_be_bytes(),
+                &request.header.tree_key,
+                &self.encoding_buffer,
+                request.enrollment.tree_name.as_bytes(),
+            ],
+        );
+        let (id, key) = (ApprovalId { deadline, request_id }, request.key());
+        self.ids.insert(key, id);
+        self.approvals
+            .insert(id, Box::new(PendingApproval { task, call_count: 0, failure_count: 0 }));
+        self.queue_call(now, key);
     }
 
-    pub(super) fn remove(&mut self, id: ApprovalId) -> Option<SigningTask> {
-        self.tasks.remove(&id)
+    /// Queues a call for the request `key`, if it is waiting and has calls left.
+    pub(super) fn queue_call(&mut self, now: Instant, key: RequestKey) {
+        if let Some(&id) = self.ids.get(&key)
+            && let Some(pending) = self.approvals.get_mut(&id)
+            && pending.call_count < MAX_APPROVER_CALLS
+        {
+            pending.call_count += 1;
+            let (task, _) = &pending.task;
+            self.unsent_calls.push(ApprovalRequest {
+                id,
+                timeout: id.deadline - now,
+                enrollment: task.request.enrollment.clone(),
+                selector: task.context.selector,
+                message: task.context.message.clone(),
+                policy_data: task.context.policy_data.clone(),
+            });
+        }
     }
 
-    pub(crate) fn pop_expired(&mut self, now: Instant) -> Option<SigningTask> {
-        Some(self.tasks.first_entry().filter(|entry| entry.key().deadline <= now)?.remove())
+    pub(super) fn drain_calls(&mut self) -> impl Iterator<Item = ApprovalRequest> {
+        self.unsent_calls.drain(..)
     }
 
-    pub(super) fn drain(&mut self) -> impl Iterator<Item = SigningTask> + use<> {
-        std::mem::take(&mut self.tasks).into_values()
+    /// Returns the task that `approval` decides, if any.
+    pub(super) fn finish_call(
+        &mut self,
+        id: ApprovalId,
+        approval: Approval,
+    ) -> Option<UnsignedTask> {
+        if approval == Approval::Unavailable {
+            let pending = self.approvals.get_mut(&id)?;
+            pending.failure_count += 1;
+            if pending.failure_count < pending.call_count {
+                return None;
+            }
+        }
+        self.remove(id)
+    }
+
+    pub(super) fn pop_expired(&mut self, now: Instant) -> Option<UnsignedTask> {
+        self.remove(*self.approvals.keys().next().filter(|id| id.deadline <= now)?)
+    }
+
+    pub(super) fn remove_if(
+        &mut self,
+        predicate: impl Fn(&UnsignedTask) -> bool,
+    ) -> Vec<UnsignedTask> {
+        let matches = self.approvals.iter().filter(|(_, pending)| predicate(&pending.task));
+        let ids: Vec<_> = matches.map(|(id, _)| *id).collect();
+        ids.into_iter().filter_map(|id| self.remove(id)).collect()
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        self.tasks.keys().next().map(|id| id.deadline)
+        self.approvals.keys().next().map(|id| id.deadline)
+    }
+
+    fn remove(&mut self, id: ApprovalId) -> Option<UnsignedTask> {
+        let task = self.approvals.remove(&id)?.task;
+        self.ids.remove(&task.0.request.key());
+        Some(task)
     }
 }

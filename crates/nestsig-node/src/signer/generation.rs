@@ -4,11 +4,9 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use nestsig_curve::is_vector_nonce_generation_active;
+use nestsig_signer_core::{Incarnation, Nonce};
 
 use super::Signer;
-use super::locked_memory::run_and_zeroize_stack;
-use super::nonce::{GeneratedNonce, NonceSource, compute_public_nonces};
-use super::witnesses::IncarnationId;
 use crate::machine::{Action, Job, create_job};
 use crate::parents::{NonceTicket, Request};
 use crate::report::Reason;
@@ -37,7 +35,6 @@ enum Priority {
 }
 
 pub(super) struct Generation {
-    source: NonceSource,
     /// Commit requests that wait for an incarnation or a job, earliest deadline first.
     commits: VecDeque<Request>,
     refill_interval: Duration,
@@ -50,9 +47,8 @@ pub(super) struct Generation {
 }
 
 impl Generation {
-    pub(super) fn new(source: NonceSource, key: &KeyBytes) -> Self {
+    pub(super) fn new(key: &KeyBytes) -> Self {
         Self {
-            source,
             commits: VecDeque::new(),
             refill_interval: MIN_REFILL_INTERVAL.mul_f64(1.0 + f64::from(key[1]) / 256.0),
             refill_at: None,
@@ -116,19 +112,15 @@ impl Signer {
 
     fn create_generation_job(
         &mut self,
-        incarnation: IncarnationId,
+        incarnation: Incarnation,
         priority: Priority,
     ) -> Option<Job<Self>> {
         let tickets =
             Some(self.take_job_tickets(priority)).filter(|tickets| !tickets.is_empty())?;
-        let source = &mut self.generation.source;
-        let nonces =
-            run_and_zeroize_stack(|| tickets.iter().map_while(|_| source.draw_nonce()).collect());
-        let secret_key = self.secret_key.clone();
-        let compute = move || compute_public_nonces(&secret_key, &incarnation.token, nonces);
+        let (key, drawn) = (self.key.clone(), self.source.draw_nonces(incarnation, tickets.len()));
         self.generation.job_counts[priority as usize] += 1;
         Some(create_job(
-            || run_and_zeroize_stack(compute),
+            move || key.compute_nonces(drawn),
             move |signer: &mut Self, now, nonces| {
                 signer.generation.job_counts[priority as usize] -= 1;
                 signer.finish_generation(now, incarnation, tickets, nonces);
@@ -169,9 +161,9 @@ impl Signer {
     fn finish_generation(
         &mut self,
         now: Instant,
-        incarnation: IncarnationId,
+        incarnation: Incarnation,
         tickets: Vec<NonceTicket>,
-        mut nonces: Vec<GeneratedNonce>,
+        mut nonces: Vec<Nonce>,
     ) {
         self.generation.nonce_count += nonces.len() as u64;
         if self.witnesses.get_issuing_incarnation() != Some(incarnation) {
@@ -180,8 +172,11 @@ impl Signer {
         let mut nonces = nonces.into_iter();
         for ticket in tickets {
             match (nonces.next(), ticket) {
-                (Some(GeneratedNonce { issued, public_nonce, digest }), ticket) => {
-                    self.parents.issue_nonce(now, ticket, public_nonce, digest, issued);
+                (Some(nonce), ticket) => {
+                    let contribution = nonce.contribution();
+                    let (public_nonce, digest) =
+                        (contribution.nonce.to_uncompressed(), contribution.digest);
+                    self.parents.issue_nonce(now, ticket, public_nonce, digest, nonce);
                 }
                 (None, NonceTicket::Commit(request)) => self.generation.queue_commit(request),
                 (None, ticket) => self.parents.cancel_ticket(ticket),

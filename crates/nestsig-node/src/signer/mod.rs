@@ -1,131 +1,198 @@
-//! The leaf signer.
+//! The leaf signer, which schedules the work of [`nestsig_signer_core`].
 //!
 //! A signing request passes through these stages, and its nonce is gone from the first one on:
 //!
 //! 1. [`Parents`] removes the nonce from its table.
 //! 2. The policy allows the request, possibly after asking the approver.
-//! 3. A job derives the session values and computes the partial signature.
-//! 4. The witness acknowledges the batch, and only then is it sent.
+//! 3. A job derives the session values, and computes and verifies the partial signature.
+//! 4. The witness acknowledges the batch.
+//! 5. The audit log, if there is one, records the request. Only then is the signature sent.
 
 mod approval;
-mod chain;
 mod generation;
-mod locked_memory;
-mod nonce;
+mod owner;
 mod policy;
+mod replies;
 mod signing;
+mod witness_peer;
 mod witnesses;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use nestsig_musig::SecretKey;
+pub use nestsig_signer_core::{MemoryLockError, SigningKey};
+use nestsig_signer_core::{Nonce, NonceSource};
 
 use self::approval::PendingApprovals;
-pub use self::approval::{Approval, ApprovalId, ApprovalRequest};
+pub use self::approval::{Approval, ApprovalId, ApprovalRequest, MAX_APPROVER_CALLS};
 use self::generation::Generation;
-pub use self::locked_memory::MemoryLockError;
-use self::locked_memory::{Locked, run_and_zeroize_stack};
-use self::nonce::{IssuedNonce, NonceSource};
+pub use self::owner::FREEZE_REQUEST;
+use self::owner::OwnerLinks;
+pub use self::policy::Policy;
 use self::policy::{Decision, PolicyEngine};
-pub use self::policy::{Policy, Rules};
-use self::signing::SigningTask;
-pub use self::witnesses::{
-    ACKNOWLEDGEMENT_TIMEOUT, MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT, WitnessAddress,
-};
-use self::witnesses::{WitnessOutcome, Witnesses};
+use self::replies::Replies;
+pub use self::replies::{AuditDecision, AuditEntry};
+use self::signing::{SigningTask, UnsignedTask};
+use self::witness_peer::ErasureCause;
+pub use self::witness_peer::{MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT, WitnessAddress};
+use self::witnesses::{Erasure, WitnessOutcome, Witnesses};
 use crate::enrollment::Enrollments;
-use crate::machine::{Action, Event, Metric, StateMachine};
-use crate::parents::{ParentItem, ParentLimits, Parents, Request};
+use crate::machine::{Action, Event, LinkId, Metric, StateMachine};
+use crate::parents::{ParentItem, ParentLimits, Parents};
 use crate::report::Reason;
 use crate::wire::{NonceState, NoticeKind};
 
 /// What a signer starts with.
 #[derive(Clone, Debug)]
 pub struct SignerSettings {
-    /// The signer's name in errors and logs.
+    /// The signer's identity.
     pub name: Arc<str>,
-    /// The key at the end of every enrolled path.
-    pub secret_key: SecretKey,
     /// The trees that it signs for.
     pub enrollments: Enrollments,
     /// What it agrees to sign.
     pub policy: Policy,
     /// Its nonce quotas. Their sum is locked in memory, at 32 bytes per nonce.
     pub limits: ParentLimits,
-    /// Its witnesses. The driver must accept only their pinned keys.
+    /// Its witnesses, whose peer IDs are their indexes. The driver must accept only their pinned keys.
     pub witnesses: Vec<WitnessAddress>,
+}
+
+/// The I/O that a signer needs besides its links.
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
+pub enum SignerEffect {
+    /// Consult the approver.
+    Approve(ApprovalRequest),
+    /// Write the entries, then call [`Signer::finish_audit_write`].
+    WriteAuditLog(Vec<AuditEntry>),
+    /// The owner asks for a freeze. Record it for later starts, then call [`Signer::finish_freeze`].
+    Freeze(LinkId),
 }
 
 /// The signer's state machine.
 pub struct Signer {
     name: Arc<str>,
-    secret_key: Arc<Locked<SecretKey>>,
-    parents: Parents<IssuedNonce>,
+    key: SigningKey,
+    source: NonceSource,
+    parents: Parents<Nonce>,
+    owner_links: OwnerLinks,
     witnesses: Witnesses,
     generation: Generation,
     policy: PolicyEngine,
-    // The nonces in these three queues and in `parents` belong to the current incarnation.
-    received_tasks: VecDeque<SigningTask>,
+    // The nonces in these two queues and in `parents` belong to incarnations that have not ended.
     pending_approvals: PendingApprovals,
-    approved_tasks: Vec<SigningTask>,
+    approved_tasks: Vec<UnsignedTask>,
     signing_job_count: usize,
-    has_unsent_signatures: bool,
+    replies: Replies,
     is_shutting_down: bool,
     signing_request_count: u64,
-    signature_count: u64,
-    refusal_counts: BTreeMap<&'static str, u64>,
+    faulty_batch_count: u64,
+    lost_reservation_count: u64,
     erasure_counts: BTreeMap<&'static str, u64>,
 }
 
 impl Signer {
-    /// Creates a signer without nonces. `seed` must be secret and differ at every start, and the
-    /// caller should zeroize it.
-    pub fn new(settings: SignerSettings, seed: &[u8; 32]) -> Result<Self, MemoryLockError> {
-        run_and_zeroize_stack(|| {
-            let SignerSettings { name, secret_key, enrollments, policy, limits, witnesses } =
-                settings;
-            let capacity = limits.max_pooled_nonces.saturating_add(limits.max_reserved_nonces);
-            let key = secret_key.public_key().to_bytes();
-            Ok(Self {
-                secret_key: Arc::new(Locked::new(secret_key)?),
-                generation: Generation::new(NonceSource::new(capacity, seed)?, &key),
-                policy: PolicyEngine::new(policy, &enrollments),
-                parents: Parents::new(name.clone(), key, enrollments, limits, *seed),
-                witnesses: Witnesses::new(witnesses),
-                name,
-                received_tasks: VecDeque::new(),
-                pending_approvals: PendingApprovals::default(),
-                approved_tasks: Vec::new(),
-                signing_job_count: 0,
-                has_unsent_signatures: false,
-                is_shutting_down: false,
-                signing_request_count: 0,
-                signature_count: 0,
-                refusal_counts: BTreeMap::new(),
-                // An alert on the increase of a counter needs a sample before the first conflict.
-                erasure_counts: BTreeMap::from([("conflict", 0)]),
-            })
-        })
+    /// Creates a signer without nonces. `key` is at the end of every enrolled path. `seed` must be
+    /// secret and differ at every start, and the caller should zeroize it.
+    pub fn new(
+        settings: SignerSettings,
+        key: SigningKey,
+        seed: &[u8; 32],
+    ) -> Result<Self, MemoryLockError> {
+        let SignerSettings { name, enrollments, policy, limits, witnesses } = settings;
+        let capacity = limits.max_pooled_nonces.saturating_add(limits.max_reserved_nonces);
+        let source = NonceSource::new(capacity, seed)?;
+        let key_bytes = key.public_key().to_bytes();
+        let mut signer = Self {
+            generation: Generation::new(&key_bytes),
+            policy: PolicyEngine::new(policy, &enrollments),
+            parents: Parents::new(name.clone(), key_bytes, enrollments, limits, *seed),
+            name,
+            key,
+            source,
+            owner_links: OwnerLinks::default(),
+            witnesses: Witnesses::default(),
+            pending_approvals: PendingApprovals::default(),
+            approved_tasks: Vec::new(),
+            signing_job_count: 0,
+            replies: Replies::default(),
+            is_shutting_down: false,
+            signing_request_count: 0,
+            faulty_batch_count: 0,
+            lost_reservation_count: 0,
+            erasure_counts: BTreeMap::new(),
+        };
+        signer.set_witnesses(witnesses);
+        Ok(signer)
     }
 
-    /// Replaces the enrollments, the policy and [`ParentLimits::parent_count`], keeping all nonces.
-    /// Requests that wait for the approver are decided again.
-    pub fn reload(&mut self, enrollments: Enrollments, policy: Policy, parent_count: usize) {
-        self.policy.reload(policy, &enrollments);
+    /// Replaces the enrollments and [`ParentLimits::parent_count`], keeping all nonces. Call
+    /// [`set_policy`](Self::set_policy) next, to apply them to the waiting requests.
+    pub fn set_enrollments(&mut self, enrollments: Enrollments, parent_count: usize) {
         self.parents.reload(enrollments, parent_count);
-        self.received_tasks.extend(self.pending_approvals.drain());
+    }
+
+    /// Replaces the policy. Requests that are not yet being signed are decided again.
+    pub fn set_policy(&mut self, now: Instant, policy: Policy) {
+        self.policy.reload(policy, self.parents.enrollments());
+        for task in self.remove_unsigned_tasks(|_| true) {
+            self.apply_policy(now, task);
+        }
+    }
+
+    /// The current policy.
+    pub fn policy(&self) -> &Policy {
+        self.policy.policy()
+    }
+
+    /// Withdraws each permission of the current enrollments that `enrollments` lacks.
+    pub fn restrict_enrollments(&mut self, enrollments: &Enrollments) {
+        self.parents.restrict_enrollments(enrollments);
+    }
+
+    /// Replaces the witnesses. The nonces that depend on a removed one are erased.
+    pub fn set_witnesses(&mut self, witnesses: Vec<WitnessAddress>) {
+        self.witnesses.configure(witnesses);
+    }
+
+    /// Stops or resumes issuing reserved nonces.
+    pub fn set_cordoned(&mut self, now: Instant, is_cordoned: bool) {
+        self.parents.set_cordoned(now, is_cordoned);
+    }
+
+    /// Makes every later partial signature wait for [`SignerEffect::WriteAuditLog`].
+    pub fn enable_audit_log(&mut self) {
+        self.replies.enable_audit_log();
     }
 
     /// Consumes the answer to an [`ApprovalRequest`].
     pub fn handle_approval(&mut self, id: ApprovalId, approval: Approval) {
-        let Some(task) = self.pending_approvals.remove(id) else { return };
+        let Some((task, nonce)) = self.pending_approvals.finish_call(id, approval) else { return };
         match approval {
-            Approval::Approved => self.approved_tasks.push(task),
-            Approval::Denied => self.refuse_task(task, "approver"),
-            Approval::Unavailable => self.refuse_task(task, "approver_unavailable"),
+            Approval::Approved => self.approved_tasks.push((task, nonce)),
+            Approval::Denied => self.replies.refuse_task(&mut self.parents, task, "approver"),
+            Approval::Unavailable => {
+                self.replies.refuse_task(&mut self.parents, task, "approver_unavailable")
+            }
         }
+    }
+
+    /// Consumes the result of [`SignerEffect::WriteAuditLog`].
+    pub fn finish_audit_write(&mut self, now: Instant, is_written: bool) {
+        let violated_rule = if is_written {
+            self.policy().is_frozen.then_some("frozen")
+        } else {
+            Some("audit_log")
+        };
+        self.replies.finish_write(now, &mut self.parents, violated_rule);
+    }
+
+    /// Freezes the signer, and tells its owner the result of [`SignerEffect::Freeze`].
+    pub fn finish_freeze(&mut self, now: Instant, link: LinkId, result: Result<(), String>) {
+        self.set_policy(now, Policy { is_frozen: true, ..self.policy().clone() });
+        self.owner_links
+            .send_reply(link, result.map_or_else(Into::into, |()| FREEZE_REQUEST.into()));
     }
 
     fn take_parent_items(&mut self, now: Instant) {
@@ -134,37 +201,59 @@ impl Signer {
                 ParentItem::Commit(request) => self.generation.queue_commit(request),
                 ParentItem::Sign { request, context, nonce } => {
                     self.signing_request_count += 1;
-                    self.received_tasks.push_back(SigningTask { request, context, nonce });
+                    self.approved_tasks.reserve(1 + self.parents.count_items());
+                    self.apply_policy(now, (SigningTask { request, context }, nonce));
+                }
+                ParentItem::RefusedSigning { parent_name, header, context, reason } => {
+                    self.replies.record_entry(|| AuditEntry {
+                        enrollment: self.parents.enrollments().get(&header.tree_key).cloned(),
+                        decision: match reason {
+                            Reason::Refused => AuditDecision::Refused("enrollment"),
+                            reason => AuditDecision::Failed(reason),
+                        },
+                        parent_name,
+                        header,
+                        context,
+                    });
                 }
                 ParentItem::Query(query) => {
-                    let is_live = self.witnesses.is_ready();
-                    let state = if is_live { NonceState::Live } else { NonceState::Unknown };
+                    let state = match self.parents.get_queried_nonce(&query) {
+                        Some(nonce)
+                            if self.witnesses.is_responsive(now, nonce.incarnation_id()) =>
+                        {
+                            NonceState::Live
+                        }
+                        Some(_) => NonceState::Unknown,
+                        None => NonceState::Lost,
+                    };
                     self.parents.send_nonce_state(now, query, state);
                 }
+                ParentItem::Repeat(key) => self.pending_approvals.queue_call(now, key),
                 ParentItem::Released(nonce) => drop(nonce),
-                ParentItem::Cancel(_) | ParentItem::Repeat(_) => {}
+                ParentItem::Cancel(_) => {}
             }
         }
     }
 
     fn take_witness_outcomes(&mut self, now: Instant) {
+        let is_frozen = self.policy().is_frozen;
+        for (task, signature) in self.witnesses.drain_released_tasks() {
+            if is_frozen {
+                self.replies.refuse_task(&mut self.parents, task, "frozen");
+            } else {
+                self.replies.finish_task(now, &mut self.parents, task, signature);
+            }
+        }
         while let Some(outcome) = self.witnesses.pop_outcome() {
             match outcome {
-                WitnessOutcome::Acknowledged(batch) => {
-                    self.has_unsent_signatures = true;
-                    self.signature_count += batch.requests.len() as u64;
-                    for (request, signature) in std::iter::zip(batch.requests, &*batch.signatures) {
-                        self.parents.send_partial_signature(now, request, *signature);
+                WitnessOutcome::Stalled => self.parents.send_notice(now, NoticeKind::Lost, false),
+                WitnessOutcome::Erased(erasure) => self.erase_nonces(now, &erasure),
+                WitnessOutcome::Withdrawn(tasks) => {
+                    for task in tasks {
+                        self.replies.fail_task(&mut self.parents, task, Reason::NonceLost);
                     }
                 }
-                WitnessOutcome::Stalled => self.parents.send_notice(now, NoticeKind::Lost, false),
-                WitnessOutcome::Ended { cause, witness_name, requests } => {
-                    tracing::warn!(signer = %self.name, %witness_name, cause, "erasing all nonces");
-                    *self.erasure_counts.entry(cause).or_default() += 1;
-                    self.erase_nonces(now);
-                    self.reject_requests(requests, Reason::NonceLost);
-                }
-                WitnessOutcome::Registered { token, witness_name } => {
+                WitnessOutcome::Activated { token, witness_name } => {
                     tracing::info!(signer = %self.name, %witness_name, "registered at a witness");
                     // A clone repeats its original's nonce IDs and epochs until it has a new token.
                     self.parents.mix_entropy(&token);
@@ -174,78 +263,102 @@ impl Signer {
         }
     }
 
-    /// Erases every nonce that no job holds. A job's results are discarded when it finishes.
-    fn erase_nonces(&mut self, now: Instant) {
-        self.parents.erase_nonces(now);
-        let queued_tasks = self.received_tasks.drain(..).chain(self.approved_tasks.drain(..));
-        for task in queued_tasks.chain(self.pending_approvals.drain()) {
-            self.parents.reject_request(task.request, Reason::NonceLost);
+    /// Erases the nonces that no job holds. A job's results are discarded when it finishes.
+    fn erase_nonces(&mut self, now: Instant, erasure: &Erasure) {
+        let is_erased =
+            |nonce: &Nonce, is_reserved| erasure.covers_nonce(nonce.incarnation_id(), is_reserved);
+        let reserved_count = self.parents.erase_nonces(is_erased);
+        if erasure.was_active || reserved_count > 0 {
+            let (witness_name, cause) = (&erasure.witness_name, erasure.cause.as_str());
+            tracing::warn!(signer = %self.name, %witness_name, cause, reserved_count, "erasing nonces");
+            *self.erasure_counts.entry(cause).or_default() += 1;
+            self.lost_reservation_count += reserved_count as u64;
+            self.parents.send_notice(
+                now,
+                NoticeKind::Lost,
+                erasure.cause != ErasureCause::Failover,
+            );
+        }
+        for (task, _) in
+            self.remove_unsigned_tasks(|(task, nonce)| is_erased(nonce, task.request.is_reserved()))
+        {
+            self.replies.fail_task(&mut self.parents, task, Reason::NonceLost);
         }
     }
 
-    fn apply_policy(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
-        while let Some(task) = self.received_tasks.pop_front() {
-            let (tree_key, selector) = (&task.request.header.tree_key, &task.context.selector);
-            // A reload may have removed the enrollment since the request was admitted.
-            let has_counterparty = selector.counterparty.is_some();
-            let decision = match self.parents.enrollments().get_for_mode(tree_key, has_counterparty)
+    fn remove_unsigned_tasks(
+        &mut self,
+        predicate: impl Fn(&UnsignedTask) -> bool,
+    ) -> Vec<UnsignedTask> {
+        let mut tasks = self.pending_approvals.remove_if(&predicate);
+        tasks.extend(self.approved_tasks.extract_if(.., |task| predicate(task)));
+        tasks
+    }
+
+    fn apply_policy(&mut self, now: Instant, (task, nonce): UnsignedTask) {
+        let (tree_key, selector) = (&task.request.header.tree_key, &task.context.selector);
+        // A reload may have removed the enrollment since the request was admitted.
+        let decision = match self
+            .parents
+            .enrollments()
+            .get_for_mode(tree_key, selector.counterparty.is_some())
+        {
+            Some(_) => self.policy.decide_request(now, tree_key, selector.channel),
+            None => Decision::Refuse("enrollment"),
+        };
+        match decision {
+            Decision::Allow => self.approved_tasks.push((task, nonce)),
+            Decision::Refuse(rule) => self.replies.refuse_task(&mut self.parents, task, rule),
+            Decision::AskApprover { timeout } => match self
+                .witnesses
+                .get_incarnation(nonce.incarnation_id())
             {
-                Some(_) => self.policy.decide_request(now, tree_key, selector.channel),
-                None => Decision::Refuse("enrollment"),
-            };
-            match decision {
-                Decision::Allow => self.approved_tasks.push(task),
-                Decision::Refuse(rule) => self.refuse_task(task, rule),
-                Decision::AskApprover { timeout } => {
-                    actions.push(Action::Effect(self.pending_approvals.insert(now, timeout, task)));
+                Some(incarnation) => {
+                    self.pending_approvals.insert(now, timeout, &incarnation.token(), (task, nonce))
                 }
-            }
+                None => self.replies.fail_task(&mut self.parents, task, Reason::NonceLost),
+            },
         }
-        while let Some(task) = self.pending_approvals.pop_expired(now) {
-            self.refuse_task(task, "approver_unavailable");
-        }
-    }
-
-    fn refuse_task(&mut self, task: SigningTask, rule: &'static str) {
-        *self.refusal_counts.entry(rule).or_default() += 1;
-        self.parents.reject_request(task.request, Reason::Refused);
-    }
-
-    fn reject_requests(&mut self, requests: Vec<Request>, reason: Reason) {
-        requests.into_iter().for_each(|request| self.parents.reject_request(request, reason));
     }
 }
 
 impl StateMachine for Signer {
-    type Effect = ApprovalRequest;
+    type Effect = SignerEffect;
 
     /// Drains the resulting items at once, so that none is queued when an incarnation ends.
     fn handle_event(&mut self, now: Instant, event: Event) {
-        match event {
-            Event::OutboundOpened { peer }
-            | Event::OutboundFrame { peer, .. }
-            | Event::OutboundClosed { peer } => {
-                self.witnesses.handle_event(now, peer, event);
+        match self.owner_links.filter_event(&self.name, event) {
+            Some(Event::OutboundOpened { peer }) => self.witnesses.set_connected(peer, true),
+            Some(Event::OutboundClosed { peer }) => self.witnesses.set_connected(peer, false),
+            Some(Event::OutboundFrame { peer, frame }) => {
+                self.witnesses.handle_frame(now, peer, frame, &mut self.source);
                 self.take_witness_outcomes(now);
             }
-            _ => {
+            Some(event) => {
                 self.parents.handle_event(now, event);
                 self.take_parent_items(now);
             }
+            None => {}
         }
     }
 
     fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
-        self.witnesses.advance(now, self.parents.has_reserved_nonces(), actions);
+        self.owner_links.advance(actions);
+        self.witnesses.advance(now, actions);
         self.take_witness_outcomes(now);
         self.expire_commits(now);
-        self.apply_policy(now, actions);
+        while let Some((task, _)) = self.pending_approvals.pop_expired(now) {
+            self.replies.refuse_task(&mut self.parents, task, "approver_unavailable");
+        }
+        let calls = self.pending_approvals.drain_calls().map(SignerEffect::Approve);
+        let write = self.replies.start_write().map(SignerEffect::WriteAuditLog);
+        actions.extend(calls.chain(write).map(Action::Effect));
         // Frames precede jobs in `actions`, since a driver may run a job inline.
         self.parents.advance(now, actions, |signer| &mut signer.parents);
         self.take_parent_items(now);
         self.start_signing(actions);
         let is_signing = self.signing_job_count > 0 || self.witnesses.has_pending_batches();
-        let may_refill = std::mem::take(&mut self.has_unsent_signatures) || !is_signing;
+        let may_refill = self.replies.take_signature_flag() || !is_signing;
         self.start_generation(now, may_refill, actions);
     }
 
@@ -269,33 +382,39 @@ impl StateMachine for Signer {
     }
 
     fn is_idle(&self) -> bool {
-        self.parents.is_idle()
+        self.parents.is_idle() && self.replies.is_idle()
     }
 
     fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         self.parents.collect_metrics(metrics);
-        let counters = [
+        self.replies.collect_metrics(metrics);
+        self.witnesses.collect_metrics(metrics);
+        let samples = [
+            (
+                "signer_frozen",
+                "1 if this replica refuses every request",
+                self.policy().is_frozen.into(),
+            ),
             ("signer_nonces_total", "Nonces generated", self.generation.nonce_count),
             ("signer_requests_total", "Signing requests admitted", self.signing_request_count),
-            ("signer_partial_signatures_total", "Partial signatures sent", self.signature_count),
+            (
+                "signer_faulty_batches_total",
+                "Batches that failed self-verification",
+                self.faulty_batch_count,
+            ),
+            (
+                "signer_lost_reservations_total",
+                "Reserved nonces erased",
+                self.lost_reservation_count,
+            ),
         ];
-        metrics.extend(counters.map(|(name, help, count)| Metric::new(name, help, count as f64)));
-        metrics.extend(self.refusal_counts.iter().map(|(rule, &count)| {
-            Metric::new("signer_refusals_total", "Requests refused by policy", count as f64)
-                .with_label("rule", rule)
-        }));
-        metrics.extend(self.erasure_counts.iter().map(|(cause, &count)| {
-            Metric::new("signer_nonce_erasures_total", "Incarnations ended", count as f64)
+        metrics.extend(samples.map(|(name, help, value)| Metric::new(name, help, value as f64)));
+        // One conflict ends every incarnation, with or without nonces.
+        let mut erasure_counts = self.erasure_counts.clone();
+        erasure_counts.insert(ErasureCause::Conflict.as_str(), self.witnesses.conflict_count());
+        metrics.extend(erasure_counts.into_iter().map(|(cause, count)| {
+            Metric::new("signer_nonce_erasures_total", "Events that erased nonces", count as f64)
                 .with_label("cause", cause)
         }));
-        for (witness_name, is_connected, is_active) in self.witnesses.iter_states() {
-            let gauges = [
-                ("signer_witness_connected", "Whether the witness's link is open", is_connected),
-                ("signer_witness_active", "Whether the witness holds the incarnation", is_active),
-            ];
-            metrics.extend(gauges.map(|(name, help, value)| {
-                Metric::new(name, help, value.into()).with_label("witness", witness_name)
-            }));
-        }
     }
 }

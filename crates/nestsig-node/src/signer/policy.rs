@@ -9,23 +9,10 @@ use rustc_hash::FxHashSet;
 use crate::enrollment::Enrollments;
 use crate::wire::KeyBytes;
 
-/// A signer's policy. It applies in addition to the enrollments.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Policy {
-    /// Allows every request.
-    AllowAll,
-    /// Allows a request that satisfies every rule.
-    Rules(Rules),
-    /// Allows a request only if an external approver does.
-    Approver {
-        /// How long to wait for its decision.
-        timeout: Duration,
-    },
-}
-
-/// Local rules. An absent rule allows everything.
+/// A signer's policy, which applies in addition to the enrollments. A request must satisfy every
+/// rule that is present.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Rules {
+pub struct Policy {
     /// The names of the allowed trees.
     pub trees: Option<Vec<String>>,
     /// The allowed channels. If present, a request without a channel is refused.
@@ -34,6 +21,8 @@ pub struct Rules {
     pub max_signatures_per_second: Option<NonZeroU32>,
     /// Refuses every request.
     pub is_frozen: bool,
+    /// If present, an external approver must also allow the request within this time.
+    pub approver_timeout: Option<Duration>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -56,13 +45,17 @@ pub(super) struct PolicyEngine {
 
 impl PolicyEngine {
     pub(super) fn new(policy: Policy, enrollments: &Enrollments) -> Self {
-        let allowed_tree_keys = match &policy {
-            Policy::Rules(Rules { trees: Some(names), .. }) => {
-                names.iter().filter_map(|name| enrollments.find_tree_key(name)).collect()
-            }
-            _ => FxHashSet::default(),
-        };
+        let allowed_tree_keys = policy
+            .trees
+            .iter()
+            .flatten()
+            .filter_map(|name| enrollments.find_tree_key(name))
+            .collect();
         Self { policy, allowed_tree_keys, bucket_full_at: None }
+    }
+
+    pub(super) fn policy(&self) -> &Policy {
+        &self.policy
     }
 
     /// Replaces the policy without refilling the token bucket.
@@ -76,11 +69,7 @@ impl PolicyEngine {
         tree_key: &KeyBytes,
         channel: Option<u32>,
     ) -> Decision {
-        let rules = match &self.policy {
-            Policy::AllowAll => return Decision::Allow,
-            Policy::Approver { timeout } => return Decision::AskApprover { timeout: *timeout },
-            Policy::Rules(rules) => rules,
-        };
+        let rules = &self.policy;
         if rules.is_frozen {
             return Decision::Refuse("frozen");
         }
@@ -100,6 +89,6 @@ impl PolicyEngine {
             }
             self.bucket_full_at = Some(full_at);
         }
-        Decision::Allow
+        rules.approver_timeout.map_or(Decision::Allow, |timeout| Decision::AskApprover { timeout })
     }
 }

@@ -1,17 +1,11 @@
-//! Round 2: computes partial signatures in jobs and hands them to the witness's chain.
+//! Round 2: runs the core's signing in jobs and hands the batches to their witnesses.
 
-use std::iter::zip;
 use std::time::Instant;
 
-use nestsig_musig::{SecretKey, SessionInput, derive_sessions, sign};
-use sha2::Digest;
-use zeroize::Zeroizing;
+use nestsig_musig::{Contribution, SessionInput, SigningInput};
+use nestsig_signer_core::{Incarnation, Nonce, SigningFailure, SigningOutput, SigningRequest};
 
 use super::Signer;
-use super::locked_memory::run_and_zeroize_stack;
-use super::nonce::IssuedNonce;
-use super::witnesses::IncarnationId;
-use crate::hash::create_hasher;
 use crate::machine::{Action, create_job};
 use crate::parents::Request;
 use crate::report::Reason;
@@ -22,92 +16,98 @@ const MAX_SIGNATURES_PER_JOB: usize = 256;
 /// A job of a multiple of this size leaves no lane of the vector back end idle.
 const JOB_SIZE_STEP: usize = 16;
 
-/// A signing request with the nonce that it consumes.
+/// An admitted signing request.
 pub(super) struct SigningTask {
     pub request: Request,
     pub context: Box<SigningContext>,
-    pub nonce: IssuedNonce,
 }
 
-/// Partial signatures that stay secret until the witness has acknowledged `digest`.
-pub(super) struct SignedBatch {
-    pub incarnation: IncarnationId,
-    pub digest: [u8; 32],
-    pub requests: Vec<Request>,
-    pub signatures: Zeroizing<Vec<[u8; 32]>>,
-}
+/// A request with the nonce that it consumes.
+pub(super) type UnsignedTask = (SigningTask, Nonce);
 
-/// Signs `tasks`, and also returns the requests whose context is invalid.
-fn sign_batch(
-    secret_key: &SecretKey,
-    incarnation: IncarnationId,
-    tasks: Vec<SigningTask>,
-) -> (SignedBatch, Vec<Request>) {
-    // Only an empty secret nonce has no digest, and `sign` rejects it.
-    let compute_digest = |task: &SigningTask| {
-        task.nonce.nonce.compute_digest(secret_key, &incarnation.token).unwrap_or_default()
-    };
-    let digests: Vec<_> = tasks.iter().map(compute_digest).collect();
-    let inputs: Vec<_> = zip(&tasks, &digests)
-        .map(|(SigningTask { request, context, .. }, digest)| SessionInput {
-            key_path: &request.enrollment.key_path,
-            selector: &context.selector,
-            message: &context.message,
-            nonce_path: &context.nonce_path,
-            digest,
-        })
-        .collect();
-    let sessions = derive_sessions(&inputs);
-
-    let mut hasher = create_hasher("nestsig/witness-batch");
-    hasher.update(secret_key.public_key().to_bytes());
-    let (mut requests, mut invalid_requests) = (Vec::with_capacity(tasks.len()), Vec::new());
-    // The capacity suffices, so no reallocation leaves a copy behind.
-    let mut signatures = Zeroizing::new(Vec::with_capacity(tasks.len()));
-    for (SigningTask { request, nonce: mut issued, .. }, values) in zip(tasks, sessions) {
-        let extra_input = issued.nonce.create_extra_input(&incarnation.token);
-        let secret_nonce = issued.nonce.secret.take();
-        if let Ok(values) = values
-            && let Ok(signature) = sign(secret_key, secret_nonce, &extra_input, &values)
-        {
-            hasher.update(issued.public_nonce_hash);
-            hasher.update(values.to_bytes());
-            signatures.push(signature.to_bytes());
-            requests.push(request);
-        } else {
-            invalid_requests.push(request);
+impl SigningRequest for SigningTask {
+    fn create_input<'a>(&'a self, contribution: &'a Contribution) -> SigningInput<'a> {
+        let session = SessionInput {
+            key_path: &self.request.enrollment.key_path,
+            selector: &self.context.selector,
+            message: &self.context.message,
+            nonce_path: &self.context.nonce_path,
+            digest: &contribution.digest,
+        };
+        SigningInput {
+            session,
+            public_nonce: &contribution.nonce,
+            final_nonce_hint: self.context.final_nonce_hint.as_ref(),
         }
     }
-    let digest = hasher.finalize().into();
-    (SignedBatch { incarnation, digest, requests, signatures }, invalid_requests)
 }
 
 impl Signer {
-    /// Divides the approved tasks evenly among as few jobs as possible.
+    /// Starts jobs for the approved tasks. A job has the nonces of one incarnation.
     pub(super) fn start_signing(&mut self, actions: &mut Vec<Action<Self>>) {
-        let Some(incarnation) = self.witnesses.get_incarnation() else { return };
-        let job_count = self.approved_tasks.len().div_ceil(MAX_SIGNATURES_PER_JOB);
-        let mut remaining_tasks = self.approved_tasks.drain(..);
+        while let Some((_, nonce)) = self.approved_tasks.first() {
+            let id = nonce.incarnation_id();
+            let other_tasks = self
+                .approved_tasks
+                .extract_if(.., |(_, nonce)| nonce.incarnation_id() != id)
+                .collect();
+            let tasks = std::mem::replace(&mut self.approved_tasks, other_tasks);
+            let incarnation =
+                self.witnesses.get_incarnation(id).expect("ending an incarnation fails its tasks");
+            self.start_signing_jobs(incarnation, tasks, actions);
+        }
+    }
+
+    /// Divides `tasks` evenly among as few jobs as possible.
+    fn start_signing_jobs(
+        &mut self,
+        incarnation: Incarnation,
+        mut tasks: Vec<UnsignedTask>,
+        actions: &mut Vec<Action<Self>>,
+    ) {
+        let job_count = tasks.len().div_ceil(MAX_SIGNATURES_PER_JOB);
+        let has_pooled_nonces = tasks.iter().any(|(task, _)| !task.request.is_reserved());
         for remaining_job_count in (1..=job_count).rev() {
             let task_count =
-                remaining_tasks.len().div_ceil(remaining_job_count).next_multiple_of(JOB_SIZE_STEP);
-            let tasks = remaining_tasks.by_ref().take(task_count).collect();
-            let secret_key = self.secret_key.clone();
+                tasks.len().div_ceil(remaining_job_count).next_multiple_of(JOB_SIZE_STEP);
+            let batch = if task_count < tasks.len() {
+                tasks.drain(..task_count).collect()
+            } else {
+                std::mem::take(&mut tasks)
+            };
+            let key = self.key.clone();
             actions.push(Action::RunJob(create_job(
-                move || run_and_zeroize_stack(|| sign_batch(&secret_key, incarnation, tasks)),
-                Self::finish_signing,
+                move || key.sign_batch(incarnation, batch),
+                move |signer: &mut Self, now, output| {
+                    signer.finish_signing(now, output, has_pooled_nonces)
+                },
             )));
         }
         self.signing_job_count += job_count;
     }
 
-    fn finish_signing(&mut self, now: Instant, (batch, invalid): (SignedBatch, Vec<Request>)) {
+    fn finish_signing(
+        &mut self,
+        now: Instant,
+        output: SigningOutput<SigningTask>,
+        has_pooled_nonces: bool,
+    ) {
         self.signing_job_count -= 1;
-        self.reject_requests(invalid, Reason::InvalidContext);
-        if !batch.requests.is_empty()
-            && let Some(stale_batch) = self.witnesses.submit_batch(now, batch)
-        {
-            self.reject_requests(stale_batch.requests, Reason::NonceLost);
+        if output.failures.iter().any(|(_, failure)| *failure == SigningFailure::SelfVerification) {
+            tracing::error!(signer = %self.name, "a partial signature failed self-verification: check the hardware");
+            self.faulty_batch_count += 1;
+        }
+        for (task, failure) in output.failures {
+            let reason = match failure {
+                SigningFailure::InvalidContext => Reason::InvalidContext,
+                SigningFailure::ForeignNonce | SigningFailure::SelfVerification => {
+                    Reason::NonceLost
+                }
+            };
+            self.replies.fail_task(&mut self.parents, task, reason);
+        }
+        if let Some(batch) = output.batch {
+            self.witnesses.submit_batch(now, batch, has_pooled_nonces);
         }
     }
 }

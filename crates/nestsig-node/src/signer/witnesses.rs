@@ -1,357 +1,272 @@
-//! The signer's links to its witnesses: registration, resumption and failover.
+//! Chooses the witness whose incarnation issues nonces.
 //!
-//! Ending an incarnation erases every nonce, so the signer leaves a slow witness only once another
-//! one has answered a registration. See `journal/witness-failover.md`.
+//! Every witness holds one incarnation of the signer, and one of them is *active*. When that witness
+//! is late, the first other one to answer a probe takes over. The previous incarnation keeps its
+//! reserved nonces and its chain, so it signs again when its witness answers, and that answer also
+//! reveals a rollback. See `journal/witness-failover.md`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
+
+use bytes::Bytes;
+use nestsig_signer_core::{
+    Incarnation, IncarnationId, NonceSource, ReleasedSignature, Token, UnreleasedBatch,
+};
 
 use super::Signer;
-use super::chain::Chain;
-use super::signing::SignedBatch;
-use crate::machine::{Action, Event, PeerId};
-use crate::outbox::Outbox;
-use crate::parents::Request;
+use super::signing::SigningTask;
+use super::witness_peer::{ErasureCause, ReleasedTasks, WitnessAddress, WitnessPeer};
+use crate::machine::{Action, Metric, PeerId};
 use crate::wire::decode_frame;
-use crate::witness::{Token, WitnessReply, WitnessRequest};
 
-/// The failover timeout is four times the recent peak round trip, but at least this.
-pub const MIN_FAILOVER_TIMEOUT: Duration = Duration::from_millis(250);
-/// The upper bound of the failover timeout, and its value while reserved nonces exist. A session
-/// with the default timeout of 2 s still has time for another attempt.
-pub const MAX_FAILOVER_TIMEOUT: Duration = Duration::from_millis(750);
-/// An unacknowledged batch ends its incarnation after this time, even if no witness answers.
-pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
-const REGISTRATION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A witness that the signer dials. Its [`PeerId`] is its index in the signer's settings.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct WitnessAddress {
-    /// The identity that it must authenticate as.
-    pub name: Arc<str>,
-    /// Where it listens.
-    pub address: Arc<str>,
+/// The nonces that can no longer sign.
+pub(super) struct Erasure {
+    incarnation_id: IncarnationId,
+    pub cause: ErasureCause,
+    pub was_active: bool,
+    pub witness_name: Arc<str>,
 }
 
-/// Tags the work of one incarnation. The serial number keeps two registrations distinct even if a
-/// replayed reply gives them one token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct IncarnationId {
-    pub token: Token,
-    serial_number: u64,
+impl Erasure {
+    pub(super) fn covers_nonce(&self, incarnation_id: IncarnationId, is_reserved: bool) -> bool {
+        incarnation_id == self.incarnation_id
+            && !(is_reserved && self.cause == ErasureCause::Failover)
+    }
 }
 
 /// What the signer must do next.
 pub(super) enum WitnessOutcome {
-    /// Send these partial signatures.
-    Acknowledged(SignedBatch),
     /// Withdraw the pooled nonces. A failover is likely, and would cost a sealed report for each
     /// request that has arrived by then.
     Stalled,
-    /// Erase every nonce and fail `requests`.
-    Ended { cause: &'static str, witness_name: Arc<str>, requests: Vec<Request> },
+    /// Erase these nonces.
+    Erased(Erasure),
+    /// Fail these requests, whose partial signatures are erased.
+    Withdrawn(Vec<SigningTask>),
     /// Start issuing nonces.
-    Registered { token: Token, witness_name: Arc<str> },
+    Activated { token: Token, witness_name: Arc<str> },
 }
 
-struct WitnessPeer {
-    address: WitnessAddress,
-    is_dialed: bool,
-    /// Present while the link is open.
-    outbox: Option<Outbox>,
-    reset_reason: Option<String>,
-    registration_sent_at: Option<Instant>,
-}
-
-impl WitnessPeer {
-    fn send_request(&mut self, now: Instant, request: &WitnessRequest) {
-        if let Some(outbox) = &mut self.outbox {
-            outbox.push(now, request);
-        }
-    }
-}
-
-struct Incarnation {
-    id: IncarnationId,
-    peer_index: usize,
-    chain: Chain,
-    /// When the link closed, until the witness has reported its head on a new link.
-    disconnected_at: Option<Instant>,
-    /// Whether the witness is so late that a signer without reserved nonces would leave it.
-    is_stalled: bool,
-    /// A maximum that decays by 1/64 per acknowledgement.
-    peak_round_trip: Duration,
-}
-
-impl Incarnation {
-    /// Returns from when another witness may take over, if this one has an unanswered request.
-    fn get_failover_time(&self, has_reserved_nonces: bool) -> Option<Instant> {
-        let (reply_timeout, reconnect_timeout) = if has_reserved_nonces {
-            (MAX_FAILOVER_TIMEOUT, MAX_FAILOVER_TIMEOUT)
-        } else {
-            let adaptive =
-                (self.peak_round_trip * 4).clamp(MIN_FAILOVER_TIMEOUT, MAX_FAILOVER_TIMEOUT);
-            (adaptive, Duration::ZERO)
-        };
-        let reply_due_at = self.chain.get_oldest_submission_time().map(|at| at + reply_timeout);
-        reply_due_at.into_iter().chain(self.disconnected_at.map(|at| at + reconnect_timeout)).min()
-    }
-}
-
+#[derive(Default)]
 pub(super) struct Witnesses {
-    peers: Vec<WitnessPeer>,
-    incarnation: Option<Incarnation>,
-    /// The first registration answered since the last `advance`.
-    offered_incarnation: Option<Incarnation>,
-    registration_count: u64,
+    peers: BTreeMap<PeerId, WitnessPeer>,
+    peer_count: u32,
+    active_id: Option<PeerId>,
+    is_stalled: bool,
+    conflict_count: u64,
+    released_tasks: ReleasedTasks,
     outcomes: VecDeque<WitnessOutcome>,
-    next_timeout: Option<Instant>,
+    link_actions: Vec<Action<Signer>>,
 }
 
 impl Witnesses {
-    pub(super) fn new(addresses: Vec<WitnessAddress>) -> Self {
-        let peers = addresses.into_iter().map(|address| WitnessPeer {
-            address,
-            is_dialed: false,
-            outbox: None,
-            reset_reason: None,
-            registration_sent_at: None,
-        });
-        Self {
-            peers: peers.collect(),
-            incarnation: None,
-            offered_incarnation: None,
-            registration_count: 0,
-            outcomes: VecDeque::new(),
-            next_timeout: None,
+    /// Dials the new witnesses, and ends the incarnations at those that `addresses` lacks.
+    pub(super) fn configure(&mut self, mut addresses: Vec<WitnessAddress>) {
+        for peer in Vec::from_iter(self.peers.keys().copied()) {
+            if addresses.extract_if(.., |new| new == self.peers[&peer].address()).count() == 0 {
+                self.erase_nonces(peer, ErasureCause::WitnessRemoved);
+                self.peers.remove(&peer);
+                self.link_actions.push(Action::Disconnect { peer });
+            }
         }
-    }
-
-    pub(crate) fn get_incarnation(&self) -> Option<IncarnationId> {
-        self.incarnation.as_ref().map(|incarnation| incarnation.id)
+        for witness in addresses {
+            let (peer, WitnessAddress { name, address }) =
+                (PeerId(self.peer_count), witness.clone());
+            self.peer_count += 1;
+            self.peers.insert(peer, WitnessPeer::new(witness));
+            self.link_actions.push(Action::Connect { peer, name, address });
+        }
     }
 
     /// Returns the incarnation for new nonces, or `None` while its witness is stalled.
-    pub(super) fn get_issuing_incarnation(&self) -> Option<IncarnationId> {
-        self.incarnation.as_ref().filter(|current| !current.is_stalled).map(|current| current.id)
+    pub(super) fn get_issuing_incarnation(&self) -> Option<Incarnation> {
+        self.get_active().filter(|_| !self.is_stalled)?.get_incarnation()
     }
 
-    /// Returns whether there is an incarnation and its witness is connected.
+    /// Returns the incarnation `id`, unless it has ended.
+    pub(super) fn get_incarnation(&self, id: IncarnationId) -> Option<Incarnation> {
+        self.find_holder(id)?.get_incarnation()
+    }
+
+    /// Returns whether the incarnation `id` can sign now.
+    pub(super) fn is_responsive(&self, now: Instant, id: IncarnationId) -> bool {
+        self.find_holder(id).is_some_and(|peer| peer.is_responsive(now))
+    }
+
+    /// Returns whether there is an active incarnation and its witness is connected.
     pub(super) fn is_ready(&self) -> bool {
-        self.incarnation.as_ref().is_some_and(|incarnation| incarnation.disconnected_at.is_none())
+        self.get_active().is_some_and(WitnessPeer::is_synchronized)
     }
 
-    pub(crate) fn has_pending_batches(&self) -> bool {
-        self.get_acknowledgement_deadline().is_some()
-    }
-
-    /// Iterates over each witness's name, and whether it is connected and holds the incarnation.
-    pub(crate) fn iter_states(&self) -> impl Iterator<Item = (&str, bool, bool)> {
-        let active_index = self.incarnation.as_ref().map(|incarnation| incarnation.peer_index);
-        self.peers.iter().enumerate().map(move |(index, peer)| {
-            (&*peer.address.name, peer.outbox.is_some(), active_index == Some(index))
-        })
+    pub(super) fn has_pending_batches(&self) -> bool {
+        self.get_active().and_then(WitnessPeer::get_acknowledgement_deadline).is_some()
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        self.next_timeout
+        let issuing = self.get_active().filter(|_| !self.is_stalled);
+        let stall_time = issuing.and_then(WitnessPeer::get_acknowledgement_deadline);
+        self.peers.values().filter_map(WitnessPeer::get_next_timeout).chain(stall_time).min()
     }
 
-    pub(crate) fn pop_outcome(&mut self) -> Option<WitnessOutcome> {
+    pub(super) fn pop_outcome(&mut self) -> Option<WitnessOutcome> {
         self.outcomes.pop_front()
     }
 
-    /// Extends the chain by `batch`, or returns it if its incarnation has ended.
-    #[must_use]
-    pub(super) fn submit_batch(&mut self, now: Instant, batch: SignedBatch) -> Option<SignedBatch> {
-        let incarnation =
-            self.incarnation.as_mut().filter(|current| current.id == batch.incarnation);
-        let Some(incarnation) = incarnation else { return Some(batch) };
-        let extension = incarnation.chain.append_batch(now, batch);
-        if incarnation.disconnected_at.is_none() {
-            self.peers[incarnation.peer_index].send_request(now, &extension);
-        }
-        None
+    pub(super) fn drain_released_tasks(
+        &mut self,
+    ) -> impl Iterator<Item = (SigningTask, ReleasedSignature)> {
+        self.released_tasks.drain(..)
     }
 
-    /// Consumes an outbound event of `peer`.
-    pub(super) fn handle_event(&mut self, now: Instant, peer: PeerId, event: Event) {
-        let peer_index = peer.0 as usize;
-        let Some(peer) = self.peers.get_mut(peer_index) else { return };
-        let incarnation =
-            self.incarnation.as_mut().filter(|current| current.peer_index == peer_index);
-        match event {
-            Event::OutboundOpened { .. } => {
-                peer.outbox = Some(Outbox::default());
-                if let Some(incarnation) = incarnation {
-                    peer.send_request(now, &WitnessRequest::Resume { token: incarnation.id.token });
-                }
-            }
-            Event::OutboundClosed { .. } => {
-                (peer.outbox, peer.registration_sent_at, peer.reset_reason) = (None, None, None);
-                self.offered_incarnation.take_if(|offered| offered.peer_index == peer_index);
-                if let Some(incarnation) = incarnation {
-                    incarnation.disconnected_at.get_or_insert(now);
-                }
-            }
-            Event::OutboundFrame { frame, .. } => {
-                for reply in decode_frame(frame) {
-                    match reply {
-                        Ok(reply) => self.handle_reply(now, peer_index, reply),
-                        Err(error) => self.peers[peer_index].reset_reason = Some(error.to_string()),
-                    }
-                }
-            }
-            _ => {}
-        }
-    }
-
-    fn handle_reply(&mut self, now: Instant, peer_index: usize, reply: WitnessReply) {
-        if let WitnessReply::Registered { token } = reply {
-            return self.handle_registration(now, peer_index, token);
-        }
-        let incarnation =
-            self.incarnation.as_mut().filter(|current| current.peer_index == peer_index);
-        let Some(Incarnation { id, chain, disconnected_at, peak_round_trip, .. }) = incarnation
-        else {
-            return;
-        };
-        let batches = match reply {
-            WitnessReply::Extended { token, head } if token == id.token => {
-                let submitted_at = chain.get_oldest_submission_time().unwrap_or(now);
-                // Any other head is a replay. Its batch stays pending until a timeout.
-                let Some(batches) = chain.acknowledge_head(&head) else { return };
-                *peak_round_trip = (now - submitted_at).max(*peak_round_trip * 63 / 64);
-                batches
-            }
-            WitnessReply::Resumed { token, head }
-                if token == id.token && disconnected_at.is_some() =>
-            {
-                let Some(batches) = chain.acknowledge_head(&head) else {
-                    return self.end_incarnation("conflict");
-                };
-                *disconnected_at = None;
-                for extension in chain.iter_pending_extensions() {
-                    self.peers[peer_index].send_request(now, extension);
-                }
-                batches
-            }
-            WitnessReply::Conflict { token } if token == id.token => {
-                return self.end_incarnation("conflict");
-            }
-            WitnessReply::UnknownIncarnation { token } if token == id.token => {
-                return self.end_incarnation("unknown_incarnation");
-            }
-            _ => return,
-        };
-        self.outcomes.extend(batches.into_iter().map(WitnessOutcome::Acknowledged));
-    }
-
-    /// Only records the offer: after this process was paused, the overdue acknowledgement may be
-    /// among the same inputs.
-    fn handle_registration(&mut self, now: Instant, peer_index: usize, token: Token) {
-        let Some(sent_at) = self.peers[peer_index].registration_sent_at.take() else { return };
-        self.registration_count += 1;
-        self.offered_incarnation.get_or_insert(Incarnation {
-            id: IncarnationId { token, serial_number: self.registration_count },
-            peer_index,
-            chain: Chain::new(token),
-            disconnected_at: None,
-            is_stalled: false,
-            peak_round_trip: now - sent_at,
-        });
-    }
-
-    /// Fires timeouts, changes the incarnation if necessary, and sends the queued requests.
-    pub(super) fn advance(
+    /// Extends the chain of the batch's incarnation, or withdraws the batch if that has ended.
+    pub(super) fn submit_batch(
         &mut self,
         now: Instant,
-        has_reserved_nonces: bool,
-        actions: &mut Vec<Action<Signer>>,
+        mut batch: UnreleasedBatch<SigningTask>,
+        has_pooled_nonces: bool,
     ) {
-        if self.get_acknowledgement_deadline().is_some_and(|deadline| deadline <= now) {
-            self.end_incarnation("timeout");
+        for (&id, peer) in &mut self.peers {
+            match peer.submit_batch(now, batch) {
+                Err(returned) => batch = returned,
+                // A job held these nonces during a failover.
+                Ok(()) if has_pooled_nonces && self.active_id != Some(id) => {
+                    let tasks = peer.withdraw_tasks(|task| !task.request.is_reserved());
+                    return self.outcomes.push_back(WitnessOutcome::Withdrawn(tasks));
+                }
+                Ok(()) => return,
+            }
         }
-        let mut failover_time = match &self.incarnation {
-            Some(incarnation) => incarnation.get_failover_time(has_reserved_nonces),
-            None => Some(now),
-        };
-        let needs_witness = failover_time.take_if(|time| *time <= now).is_some();
-        let mut retry_time = None;
-        match self.offered_incarnation.take() {
-            Some(offered) if needs_witness => self.replace_incarnation(offered),
-            None if needs_witness => retry_time = self.send_registrations(now),
-            _ => {}
-        }
-        let stall_time = self.detect_stall(now);
-        let timeouts = [stall_time, failover_time, retry_time, self.get_acknowledgement_deadline()];
-        self.next_timeout = timeouts.into_iter().flatten().min();
-        self.flush_links(now, actions);
+        self.outcomes.push_back(WitnessOutcome::Withdrawn(batch.into_requests().collect()));
     }
 
-    /// Updates `is_stalled`, and returns when it would become true.
-    fn detect_stall(&mut self, now: Instant) -> Option<Instant> {
-        let incarnation = self.incarnation.as_mut()?;
-        let mut stall_time = incarnation.get_failover_time(false);
-        let is_stalled = stall_time.take_if(|time| *time <= now).is_some();
-        if !std::mem::replace(&mut incarnation.is_stalled, is_stalled) && is_stalled {
+    pub(super) fn set_connected(&mut self, id: PeerId, is_connected: bool) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.set_connected(is_connected);
+        }
+    }
+
+    pub(super) fn handle_frame(
+        &mut self,
+        now: Instant,
+        id: PeerId,
+        frame: Bytes,
+        source: &mut NonceSource,
+    ) {
+        for reply in decode_frame(frame) {
+            let Some(peer) = self.peers.get_mut(&id) else { return };
+            match reply.map(|reply| peer.handle_reply(now, reply, source, &mut self.released_tasks))
+            {
+                Ok(Ok(())) => {}
+                // Another copy of this process has the nonces of the other incarnations too.
+                Ok(Err(ErasureCause::Conflict)) => {
+                    let witness_name = &*peer.address().name;
+                    tracing::error!(witness_name, "this signer was rolled back or cloned");
+                    self.conflict_count += 1;
+                    for id in Vec::from_iter(self.peers.keys().copied()) {
+                        self.erase_nonces(id, ErasureCause::Conflict);
+                    }
+                }
+                Ok(Err(cause)) => self.erase_nonces(id, cause),
+                Err(error) => self
+                    .link_actions
+                    .push(Action::ResetOutbound { peer: id, reason: error.to_string() }),
+            }
+        }
+    }
+
+    /// Fires timeouts, changes the active incarnation if necessary, and sends the queued requests.
+    ///
+    /// The change waits for this call because, after this process was paused, the overdue
+    /// acknowledgement may be among the same inputs as the answer to a probe.
+    pub(super) fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Signer>>) {
+        let mut candidate_id = None;
+        for (&id, peer) in &mut self.peers {
+            if peer.take_probe_answer() && peer.is_responsive(now) {
+                candidate_id.get_or_insert(id);
+            }
+            let expired = peer.expire_tasks(now);
+            if !expired.is_empty() {
+                self.outcomes.push_back(WitnessOutcome::Withdrawn(expired));
+            }
+        }
+        let needs_witness = !self.get_active().is_some_and(|peer| peer.is_responsive(now));
+        let is_stalled = needs_witness && candidate_id.is_none();
+        if !std::mem::replace(&mut self.is_stalled, is_stalled) && is_stalled {
             self.outcomes.push_back(WitnessOutcome::Stalled);
         }
-        stall_time
-    }
-
-    /// Asks every other connected witness for an incarnation, and returns when to ask again.
-    fn send_registrations(&mut self, now: Instant) -> Option<Instant> {
-        let active_index = self.incarnation.as_ref().map(|incarnation| incarnation.peer_index);
-        let candidates = self.peers.iter_mut().enumerate().filter_map(|(index, peer)| {
-            (peer.outbox.is_some() && active_index != Some(index)).then_some(peer)
-        });
-        let retry_times = candidates.filter_map(|peer| {
-            if peer.registration_sent_at.is_none_or(|at| at + REGISTRATION_RETRY_INTERVAL <= now) {
-                peer.registration_sent_at = Some(now);
-                peer.send_request(now, &WitnessRequest::Register);
+        if let Some(id) = candidate_id.filter(|_| needs_witness) {
+            self.activate_peer(id);
+        }
+        actions.append(&mut self.link_actions);
+        for (&id, peer) in &mut self.peers {
+            if is_stalled && self.active_id != Some(id) {
+                peer.send_probe(now);
             }
-            peer.registration_sent_at.map(|sent_at| sent_at + REGISTRATION_RETRY_INTERVAL)
-        });
-        retry_times.min()
-    }
-
-    fn flush_links(&mut self, now: Instant, actions: &mut Vec<Action<Signer>>) {
-        for (peer, witness) in std::iter::zip((0..).map(PeerId), &mut self.peers) {
-            if !std::mem::replace(&mut witness.is_dialed, true) {
-                let WitnessAddress { name, address } = witness.address.clone();
-                actions.push(Action::Connect { peer, name, address });
-            }
-            if let Some(outbox) = &mut witness.outbox {
-                outbox.flush(now, |frame| actions.push(Action::SendOutbound { peer, frame }));
-            }
-            actions.extend(
-                witness.reset_reason.take().map(|reason| Action::ResetOutbound { peer, reason }),
-            );
+            peer.flush_link(now, id, actions);
         }
     }
 
-    fn get_acknowledgement_deadline(&self) -> Option<Instant> {
-        Some(
-            self.incarnation.as_ref()?.chain.get_oldest_submission_time()?
-                + ACKNOWLEDGEMENT_TIMEOUT,
-        )
+    pub(super) fn conflict_count(&self) -> u64 {
+        self.conflict_count
     }
 
-    fn replace_incarnation(&mut self, incarnation: Incarnation) {
-        self.end_incarnation("failover");
-        let witness_name = self.peers[incarnation.peer_index].address.name.clone();
-        self.outcomes
-            .push_back(WitnessOutcome::Registered { token: incarnation.id.token, witness_name });
-        self.incarnation = Some(incarnation);
-    }
-
-    fn end_incarnation(&mut self, cause: &'static str) {
-        if let Some(Incarnation { peer_index, chain, .. }) = self.incarnation.take() {
-            let witness_name = self.peers[peer_index].address.name.clone();
-            let requests = chain.into_requests();
-            self.outcomes.push_back(WitnessOutcome::Ended { cause, witness_name, requests });
+    pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        for (&id, peer) in &self.peers {
+            let gauges = [
+                (
+                    "signer_witness_connected",
+                    "Whether the witness's link is open",
+                    peer.is_connected(),
+                ),
+                (
+                    "signer_witness_active",
+                    "Whether new nonces depend on the witness",
+                    self.active_id == Some(id),
+                ),
+            ];
+            metrics.extend(gauges.map(|(name, help, value)| {
+                Metric::new(name, help, value.into()).with_label("witness", &peer.address().name)
+            }));
         }
+    }
+
+    fn get_active(&self) -> Option<&WitnessPeer> {
+        self.peers.get(&self.active_id?)
+    }
+
+    fn find_holder(&self, id: IncarnationId) -> Option<&WitnessPeer> {
+        self.peers.values().find(|peer| peer.get_incarnation().is_some_and(|held| held.id() == id))
+    }
+
+    fn activate_peer(&mut self, id: PeerId) {
+        if let Some(previous_id) = self.active_id {
+            self.erase_nonces(previous_id, ErasureCause::Failover);
+        }
+        self.active_id = Some(id);
+        let peer = &self.peers[&id];
+        self.outcomes.extend(peer.get_incarnation().map(|incarnation| WitnessOutcome::Activated {
+            token: incarnation.token(),
+            witness_name: peer.address().name.clone(),
+        }));
+    }
+
+    fn erase_nonces(&mut self, id: PeerId, cause: ErasureCause) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(incarnation_id) = peer.get_incarnation().map(|held| held.id()) else { return };
+        let was_active = self.active_id.take_if(|active_id| *active_id == id).is_some();
+        let erasure = Erasure {
+            incarnation_id,
+            cause,
+            was_active,
+            witness_name: peer.address().name.clone(),
+        };
+        let tasks = peer.withdraw_tasks(|task| {
+            erasure.covers_nonce(incarnation_id, task.request.is_reserved())
+        });
+        if cause != ErasureCause::Failover {
+            peer.end_incarnation();
+        }
+        self.outcomes.extend([WitnessOutcome::Erased(erasure), WitnessOutcome::Withdrawn(tasks)]);
     }
 }

@@ -23,7 +23,7 @@ pub enum ChildRecord {
     Failure { request_id: u64, failure: Failure },
     /// Pooled nonces sent before this record are to be released. Unserved refills stay due.
     Notice { epoch: Epoch, kind: NoticeKind },
-    /// The first record, if the parent's hello asks for it.
+    /// The first record, if the parent's hello asks for it. It recurs when the capabilities change.
     Announcement(Announcement),
     /// A bookmark that the child keeps. All of them come between the announcement and the hello.
     Bookmark(Bookmark),

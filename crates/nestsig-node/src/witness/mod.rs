@@ -10,12 +10,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+pub use nestsig_signer_core::{Head, Token, compute_initial_head, compute_next_head};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-pub use self::records::{
-    Head, Token, WitnessReply, WitnessRequest, compute_initial_head, compute_next_head,
-};
+pub use self::records::{WitnessReply, WitnessRequest};
 use crate::machine::{Action, Event, LinkId, Metric, StateMachine};
 use crate::outbox::Outbox;
 use crate::wire::decode_frame;

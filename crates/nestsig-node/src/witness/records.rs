@@ -1,24 +1,9 @@
-//! The records that a signer and a witness exchange, and the hash chain that both compute.
+//! The records that a signer and a witness exchange.
 
 use bytes::{BufMut, BytesMut};
+use nestsig_signer_core::{Head, Token};
 
-use crate::hash::hash_parts;
 use crate::wire::{DecodeError, Reader, Record};
-
-/// Names an incarnation. A witness draws a new one at random for every registration.
-pub type Token = [u8; 32];
-/// The hash of everything that an incarnation has signed.
-pub type Head = [u8; 32];
-
-/// Returns the head of an incarnation that has signed nothing.
-pub fn compute_initial_head(token: &Token) -> Head {
-    hash_parts("nestsig/witness-initial-head", &[token])
-}
-
-/// Returns the head after one more batch.
-pub fn compute_next_head(head: &Head, batch_digest: &[u8; 32]) -> Head {
-    hash_parts("nestsig/witness-next-head", &[head, batch_digest])
-}
 
 /// A record from a signer to a witness. Each has one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

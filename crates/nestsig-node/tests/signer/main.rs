@@ -1,6 +1,7 @@
 //! Scenario tests of the signer, the witness and the parent-facing side, in virtual time.
 #![allow(clippy::unwrap_used, reason = "test support")]
 
+mod audit_log;
 mod capabilities;
 mod network;
 mod parents;

@@ -7,11 +7,14 @@ use bytes::Bytes;
 use nestsig_musig::{
     Contribution, KeySelector, PublicNonce, SecretKey, Taproot, verify_partial_signatures,
 };
-use nestsig_node::enrollment::Enrollments;
+use nestsig_node::enrollment::{Enrollment, Enrollments};
 use nestsig_node::machine::{Action, Event, Job, LinkId, PeerId, StateMachine};
 use nestsig_node::parents::ParentLimits;
 use nestsig_node::report::{Reason, open_report};
-use nestsig_node::signer::{ApprovalRequest, Policy, Signer, SignerSettings, WitnessAddress};
+use nestsig_node::signer::{
+    ApprovalRequest, AuditEntry, Policy, Signer, SignerEffect, SignerSettings, SigningKey,
+    WitnessAddress,
+};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticSession, SyntheticTree};
 use nestsig_node::wire::{
     ChildRecord, NonceId, NonceState, ParentRecord, RequestHeader, SignRequest, decode_frame,
@@ -31,6 +34,16 @@ pub(crate) const LIMITS: ParentLimits = ParentLimits {
 pub(crate) fn create_counterparty_selector() -> KeySelector {
     let counterparty = Some(SyntheticTree::create_counterparty().unwrap());
     KeySelector { channel: Some(3), taproot: Some(Taproot::Bip86), counterparty }
+}
+
+/// Returns the sum of the samples of `name` whose labels all have `label_value`.
+pub(crate) fn read_metric(machine: &impl StateMachine, name: &str, label_value: &str) -> f64 {
+    let mut metrics = Vec::new();
+    machine.collect_metrics(&mut metrics);
+    metrics.retain(|metric| {
+        metric.name == name && metric.labels.iter().all(|(_, value)| value == label_value)
+    });
+    metrics.iter().map(|metric| metric.value).sum()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -73,6 +86,7 @@ pub(crate) struct Network {
     pub holds_jobs: bool,
     pub held_jobs: Vec<Job<Signer>>,
     pub approval_requests: Vec<ApprovalRequest>,
+    pub audit_entries: Vec<AuditEntry>,
     pub frames: Vec<(LinkId, Vec<ChildRecord>)>,
     pub close_reasons: BTreeMap<LinkId, String>,
     sessions: BTreeMap<u64, SyntheticSession>,
@@ -94,13 +108,15 @@ impl Network {
         let secret_key = SecretKey::from_bytes(&[7; 32]).unwrap();
         let tree = SyntheticTree::new("main", secret_key.public_key(), 3).unwrap();
         let other_tree = SyntheticTree::new("other", secret_key.public_key(), 1).unwrap();
-        let enrollments = vec![tree.create_enrollment(true), other_tree.create_enrollment(false)];
+        let alias =
+            Enrollment { parent_name: "second-parent".into(), ..tree.create_enrollment(true) };
+        let enrollments =
+            vec![tree.create_enrollment(true), alias, other_tree.create_enrollment(false)];
         let enrollments = Enrollments::new(enrollments).unwrap();
         let settings = SignerSettings {
             name: "leaf".into(),
-            secret_key,
             enrollments: enrollments.clone(),
-            policy: Policy::AllowAll,
+            policy: Policy::default(),
             limits: LIMITS,
             witnesses: ["w0", "w1"]
                 .map(|name| WitnessAddress { name: name.into(), address: name.into() })
@@ -108,7 +124,7 @@ impl Network {
         };
         let mut network = Self {
             now: Instant::now(),
-            signer: Signer::new(settings, &[9; 32]).unwrap(),
+            signer: Signer::new(settings, SigningKey::new(secret_key).unwrap(), &[9; 32]).unwrap(),
             enrollments,
             witnesses: [0, 1].map(|seed| WitnessNode {
                 machine: Witness::new([seed; 32]),
@@ -125,6 +141,7 @@ impl Network {
             holds_jobs: false,
             held_jobs: Vec::new(),
             approval_requests: Vec::new(),
+            audit_entries: Vec::new(),
             frames: Vec::new(),
             close_reasons: BTreeMap::new(),
             sessions: BTreeMap::new(),
@@ -212,7 +229,10 @@ impl Network {
             Action::RunJob(job) | Action::RunBackgroundJob(job) => {
                 job()(&mut self.signer, self.now)
             }
-            Action::Effect(request) => self.approval_requests.push(request),
+            Action::Effect(SignerEffect::WriteAuditLog(entries)) => {
+                self.audit_entries.extend(entries)
+            }
+            Action::Effect(SignerEffect::Approve(request)) => self.approval_requests.push(request),
             Action::CloseInbound { link, reason } => {
                 self.close_reasons.insert(link, reason);
                 self.signer.handle_event(self.now, Event::InboundClosed { link });

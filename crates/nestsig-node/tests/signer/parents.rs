@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use nestsig_node::enrollment::Enrollments;
 use nestsig_node::machine::{Event, LinkId, StateMachine};
 use nestsig_node::outbox::MAX_DEFERRAL;
 use nestsig_node::parents::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
@@ -162,4 +163,31 @@ fn draining_signer_signs_with_issued_nonces_and_issues_no_more() {
     assert!(!network.signer.is_idle());
     assert_eq!(network.sign_with_nonce(nonce, TREE_KEY), Reply::Signed);
     assert!(network.signer.is_idle());
+}
+
+/// The two trees may serve different parents of the signer's own parent.
+#[test]
+fn tree_cannot_take_the_reserved_guarantee_of_another() {
+    let mut network = Network::start();
+    let enrollments = [&network.tree, &network.other_tree].map(|tree| tree.create_enrollment(true));
+    network.signer.set_enrollments(Enrollments::new(enrollments.into()).unwrap(), 1);
+    for expected_count in [15, 1] {
+        assert_eq!(
+            (0..16).filter(|_| network.request_nonce(true) != QUOTA_EXCEEDED).count(),
+            expected_count
+        );
+        network.tree = network.other_tree.clone();
+    }
+}
+
+#[test]
+fn cordoned_signer_refuses_only_new_reservations() {
+    let mut network = Network::start();
+    let reserved = network.commit_nonce(true);
+    network.signer.set_cordoned(network.now, true);
+    assert_eq!(network.request_nonce(true), REFUSED);
+    assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
+    assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), Reply::Signed);
+    network.signer.set_cordoned(network.now, false);
+    assert!(matches!(network.request_nonce(true), Reply::Nonce(_)));
 }

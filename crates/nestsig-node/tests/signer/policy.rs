@@ -3,14 +3,21 @@ use std::time::Duration;
 
 use nestsig_musig::KeySelector;
 use nestsig_node::enrollment::Enrollments;
-use nestsig_node::signer::{Approval, Policy, Rules};
+use nestsig_node::signer::{Approval, MAX_APPROVER_CALLS, Policy};
+use nestsig_node::wire::ParentRecord;
 
 use crate::network::*;
 
-const APPROVER: Policy = Policy::Approver { timeout: Duration::from_secs(60) };
+const APPROVER: Policy = Policy {
+    trees: None,
+    channels: None,
+    max_signatures_per_second: None,
+    is_frozen: false,
+    approver_timeout: Some(Duration::from_secs(60)),
+};
 
 fn set_policy(network: &mut Network, policy: Policy) {
-    network.signer.reload(network.enrollments.clone(), policy, LIMITS.parent_count);
+    network.signer.set_policy(network.now, policy);
     network.run_until_idle();
 }
 
@@ -31,7 +38,7 @@ fn answer_approval(network: &mut Network, index: usize, approval: Approval) {
 fn rules_restrict_trees_and_channels() {
     let mut network = Network::start();
     let (trees, channels) = (Some(vec!["main".into()]), Some(vec![5..=6, 9..=9]));
-    set_policy(&mut network, Policy::Rules(Rules { trees, channels, ..Rules::default() }));
+    set_policy(&mut network, Policy { trees, channels, ..Policy::default() });
     let select_channel = |channel| KeySelector { channel: Some(channel), ..TREE_KEY };
     let allowed: Vec<_> = (4..=10)
         .filter(|&channel| network.sign_with_fresh_nonce(select_channel(channel)) == Reply::Signed)
@@ -45,8 +52,7 @@ fn rules_restrict_trees_and_channels() {
 #[test]
 fn rate_limit_refills_with_time_but_not_with_a_reload() {
     let mut network = Network::start();
-    let policy =
-        Policy::Rules(Rules { max_signatures_per_second: NonZeroU32::new(4), ..Rules::default() });
+    let policy = Policy { max_signatures_per_second: NonZeroU32::new(4), ..Policy::default() };
     for (elapsed_ms, expected_count) in [(0, 4), (0, 0), (500, 2), (60_000, 4)] {
         set_policy(&mut network, policy.clone());
         network.advance_clock(Duration::from_millis(elapsed_ms));
@@ -71,12 +77,13 @@ fn only_a_timely_approval_signs() {
 
 #[test]
 fn approval_does_not_override_a_later_freeze_or_unenrollment() {
-    let frozen = Policy::Rules(Rules { is_frozen: true, ..Rules::default() });
+    let frozen = Policy { is_frozen: true, ..Policy::default() };
     for (enrollments, policy) in
         [(Network::start().enrollments, frozen), (Enrollments::default(), APPROVER)]
     {
         let (mut network, [request_id]) = start_with_pending_approvals();
-        network.signer.reload(enrollments, policy, LIMITS.parent_count);
+        network.signer.set_enrollments(enrollments, LIMITS.parent_count);
+        set_policy(&mut network, policy);
         answer_approval(&mut network, 0, Approval::Approved);
         assert_eq!(network.get_reply(request_id), Some(REFUSED));
     }
@@ -88,4 +95,73 @@ fn approval_does_not_carry_a_nonce_into_the_next_incarnation() {
     network.disconnect_witness(0);
     answer_approval(&mut network, 0, Approval::Approved);
     assert_eq!(network.get_reply(request_id), Some(NONCE_LOST));
+}
+
+#[test]
+fn local_rules_apply_before_the_approver() {
+    let mut network = Network::start();
+    for policy in
+        [Policy { is_frozen: true, ..APPROVER }, Policy { trees: Some(Vec::new()), ..APPROVER }]
+    {
+        set_policy(&mut network, policy);
+        assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), REFUSED);
+    }
+    assert!(network.approval_requests.is_empty());
+}
+
+#[test]
+fn freeze_stops_a_signature_that_awaits_its_witness() {
+    let mut network = Network::start();
+    let nonce = network.commit_nonce(false);
+    network.witnesses[0].is_paused = true;
+    let request_id = network.start_signing(nonce, TREE_KEY);
+    network.witnesses[0].is_paused = false;
+    set_policy(&mut network, Policy { is_frozen: true, ..Policy::default() });
+    assert_eq!(network.get_reply(request_id), Some(REFUSED));
+}
+
+/// Each network is a clone of the same memory, with the same clock.
+#[test]
+fn replayed_approval_applies_only_to_an_equal_request_in_the_same_incarnation() {
+    let start_request = |channel, witness_index| {
+        let mut network = Network::start_without_witnesses();
+        network.connect_witness(witness_index);
+        set_policy(&mut network, APPROVER);
+        let nonce = network.commit_nonce(false);
+        let request = network.create_sign_request(nonce, KeySelector { channel, ..TREE_KEY });
+        (network, request)
+    };
+    let mut copies = [(None, 0), (None, 0), (Some(1), 0), (None, 1), (None, 0), (None, 0)]
+        .map(|(channel, index)| start_request(channel, index));
+    copies[4].1.context.message = "another message".into();
+    copies[5].1.context.policy_data = "other data".into();
+    let (now, mut approved_id) = (copies[5].0.now, None);
+    let is_answered = copies.map(|(mut network, request)| {
+        network.now = now;
+        let request_id = network.send_sign_request(request);
+        let id = *approved_id.get_or_insert(network.approval_requests[0].id);
+        network.signer.handle_approval(id, Approval::Approved);
+        network.run_until_idle();
+        network.get_reply(request_id).is_some()
+    });
+    assert_eq!(is_answered, [true, true, false, false, false, false]);
+}
+
+#[test]
+fn repeat_asks_the_approver_a_bounded_number_of_times_and_the_first_decision_counts() {
+    use Approval::{Approved, Denied, Unavailable};
+
+    for (approvals, expected) in [
+        ([Unavailable, Approved, Denied], Reply::Signed),
+        ([Denied, Approved, Approved], REFUSED),
+        ([Unavailable; 3], REFUSED),
+    ] {
+        let (mut network, [request_id]) = start_with_pending_approvals();
+        network.send_records(&vec![ParentRecord::Repeat { request_id }; 10]);
+        assert_eq!(network.approval_requests.len(), MAX_APPROVER_CALLS.into());
+        for (index, approval) in approvals.into_iter().enumerate() {
+            answer_approval(&mut network, index, approval);
+        }
+        assert_eq!(network.get_reply(request_id), Some(expected));
+    }
 }

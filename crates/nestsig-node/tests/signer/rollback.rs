@@ -68,3 +68,26 @@ fn restored_signer_detects_the_rollback_when_it_reconnects() {
     network.witnesses[0].is_paused = true;
     assert_eq!(network.sign_with_nonce(nonces[0], TREE_KEY), NONCE_LOST);
 }
+
+#[test]
+fn rollback_is_counted_although_the_signer_has_already_changed_its_witness() {
+    let (mut network, _) = restore_signer();
+    network.disconnect_witness(0);
+    assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
+    network.connect_witness(0);
+    assert_eq!(read_metric(&network.signer, "signer_nonce_erasures_total", "conflict"), 1.0);
+    assert_eq!(read_metric(&network.witnesses[0].machine, "witness_conflicts_total", ""), 1.0);
+    assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
+}
+
+#[test]
+fn rollback_is_counted_although_the_original_signed_only_through_another_witness() {
+    let [mut network, snapshot] = [Network::start(), Network::start()];
+    network.disconnect_witness(0);
+    assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
+    network.connect_witness(0);
+    network.signer = snapshot.signer;
+    network.disconnect_witness(1);
+    network.connect_witness(1);
+    assert_eq!(read_metric(&network.signer, "signer_nonce_erasures_total", "conflict"), 1.0);
+}

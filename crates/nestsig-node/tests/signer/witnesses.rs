@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use nestsig_node::machine::{Event, LinkId, StateMachine};
 use nestsig_node::report::Reason;
-use nestsig_node::signer::{ACKNOWLEDGEMENT_TIMEOUT, MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT};
+use nestsig_node::signer::{MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT, WitnessAddress};
 use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, ParentRecord, encode_frame};
 use nestsig_node::witness::{MAX_INCARNATIONS_PER_SIGNER, Witness, WitnessRequest};
 
@@ -30,10 +30,10 @@ fn signer_issues_no_nonce_without_a_witness() {
 }
 
 #[test]
-fn paused_witness_is_replaced_later_if_reserved_nonces_exist() {
-    for (is_reserved, timeout) in [(false, MIN_FAILOVER_TIMEOUT), (true, MAX_FAILOVER_TIMEOUT)] {
+fn paused_witness_is_replaced_and_only_pooled_nonces_are_erased() {
+    for (is_reserved, expected) in [(false, NONCE_LOST), (true, Reply::Signed)] {
         let (mut network, request_id, unused) = start_with_paused_witness(is_reserved);
-        network.advance_clock(timeout - MILLISECOND);
+        network.advance_clock(MIN_FAILOVER_TIMEOUT - MILLISECOND);
         assert_eq!(network.get_reply(request_id), None);
         network.advance_clock(MILLISECOND);
         assert!(
@@ -41,18 +41,36 @@ fn paused_witness_is_replaced_later_if_reserved_nonces_exist() {
                 .iter_records()
                 .any(|record| matches!(record, ChildRecord::Notice { kind: NoticeKind::Lost, .. }))
         );
-        assert_eq!(network.sign_with_nonce(unused, create_counterparty_selector()), NONCE_LOST);
+        assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
 
-        // The late acknowledgement neither releases the old batch nor changes the new chain.
+        // Only the old witness can release a reserved nonce, and it no longer releases a pooled one.
+        let later_id = network.start_signing(unused, create_counterparty_selector());
+        assert_eq!(network.get_reply(later_id).is_none(), is_reserved);
         network.witnesses[0].is_paused = false;
         assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
-        assert_eq!(network.get_reply(request_id), Some(NONCE_LOST));
+        assert_eq!(
+            [request_id, later_id].map(|id| network.get_reply(id)),
+            [Some(NONCE_LOST), Some(expected)]
+        );
     }
+}
+
+#[test]
+fn pooled_nonce_in_a_job_does_not_sign_after_a_failover() {
+    let (mut network, _, unused) = start_with_paused_witness(false);
+    network.holds_jobs = true;
+    let request_id = network.start_signing(unused, TREE_KEY);
+    network.advance_clock(MIN_FAILOVER_TIMEOUT);
+    network.witnesses[0].is_paused = false;
+    network.holds_jobs = false;
+    network.run_held_jobs();
+    assert_eq!(network.get_reply(request_id), Some(NONCE_LOST));
 }
 
 #[test]
 fn stalled_witness_withdraws_pooled_nonces_and_suspends_refills() {
     let (mut network, request_id, reserved) = start_with_paused_witness(true);
+    network.witnesses[1].is_paused = true;
     let count_notices = |network: &Network| {
         network.iter_records().filter(|record| matches!(record, ChildRecord::Notice { .. })).count()
     };
@@ -73,7 +91,7 @@ fn stalled_witness_withdraws_pooled_nonces_and_suspends_refills() {
 fn late_acknowledgement_keeps_the_nonces_and_raises_the_failover_timeout() {
     let (mut network, request_id, unused) = start_with_paused_witness(false);
     network.witnesses[1].is_paused = true;
-    network.advance_clock(Duration::from_secs(5));
+    network.advance_clock(REQUEST_TIMEOUT - MILLISECOND);
     network.witnesses.iter_mut().for_each(|witness| witness.is_paused = false);
     network.run_until_idle();
     assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
@@ -87,14 +105,29 @@ fn late_acknowledgement_keeps_the_nonces_and_raises_the_failover_timeout() {
 }
 
 #[test]
-fn unacknowledged_batch_ends_the_incarnation_without_another_witness() {
+fn long_pause_of_the_only_witness_fails_requests_and_keeps_reserved_nonces() {
     let (mut network, request_id, reserved) = start_with_paused_witness(true);
     network.disconnect_witness(1);
-    network.advance_clock(ACKNOWLEDGEMENT_TIMEOUT);
+    network.advance_clock(REQUEST_TIMEOUT);
     assert_eq!(network.get_reply(request_id), Some(NONCE_LOST));
-    assert_eq!(network.query_nonce(reserved), Reply::State(NonceState::Lost));
+    network.advance_clock(Duration::from_hours(1));
+    assert_eq!(network.query_nonce(reserved), Reply::State(NonceState::Unknown));
     network.witnesses[0].is_paused = false;
     assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
+    assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), Reply::Signed);
+}
+
+#[test]
+fn removing_a_witness_loses_only_its_own_reservations() {
+    let mut network = Network::start();
+    let first = network.commit_nonce(true);
+    network.disconnect_witness(0);
+    let second = network.commit_nonce(true);
+    network.signer.set_witnesses(vec![WitnessAddress { name: "w1".into(), address: "w1".into() }]);
+    network.run_until_idle();
+    let expected = [NonceState::Lost, NonceState::Live].map(Reply::State);
+    assert_eq!([first, second].map(|nonce| network.query_nonce(nonce)), expected);
+    assert_eq!(read_metric(&network.signer, "signer_lost_reservations_total", ""), 1.0);
 }
 
 #[test]
@@ -112,6 +145,7 @@ fn reconnection_keeps_reserved_nonces_whether_the_extension_or_its_reply_was_los
         (network.witnesses[0].is_paused, network.witnesses[0].drops_replies) =
             (is_extension_lost, true);
         network.run_until_idle();
+        network.disconnect_witness(1);
         network.disconnect_witness(0);
         assert_eq!(network.query_nonce(reserved), Reply::State(NonceState::Unknown));
         assert_eq!(network.get_reply(request_id), None);

@@ -2,6 +2,9 @@
 
 use std::path::PathBuf;
 
+use nestsig_ceremony::NodeDirectory;
+use nestsig_config::Name;
+
 use crate::commands::{print_line, print_warning};
 
 #[derive(clap::Subcommand)]
@@ -12,9 +15,31 @@ pub(crate) enum Command {
         #[arg(value_name = "FILE", required = true)]
         paths: Vec<PathBuf>,
     },
+    /// Name the parent in enrollments that have none, as a node with several parents requires.
+    SetParent {
+        /// The signer's or group's directory.
+        #[arg(long = "dir", value_name = "DIR")]
+        directory: NodeDirectory,
+        /// One of the node's parents.
+        #[arg(long, value_name = "NAME")]
+        parent: Name,
+        /// A tree of that parent. Repeat it for each one. Without it, all trees without a parent.
+        #[arg(long = "tree", value_name = "NAME")]
+        trees: Vec<Name>,
+    },
 }
 
-pub(crate) fn run(Command::Check { paths }: Command) -> anyhow::Result<()> {
+pub(crate) fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Check { paths } => check_files(paths),
+        Command::SetParent { directory, parent, trees } => print_line(format!(
+            "enrollments changed: {}",
+            directory.set_missing_parent(&parent, &trees)?
+        )),
+    }
+}
+
+fn check_files(paths: Vec<PathBuf>) -> anyhow::Result<()> {
     for path in paths {
         let report = nestsig_ceremony::check_file(&path)?;
         report.warnings.iter().for_each(print_warning);

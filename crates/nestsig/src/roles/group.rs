@@ -2,11 +2,12 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use nestsig_config::{GroupConfig, read_enrollments};
-use nestsig_host::verify_enrollments;
-use nestsig_musig::GroupKey;
+use nestsig_config::{ConfigFields, GroupConfig};
+use nestsig_host::{load_enrollments, load_valid_enrollments};
+use nestsig_musig::{GroupKey, PublicKey};
 use nestsig_node::group::{self, Group};
 use nestsig_node::parents::ParentLimits;
 use nestsig_runtime::{IoThread, NodeOptions, WorkerPool};
@@ -62,17 +63,16 @@ fn start_group(
         access_policy: build_access_policy(&initial.parents),
         workers: workers.clone(),
     };
-    let group = build_machine_config(&initial)
+    let mut group = build_machine_config(&initial)
         .and_then(|machine_config| Ok(Group::new(machine_config, *generate_seed()?)?))
         .with_context(|| config_path.display().to_string())?;
+    group.set_cordoned(Instant::now(), initial.cordoned);
+    let key = compute_key(&initial)?;
     Ok(RunningNode {
         handle: thread.spawn_node(group, options, |effect, _| match effect {})?,
         config: initial.node.clone(),
         config_path: config_path.clone(),
-        read_restrictions: Arc::new(|fields| Restrictions {
-            access_policy: fields.get::<Vec<_>>("parents").as_deref().map(build_access_policy),
-            change_machine: Box::new(|_| {}),
-        }),
+        read_restrictions: Arc::new(move |fields| read_restrictions(fields, key)),
         read_reconfiguration: Arc::new(move || read_reconfiguration(&config_path, &initial)),
     })
 }
@@ -87,18 +87,37 @@ fn read_reconfiguration(
     Ok(Reconfiguration {
         access_policy: build_access_policy(&config.parents),
         node: config.node,
-        change_machine: Box::new(|group| Ok(group.reconfigure(machine_config)?)),
+        change_machine: Box::new(move |group| {
+            group.reconfigure(machine_config)?;
+            group.set_cordoned(Instant::now(), config.cordoned);
+            Ok(())
+        }),
     })
 }
 
+fn read_restrictions(fields: &ConfigFields, key: PublicKey) -> Restrictions<Group> {
+    let (enrollments, is_cordoned) =
+        (load_valid_enrollments(fields, key), fields.get("cordoned") == Some(true));
+    Restrictions {
+        access_policy: fields.get::<Vec<_>>("parents").as_deref().map(build_access_policy),
+        change_machine: Box::new(move |group| {
+            enrollments.inspect(|enrollments| group.restrict_enrollments(enrollments));
+            if is_cordoned {
+                group.set_cordoned(Instant::now(), true);
+            }
+        }),
+    }
+}
+
+fn compute_key(config: &GroupConfig) -> Result<PublicKey> {
+    Ok(GroupKey::new(convert_children(&config.children)?.iter().map(|child| child.key))?.key())
+}
+
 fn build_machine_config(config: &GroupConfig) -> Result<group::GroupConfig> {
-    let children = convert_children(&config.children)?;
-    let key = GroupKey::new(children.iter().map(|child| child.key))?.key();
     Ok(group::GroupConfig {
         name: config.node.name.as_str().into(),
-        children,
-        enrollments: verify_enrollments(&read_enrollments(&config.enrollments)?, key)
-            .with_context(|| config.enrollments.display().to_string())?,
+        children: convert_children(&config.children)?,
+        enrollments: load_enrollments(&config.enrollments, compute_key(config)?, &config.parents)?,
         limits: ParentLimits {
             parent_count: config.parents.len(),
             max_reserved_nonces: MAX_RESERVED_NONCES,

@@ -1,5 +1,8 @@
 //! A signer that consults the example approver.
 
+use std::net::SocketAddr;
+use std::sync::OnceLock;
+
 use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{
@@ -7,12 +10,16 @@ use bitcoin::{
 };
 use clap::Parser;
 use nestsig_client::{Client, SignRequest};
-use nestsig_config::{PolicyConfig, SignerConfig, files};
+use nestsig_config::{PolicyConfig, PolicyKind, SignerConfig, files};
 use nestsig_example_approver::{Arguments, bind_server};
-use nestsig_harness::wait_until;
-use nix::sys::signal::Signal;
+use nestsig_harness::{Cluster, wait_until};
+use nestsig_proto::v1::approver_server::{Approver, ApproverServer};
+use nestsig_proto::v1::{ApproveRequest, ApproveResponse};
+use tonic::{Request, Response, Status};
 
-use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster};
+use crate::support::{
+    SMALL_TOPOLOGY, build_request, reload_process, sign_and_verify, start_cluster,
+};
 
 /// Returns a request to spend a 1,000,000 sat output, of which all but `spent_sat` is change.
 fn build_spend(spent_sat: u64) -> SignRequest {
@@ -43,6 +50,32 @@ async fn assert_refused_by_carol(client: &Client, request: SignRequest) {
     assert_eq!(culprit.reason, "refused");
 }
 
+async fn set_approver(cluster: &Cluster, address: SocketAddr) {
+    let config_path = cluster.get_process("carol", 0).unwrap().data_dir.join("config.toml");
+    let policy = PolicyConfig {
+        name: "alice".parse().ok(),
+        address: Some(address.into()),
+        timeout_ms: Some(20_000),
+        ..PolicyConfig::new(PolicyKind::Approver)
+    };
+    let config = SignerConfig { policy, ..SignerConfig::load(&config_path).unwrap() };
+    files::replace_public_file(&config_path, files::encode_toml(&config).unwrap()).unwrap();
+    assert!(reload_process(cluster, "carol", 0).await);
+}
+
+async fn wait_for_log(cluster: &Cluster, text: &str) {
+    let has_logged = || async { cluster.read_log("carol", 0).unwrap().contains(text) };
+    wait_until("carol logs the reason", has_logged).await.unwrap();
+}
+
+async fn wait_for_approver_health(cluster: &Cluster, expected: f64) {
+    let has_health = || async {
+        cluster.read_metric("carol", 0, "nestsig_signer_approver_up", &[]).await.unwrap()
+            == expected
+    };
+    wait_until("the approver's health is reported", has_health).await.unwrap();
+}
+
 #[tokio::test]
 async fn approver_enforces_a_spending_limit_and_fails_closed() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
@@ -57,18 +90,10 @@ async fn approver_enforces_a_spending_limit_and_fails_closed() {
         approver_runtime.spawn(async { bind_server(arguments).unwrap() }).await.unwrap();
     approver_runtime.spawn(server);
 
-    let config_path = cluster.get_process("carol", 0).unwrap().data_dir.join("config.toml");
-    let policy = PolicyConfig::Approver {
-        name: "alice".parse().unwrap(),
-        address: address.into(),
-        timeout_ms: 20_000,
-    };
-    let config = SignerConfig { policy, ..SignerConfig::load(&config_path).unwrap() };
-    files::replace_public_file(&config_path, files::encode_toml(&config).unwrap()).unwrap();
-    cluster.send_signal("carol", 0, Signal::SIGHUP).unwrap();
-    let is_refused = || async { client.sign(build_request("main")).await.is_err() };
-    wait_until("carol consults the approver", is_refused).await.unwrap();
-    assert!(cluster.read_log("carol", 0).unwrap().contains("policy_data is not a binary PSBT"));
+    set_approver(&cluster, address).await;
+    assert_refused_by_carol(&client, build_request("main")).await;
+    wait_for_log(&cluster, "policy_data is not a binary PSBT").await;
+    wait_for_approver_health(&cluster, 1.0).await;
 
     sign_and_verify(&client, &build_spend(30_000)).await;
     sign_and_verify(&client, &build_spend(30_000)).await;
@@ -80,9 +105,49 @@ async fn approver_enforces_a_spending_limit_and_fails_closed() {
 
     tokio::task::spawn_blocking(|| drop(approver_runtime)).await.unwrap();
     assert_refused_by_carol(&client, build_spend(20_000)).await;
+    wait_for_approver_health(&cluster, 0.0).await;
     let labels = [("rule", "approver_unavailable")];
     assert_eq!(
         cluster.read_metric("carol", 0, "nestsig_signer_refusals_total", &labels).await.unwrap(),
         1.0
     );
+}
+
+/// Approves its first message, and answers any other with a copy of its first response.
+#[derive(Default)]
+struct ReplayingApprover(OnceLock<ApproveRequest>);
+
+#[tonic::async_trait]
+impl Approver for ReplayingApprover {
+    async fn approve(
+        &self,
+        request: Request<ApproveRequest>,
+    ) -> Result<Response<ApproveResponse>, Status> {
+        let (request, first) =
+            (request.get_ref(), self.0.get_or_init(|| request.get_ref().clone()));
+        let request_id =
+            if request.message == first.message { request } else { first }.request_id.clone();
+        Ok(Response::new(ApproveResponse { is_approved: true, reason: String::new(), request_id }))
+    }
+}
+
+#[tokio::test]
+async fn approval_of_another_request_does_not_sign() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let client = cluster.connect_client().await.unwrap();
+    let config =
+        SignerConfig::load(&cluster.get_process("alice", 0).unwrap().data_dir.join("config.toml"))
+            .unwrap();
+    let credentials = nestsig_host::settings::load_credentials(&config.node, &config.tls).unwrap();
+    let listener = nestsig_tls::Listener::bind(([127, 0, 0, 1], 0).into(), &credentials).unwrap();
+    let address = listener.get_local_address();
+    let service = ApproverServer::new(ReplayingApprover::default());
+    tokio::spawn(
+        tonic::transport::Server::builder().serve_with_incoming(service, listener.into_stream()),
+    );
+    set_approver(&cluster, address).await;
+
+    sign_and_verify(&client, &build_request("main")).await;
+    assert_refused_by_carol(&client, build_request("main")).await;
+    wait_for_log(&cluster, "request_id: expected the approver to echo it").await;
 }

@@ -24,5 +24,6 @@ mod operations;
 mod promises;
 mod replication;
 mod revocation;
+mod signer_controls;
 mod support;
 mod workspace;

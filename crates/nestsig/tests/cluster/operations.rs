@@ -9,14 +9,8 @@ use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify, start_clust
 
 /// Replaces alice's configuration, sends SIGHUP and returns whether the reload succeeded.
 async fn reload_alice(cluster: &Cluster, config: &str) -> bool {
-    let read_metric = async |name| cluster.read_metric("alice", 0, name, &[]).await.unwrap();
-    let reload_count = read_metric("nestsig_config_reloads_total").await;
     std::fs::write(get_config_path(cluster), config).unwrap();
-    cluster.send_signal("alice", 0, Signal::SIGHUP).unwrap();
-    let has_reloaded =
-        || async { read_metric("nestsig_config_reloads_total").await > reload_count };
-    wait_until("the reload finishes", has_reloaded).await.unwrap();
-    read_metric("nestsig_config_reload_failed").await == 0.0
+    crate::support::reload_process(cluster, "alice", 0).await
 }
 
 fn get_config_path(cluster: &Cluster) -> std::path::PathBuf {
@@ -97,12 +91,15 @@ fn find_metric_names(text: &str) -> std::collections::BTreeSet<&str> {
 }
 
 #[tokio::test]
-async fn signer_cannot_dump_core() {
+async fn signer_and_coordinator_cannot_dump_core() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
-    let path = format!("/proc/{}/limits", cluster.get_pid("alice", 0).unwrap());
-    let limits = std::fs::read_to_string(path).unwrap();
-    let limit = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
-    assert_eq!(Vec::from_iter(limit.split_whitespace()), ["0", "0", "bytes"]);
+    for name in ["alice", "coordinator"] {
+        let path = format!("/proc/{}/limits", cluster.get_pid(name, 0).unwrap());
+        let limits = std::fs::read_to_string(path).unwrap();
+        let limit =
+            limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+        assert_eq!(Vec::from_iter(limit.split_whitespace()), ["0", "0", "bytes"]);
+    }
 }
 
 #[cfg(feature = "fault-injection")]

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use nestsig_client::{Client, Culprit, Error, ErrorCode, Session, SignRequest};
-use nestsig_harness::{Cluster, wait_until};
+use nestsig_harness::{Cluster, Signal, wait_until};
 
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_nestsig");
 
@@ -65,6 +65,17 @@ pub(crate) fn assert_culprit(error: &Error, path: &str, reason: &str) {
         sealed_report: None,
     };
     assert_eq!((error.code(), &error.culprits), (ErrorCode::Failed, &vec![culprit]), "{error}");
+}
+
+/// Sends SIGHUP, and returns whether the reload succeeded.
+pub(crate) async fn reload_process(cluster: &Cluster, name: &str, replica: usize) -> bool {
+    let read_metric = async |metric| cluster.read_metric(name, replica, metric, &[]).await.unwrap();
+    let reload_count = read_metric("nestsig_config_reloads_total").await;
+    cluster.send_signal(name, replica, Signal::SIGHUP).unwrap();
+    let has_reloaded =
+        || async { read_metric("nestsig_config_reloads_total").await > reload_count };
+    wait_until("the reload finishes", has_reloaded).await.unwrap();
+    read_metric("nestsig_config_reload_failed").await == 0.0
 }
 
 /// Replaces the first `old_text` in the file at `path`, which must contain it.

@@ -24,8 +24,6 @@ pub(crate) struct Checkers {
     pub dishonest_nodes: BTreeSet<String>,
     /// The signers whose memory has been rolled back or cloned.
     pub copied_signers: BTreeSet<String>,
-    /// The nodes that a parent asked for unlimited nonces, for which groups below evict a link.
-    pub exhausted_nodes: BTreeSet<String>,
     /// Whether a fault may have destroyed the only knowledge of an unrecorded reservation.
     pub may_lose_cancellations: bool,
     nonces: nonces::NonceHistory,

@@ -46,11 +46,8 @@ impl Simulation {
     }
 
     pub(crate) fn check_link_rejection(&mut self, id: ProcessId, socket: Socket, reason: &str) {
-        let is_eviction = reason.contains("has no nonce for another parent");
-        let is_below_exhausted_node = (self.checkers.exhausted_nodes.iter())
-            .any(|node| self.cluster.is_ancestor(node, &self.processes[id].name));
-        let is_justified = is_eviction && is_below_exhausted_node
-            || self.get_connection(id, socket).is_none_or(|connection| connection.is_corrupted);
+        let is_justified =
+            self.get_connection(id, socket).is_none_or(|connection| connection.is_corrupted);
         assert!(
             is_justified,
             "availability: {} closed a correct link: {reason}",

@@ -7,7 +7,7 @@ mod slow_leaves;
 
 use std::time::Duration;
 
-use nestsig_node::signer::{Policy, Rules, SignerSettings};
+use nestsig_node::signer::{Policy, SignerSettings};
 use nestsig_node::wire::{ParentRecord, encode_frame};
 use rand::seq::IndexedRandom;
 
@@ -179,10 +179,11 @@ impl Simulation {
             Fault::AbandonedNonces => self.request_unlimited_nonces(id),
             Fault::Freeze => {
                 faults.is_frozen = true;
-                let policy = Policy::Rules(Rules { is_frozen: true, ..Rules::default() });
+                let policy = Policy { is_frozen: true, ..Policy::default() };
                 let settings =
                     SignerSettings { policy, ..self.cluster.create_signer_settings(name) };
-                self.deliver_input(id, Input::Reconfigure(Box::new(NodeConfig::Signer(settings))));
+                let config = NodeConfig::Signer(settings, self.cluster.derive_secret_key(name));
+                self.deliver_input(id, Input::Reconfigure(Box::new(config)));
             }
             Fault::MemoryClone => self.copy_signer(id),
             Fault::MemoryRollback => {
@@ -232,7 +233,6 @@ impl Simulation {
             ParentRecord::Hello { parent_keys },
             ParentRecord::Refill { count: u32::MAX, is_urgent: true },
         ];
-        self.checkers.exhausted_nodes.insert(self.processes[id].name.clone());
         let connection_id = self.allocate_connection_id();
         let socket = self.accept_connection(connection_id, id, "abandoning-parent");
         self.mark_corrupted(id, socket);

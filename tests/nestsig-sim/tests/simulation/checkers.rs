@@ -2,16 +2,16 @@
 
 use nestsig_sim::{Options, PlantedBug, run_seed};
 
-/// Asserts that the first violation with `bug` comes from `checker` and contains `detail`.
+/// Asserts that `checker` reports `bug` with `detail`. In other seeds, another checker may fire first.
 #[track_caller]
 fn assert_detected(bug: PlantedBug, checker: &str, detail: &str) {
     let options = Options { planted_bug: Some(bug), ..Options::default() };
-    let failure = (0..200).find_map(|seed| Some((seed, run_seed(seed, options).err()?)));
-    let (seed, message) = failure.expect("a seed detects the bug");
-    assert!(
-        message.starts_with(&format!("seed {seed}: {checker}: ")) && message.contains(detail),
-        "{message}"
-    );
+    let is_detected = |seed| {
+        run_seed(seed, options).is_err_and(|message| {
+            message.starts_with(&format!("seed {seed}: {checker}: ")) && message.contains(detail)
+        })
+    };
+    assert!((0..200).any(is_detected), "expected `{checker}` to detect {bug:?}");
 }
 
 #[test]

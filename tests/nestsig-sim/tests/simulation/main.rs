@@ -2,6 +2,7 @@
 
 mod blame;
 mod checkers;
+mod incarnations;
 mod pools;
 mod records;
 mod repeats;

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use nestsig_ceremony::{NodeDirectory, defaults, file_names};
 use nestsig_client::{ClientTls, ClusterFile, CoordinatorUrls};
-use nestsig_config::{Address, CallKind, ClientConfig, Name, NodeConfig, PolicyConfig, files};
+use nestsig_config::{
+    Address, CallKind, ClientConfig, Name, NodeConfig, PolicyConfig, PolicyKind, files,
+};
 
 use super::options::{ProtectionOptions, read_descriptors};
 use crate::commands::print_line;
@@ -150,13 +152,8 @@ pub(crate) enum InitialPolicy {
 impl From<InitialPolicy> for PolicyConfig {
     fn from(policy: InitialPolicy) -> Self {
         match policy {
-            InitialPolicy::AllowAll => Self::AllowAll {},
-            InitialPolicy::Frozen => Self::Rules {
-                trees: None,
-                channels: None,
-                max_signatures_per_second: None,
-                frozen: true,
-            },
+            InitialPolicy::AllowAll => Self::new(PolicyKind::AllowAll),
+            InitialPolicy::Frozen => Self { frozen: true, ..Self::new(PolicyKind::Rules) },
         }
     }
 }

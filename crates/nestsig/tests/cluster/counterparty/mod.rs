@@ -6,3 +6,4 @@ mod interoperability;
 mod nonce_loss;
 mod reservations;
 mod sessions;
+mod upgrade;

@@ -7,7 +7,7 @@ use nestsig_ceremony::{defaults, file_names};
 use nestsig_client::Role;
 use nestsig_config::{
     CallKind, ClientConfig, CoordinatorConfig, GroupConfig, KeyProtection, Name, NodeConfig,
-    NonceQuotas, PolicyConfig, SignerConfig, StoreConfig, StoreMember, WitnessConfig,
+    NonceQuotas, PolicyConfig, PolicyKind, SignerConfig, StoreConfig, StoreMember, WitnessConfig,
     encode_enrollments, files,
 };
 
@@ -31,6 +31,10 @@ pub(super) fn write_config(
     write_generated_file(&node.directory.join(file_names::CONFIG), config)?;
 
     if let Some(descriptor) = membership.descriptors.get(&node.name) {
+        write_generated_file(
+            &node.directory.join(file_names::DESCRIPTOR),
+            files::encode_toml(descriptor)?,
+        )?;
         let invitations = membership.invitations.get(&node.name).into_iter().flatten();
         let allow_counterparty = options.allow_counterparty || node.role == Role::Group;
         let enrollments = invitations
@@ -90,7 +94,7 @@ impl ConfigBuilder<'_> {
                 self.build_node(),
                 self.node.endpoints[MAIN_ENDPOINT].listen,
                 KeyProtection::IdentityFile(IDENTITY_FILE.into()),
-                PolicyConfig::AllowAll {},
+                PolicyConfig::new(PolicyKind::AllowAll),
                 &witnesses,
             )
         }

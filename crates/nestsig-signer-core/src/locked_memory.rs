@@ -36,13 +36,13 @@ struct FreeSlots {
 }
 
 /// A fixed number of slots for values of type `T`.
-pub(super) struct LockedSlab<T> {
+pub(crate) struct LockedSlab<T> {
     mapping: Arc<Mapping>,
     slot_type: PhantomData<fn(T) -> T>,
 }
 
 impl<T> LockedSlab<T> {
-    pub(super) fn new(slot_count: usize) -> Result<Self, MemoryLockError> {
+    pub(crate) fn new(slot_count: usize) -> Result<Self, MemoryLockError> {
         // A mapping starts at a page boundary, and a size is a multiple of its alignment.
         const { assert!(align_of::<T>() <= 4096) };
         let byte_count = slot_count.saturating_mul(size_of::<T>());
@@ -54,7 +54,7 @@ impl<T> LockedSlab<T> {
     }
 
     /// Moves `value` into a slot, or drops it if none is free.
-    pub(super) fn insert(&self, value: T) -> Option<Locked<T>> {
+    pub(crate) fn insert(&self, value: T) -> Option<Locked<T>> {
         let mut free_slots = self.mapping.free_slots.lock().unwrap_or_else(PoisonError::into_inner);
         let index = free_slots.returned.pop_front().or_else(|| free_slots.never_used.next())?;
         let locked = Locked::<T> { mapping: self.mapping.clone(), index, value_type: PhantomData };
@@ -74,7 +74,7 @@ fn map_locked_memory(byte_count: usize) -> io::Result<MmapRaw> {
 
 /// Owns one slot, as a `Box` owns its allocation. Moving it, also to a worker thread, does not copy
 /// the value, and the slot cannot be reused or unmapped until it is dropped.
-pub(super) struct Locked<T> {
+pub(crate) struct Locked<T> {
     mapping: Arc<Mapping>,
     index: usize,
     value_type: PhantomData<T>,
@@ -82,8 +82,11 @@ pub(super) struct Locked<T> {
 
 impl<T> Locked<T> {
     /// Moves `value` into a mapping of its own.
-    pub(super) fn new(value: T) -> Result<Self, MemoryLockError> {
-        Ok(LockedSlab::new(1)?.insert(value).expect("a new slab has a free slot"))
+    pub(crate) fn new(value: T) -> Result<Self, MemoryLockError> {
+        LockedSlab::new(1)?.insert(value).ok_or_else(|| MemoryLockError {
+            byte_count: size_of::<T>(),
+            source: io::ErrorKind::OutOfMemory.into(),
+        })
     }
 
     fn as_ptr(&self) -> *mut T {
@@ -123,14 +126,15 @@ impl<T> Drop for Locked<T> {
 
 /// Runs `compute`, then overwrites the stack below the caller, where moves and register spills left
 /// copies of secrets.
-pub(super) fn run_and_zeroize_stack<R>(compute: impl FnOnce() -> R) -> R {
-    #[inline(never)]
-    fn run_in_own_frame<R>(compute: impl FnOnce() -> R) -> R {
-        compute()
-    }
+pub(crate) fn run_and_zeroize_stack<R>(compute: impl FnOnce() -> R) -> R {
     let result = run_in_own_frame(compute);
     zeroize::zeroize_stack::<{ 32 * 1024 }>();
     result
+}
+
+#[inline(never)]
+pub(crate) fn run_in_own_frame<R>(compute: impl FnOnce() -> R) -> R {
+    compute()
 }
 
 #[cfg(test)]

@@ -1,0 +1,196 @@
+//! Answers signing requests, and records each answer for the audit log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use nestsig_signer_core::{Nonce, ReleasedSignature};
+
+use super::signing::SigningTask;
+use crate::enrollment::Enrollment;
+use crate::machine::Metric;
+use crate::parents::{Parents, Request};
+use crate::report::Reason;
+use crate::wire::{RequestHeader, SigningContext};
+
+/// While a write is in progress, entries without a signature are dropped beyond this many. The nonce
+/// quotas bound the others.
+const MAX_UNWRITTEN_ENTRIES: usize = 16_384;
+
+/// A signing request and its answer.
+#[derive(Clone, Debug)]
+pub struct AuditEntry {
+    /// The authenticated sender.
+    pub parent_name: Arc<str>,
+    /// Has the attempt ID and the tree key.
+    pub header: RequestHeader,
+    /// The enrollment for the tree key, if there is one.
+    pub enrollment: Option<Arc<Enrollment>>,
+    /// What was to be signed.
+    pub context: Box<SigningContext>,
+    /// The answer.
+    pub decision: AuditDecision,
+}
+
+/// How a signer answered a signing request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AuditDecision {
+    /// It sends a partial signature once the entry is written.
+    Signed,
+    /// The named rule forbids the request.
+    Refused(&'static str),
+    /// It could not sign.
+    Failed(Reason),
+}
+
+type HeldSignatures = Vec<(Request, ReleasedSignature)>;
+
+#[derive(Default)]
+pub(super) struct Replies {
+    has_audit_log: bool,
+    unwritten_entries: Vec<AuditEntry>,
+    unwritten_signatures: HeldSignatures,
+    /// The signatures that wait for the write in progress, if there is one.
+    writing_signatures: Option<HeldSignatures>,
+    has_sent_signatures: bool,
+    signature_count: u64,
+    dropped_entry_count: u64,
+    refusal_counts: BTreeMap<&'static str, u64>,
+}
+
+impl Replies {
+    pub(super) fn enable_audit_log(&mut self) {
+        self.has_audit_log = true;
+    }
+
+    /// Sends `signature`, or holds it until its entry is in the audit log.
+    pub(super) fn finish_task(
+        &mut self,
+        now: Instant,
+        parents: &mut Parents<Nonce>,
+        task: SigningTask,
+        signature: ReleasedSignature,
+    ) {
+        let request = self.record_task(parents, task, AuditDecision::Signed);
+        if self.has_audit_log {
+            self.unwritten_signatures.push((request, signature));
+        } else {
+            self.send_signature(now, parents, request, &signature);
+        }
+    }
+
+    pub(super) fn refuse_task(
+        &mut self,
+        parents: &mut Parents<Nonce>,
+        task: SigningTask,
+        rule: &'static str,
+    ) {
+        let request = self.record_task(parents, task, AuditDecision::Refused(rule));
+        self.send_refusal(parents, request, rule);
+    }
+
+    pub(super) fn fail_task(
+        &mut self,
+        parents: &mut Parents<Nonce>,
+        task: SigningTask,
+        reason: Reason,
+    ) {
+        let request = self.record_task(parents, task, AuditDecision::Failed(reason));
+        parents.reject_request(request, reason);
+    }
+
+    pub(super) fn record_entry(&mut self, create_entry: impl FnOnce() -> AuditEntry) {
+        if self.has_audit_log {
+            let entry = create_entry();
+            if entry.decision == AuditDecision::Signed
+                || self.unwritten_entries.len() < MAX_UNWRITTEN_ENTRIES
+            {
+                self.unwritten_entries.push(entry);
+            } else {
+                self.dropped_entry_count += 1;
+            }
+        }
+    }
+
+    /// Returns the entries to write next, unless a write is in progress.
+    pub(super) fn start_write(&mut self) -> Option<Vec<AuditEntry>> {
+        (self.writing_signatures.is_none() && !self.unwritten_entries.is_empty()).then(|| {
+            self.writing_signatures = Some(std::mem::take(&mut self.unwritten_signatures));
+            std::mem::take(&mut self.unwritten_entries)
+        })
+    }
+
+    /// Sends the signatures that waited for the write, unless `violated_rule` forbids it.
+    pub(super) fn finish_write(
+        &mut self,
+        now: Instant,
+        parents: &mut Parents<Nonce>,
+        violated_rule: Option<&'static str>,
+    ) {
+        for (request, signature) in self.writing_signatures.take().unwrap_or_default() {
+            match violated_rule {
+                None => self.send_signature(now, parents, request, &signature),
+                Some(rule) => self.send_refusal(parents, request, rule),
+            }
+        }
+    }
+
+    /// Returns whether a signature was sent since the last call.
+    pub(super) fn take_signature_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_sent_signatures)
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.unwritten_entries.is_empty() && self.writing_signatures.is_none()
+    }
+
+    pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let counters = [
+            ("signer_partial_signatures_total", "Partial signatures sent", self.signature_count),
+            (
+                "signer_unlogged_refusals_total",
+                "Refusals that a slow audit log omits",
+                self.dropped_entry_count,
+            ),
+        ];
+        metrics.extend(counters.map(|(name, help, count)| Metric::new(name, help, count as f64)));
+        metrics.extend(self.refusal_counts.iter().map(|(rule, &count)| {
+            Metric::new("signer_refusals_total", "Requests refused by policy", count as f64)
+                .with_label("rule", rule)
+        }));
+    }
+
+    fn record_task(
+        &mut self,
+        parents: &Parents<Nonce>,
+        task: SigningTask,
+        decision: AuditDecision,
+    ) -> Request {
+        let SigningTask { request, context } = task;
+        self.record_entry(|| AuditEntry {
+            parent_name: parents.get_parent_name(&request).clone(),
+            header: request.header,
+            enrollment: Some(request.enrollment.clone()),
+            context,
+            decision,
+        });
+        request
+    }
+
+    fn send_signature(
+        &mut self,
+        now: Instant,
+        parents: &mut Parents<Nonce>,
+        request: Request,
+        signature: &ReleasedSignature,
+    ) {
+        self.has_sent_signatures = true;
+        self.signature_count += 1;
+        parents.send_partial_signature(now, request, signature.to_bytes());
+    }
+
+    fn send_refusal(&mut self, parents: &mut Parents<Nonce>, request: Request, rule: &'static str) {
+        *self.refusal_counts.entry(rule).or_default() += 1;
+        parents.reject_request(request, Reason::Refused);
+    }
+}

@@ -1,0 +1,278 @@
+//! The signer's link to one witness, and the incarnation that the witness holds for it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nestsig_signer_core::{
+    Chain, Extension, Head, Incarnation, NonceSource, ReleasedSignature, Token, UnreleasedBatch,
+};
+
+use super::Signer;
+use super::signing::SigningTask;
+use crate::machine::{Action, PeerId};
+use crate::outbox::Outbox;
+use crate::witness::{WitnessReply, WitnessRequest};
+
+/// The failover timeout is four times the recent peak round trip, but at least this.
+pub const MIN_FAILOVER_TIMEOUT: Duration = Duration::from_millis(250);
+/// The upper bound of the failover timeout. A session with the default timeout of 2 s still has
+/// time for another attempt.
+pub const MAX_FAILOVER_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// A witness that the signer dials.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WitnessAddress {
+    /// The identity that it must authenticate as.
+    pub name: Arc<str>,
+    /// Where it listens.
+    pub address: Arc<str>,
+}
+
+/// Why the nonces of an incarnation are erased.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ErasureCause {
+    /// The witness has a head that this process did not compute: it was rolled back or cloned.
+    Conflict,
+    UnknownIncarnation,
+    WitnessRemoved,
+    /// Another witness took over. The incarnation keeps its reserved nonces.
+    Failover,
+}
+
+impl ErasureCause {
+    pub(super) fn as_str(self) -> &'static str {
+        match self {
+            Self::Conflict => "conflict",
+            Self::UnknownIncarnation => "unknown_incarnation",
+            Self::WitnessRemoved => "witness_removed",
+            Self::Failover => "failover",
+        }
+    }
+}
+
+pub(super) type ReleasedTasks = Vec<(SigningTask, ReleasedSignature)>;
+
+pub(super) struct WitnessPeer {
+    address: WitnessAddress,
+    /// Present while the link is open.
+    outbox: Option<Outbox>,
+    /// The time of the link's unanswered `Register` or `Resume`.
+    probe_sent_at: Option<Instant>,
+    has_answered_probe: bool,
+    chain: Option<Chain<SigningTask>>,
+    /// Whether the witness has reported the chain's head on this link.
+    is_synchronized: bool,
+    /// When each pending batch was sent.
+    submission_times: VecDeque<Instant>,
+    /// When to look for pending requests whose deadline has passed.
+    expiry_check_at: Option<Instant>,
+    /// A maximum that decays by 1/64 per acknowledgement.
+    peak_round_trip: Duration,
+}
+
+impl WitnessPeer {
+    pub(super) fn new(address: WitnessAddress) -> Self {
+        Self {
+            address,
+            outbox: None,
+            probe_sent_at: None,
+            has_answered_probe: false,
+            chain: None,
+            is_synchronized: false,
+            submission_times: VecDeque::new(),
+            expiry_check_at: None,
+            peak_round_trip: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn address(&self) -> &WitnessAddress {
+        &self.address
+    }
+
+    pub(super) fn get_incarnation(&self) -> Option<Incarnation> {
+        self.chain.as_ref().map(Chain::incarnation)
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        self.outbox.is_some()
+    }
+
+    pub(super) fn is_synchronized(&self) -> bool {
+        self.is_synchronized
+    }
+
+    /// Returns when the oldest pending batch becomes overdue.
+    pub(super) fn get_acknowledgement_deadline(&self) -> Option<Instant> {
+        let timeout = (self.peak_round_trip * 4).clamp(MIN_FAILOVER_TIMEOUT, MAX_FAILOVER_TIMEOUT);
+        self.submission_times.front().map(|submitted_at| *submitted_at + timeout)
+    }
+
+    /// Returns whether the witness holds an incarnation, is connected and is not overdue.
+    pub(super) fn is_responsive(&self, now: Instant) -> bool {
+        self.is_synchronized && self.get_acknowledgement_deadline().is_none_or(|time| now < time)
+    }
+
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
+        self.expiry_check_at
+    }
+
+    /// Returns whether the witness has answered a probe since the last call.
+    pub(super) fn take_probe_answer(&mut self) -> bool {
+        std::mem::take(&mut self.has_answered_probe)
+    }
+
+    pub(super) fn set_connected(&mut self, is_connected: bool) {
+        self.outbox = is_connected.then(Outbox::default);
+        (self.probe_sent_at, self.is_synchronized) = (None, false);
+    }
+
+    /// Asks for the incarnation's head, or for an incarnation if there is none.
+    pub(super) fn send_probe(&mut self, now: Instant) {
+        if self.is_connected() && self.probe_sent_at.is_none() {
+            self.probe_sent_at = Some(now);
+            let request = match self.get_incarnation() {
+                Some(incarnation) => WitnessRequest::Resume { token: incarnation.token() },
+                None => WitnessRequest::Register,
+            };
+            self.outbox.iter_mut().for_each(|outbox| outbox.push(now, &request));
+        }
+    }
+
+    /// Extends the chain by `batch`, or returns it if it belongs to another incarnation.
+    pub(super) fn submit_batch(
+        &mut self,
+        now: Instant,
+        batch: UnreleasedBatch<SigningTask>,
+    ) -> Result<(), UnreleasedBatch<SigningTask>> {
+        let Some(chain) = &mut self.chain else { return Err(batch) };
+        let (token, extension) = (chain.incarnation().token(), chain.append_batch(batch)?);
+        self.submission_times.push_back(now);
+        self.expiry_check_at.get_or_insert(now + MIN_FAILOVER_TIMEOUT);
+        if self.is_synchronized {
+            send_extension(&mut self.outbox, now, token, extension);
+        }
+        Ok(())
+    }
+
+    /// Appends what `reply` releases to `released`. An error ends the incarnation.
+    pub(super) fn handle_reply(
+        &mut self,
+        now: Instant,
+        reply: WitnessReply,
+        source: &mut NonceSource,
+        released: &mut ReleasedTasks,
+    ) -> Result<(), ErasureCause> {
+        let own_token = self.get_incarnation().map(|incarnation| incarnation.token());
+        match reply {
+            WitnessReply::Registered { token }
+                if own_token.is_none() && self.probe_sent_at.is_some() =>
+            {
+                self.chain = Some(source.start_incarnation(token));
+                self.finish_probe(now);
+            }
+            WitnessReply::Extended { token, head } if own_token == Some(token) => {
+                let submitted_at = self.submission_times.front().copied().unwrap_or(now);
+                // Any other head is a replay, on a link that the witness no longer serves.
+                if self.acknowledge_head(&head, released) {
+                    self.peak_round_trip = (now - submitted_at).max(self.peak_round_trip * 63 / 64);
+                }
+            }
+            WitnessReply::Resumed { token, head }
+                if own_token == Some(token) && self.probe_sent_at.is_some() =>
+            {
+                if !self.acknowledge_head(&head, released) {
+                    // The witness counts the conflict too: the next rollback resets our counter.
+                    let stale = Extension { previous_head: [0; 32], batch_digest: [0; 32] };
+                    send_extension(&mut self.outbox, now, token, stale);
+                    return Err(ErasureCause::Conflict);
+                }
+                self.finish_probe(now);
+            }
+            WitnessReply::Conflict { token } if own_token == Some(token) => {
+                return Err(ErasureCause::Conflict);
+            }
+            WitnessReply::UnknownIncarnation { token } if own_token == Some(token) => {
+                return Err(ErasureCause::UnknownIncarnation);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Erases the pending signatures whose requests match `predicate`, and returns those requests.
+    pub(super) fn withdraw_tasks(
+        &mut self,
+        predicate: impl FnMut(&SigningTask) -> bool,
+    ) -> Vec<SigningTask> {
+        self.chain.as_mut().map(|chain| chain.withdraw_requests(predicate)).unwrap_or_default()
+    }
+
+    /// Withdraws the requests whose deadline has passed, if a check is due.
+    pub(super) fn expire_tasks(&mut self, now: Instant) -> Vec<SigningTask> {
+        if self.expiry_check_at.is_none_or(|check_at| now < check_at) {
+            return Vec::new();
+        }
+        let mut has_remaining = false;
+        let expired = self.withdraw_tasks(|task| {
+            has_remaining |= now < task.request.deadline;
+            task.request.deadline <= now
+        });
+        self.expiry_check_at = has_remaining.then(|| now + MIN_FAILOVER_TIMEOUT);
+        expired
+    }
+
+    /// Drops the chain, whose requests the caller has withdrawn.
+    pub(super) fn end_incarnation(&mut self) {
+        (self.chain, self.probe_sent_at, self.expiry_check_at) = (None, None, None);
+        self.is_synchronized = false;
+        self.submission_times.clear();
+    }
+
+    /// Registers or resumes if necessary, and sends the queued requests.
+    pub(super) fn flush_link(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        actions: &mut Vec<Action<Signer>>,
+    ) {
+        if !self.is_synchronized {
+            self.send_probe(now);
+        }
+        if let Some(outbox) = &mut self.outbox {
+            outbox.flush(now, |frame| actions.push(Action::SendOutbound { peer, frame }));
+        }
+    }
+
+    fn acknowledge_head(&mut self, head: &Head, released: &mut ReleasedTasks) -> bool {
+        let release = |task, signature| released.push((task, signature));
+        let Some(batch_count) =
+            self.chain.as_mut().and_then(|chain| chain.acknowledge_head(head, release))
+        else {
+            return false;
+        };
+        self.submission_times.drain(..batch_count);
+        self.expiry_check_at.take_if(|_| self.submission_times.is_empty());
+        true
+    }
+
+    fn finish_probe(&mut self, now: Instant) {
+        self.has_answered_probe = true;
+        self.peak_round_trip = now - self.probe_sent_at.take().unwrap_or(now);
+        if !std::mem::replace(&mut self.is_synchronized, true)
+            && let Some(chain) = &self.chain
+        {
+            for extension in chain.iter_pending_extensions() {
+                send_extension(&mut self.outbox, now, chain.incarnation().token(), extension);
+            }
+            self.submission_times.iter_mut().for_each(|submitted_at| *submitted_at = now);
+        }
+    }
+}
+
+fn send_extension(outbox: &mut Option<Outbox>, now: Instant, token: Token, extension: Extension) {
+    let Extension { previous_head, batch_digest } = extension;
+    if let Some(outbox) = outbox {
+        outbox.push(now, &WitnessRequest::Extend { token, previous_head, batch_digest });
+    }
+}

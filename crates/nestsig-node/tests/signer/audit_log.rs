@@ -1,0 +1,43 @@
+use nestsig_node::report::Reason;
+use nestsig_node::signer::{AuditDecision, Policy};
+
+use crate::network::*;
+
+fn finish_write(network: &mut Network, is_written: bool) {
+    network.signer.finish_audit_write(network.now, is_written);
+    network.run_until_idle();
+}
+
+#[test]
+fn signature_is_sent_only_after_its_own_entry_is_written() {
+    let mut network = Network::start();
+    network.signer.enable_audit_log();
+    let nonces = [(); 3].map(|()| network.commit_nonce(false));
+    let ids = nonces.map(|nonce| network.start_signing(nonce, TREE_KEY));
+    assert_eq!(
+        (network.audit_entries.len(), ids.map(|id| network.get_reply(id))),
+        (1, [None, None, None])
+    );
+    finish_write(&mut network, true);
+    assert_eq!(ids.map(|id| network.get_reply(id)), [Some(Reply::Signed), None, None]);
+    finish_write(&mut network, false);
+    assert_eq!(
+        ids.map(|id| network.get_reply(id)),
+        [Some(Reply::Signed), Some(REFUSED), Some(REFUSED)]
+    );
+}
+
+#[test]
+fn refusals_and_failures_are_logged_with_their_parent() {
+    let mut network = Network::start();
+    network.signer.enable_audit_log();
+    network.signer.set_policy(network.now, Policy { is_frozen: true, ..Policy::default() });
+    let nonce = network.commit_nonce(false);
+    for expected in [REFUSED, NONCE_LOST] {
+        assert_eq!(network.sign_with_nonce(nonce, TREE_KEY), expected);
+        finish_write(&mut network, true);
+    }
+    let entries = network.audit_entries.iter().map(|entry| (&*entry.parent_name, entry.decision));
+    let expected = [AuditDecision::Refused("frozen"), AuditDecision::Failed(Reason::NonceLost)];
+    assert_eq!(Vec::from_iter(entries), expected.map(|decision| ("parent", decision)));
+}

@@ -1,0 +1,116 @@
+//! Round 1: secret nonces and their generation.
+
+use std::iter::zip;
+
+use nestsig_musig::{Contribution, NonceInput, SecretNonce, generate_nonces};
+
+use crate::hash::hash_parts;
+use crate::locked_memory::{Locked, LockedSlab, MemoryLockError, run_and_zeroize_stack};
+use crate::{Chain, Incarnation, IncarnationId, SigningKey, Token};
+
+/// A secret nonce and its position in the sequence that this process drew.
+pub(crate) struct NumberedSecret {
+    pub(crate) secret: Locked<SecretNonce>,
+    counter: u64,
+}
+
+impl NumberedSecret {
+    /// Returns `NonceGen`'s `extra_in`. The token makes the nonce scalars differ between clones that
+    /// share a random state but have registered separately.
+    pub(crate) fn create_extra_input(&self, token: &Token) -> [u8; 40] {
+        let mut extra_input = [0; 40];
+        let (token_bytes, counter_bytes) = extra_input.split_at_mut(token.len());
+        token_bytes.copy_from_slice(token);
+        counter_bytes.copy_from_slice(&self.counter.to_be_bytes());
+        extra_input
+    }
+}
+
+/// A nonce that can sign once, in the incarnation that generated it. Dropping it erases the secret.
+///
+/// ```compile_fail,E0599
+/// fn copy_nonce(nonce: nestsig_signer_core::Nonce) {
+///     let copy = nonce.clone();
+/// }
+/// ```
+pub struct Nonce {
+    pub(crate) numbered: NumberedSecret,
+    pub(crate) contribution: Contribution,
+    incarnation_id: IncarnationId,
+}
+
+impl Nonce {
+    /// The round 1 output to send to a parent.
+    pub fn contribution(&self) -> &Contribution {
+        &self.contribution
+    }
+
+    /// The only incarnation in which the nonce signs.
+    pub fn incarnation_id(&self) -> IncarnationId {
+        self.incarnation_id
+    }
+}
+
+/// Secret nonces that await [`SigningKey::compute_nonces`].
+pub struct DrawnNonces {
+    incarnation: Incarnation,
+    secrets: Vec<NumberedSecret>,
+}
+
+/// Starts incarnations, and draws their secret nonces into locked memory.
+pub struct NonceSource {
+    slab: LockedSlab<SecretNonce>,
+    /// Replaced by its hash at each draw. A stream cipher's key would reproduce every erased nonce.
+    ratchet_key: Locked<[u8; 32]>,
+    nonce_count: u64,
+    incarnation_count: u64,
+}
+
+impl NonceSource {
+    /// Locks memory for `capacity` nonces. `seed` must be secret and differ at every start.
+    pub fn new(capacity: usize, seed: &[u8; 32]) -> Result<Self, MemoryLockError> {
+        let ratchet_key =
+            run_and_zeroize_stack(|| Locked::new(hash_parts("nestsig/nonce-seed", &[seed])))?;
+        let slab = LockedSlab::new(capacity)?;
+        Ok(Self { slab, ratchet_key, nonce_count: 0, incarnation_count: 0 })
+    }
+
+    /// Starts an incarnation with the `token` from a witness, and returns its only chain.
+    pub fn start_incarnation<T>(&mut self, token: Token) -> Chain<T> {
+        self.incarnation_count += 1;
+        Chain::new(Incarnation { id: IncarnationId(self.incarnation_count), token })
+    }
+
+    /// Draws `count` secret nonces, or fewer if `capacity` nonces exist.
+    pub fn draw_nonces(&mut self, incarnation: Incarnation, count: usize) -> DrawnNonces {
+        let mut secrets = Vec::with_capacity(count);
+        run_and_zeroize_stack(|| secrets.extend((0..count).map_while(|_| self.draw_secret())));
+        DrawnNonces { incarnation, secrets }
+    }
+
+    fn draw_secret(&mut self) -> Option<NumberedSecret> {
+        let mut random_bytes = hash_parts("nestsig/nonce-output", &[&*self.ratchet_key]);
+        *self.ratchet_key = hash_parts("nestsig/nonce-ratchet", &[&*self.ratchet_key]);
+        self.nonce_count += 1;
+        let secret = self.slab.insert(SecretNonce::from_random_bytes(&mut random_bytes))?;
+        Some(NumberedSecret { secret, counter: self.nonce_count })
+    }
+}
+
+impl SigningKey {
+    /// Computes the contribution of each nonce, omitting any whose scalar is zero.
+    pub fn compute_nonces(&self, drawn: DrawnNonces) -> Vec<Nonce> {
+        let DrawnNonces { incarnation: Incarnation { id: incarnation_id, token }, secrets } = drawn;
+        let extra_inputs: Vec<_> =
+            secrets.iter().map(|numbered| numbered.create_extra_input(&token)).collect();
+        let inputs: Vec<_> = zip(&secrets, &extra_inputs)
+            .map(|(numbered, extra_in)| NonceInput { secret_nonce: &numbered.secret, extra_in })
+            .collect();
+        let contributions = run_and_zeroize_stack(|| generate_nonces(&self.0, &inputs));
+        let mut nonces = Vec::with_capacity(secrets.len());
+        nonces.extend(zip(secrets, contributions).filter_map(|(numbered, contribution)| {
+            Some(Nonce { numbered, contribution: contribution.ok()?, incarnation_id })
+        }));
+        nonces
+    }
+}

@@ -1,0 +1,78 @@
+//! The order of `docs/upgrades.md`, with channels that reconnect whenever they lose a reservation.
+
+use nestsig_client::{Client, NonceState, Process, Role};
+use nestsig_config::SignerConfig;
+use nestsig_harness::{Cluster, Signal, wait_until};
+
+use super::fixture::{TREE, connect_client, get_nonce_state};
+use crate::support::{SMALL_TOPOLOGY, reload_process, replace_text, start_cluster};
+
+const CHANNEL_COUNT: usize = 24;
+
+/// Waits until every node has a link to each replica of its children, and to each of its witnesses.
+async fn wait_for_links(cluster: &Cluster) {
+    for process in &cluster.file().processes {
+        let is_connected = || async {
+            let metrics = nestsig_harness::fetch_text(&process.metrics_url).await.unwrap();
+            !metrics.lines().any(|line| line.contains("_connected{") && line.ends_with(" 0"))
+        };
+        wait_until("all links are open", is_connected).await.unwrap();
+    }
+}
+
+/// Replaces each lost reservation, and increments its channel's count.
+async fn reconnect_channels(client: &Client, reconnection_counts: &mut [u32]) {
+    for (channel, count) in std::iter::zip(0.., reconnection_counts) {
+        let nonce_id = format!("{channel}-{count}");
+        let is_known = || async { get_nonce_state(client, &nonce_id).await != NonceState::Unknown };
+        wait_until("the reservation's state is known", is_known).await.unwrap();
+        if get_nonce_state(client, &nonce_id).await == NonceState::Lost {
+            *count += 1;
+            client.reserve_nonce(&format!("{channel}-{count}"), TREE, channel).await.unwrap();
+        }
+    }
+}
+
+async fn edit_configs(cluster: &Cluster, processes: &[&Process], old_text: &str, new_text: &str) {
+    for Process { name, replica, data_dir, .. } in processes {
+        replace_text(&data_dir.join("config.toml"), old_text, new_text);
+        assert!(reload_process(cluster, name, *replica).await);
+    }
+}
+
+#[tokio::test]
+async fn upgrade_with_cordons_costs_each_channel_at_most_two_reconnections() {
+    let arguments = ["--allow-counterparty", "--signer-replicas", "2", "--group-replicas", "2"];
+    let cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
+    let client = connect_client(cluster.file()).await;
+    let mut reconnection_counts = [0; CHANNEL_COUNT];
+    for channel in 0..CHANNEL_COUNT as u32 {
+        client.reserve_nonce(&format!("{channel}-0"), TREE, channel).await.unwrap();
+    }
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    let mut restart_count = 1;
+    for replica in 0..2 {
+        let processes =
+            cluster.file().processes.iter().filter(|process| process.replica == replica);
+        let side: Vec<_> = processes
+            .filter(|process| matches!(process.role, Role::Group | Role::Signer))
+            .collect();
+        let signer_config =
+            cluster.get_process("alice", replica).unwrap().data_dir.join("config.toml");
+        let witnesses = SignerConfig::load(&signer_config).unwrap().witnesses;
+        let witnesses = witnesses.iter().map(|witness| (witness.name.as_str(), 0));
+
+        edit_configs(&cluster, &side, "parents =", "cordoned = true\nparents =").await;
+        for (name, replica) in witnesses.chain(side.iter().map(|process| (&*process.name, replica)))
+        {
+            cluster.stop_process(name, replica, Signal::SIGTERM).await.unwrap();
+            cluster.restart_process(name, replica).await.unwrap();
+            restart_count += 1;
+            wait_for_links(&cluster).await;
+            reconnect_channels(&client, &mut reconnection_counts).await;
+        }
+        edit_configs(&cluster, &side, "cordoned = true\n", "").await;
+    }
+    assert_eq!(restart_count, cluster.file().processes.len());
+    assert_eq!(reconnection_counts.iter().max(), Some(&2), "{reconnection_counts:?}");
+}
