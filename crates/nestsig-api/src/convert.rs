@@ -192,6 +192,7 @@ fn convert_error(error: CallError) -> v1::Error {
         ErrorCode::Failed => v1::ErrorCode::Failed,
         ErrorCode::NonceLost => v1::ErrorCode::NonceLost,
         ErrorCode::Erased => v1::ErrorCode::Erased,
+        ErrorCode::Expired => v1::ErrorCode::Expired,
         ErrorCode::Conflict => v1::ErrorCode::Conflict,
         ErrorCode::OutcomeUnknown => v1::ErrorCode::OutcomeUnknown,
         ErrorCode::NotFound => v1::ErrorCode::NotFound,

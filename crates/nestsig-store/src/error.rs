@@ -25,6 +25,12 @@ pub enum StoreError {
     /// An I/O error, a lost connection or a missing quorum.
     #[error("record store is unavailable: {0}")]
     Unavailable(String),
+    /// The store lacks acknowledged records. Nothing was written.
+    #[error(
+        "record store is refused: {0}; bring back the current store, or accept the loss with \
+         `nestsig store recover --accept-data-loss`"
+    )]
+    Refused(String),
     /// The store has been shut down.
     #[error("record store is shut down")]
     ShutDown,

@@ -3,24 +3,29 @@
 //! [`RecordStore`] is the interface that the coordinator uses. Keys and values are opaque bytes.
 
 pub mod backup;
+mod bookmark;
 mod error;
+mod gate;
 mod horizon;
 mod merged_requests;
 mod metrics;
 mod postgres;
 mod record_store;
 mod reserved;
+pub mod retention;
 pub mod rocks;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use bookmark::{BookmarkKey, BookmarkPayload};
 pub use error::StoreError;
+pub use gate::StoreGate;
 pub use horizon::{HORIZON_EXEMPT_KEY_PREFIX, Horizon};
-pub use metrics::{SYNC_DURATION_BOUNDS_SECONDS, StoreMetrics};
+pub use metrics::{DiskUsage, SYNC_DURATION_BOUNDS_SECONDS, StoreMetrics};
 pub use postgres::{ConnectError, PostgresConfig, PostgresStore};
 pub use record_store::{
     Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordStore,
     SCAN_PAGE_KEYS, validate_entries, validate_keys,
 };
-pub use reserved::{HORIZON_KEY, is_reserved_key};
+pub use reserved::{FIRST_CLIENT_KEY, HORIZON_KEY, is_reserved_key};
 pub use rocks::{OpenError, RocksConfig, RocksStore};

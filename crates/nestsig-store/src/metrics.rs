@@ -6,6 +6,17 @@ use std::time::Duration;
 pub const SYNC_DURATION_BOUNDS_SECONDS: [f64; 13] =
     [0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5];
 
+/// The space that a store occupies and has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskUsage {
+    /// The size of the store's files.
+    pub size_bytes: u64,
+    /// The available space of the file system, if it is local.
+    pub free_bytes: Option<u64>,
+    /// The size of the file system, if it is local.
+    pub capacity_bytes: Option<u64>,
+}
+
 /// A snapshot of a store's counters since it was opened.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoreMetrics {

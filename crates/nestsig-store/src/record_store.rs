@@ -92,6 +92,12 @@ pub trait RecordStore: Send + Sync + 'static {
         self.is_ready()
     }
 
+    /// Returns a number that grows before a restarted or different server, which may lack records,
+    /// answers its first call. Does not block.
+    fn get_server_index(&self) -> u64 {
+        0
+    }
+
     /// Returns the current counters. Does not block.
     fn get_metrics(&self) -> StoreMetrics;
 

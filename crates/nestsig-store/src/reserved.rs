@@ -12,7 +12,7 @@ pub(crate) const IDENTITY_KEY: &[u8] = b"\0identity";
 /// Holds the [`Horizon`](crate::Horizon), once retention has started.
 pub const HORIZON_KEY: &[u8] = b"\0horizon";
 /// Is above every reserved key.
-pub(crate) const FIRST_CLIENT_KEY: &[u8] = &[1];
+pub const FIRST_CLIENT_KEY: &[u8] = &[1];
 
 /// Returns whether `key` belongs to the store itself.
 pub fn is_reserved_key(key: &[u8]) -> bool {
@@ -41,6 +41,11 @@ impl Identity {
     pub(crate) fn start_branch(previous_value: Option<&[u8]>) -> Result<Self, StoreError> {
         let previous = previous_value.map(Self::decode).transpose()?.unwrap_or_else(Self::generate);
         Ok(Self { branch: get_unix_time_ms().max(previous.branch + 1), ..previous })
+    }
+
+    /// Returns the key of the record that names the deployment which uses this branch.
+    pub(crate) fn to_owner_key(self) -> Bytes {
+        [b"\0owner", &self.branch.to_be_bytes()[..]].concat().into()
     }
 
     pub(crate) fn encode(self) -> Bytes {
@@ -83,7 +88,6 @@ pub(crate) struct Position {
 impl Position {
     pub(crate) const KEY_PREFIX: &[u8] = b"\0p";
 
-    #[expect(dead_code)]
     pub(crate) fn to_key(self) -> Bytes {
         let fields = [self.time_ms, self.issuer].map(u64::to_be_bytes);
         [Self::KEY_PREFIX, fields.as_flattened()].concat().into()

@@ -24,8 +24,13 @@ pub(crate) fn build_rocks_config(
 }
 
 pub(crate) fn build_postgres_config(store: &StoreConfig) -> Result<PostgresConfig> {
-    let StoreConfig::Postgres { url_file, ca_certificate, connection_count, failover_is_fenced } =
-        store
+    let StoreConfig::Postgres {
+        url_file,
+        ca_certificate,
+        connection_count,
+        failover_is_fenced,
+        ..
+    } = store
     else {
         bail!("store.kind: expected \"postgres\"");
     };

@@ -1,8 +1,10 @@
 //! The coordinator's `[store]` table.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,8 @@ pub enum StoreConfig {
         cache_mib: Option<u32>,
         /// The time from an erasure to the purge of its bytes from disk. 3,600 if absent.
         erasure_purge_delay_s: Option<u32>,
+        /// The age after which a UUIDv7 ID expires. Records are kept forever if absent.
+        retention_s: Option<NonZeroU32>,
     },
     /// Raft over RocksDB. Peers must have the coordinator's own identity.
     Replicated {
@@ -31,6 +35,8 @@ pub enum StoreConfig {
         cache_mib: Option<u32>,
         /// The time from an erasure to the purge of its bytes from disk. 3,600 if absent.
         erasure_purge_delay_s: Option<u32>,
+        /// The age after which a UUIDv7 ID expires. Records are kept forever if absent.
+        retention_s: Option<NonZeroU32>,
         /// This member's ID.
         member_id: u64,
         /// The address on which the other members connect.
@@ -53,6 +59,8 @@ pub enum StoreConfig {
         /// States that the primary is always stopped before a standby is promoted.
         #[serde(default)]
         failover_is_fenced: bool,
+        /// The age after which a UUIDv7 ID expires. Records are kept forever if absent.
+        retention_s: Option<NonZeroU32>,
     },
 }
 
@@ -76,7 +84,20 @@ impl StoreConfig {
 
     /// Returns an embedded store with default settings.
     pub fn new_embedded(directory: PathBuf) -> Self {
-        Self::Embedded { directory, cache_mib: None, erasure_purge_delay_s: None }
+        Self::Embedded {
+            directory,
+            cache_mib: None,
+            erasure_purge_delay_s: None,
+            retention_s: None,
+        }
+    }
+
+    /// Returns the value of `retention_s`.
+    pub fn get_retention_period(&self) -> Option<Duration> {
+        let (Self::Embedded { retention_s, .. }
+        | Self::Replicated { retention_s, .. }
+        | Self::Postgres { retention_s, .. }) = self;
+        retention_s.map(|seconds| Duration::from_secs(seconds.get().into()))
     }
 
     pub(super) fn paths_mut(&mut self) -> Vec<&mut PathBuf> {

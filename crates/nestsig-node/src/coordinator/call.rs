@@ -156,6 +156,8 @@ pub enum ErrorCode {
     NonceLost,
     /// The result was erased.
     Erased,
+    /// The ID is older than the retention horizon, and has no record.
+    Expired,
     /// The ID is recorded for another request.
     Conflict,
     /// The store did not answer by the deadline.
@@ -177,6 +179,7 @@ impl ErrorCode {
             Self::Failed => "failed",
             Self::NonceLost => "nonce_lost",
             Self::Erased => "erased",
+            Self::Expired => "expired",
             Self::Conflict => "conflict",
             Self::OutcomeUnknown => "outcome_unknown",
             Self::NotFound => "not_found",

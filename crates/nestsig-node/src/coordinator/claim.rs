@@ -7,7 +7,9 @@ use super::attempt::{MIN_ATTEMPT_TIMEOUT, UnsentAttempt};
 use super::call::{CallError, ErrorCode};
 use super::context::{Context, Owner};
 use super::lookup::check_owner;
-use super::records::{Consumption, ConsumptionRecord, ReservationRecord, SessionRecord};
+use super::records::{
+    Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome, SessionRecord,
+};
 use super::reservation::{authorize_reservation, restore_nonces};
 use super::session::SessionRequest;
 use super::store_queue::StoreReply;
@@ -47,7 +49,7 @@ pub(super) enum ClaimStep {
 pub(super) struct Claim {
     request: Arc<SessionRequest>,
     nonce_id: String,
-    reservation_attempt_id: Option<AttemptId>,
+    reservation: Option<ReservationRecord>,
     state: State,
 }
 
@@ -62,7 +64,7 @@ impl Claim {
             &nonce_id,
             true,
         );
-        Self { request, nonce_id, reservation_attempt_id: None, state: State::Reading }
+        Self { request, nonce_id, reservation: None, state: State::Reading }
     }
 
     /// Asks the store to assign the reservation to the session of `unsent`.
@@ -74,9 +76,20 @@ impl Claim {
 
     /// Tells the signers to discard the parts that a failed session has left.
     pub(super) fn cancel_nonce(&self, now: Instant, context: &mut Context) {
-        if let Some(attempt_id) = self.reservation_attempt_id {
+        if let Some(ReservationRecord { attempt_id, .. }) = self.reservation {
             context.fanout.cancel_reservation(now, &self.request.tree.child_ids, attempt_id);
         }
+    }
+
+    /// Shrinks the reservation's record, now that the store holds `session`.
+    pub(super) fn finish_reservation(&mut self, session: &SessionRecord, context: &mut Context) {
+        let Some(mut record) = self.reservation.take() else { return };
+        if let SessionOutcome::PartiallySigned(partial) = &session.outcome
+            && partial.public_nonce == record.reservation.public_nonce
+        {
+            record.attempt_id = AttemptId::default();
+        }
+        context.store.finish_reservation(&self.nonce_id, &record);
     }
 
     /// Checks whether the earlier run has recorded the session.
@@ -95,7 +108,7 @@ impl Claim {
         match std::mem::replace(&mut self.state, State::Finished) {
             State::Reading => {
                 let record = self.check_reservation(reply, context)?;
-                self.reservation_attempt_id = Some(record.attempt_id);
+                self.reservation = Some(record.clone());
                 match restore_nonces(context.fanout.replicas(), &self.request.tree, &record) {
                     Ok(nonces) => {
                         self.state = State::Preparing;
@@ -113,8 +126,12 @@ impl Claim {
                 }
             }
             State::RecordingLoss(subtree) => {
-                let has_earlier_run = self.check_consumption(&reply.decode_write()?)?.is_none();
-                Ok(ClaimStep::Fail { subtree, has_earlier_run })
+                let recorded_subtree = self.check_consumption(&reply.decode_write()?)?;
+                let has_earlier_run = recorded_subtree.is_none();
+                Ok(ClaimStep::Fail {
+                    subtree: recorded_subtree.unwrap_or(subtree),
+                    has_earlier_run,
+                })
             }
             State::Consuming(unsent) => {
                 let stored = reply.decode_write()?;

@@ -57,7 +57,11 @@ impl Operation for Erasure {
                         return Err(CallError::new(ErrorCode::InvalidRequest, message));
                     }
                 }
-                let tombstone = SessionRecord { outcome: SessionOutcome::Erased, ..record };
+                let tombstone = SessionRecord {
+                    outcome: SessionOutcome::Erased,
+                    public_key: [0; 32],
+                    ..record
+                };
 
                 if has_completion {
                     store.insert_record(owner, session_id, &CompletionRecord(None));
@@ -66,6 +70,10 @@ impl Operation for Erasure {
                     store.erase_record(owner, session_id, &tombstone);
                     State::ErasingSession
                 }
+            }
+            State::OccupyingCompletion { tombstone } if reply.is_expired() => {
+                store.erase_record(owner, session_id, tombstone);
+                State::ErasingSession
             }
             State::OccupyingCompletion { tombstone } => {
                 reply.decode_write::<CompletionRecord>()?;

@@ -6,10 +6,12 @@
 mod admission;
 mod attempt;
 mod blame;
+mod bookmarks;
 pub mod call;
 mod claim;
 mod context;
 mod erasure;
+mod expiry;
 mod hedging;
 mod intake;
 mod lookup;
@@ -34,8 +36,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use self::admission::Permit;
+pub use self::bookmarks::{BookmarkEvent, BookmarkRelay};
 use self::call::{Answer, Call, CallError, Culprit, ErrorCode, Request};
 use self::context::{Context, Owner, Round};
+pub use self::expiry::select_expired_keys;
 pub use self::hedging::HedgingPolicy;
 pub use self::intake::DEFAULT_MAX_BATCH_DELAY;
 use self::intake::QueuedCall;
@@ -45,7 +49,7 @@ use self::session::{SessionEvent, SessionIndex};
 use self::session_table::{NewSession, SessionTable, derive_session_keys};
 use self::short_calls::SHORT_TIMEOUT_BOUND;
 use self::store_queue::StoreReply;
-pub use self::store_queue::{StoreEffect, StoreOperation, StoreResult};
+pub use self::store_queue::{EXPIRED_VALUE, StoreEffect, StoreOperation, StoreResult};
 pub use self::trees::TreeConfig;
 use crate::ConfigError;
 use crate::fanout::{ChildConfig, Fanout, Outcome};
@@ -76,6 +80,7 @@ pub struct CoordinatorConfig {
 pub struct Coordinator {
     context: Context,
     sessions: SessionTable,
+    bookmarks: BookmarkRelay,
     audit_key: AuditSecretKey,
     advanced_at: Option<Instant>,
     has_started_up: bool,
@@ -113,6 +118,7 @@ impl Coordinator {
         Ok(Self {
             context,
             sessions: SessionTable::default(),
+            bookmarks: BookmarkRelay::default(),
             audit_key: config.audit_key,
             advanced_at: None,
             has_started_up: false,
@@ -137,6 +143,16 @@ impl Coordinator {
             self.context.warm_up = warm_up::WarmUp::default();
         }
         self.is_store_ready = is_ready;
+    }
+
+    /// Sets whether a store that is not ready still serves reads. Recorded answers are then returned.
+    pub fn set_store_read_only(&mut self, is_read_only: bool) {
+        self.context.store.is_read_only = is_read_only;
+    }
+
+    /// Returns the driver's interface to the children's bookmarks.
+    pub fn get_bookmark_relay(&mut self) -> &mut BookmarkRelay {
+        &mut self.bookmarks
     }
 
     /// Accepts or rejects a client's call. `request.respond` is called once, by the timeout,
@@ -170,7 +186,7 @@ impl Coordinator {
         if self.is_draining {
             return Err(CallError::new(ErrorCode::Overloaded, "the coordinator is shutting down"));
         }
-        if !self.is_store_ready {
+        if !self.is_store_ready && !self.context.store.is_read_only {
             return Err(CallError::new(
                 ErrorCode::Overloaded,
                 "this coordinator's record store is unavailable",
@@ -431,6 +447,8 @@ impl StateMachine for Coordinator {
         }
         self.route_finished_rounds(now);
 
+        let Context { trees, fanout, .. } = &mut self.context;
+        self.bookmarks.exchange_bookmarks(now, trees.get_child_ids(), fanout, actions);
         self.context.fanout.flush_links(now, true, actions);
         self.context.store.flush_operations(actions);
         self.start_jobs(actions);

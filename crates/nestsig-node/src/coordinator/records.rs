@@ -53,7 +53,7 @@ pub struct SessionRecord {
     pub tree: Arc<str>,
     /// The client that may erase the record.
     pub owner: Arc<str>,
-    /// The x-only root key.
+    /// The x-only root key. An erasure sets it to zero.
     pub public_key: [u8; 32],
     /// How the session ended.
     pub outcome: SessionOutcome,
@@ -109,12 +109,19 @@ pub struct ReservationRecord {
     pub owner: Arc<str>,
     /// The channel of the funding key.
     pub channel: u32,
-    /// Addresses the nonce's parts in a cancellation.
+    /// Addresses the nonce's parts in a cancellation. Zero once they have all signed.
     pub attempt_id: AttemptId,
     /// What the client receives.
     pub reservation: Reservation,
-    /// The nonce of each child of the top node, in key order.
+    /// The nonce of each child of the top node, in key order. Empty once the reservation has ended.
     pub parts: Vec<ReservedPart>,
+}
+
+impl ReservationRecord {
+    /// Returns whether the reservation has ended and its record was shrunk.
+    pub fn is_finished(&self) -> bool {
+        self.parts.is_empty()
+    }
 }
 
 /// One child's share of a reservation.

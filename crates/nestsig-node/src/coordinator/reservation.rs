@@ -111,6 +111,7 @@ impl Operation for Reserving {
                 if let Some(record) = reply.decode_read()? {
                     return Ok(self.match_record(&record)?.into());
                 }
+                context.store.check_writable()?;
                 self.call.check_remaining_time(now)?;
                 self.start_commit(now, context);
             }
@@ -155,6 +156,14 @@ impl Operation for Reserving {
                             );
                         }
                         return Ok(self.match_record(&stored)?.into());
+                    }
+                    Err(error) if error.code == ErrorCode::Expired => {
+                        context.fanout.cancel_reservation(
+                            now,
+                            &self.tree.child_ids,
+                            self.attempt_id,
+                        );
+                        return Err(error);
                     }
                     Err(error) if *retry_count == MAX_INSERT_RETRIES => return Err(error),
                     Err(error) => {
@@ -268,6 +277,10 @@ pub(super) fn restore_nonces(
     tree: &Tree,
     record: &ReservationRecord,
 ) -> Result<Vec<ChildNonce>, Arc<str>> {
+    if record.is_finished() {
+        // The caller then finds the consumption record, which tells how the reservation ended.
+        return Err(tree.name.clone());
+    }
     let nonces = tree.child_ids.iter().zip(&record.parts).map(|(child_id, part)| {
         replicas
             .restore_reserved_nonce(

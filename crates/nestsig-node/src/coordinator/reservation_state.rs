@@ -105,8 +105,9 @@ impl Resolving {
         self.state = State::Ending;
     }
 
-    fn cancel_nonce(&self, now: Instant, context: &mut Context) {
+    fn discard_nonce(&self, now: Instant, context: &mut Context) {
         context.fanout.cancel_reservation(now, &self.tree.child_ids, self.record.attempt_id);
+        context.store.finish_reservation(&self.nonce_id, &self.record);
     }
 
     fn create_answer(&self, state: ReservationState) -> Answer {
@@ -153,7 +154,7 @@ impl Operation for Resolving {
                 let stored: ConsumptionRecord = reply.decode_write()?;
                 let answer = self.create_answer(describe_consumption(&stored));
                 let Consumption::Session(session_id) = &stored.consumption else {
-                    self.cancel_nonce(now, context);
+                    self.discard_nonce(now, context);
                     return Ok(answer.into());
                 };
                 context.calls.answer_call(self.call.id, Ok(answer));
@@ -163,7 +164,7 @@ impl Operation for Resolving {
             }
             (State::ReadingSession, Stored(reply)) => {
                 if reply.decode_read::<SessionRecord>()?.is_some() {
-                    self.cancel_nonce(now, context);
+                    self.discard_nonce(now, context);
                 }
                 Ok(Progress::Finished)
             }

@@ -213,7 +213,11 @@ impl Session {
             }
             (State::Recording, Event::Stored(reply)) => {
                 context.admission.recording.record_completion(now, &self.permit);
-                self.close(reply.decode_write(), true, context);
+                let stored = reply.decode_write();
+                if let (Some(claim), Ok(record)) = (&mut self.claim, &stored) {
+                    claim.finish_reservation(record, context);
+                }
+                self.close(stored, true, context);
             }
             // The replies of a decided session's other attempts are never combined.
             (State::Blaming { .. } | State::Recording, event) => event.discard(now, context),
@@ -278,6 +282,7 @@ impl Session {
     }
 
     fn begin_signing(&mut self, now: Instant, context: &mut Context) -> Result<(), CallError> {
+        context.store.check_writable()?;
         check_start(now, &self.request)?;
         if let Some(nonce_id) = self.request.call.nonce_id.clone() {
             self.claim = Some(Box::new(Claim::start(self.request.clone(), nonce_id, context)));

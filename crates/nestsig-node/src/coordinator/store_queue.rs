@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::Coordinator;
 use super::call::{CallError, ErrorCode};
 use super::context::Owner;
-use super::records::{StoredRecord, decode_record, encode_key, encode_record};
+use super::records::{ReservationRecord, StoredRecord, decode_record, encode_key, encode_record};
 use crate::machine::{Action, Update};
 
 /// The most keys in one operation.
@@ -26,6 +26,10 @@ pub enum StoreOperation {
 /// The value that each key of an operation durably holds, or why that is unknown.
 pub type StoreResult = Result<Vec<Option<Bytes>>, String>;
 
+/// In a [`StoreResult`], the value of a key that has no record and is older than the retention
+/// horizon. No record is empty.
+pub const EXPIRED_VALUE: &[u8] = &[];
+
 /// An operation that the driver must perform.
 pub struct StoreEffect {
     /// What to do.
@@ -39,8 +43,17 @@ pub struct StoreEffect {
 pub(super) struct StoreReply(Result<Option<Bytes>, CallError>);
 
 impl StoreReply {
+    pub(super) fn is_expired(&self) -> bool {
+        matches!(&self.0, Ok(Some(value)) if value == EXPIRED_VALUE)
+    }
+
     /// Decodes the reply to a read.
     pub(super) fn decode_read<R: StoredRecord>(self) -> Result<Option<R>, CallError> {
+        if self.is_expired() {
+            let message =
+                "the ID is older than the retention horizon; it has no record and is never signed";
+            return Err(CallError::new(ErrorCode::Expired, message));
+        }
         let record = self.0?.map(decode_record).transpose();
         record.map_err(|error| create_store_error(&format!("unreadable record: {error}")))
     }
@@ -61,12 +74,16 @@ enum Kind {
 
 struct Item {
     entry: (Bytes, Bytes),
-    owner: Owner,
+    owner: Option<Owner>,
 }
 
-/// Pending items, indexed by [`Kind`]. The owner of each receives one [`StoreReply`].
+/// The owner of each pending item receives one [`StoreReply`].
 #[derive(Default)]
-pub(super) struct StoreQueue([Vec<Item>; 4]);
+pub(super) struct StoreQueue {
+    /// Indexed by [`Kind`].
+    items: [Vec<Item>; 4],
+    pub(super) is_read_only: bool,
+}
 
 impl StoreQueue {
     pub(super) fn get_record<R: StoredRecord>(
@@ -89,9 +106,28 @@ impl StoreQueue {
         self.push_item::<R>(Kind::Erase, owner, id, encode_record(tombstone));
     }
 
+    /// Drops the parts from the record of a reservation that can no longer sign. A failure only
+    /// costs space, so there is no reply.
+    pub(super) fn finish_reservation(&mut self, nonce_id: &str, record: &ReservationRecord) {
+        if !record.is_finished() {
+            let finished = ReservationRecord { parts: Vec::new(), ..record.clone() };
+            let entry = (encode_key::<ReservationRecord>(nonce_id), encode_record(&finished));
+            self.items[Kind::Erase as usize].push(Item { entry, owner: None });
+        }
+    }
+
+    /// Rejects a call that has found no record, if it could not write one.
+    pub(super) fn check_writable(&self) -> Result<(), CallError> {
+        let message =
+            "this coordinator's record store cannot write, and returns only recorded answers";
+        (!self.is_read_only)
+            .then_some(())
+            .ok_or_else(|| CallError::new(ErrorCode::Overloaded, message))
+    }
+
     pub(super) fn flush_operations(&mut self, actions: &mut Vec<Action<Coordinator>>) {
         for kind in [Kind::LocalGet, Kind::LinearizableGet, Kind::Insert, Kind::Erase] {
-            let mut items = self.0[kind as usize].drain(..);
+            let mut items = self.items[kind as usize].drain(..);
             while items.len() > 0 {
                 actions
                     .push(Action::Effect(create_effect(kind, items.by_ref().take(MAX_BATCH_SIZE))));
@@ -100,7 +136,8 @@ impl StoreQueue {
     }
 
     fn push_item<R: StoredRecord>(&mut self, kind: Kind, owner: Owner, id: &str, value: Bytes) {
-        self.0[kind as usize].push(Item { entry: (encode_key::<R>(id), value), owner });
+        self.items[kind as usize]
+            .push(Item { entry: (encode_key::<R>(id), value), owner: Some(owner) });
     }
 }
 
@@ -123,7 +160,9 @@ fn create_effect(kind: Kind, items: impl Iterator<Item = Item>) -> StoreEffect {
         };
         Box::new(move |coordinator, now| {
             for (owner, reply) in owners.into_iter().zip(replies) {
-                coordinator.route_store_reply(now, owner, StoreReply(reply));
+                if let Some(owner) = owner {
+                    coordinator.route_store_reply(now, owner, StoreReply(reply));
+                }
             }
         })
     });

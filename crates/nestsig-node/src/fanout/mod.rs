@@ -258,7 +258,6 @@ impl<T> Fanout<T> {
 
     /// Returns the bookmarks of each link that opened since the last call, even if it had none. They
     /// precede the link's nonces.
-    #[expect(dead_code, reason = "the coordinator does not check bookmarks yet")]
     pub(crate) fn take_bookmarks(&mut self) -> impl Iterator<Item = (ChildId, Vec<Bookmark>)> {
         self.children.replicas.list_peers().filter_map(|peer| {
             let replica = self.children.replicas.get_replica_mut(peer);
@@ -269,7 +268,6 @@ impl<T> Fanout<T> {
     }
 
     /// Gives `bookmark` to every connected replica that keeps bookmarks.
-    #[expect(dead_code, reason = "the coordinator does not issue bookmarks yet")]
     pub(crate) fn send_bookmark(&mut self, now: Instant, bookmark: Bookmark) {
         for peer in self.children.replicas.list_peers() {
             self.children.replicas.get_replica_mut(peer).send_bookmark(now, bookmark);

@@ -110,7 +110,7 @@ impl ReplicaSet {
     }
 
     /// Lists removed replicas too.
-    pub(super) fn list_peers(&self) -> impl Iterator<Item = PeerId> + use<> {
+    pub(crate) fn list_peers(&self) -> impl Iterator<Item = PeerId> + use<> {
         (0..self.replicas.len() as u32).map(PeerId)
     }
 

@@ -91,5 +91,8 @@ fn write_initial_state(
         log_id: Some(log_id),
         membership: StoredMembership::new(Some(log_id), membership),
     };
+    let mut batch = state_machine.get_database().create_batch();
+    batch.start_branch()?;
+    batch.commit(nestsig_store::rocks::Durability::Synced)?;
     state_machine.join_store(getrandom::u64().map_err(ReplicationError::from_storage)?, applied)
 }

@@ -4,21 +4,36 @@
 //! |---|---|
 //! | magic | `nestsigB` |
 //! | version | u32 |
-//! | records, in key order | key length (u32), key, value length (u32), value |
+//! | base | the base's last change (16 bytes), or zeros in a full backup |
+//! | last change | the store's change number and ID (16 bytes), or zeros |
+//! | records | key length (u32), key, value length (u32, or `u32::MAX` if deleted), value |
 //! | end marker | `u32::MAX` |
 //! | checksum | SHA-256 of all preceding bytes |
 //!
-//! Integers are big-endian.
+//! Integers are big-endian. Version 1 has no base, no last change and no deleted records.
 
-use std::io::{self, Read, Write};
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::path::Path;
 
+use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
-use crate::{Entry, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use super::BUFFER_BYTES;
+use crate::rocks::change_log::Change;
+use crate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 const MAGIC: [u8; 8] = *b"nestsigB";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const END_MARKER: u32 = u32::MAX;
+const DELETION_MARKER: u32 = u32::MAX;
+
+/// Links an incremental backup to its base.
+#[derive(Clone, Copy, Default)]
+pub(super) struct BackupHeader {
+    pub(super) base: Option<Change>,
+    pub(super) last_change: Option<Change>,
+}
 
 pub(super) struct BackupWriter<W> {
     output: W,
@@ -26,18 +41,21 @@ pub(super) struct BackupWriter<W> {
 }
 
 impl<W: Write> BackupWriter<W> {
-    pub(super) fn new(output: W) -> io::Result<Self> {
+    pub(super) fn new(output: W, header: BackupHeader) -> io::Result<Self> {
         let mut writer = Self { output, hasher: Sha256::new() };
         writer.write_bytes(&MAGIC)?;
         writer.write_bytes(&FORMAT_VERSION.to_be_bytes())?;
+        for change in [header.base, header.last_change] {
+            writer.write_bytes(&change.unwrap_or_default().to_bytes())?;
+        }
         Ok(writer)
     }
 
-    pub(super) fn write_record(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
-        for field in [key, value] {
-            let length = u32::try_from(field.len()).map_err(io::Error::other)?;
-            self.write_bytes(&length.to_be_bytes())?;
-            self.write_bytes(field)?;
+    pub(super) fn write_record(&mut self, key: &[u8], value: Option<&[u8]>) -> io::Result<()> {
+        for field in [Some(key), value] {
+            let length = field.map_or(Ok(DELETION_MARKER), |field| u32::try_from(field.len()));
+            self.write_bytes(&length.map_err(io::Error::other)?.to_be_bytes())?;
+            self.write_bytes(field.unwrap_or_default())?;
         }
         Ok(())
     }
@@ -54,34 +72,46 @@ impl<W: Write> BackupWriter<W> {
     }
 }
 
-pub(super) struct BackupReader<R> {
-    input: R,
+pub(super) struct BackupReader {
+    input: BufReader<File>,
     hasher: Sha256,
+    pub(super) header: BackupHeader,
 }
 
-impl<R: Read> BackupReader<R> {
-    pub(super) fn new(input: R) -> io::Result<Self> {
-        let mut reader = Self { input, hasher: Sha256::new() };
+impl BackupReader {
+    pub(super) fn open(path: &Path) -> io::Result<Self> {
+        let input = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
+        let mut reader = Self { input, hasher: Sha256::new(), header: BackupHeader::default() };
         if reader.read_array()? != MAGIC {
             return Err(create_format_error("the file is not a nestsig backup"));
         }
         match u32::from_be_bytes(reader.read_array()?) {
-            FORMAT_VERSION => Ok(reader),
+            1 => Ok(reader),
+            FORMAT_VERSION => {
+                let [base, last_change] =
+                    [reader.read_array()?, reader.read_array()?].map(|bytes| {
+                        Some(Change::from_bytes(bytes)).filter(|change| change.number > 0)
+                    });
+                Ok(Self { header: BackupHeader { base, last_change }, ..reader })
+            }
             version => Err(create_format_error(&format!(
-                "format version is {version}, expected {FORMAT_VERSION}"
+                "format version is {version}, expected at most {FORMAT_VERSION}"
             ))),
         }
     }
 
-    /// Returns the next record, or `None` once the checksum of the whole file has been verified.
-    pub(super) fn read_record(&mut self) -> io::Result<Option<Entry>> {
+    /// Returns the next key and value, or `None` once the checksum of the whole file has been verified.
+    pub(super) fn read_record(&mut self) -> io::Result<Option<(Bytes, Option<Bytes>)>> {
         let key_length = u32::from_be_bytes(self.read_array()?);
         if key_length == END_MARKER {
             return self.verify_trailer().map(|()| None);
         }
         let key = self.read_field("key", key_length, MAX_KEY_BYTES)?;
-        let value_length = u32::from_be_bytes(self.read_array()?);
-        Ok(Some(Entry::new(key, self.read_field("value", value_length, MAX_VALUE_BYTES)?)))
+        let value = match u32::from_be_bytes(self.read_array()?) {
+            DELETION_MARKER => None,
+            length => Some(self.read_field("value", length, MAX_VALUE_BYTES)?.into()),
+        };
+        Ok(Some((key.into(), value)))
     }
 
     fn verify_trailer(&mut self) -> io::Result<()> {

@@ -34,7 +34,8 @@ impl AcknowledgedWrite {
         let is_reflected = match (self, stored_value) {
             (_, None) => horizon.covers_key(self.get_key()),
             (Self::Insert(_), Some(_)) => true,
-            (Self::Erasure(tombstone), Some(value)) => tombstone.value == value,
+            // Another coordinator may have written a different tombstone, but not a longer one.
+            (Self::Erasure(tombstone), Some(value)) => value.len() <= tombstone.value.len(),
         };
         let key = self.get_key().escape_ascii().to_string();
         is_reflected.then_some(()).ok_or(ConnectError::LostWrite { key })

@@ -1,10 +1,12 @@
 //! The store's operations on one PostgreSQL connection. After any error it must be dropped.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio_postgres::error::Severity;
 use tokio_postgres::{AsyncMessage, Client, Row, Statement};
@@ -96,6 +98,8 @@ pub(super) struct ConnectionSlot {
     pub(super) parameters: Arc<ConnectionParameters>,
     pub(super) is_failover_fenced: bool,
     pub(super) acknowledged_writes: Arc<AcknowledgedWrites>,
+    /// The start time of each server that any connection has used.
+    pub(super) server_start_times: Arc<Mutex<HashSet<SystemTime>>>,
 }
 
 pub(super) struct Connection {
@@ -153,6 +157,8 @@ impl Connection {
             let stored_value = connection.read_value(write.get_key()).await?;
             write.check_value(stored_value.as_deref(), connection.read_horizon().await?)?;
         }
+        let row = connection.client.query_one("SELECT pg_postmaster_start_time()", &[]).await?;
+        slot.server_start_times.lock().insert(row.try_get(0)?);
         Ok(connection)
     }
 
@@ -257,7 +263,16 @@ impl Connection {
 
     /// Returns the reason why records must not expire yet, if there is one.
     pub(super) async fn enable_retention(&self) -> Result<Option<String>, ConnectError> {
+        if self.read_value(HORIZON_KEY).await?.is_some() {
+            return Ok(None);
+        }
         enable_retention(&self.client).await
+    }
+
+    pub(super) async fn measure_table_size(&self) -> Result<u64, ConnectError> {
+        let row =
+            self.client.query_one("SELECT pg_total_relation_size('nestsig_records')", &[]).await?;
+        Ok(row.try_get::<_, i64>(0)?.cast_unsigned())
     }
 
     pub(super) async fn start_branch(&self) -> Result<(), ConnectError> {

@@ -17,8 +17,8 @@ use crate::merged_requests::{
     CommitGroup, MAX_MERGED_KEYS, MergedRequests, ReplySender, WriteRequest,
 };
 use crate::{
-    Consistency, Entry, Horizon, RecordStore, StoreError, StoreMetrics, validate_entries,
-    validate_keys,
+    Consistency, DiskUsage, Entry, Horizon, RecordStore, StoreError, StoreMetrics,
+    validate_entries, validate_keys,
 };
 
 enum ReadRequest {
@@ -39,6 +39,7 @@ pub struct PostgresStore {
     read_pool: Arc<Pool<ReadGroup>>,
     write_pool: Arc<Pool<CommitGroup>>,
     workers: Mutex<JoinSet<()>>,
+    first_slot: ConnectionSlot,
 }
 
 impl PostgresStore {
@@ -54,6 +55,11 @@ impl PostgresStore {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Creates missing tables for an import. Unlike [`Self::create`], it voids no bookmark.
+    pub async fn create_tables(config: &PostgresConfig) -> Result<(), ConnectError> {
+        connect_once(config, SchemaMode::CreateIfMissing).await.map(drop)
     }
 
     /// Declares the records in the database complete, which voids all bookmarks.
@@ -84,7 +90,19 @@ impl PostgresStore {
                 workers.spawn(Arc::clone(&write_pool).run_worker(connection, slot));
             }
         }
-        Ok(Self { read_pool, write_pool, workers: Mutex::new(workers) })
+        Ok(Self { read_pool, write_pool, workers: Mutex::new(workers), first_slot })
+    }
+
+    /// Measures the table and its index, on a connection of its own.
+    pub async fn measure_disk_usage(&self) -> Result<DiskUsage, ConnectError> {
+        let size_bytes = apply_timeout(async {
+            Connection::connect(&self.first_slot, SchemaMode::RequireExisting)
+                .await?
+                .measure_table_size()
+                .await
+        })
+        .await?;
+        Ok(DiskUsage { size_bytes, free_bytes: None, capacity_bytes: None })
     }
 }
 
@@ -94,6 +112,7 @@ fn create_slot(config: &PostgresConfig) -> Result<ConnectionSlot, ConnectError> 
         parameters: Arc::new(ConnectionParameters::try_from(config)?),
         is_failover_fenced: config.is_failover_fenced,
         acknowledged_writes: Arc::default(),
+        server_start_times: Arc::default(),
     })
 }
 
@@ -150,6 +169,10 @@ impl RecordStore for PostgresStore {
 
     fn is_ready(&self) -> bool {
         self.read_pool.check_health().is_ok() && self.write_pool.check_health().is_ok()
+    }
+
+    fn get_server_index(&self) -> u64 {
+        self.first_slot.server_start_times.lock().len() as u64
     }
 
     fn get_metrics(&self) -> StoreMetrics {

@@ -145,7 +145,12 @@ impl<'engine> RecordBatch<'engine> {
     /// reopened.
     pub fn commit(mut self, durability: Durability) -> Result<(), StoreError> {
         self.engine.purge_queue.push_targets(&mut self.write_batch, &self.purge_targets);
-        let result = self.engine.write(self.write_batch, durability);
+        let result = self.engine.change_log.write_change(
+            self.engine.as_raw(),
+            self.write_batch,
+            self.staged_values.keys(),
+            |batch| self.engine.write(batch, durability),
+        );
         self.staged_values.keys().for_each(|key| self.engine.absent_keys.invalidate_key(key));
         if result.is_ok() && self.staged_values.contains_key(HORIZON_KEY) {
             *self.engine.horizon.lock() = self.horizon;

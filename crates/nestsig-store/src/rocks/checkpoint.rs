@@ -12,18 +12,20 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use rocksdb::DB;
 use rocksdb::checkpoint::Checkpoint;
 
+use super::change_log::{Change, ChangeEntry, iterate_changes, record_backup};
 use super::directory::{create_directory, list_files, lock_directory, sync_path};
-use super::layout::RecordIterator;
+use super::layout::{RecordIterator, read_value};
 use super::options::DatabaseOptions;
 use super::recovery::open_read_only;
 use super::watermark::read_watermark;
 use super::{Engine, OpenError};
 use crate::StoreError;
 
-const CHECKPOINT_DIRECTORY: &str = "checkpoints";
+pub(super) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 const REQUEST_EXTENSION: &str = "request";
 const INCOMPLETE_EXTENSION: &str = "incomplete";
 const READY_EXTENSION: &str = "ready";
@@ -38,7 +40,9 @@ pub(super) fn create_checkpoint_directory(store_directory: &Path) -> io::Result<
 /// Creates a checkpoint for each new request, and deletes those of finished readers.
 pub(super) fn serve_checkpoint_requests(engine: &Engine) -> io::Result<()> {
     let directory = engine.as_raw().path().join(CHECKPOINT_DIRECTORY);
-    for request_path in list_files(&directory, REQUEST_EXTENSION)? {
+    let request_paths = list_files(&directory, REQUEST_EXTENSION)?;
+    engine.change_log.follow_backups(engine.as_raw().path());
+    for request_path in request_paths {
         let incomplete_path = request_path.with_extension(INCOMPLETE_EXTENSION);
         let ready_path = request_path.with_extension(READY_EXTENSION);
         remove_directory_if_present(&incomplete_path)?;
@@ -101,6 +105,29 @@ impl StoreView {
         let options = DatabaseOptions::new(VIEW_CACHE_BYTES);
         let rocksdb = open_read_only(&view_directory, &options, watermark)?;
         Ok(Self { rocksdb, _lock: lock })
+    }
+
+    /// Opens a view after which the store logs its changes.
+    pub(crate) fn open_for_backup(directory: &Path) -> Result<Self, OpenError> {
+        read_watermark(directory)?;
+        // A full or read-only disk must not prevent this backup. Its next increment is refused.
+        let _ = record_backup(directory);
+        Self::open(directory)
+    }
+
+    pub(crate) fn get_record(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        Ok(read_value(&self.rocksdb, key)?.map(|located| located.value))
+    }
+
+    pub(crate) fn read_last_change(&self) -> Result<Change, StoreError> {
+        Ok(Change::read_last(&self.rocksdb)?)
+    }
+
+    pub(crate) fn iterate_changes(
+        &self,
+        previous_number: u64,
+    ) -> impl Iterator<Item = Result<ChangeEntry, StoreError>> {
+        iterate_changes(&self.rocksdb, previous_number)
     }
 
     /// Returns the records in key order.

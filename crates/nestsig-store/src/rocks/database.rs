@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::sync::Semaphore;
 
+use super::change_log::trim_change_log;
 use super::checkpoint::{create_checkpoint_directory, serve_checkpoint_requests};
 use super::engine::OpenMode;
 use super::maintenance::PeriodicTask;
@@ -17,6 +18,7 @@ use super::{Engine, OpenError, RECORDS_COLUMN_FAMILY, RocksConfig};
 use crate::StoreError;
 
 const WATERMARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+const CHANGE_LOG_TRIM_INTERVAL: Duration = Duration::from_mins(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Larger reads would occupy an async worker thread for more than about 0.3 ms in a large store.
 const MAX_INLINE_READ_KEYS: usize = 16;
@@ -111,6 +113,10 @@ fn spawn_tasks(engine: &Arc<Engine>, config: &RocksConfig) -> io::Result<Vec<Per
         PeriodicTask::spawn("store-purge", POLL_INTERVAL, {
             let (engine, delay) = (Arc::clone(engine), config.erasure_purge_delay);
             move || run_due_purge(&engine, delay)
+        })?,
+        PeriodicTask::spawn("store-changes", CHANGE_LOG_TRIM_INTERVAL, {
+            let engine = Arc::clone(engine);
+            move || trim_change_log(&engine)
         })?,
         PeriodicTask::spawn("store-backup", POLL_INTERVAL, {
             let engine = Arc::clone(engine);

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rocksdb::{ColumnFamily, DB, FlushOptions, IteratorMode, ReadOptions, ReadTier, WriteBatch};
 
 use super::absent_keys::AbsentKeys;
+use super::change_log::{CHANGES_COLUMN_FAMILY, ChangeLog};
 use super::directory::{create_directory, lock_directory};
 use super::layout::{
     LocatedValue, RecordIterator, VALUES_COLUMN_FAMILY, get_column_family, resolve_value,
@@ -51,6 +52,7 @@ pub struct Engine {
     pub(super) column_family_names: Vec<String>,
     pub(super) watermark: Watermark,
     write_counter: WriteCounter,
+    pub(super) change_log: ChangeLog,
     pub(super) purge_queue: PurgeQueue,
     /// The address of the next value that is not stored inline.
     pub(super) next_address: AtomicU64,
@@ -77,18 +79,23 @@ impl Engine {
             return Err(OpenError::Missing { directory: directory.into() });
         }
         let directory_lock = lock_directory(directory)?;
-        let column_family_names: Vec<String> =
-            [METADATA_COLUMN_FAMILY, RECORDS_COLUMN_FAMILY, VALUES_COLUMN_FAMILY]
-                .iter()
-                .chain(extra_column_families)
-                .map(ToString::to_string)
-                .collect();
+        let column_family_names: Vec<String> = [
+            METADATA_COLUMN_FAMILY,
+            RECORDS_COLUMN_FAMILY,
+            VALUES_COLUMN_FAMILY,
+            CHANGES_COLUMN_FAMILY,
+        ]
+        .iter()
+        .chain(extra_column_families)
+        .map(ToString::to_string)
+        .collect();
         let rocksdb = open_rocksdb(config, &column_family_names, mode)?;
         let engine = Self {
             absent_keys: AbsentKeys::new(),
             column_family_names,
             watermark: Watermark::open(&rocksdb).map_err(convert_io_error)?,
             write_counter: WriteCounter::read_from_database(&rocksdb, directory)?,
+            change_log: ChangeLog::read_from_database(&rocksdb).map_err(convert_error)?,
             purge_queue: PurgeQueue::read_from_database(&rocksdb).map_err(convert_error)?,
             next_address: read_next_address(&rocksdb).map_err(convert_error)?.into(),
             horizon: Mutex::default(),
@@ -103,13 +110,14 @@ impl Engine {
     fn finish_opening(&self, mode: OpenMode) -> Result<(), StoreError> {
         let values = self.get_records(&[Bytes::from_static(HORIZON_KEY)])?;
         *self.horizon.lock() = Horizon::decode(values[0].as_deref());
-        if mode == OpenMode::ReadOnly || self.write_counter.get_count() >= 2 {
+        if mode == OpenMode::ReadOnly {
             return Ok(());
         }
-        // The store is new or has format version 1. With one counted write in a table file and one
-        // in the log, a manifest that loses any of its current records leaves a gap.
+        // Recovery adds one manifest record per column family, and only one of them covers the count.
+        // Every later flush is atomic. With one counted write in such a flush and one in the log, a
+        // manifest that loses any of its current records leaves a gap.
         let mut batch = WriteBatch::default();
-        if is_purge_pending(&self.rocksdb)? {
+        if self.write_counter.get_count() == 0 && is_purge_pending(&self.rocksdb)? {
             self.purge_queue.push_targets(&mut batch, &[PurgeTarget::AllInlineValues].into());
         }
         self.write(batch, Durability::Synced)?;

@@ -44,6 +44,11 @@ pub(super) fn get_column_family<'db>(
         .ok_or_else(|| StoreError::Unavailable(format!("column family {name:?} is not open")))
 }
 
+pub(super) fn read_value(rocksdb: &DB, key: &[u8]) -> Result<Option<LocatedValue>, StoreError> {
+    let content = rocksdb.get_cf(get_column_family(rocksdb, RECORDS_COLUMN_FAMILY)?, key)?;
+    content.map_or(Ok(None), |content| resolve_value(rocksdb, key, &content))
+}
+
 /// Returns the value of `key`, whose entry in [`RECORDS_COLUMN_FAMILY`] was just read as `content`.
 pub(super) fn resolve_value(
     rocksdb: &DB,

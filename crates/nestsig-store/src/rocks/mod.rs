@@ -5,6 +5,7 @@
 
 mod absent_keys;
 mod batch;
+pub(crate) mod change_log;
 pub(crate) mod checkpoint;
 mod database;
 pub(crate) mod directory;
@@ -22,7 +23,7 @@ mod writer;
 
 pub use batch::RecordBatch;
 pub use database::{Database, prefetch_records, read_records, scan_keys};
-pub use directory::has_space_for_recovery;
+pub use directory::{has_space_for_recovery, measure_disk_usage};
 pub use engine::{Durability, Engine};
 pub use layout::RECORDS_COLUMN_FAMILY;
 pub use open_error::OpenError;

@@ -14,6 +14,7 @@ use rocksdb::{
     WriteBatch, properties,
 };
 
+use super::change_log::CHANGES_COLUMN_FAMILY;
 use super::layout::VALUES_COLUMN_FAMILY;
 use super::write_counter::decode_integer;
 use super::{Durability, Engine, RECORDS_COLUMN_FAMILY};
@@ -138,7 +139,10 @@ impl Engine {
         batch.delete_range(build_queue_key(0), build_queue_key(end_index));
         self.write(batch, Durability::Synced)?;
         (self.column_family_names.iter())
-            .filter(|name| ![RECORDS_COLUMN_FAMILY, VALUES_COLUMN_FAMILY].contains(&name.as_str()))
+            .filter(|name| {
+                ![RECORDS_COLUMN_FAMILY, VALUES_COLUMN_FAMILY, CHANGES_COLUMN_FAMILY]
+                    .contains(&name.as_str())
+            })
             .try_for_each(|name| self.compact_range(name, None))
     }
 

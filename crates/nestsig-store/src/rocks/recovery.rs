@@ -3,6 +3,7 @@
 //! The check uses a read-only open, because a writable one deletes a corrupt log together with the
 //! intact records after the damage.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -45,6 +46,7 @@ pub(super) fn open_read_only(
     }
     WriteCounter::read_from_database(&rocksdb, directory)?;
     if !has_write_counter {
+        check_unlisted_table_files(&rocksdb, directory)?;
         check_first_logged_commit(directory, options, recovered_commit)?;
     }
     for name in list_column_families(directory)? {
@@ -65,6 +67,29 @@ fn open_with_logs(
     }
     DB::open_cf_descriptors_read_only(&options, directory, descriptors, false)
         .map_err(|error| OpenError::from_rocksdb(directory, error))
+}
+
+/// Recovery creates its table files just before a new manifest, and deletes unfinished ones. Only a
+/// damaged manifest therefore omits a table file that is older than itself.
+fn check_unlisted_table_files(rocksdb: &DB, directory: &Path) -> Result<(), OpenError> {
+    let convert_io_error = |error| OpenError::from_io(directory, error);
+    let parse_number = |name: &str| {
+        name.trim_matches(|character: char| !character.is_ascii_digit()).parse::<u64>().ok()
+    };
+    let manifest_number =
+        parse_number(&fs::read_to_string(directory.join("CURRENT")).map_err(convert_io_error)?);
+    let listed_files =
+        rocksdb.live_files().map_err(|error| OpenError::from_rocksdb(directory, error))?;
+    let listed_numbers: HashSet<_> =
+        listed_files.iter().map(|file| parse_number(&file.name)).collect();
+    for path in list_files(directory, "sst").map_err(convert_io_error)? {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if parse_number(&name) < manifest_number && !listed_numbers.contains(&parse_number(&name)) {
+            let reason = format!("its manifest has lost the record of table file {name}");
+            return Err(OpenError::Corrupt { directory: directory.into(), reason });
+        }
+    }
+    Ok(())
 }
 
 /// Checks that the log of a store without a write counter starts where its table files end.

@@ -1,6 +1,7 @@
 //! Reads the files of a store that may be running.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -26,6 +27,29 @@ pub fn is_on_disk(directory: &Path, value: &[u8]) -> bool {
         let contains_half = |half: &[u8]| content.windows(half.len()).any(|window| window == half);
         contains_half(first_half) || contains_half(second_half)
     })
+}
+
+/// Replaces `destination` with a copy of the files below `source`.
+///
+/// # Panics
+///
+/// If a file cannot be copied.
+pub fn copy_directory(source: &Path, destination: &Path) {
+    let copy_files = || -> io::Result<()> {
+        if destination.exists() {
+            fs::remove_dir_all(destination)?;
+        }
+        for path in try_read_files(source)?.into_keys() {
+            let copy_path = destination.join(path.strip_prefix(source).map_err(io::Error::other)?);
+            fs::DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(copy_path.with_file_name(""))?;
+            fs::copy(path, copy_path)?;
+        }
+        Ok(())
+    };
+    copy_files().unwrap_or_else(|error| panic!("cannot copy {}: {error}", source.display()));
 }
 
 fn try_read_files(directory: &Path) -> io::Result<FileContents> {

@@ -3,8 +3,9 @@
 use std::path::Path;
 use std::time::Duration;
 
-use nestsig_store::rocks::Database;
-use nestsig_store::{RocksConfig, RocksStore};
+use nestsig_store::rocks::{Database, Durability};
+use nestsig_store::testing::generate_entry;
+use nestsig_store::{Entry, MAX_VALUE_BYTES, RocksConfig, RocksStore};
 use tempfile::tempdir;
 
 use crate::support::{
@@ -53,4 +54,36 @@ async fn pending_purge_survives_restart() {
 
     let _store = open_with_purge_delay(directory, Duration::ZERO);
     wait_until("the value is purged", async || !is_value_on_disk(directory, 0)).await;
+}
+
+#[test]
+fn purge_rewrites_only_the_table_files_near_an_erased_value() {
+    const FILE_COUNT: u64 = 12;
+    let directory = tempdir().unwrap();
+    let database = Database::open_or_create(&RocksConfig::new(directory.path()), &[]).unwrap();
+    for file_index in 0..FILE_COUNT {
+        // 16 MiB of values under random keys, which compress to little.
+        let mut entries: Vec<_> = (file_index * 100..).take(65).map(generate_entry).collect();
+        entries[1..].iter_mut().for_each(|entry| entry.value = vec![0; MAX_VALUE_BYTES].into());
+        let mut batch = database.create_batch();
+        batch.insert_if_absent(&entries).unwrap();
+        batch.commit(Durability::Unlogged).unwrap();
+        database.flush().unwrap();
+        database.compact_range("values", Some((&[], &[0xff]))).unwrap();
+    }
+    let list_value_files = || -> Vec<_> {
+        let files = database.as_raw().live_files().unwrap().into_iter();
+        files.filter(|file| file.column_family_name == "values").map(|file| file.name).collect()
+    };
+    let mut rewritten_files = list_value_files();
+    assert_eq!(rewritten_files.len() as u64, FILE_COUNT);
+    assert!(is_value_on_disk(directory.path(), 500));
+
+    let mut batch = database.create_batch();
+    batch.erase(&[Entry::new(generate_entry(500).key, "tombstone")]).unwrap();
+    batch.commit(Durability::Synced).unwrap();
+    database.purge().unwrap();
+    assert!(!is_value_on_disk(directory.path(), 500));
+    rewritten_files.retain(|name| !list_value_files().contains(name));
+    assert_eq!(rewritten_files.len(), 1);
 }

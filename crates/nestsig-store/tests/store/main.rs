@@ -2,9 +2,12 @@
 #![expect(clippy::unwrap_used, reason = "test support code panics on failure")]
 
 mod backup;
+mod damage;
 mod erasure;
+mod gate;
 mod io_faults;
 mod postgres;
 mod recovery;
+mod retention;
 mod rocks;
 mod support;

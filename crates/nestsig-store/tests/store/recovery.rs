@@ -112,12 +112,14 @@ async fn damage_to_any_synced_log_record_stops_start_up() {
 #[tokio::test]
 async fn zeroed_log_block_between_intact_records_stops_start_up() {
     const BLOCK_BYTES: usize = 32_768;
-    // Record header, batch header, the record without its value, its pointer, and three counters.
-    const OVERHEAD_BYTES: usize = 7 + 12 + 14 + 14 + 24 + 23 + 22;
+    // Record header, batch header, the record without its value, its pointer, and four counters.
+    const OVERHEAD_BYTES: usize = 7 + 12 + 14 + 14 + 24 + 23 + 22 + 30;
     let directory = tempdir().unwrap();
     let store = open_store(directory.path());
     for key in ["a", "b", "c"] {
-        let entry = nestsig_store::Entry::new(key, vec![1; BLOCK_BYTES - OVERHEAD_BYTES]);
+        let free_bytes =
+            BLOCK_BYTES - read_largest_file(directory.path(), "log").1.len() % BLOCK_BYTES;
+        let entry = nestsig_store::Entry::new(key, vec![1; free_bytes - OVERHEAD_BYTES]);
         store.insert_if_absent(vec![entry]).await.unwrap();
     }
     drop(store);

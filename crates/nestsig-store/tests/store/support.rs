@@ -42,3 +42,8 @@ pub(crate) async fn assert_records_present(store: &dyn RecordStore, indexes: Ran
 pub(crate) fn is_value_on_disk(directory: &Path, index: u64) -> bool {
     is_on_disk(directory, &generate_entry(index).value)
 }
+
+/// Returns `prefix` followed by a UUIDv7 with the time `time_ms`, which is below 65,536.
+pub(crate) fn build_timed_key(prefix: &str, time_ms: u64) -> Bytes {
+    format!("{prefix}00000000-{time_ms:04x}-7000-8000-000000000000").into()
+}

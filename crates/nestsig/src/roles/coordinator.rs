@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::call_log::CallLog;
 use super::record_store::StoreAdapter;
+use super::store_bookmarks::BookmarkExchange;
 use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
 use nestsig_host::reload::{Reconfiguration, Restrictions, RunningNode, warn_about_fixed_fields};
 use nestsig_host::settings::{convert_children, generate_seed, load_credentials};
@@ -39,11 +40,12 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
         access_policy: AccessPolicy::default(),
         workers: configure_arithmetic(&initial.node)?,
     };
-    let coordinator = build_machine_config(&initial)
+    let mut coordinator = build_machine_config(&initial)
         .and_then(|machine_config| Ok(Coordinator::new(machine_config, *generate_seed()?)?))
         .with_context(|| config_path.display().to_string())?;
     let call_log = initial.audit_log.as_ref().map(CallLog::open).transpose()?;
-    let store = StoreAdapter::open(&initial.store, &credentials).await?;
+    let store = StoreAdapter::open(&initial, &credentials).await?;
+    let bookmarks = BookmarkExchange::new(store.get_gate(), &config_path, &mut coordinator);
 
     let (thread, effect_store) = (IoThread::start()?, store.clone());
     let handle = thread.spawn_node(coordinator, options, move |effect, handle| {
@@ -52,6 +54,9 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
 
     let api = create_api(&initial, handle.clone(), call_log.clone().map(CallLog::create_sink));
     store.forward_readiness(handle.clone(), api.clone());
+    let mut store_tasks = JoinSet::new();
+    store_tasks.spawn(bookmarks.run_tasks(handle.clone()));
+    store_tasks.spawn(store.clone().run_maintenance());
     let stop_servers = start_servers(
         &api,
         Listener::bind(initial.grpc_listen, &credentials)?,
@@ -70,11 +75,12 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
         }),
     };
     let mut dependencies = Vec::from_iter(call_log.as_ref().map(|log| log.get_dependency()));
-    dependencies.push(Arc::new(store.clone()));
+    dependencies.push(store.clone());
     let result = serve_nodes(signals, &[node], dependencies, stop_servers).await;
     if let Some(call_log) = call_log {
         call_log.flush().await;
     }
+    store_tasks.shutdown().await;
     store.shut_down().await;
     result
 }

@@ -1,76 +1,166 @@
 //! Connects the coordinator's state machine to the configured record store.
 
+use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use nestsig_config::StoreConfig;
-use nestsig_node::coordinator::{Coordinator, StoreEffect, StoreOperation};
+use nestsig_config::{CoordinatorConfig, StoreConfig};
+use nestsig_node::coordinator::{
+    Coordinator, EXPIRED_VALUE, StoreEffect, StoreOperation, select_expired_keys,
+};
 use nestsig_node::machine::Metric;
 use nestsig_raft::ReplicatedStore;
 use nestsig_runtime::{Dependency, Handle};
+use nestsig_store::retention::Retention;
+use nestsig_store::rocks::measure_disk_usage;
 use nestsig_store::{
-    Consistency, Entry, PostgresStore, RecordStore, RocksStore, SYNC_DURATION_BOUNDS_SECONDS,
-    StoreError,
+    BookmarkKey, Consistency, DiskUsage, Entry, PostgresStore, RecordStore, RocksStore,
+    SYNC_DURATION_BOUNDS_SECONDS, StoreError, StoreGate,
 };
 use nestsig_tls::Credentials;
+use tokio::sync::watch;
+use tokio::time::sleep;
 
 use crate::store_settings::{build_postgres_config, build_replication_config, build_rocks_config};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const DISK_USAGE_INTERVAL: Duration = Duration::from_secs(5);
 
-#[derive(Clone)]
-pub(super) struct StoreAdapter(Arc<dyn RecordStore>);
+/// Where the size of the store is measured.
+enum StoreLocation {
+    Directory(PathBuf),
+    Postgres(Arc<PostgresStore>),
+}
+
+pub(super) struct StoreAdapter {
+    store: Arc<dyn RecordStore>,
+    gate: Arc<StoreGate>,
+    retention: Retention,
+    retention_period: Option<Duration>,
+    location: StoreLocation,
+    disk_usage: watch::Sender<Option<DiskUsage>>,
+}
+
+async fn open_store(
+    config: &StoreConfig,
+    credentials: &Credentials,
+) -> Result<(Arc<dyn RecordStore>, StoreLocation)> {
+    Ok(match config {
+        StoreConfig::Embedded { directory, cache_mib, erasure_purge_delay_s, .. } => {
+            let rocks_config = build_rocks_config(directory, *cache_mib, *erasure_purge_delay_s);
+            let store = RocksStore::open_for_inspection(rocks_config)?;
+            (Arc::new(store), StoreLocation::Directory(directory.clone()))
+        }
+        StoreConfig::Replicated { directory, listen, .. } => {
+            let replication_config = build_replication_config(config)?;
+            let store = ReplicatedStore::start(replication_config, *listen, credentials).await?;
+            (Arc::new(store), StoreLocation::Directory(directory.clone()))
+        }
+        StoreConfig::Postgres { .. } => {
+            let store = Arc::new(PostgresStore::connect(build_postgres_config(config)?).await?);
+            (store.clone(), StoreLocation::Postgres(store))
+        }
+    })
+}
 
 impl StoreAdapter {
-    pub(super) async fn open(config: &StoreConfig, credentials: &Credentials) -> Result<Self> {
-        Ok(Self(match config {
-            StoreConfig::Embedded { directory, cache_mib, erasure_purge_delay_s } => {
-                let rocks_config =
-                    build_rocks_config(directory, *cache_mib, *erasure_purge_delay_s);
-                Arc::new(RocksStore::open(rocks_config)?)
-            }
-            StoreConfig::Replicated { listen, .. } => {
-                let replication_config = build_replication_config(config)?;
-                Arc::new(ReplicatedStore::start(replication_config, *listen, credentials).await?)
-            }
-            StoreConfig::Postgres { .. } => {
-                Arc::new(PostgresStore::connect(build_postgres_config(config)?).await?)
-            }
+    pub(super) async fn open(
+        config: &CoordinatorConfig,
+        credentials: &Credentials,
+    ) -> Result<Arc<Self>> {
+        // Every coordinator already has the audit key, and no other node does.
+        let bookmark_key = BookmarkKey::derive(&*config.read_audit_secret_key()?);
+        let (store, location) = open_store(&config.store, credentials).await?;
+        Ok(Arc::new(Self {
+            gate: Arc::new(StoreGate::new(store.clone(), bookmark_key)),
+            retention: Retention::new(store.clone()),
+            retention_period: config.store.get_retention_period(),
+            store,
+            location,
+            disk_usage: watch::Sender::default(),
         }))
     }
 
+    pub(super) fn get_gate(&self) -> Arc<StoreGate> {
+        self.gate.clone()
+    }
+
+    /// Expires records and measures the store.
+    pub(super) async fn run_maintenance(self: Arc<Self>) -> Infallible {
+        let expire_records = async {
+            let Some(period) = self.retention_period else { return std::future::pending().await };
+            self.retention.expire_records(period, &self.gate, select_expired_keys).await
+        };
+        let measure_store = async {
+            loop {
+                // The store itself reports that it is unreachable.
+                self.disk_usage.send_replace(self.measure_disk_usage().await.ok());
+                sleep(DISK_USAGE_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            never = expire_records => never,
+            never = measure_store => never,
+        }
+    }
+
+    async fn measure_disk_usage(&self) -> Result<DiskUsage> {
+        Ok(match &self.location {
+            StoreLocation::Directory(directory) => {
+                let directory = directory.clone();
+                tokio::task::spawn_blocking(move || measure_disk_usage(&directory)).await??
+            }
+            StoreLocation::Postgres(store) => store.measure_disk_usage().await?,
+        })
+    }
+
     /// Performs `effect` in a task of the current runtime, and passes the result to the machine.
-    pub(super) fn start_operation(&self, effect: StoreEffect, handle: &Handle<Coordinator>) {
+    pub(super) fn start_operation(
+        self: &Arc<Self>,
+        effect: StoreEffect,
+        handle: &Handle<Coordinator>,
+    ) {
         let (store, handle) = (self.clone(), handle.clone());
         tokio::spawn(async move {
-            let result = store.perform_operation(effect.operation).await;
+            let result = store.gate.run_operation(store.perform_operation(effect.operation)).await;
             handle.apply_update((effect.complete)(result.map_err(|error| error.to_string())));
         });
     }
 
     /// Tells the machine and the API whether the store is ready, now and after every change.
-    pub(super) fn forward_readiness(&self, handle: Handle<Coordinator>, api: nestsig_api::Api) {
-        let (store, mut last_state) = (self.0.clone(), None);
+    pub(super) fn forward_readiness(
+        self: &Arc<Self>,
+        handle: Handle<Coordinator>,
+        api: nestsig_api::Api,
+    ) {
+        let (adapter, mut last_state) = (self.clone(), None);
         let mut forward_change = move || {
-            let is_ready = store.is_ready();
-            if last_state.replace(is_ready) != Some(is_ready) {
-                handle.apply_update(Box::new(move |machine, _| machine.set_store_ready(is_ready)));
+            // Calls wait for the gate's checks, but are rejected by a store that has failed them.
+            let is_trusted = !adapter.gate.is_refused();
+            let is_ready = is_trusted && adapter.store.is_ready();
+            let is_read_only = is_trusted && !is_ready && adapter.store.is_readable();
+            if last_state.replace((is_ready, is_read_only)) != Some((is_ready, is_read_only)) {
+                handle.apply_update(Box::new(move |machine, _| {
+                    machine.set_store_ready(is_ready);
+                    machine.set_store_read_only(is_read_only);
+                }));
                 api.set_store_ready(is_ready);
             }
         };
         forward_change();
         tokio::spawn(async move {
             loop {
-                tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+                sleep(READINESS_POLL_INTERVAL).await;
                 forward_change();
             }
         });
     }
 
     pub(super) async fn shut_down(&self) {
-        self.0.shutdown().await;
+        self.store.shutdown().await;
     }
 
     async fn perform_operation(
@@ -80,16 +170,28 @@ impl StoreAdapter {
         let convert_entries = |entries: Vec<_>| {
             entries.into_iter().map(|(key, value)| Entry { key, value }).collect()
         };
-        match operation {
-            StoreOperation::Get { keys, is_linearizable: true } => {
-                self.0.get(keys, Consistency::Linearizable).await
+        let expired_value = || Bytes::from_static(EXPIRED_VALUE);
+        let written_values = match operation {
+            StoreOperation::Get { keys, is_linearizable } => {
+                let consistency =
+                    if is_linearizable { Consistency::Linearizable } else { Consistency::Local };
+                let (values, horizon) = self.retention.get_records(&keys, consistency).await?;
+                let values = std::iter::zip(values, keys).map(|(value, key)| {
+                    value.or_else(|| horizon.refuses_key(&key).then(expired_value))
+                });
+                return Ok(values.collect());
             }
-            StoreOperation::Get { keys, .. } => self.0.get(keys, Consistency::Local).await,
             StoreOperation::InsertIfAbsent { entries } => {
-                self.0.insert_if_absent(convert_entries(entries)).await
+                self.store.insert_if_absent(convert_entries(entries)).await?
             }
-            StoreOperation::Erase { entries } => self.0.erase(convert_entries(entries)).await,
-        }
+            StoreOperation::Erase { entries } => self.store.erase(convert_entries(entries)).await?,
+        };
+        self.gate.request_bookmark();
+        // The machine erases only keys that it has read, so only expiry leaves a written key absent.
+        Ok(written_values
+            .into_iter()
+            .map(|value| Some(value.unwrap_or_else(expired_value)))
+            .collect())
     }
 }
 
@@ -99,15 +201,31 @@ impl Dependency for StoreAdapter {
     }
 
     fn is_ready(&self) -> bool {
-        self.0.is_ready()
+        self.gate.is_open() && self.store.is_ready()
     }
 
     fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        let counters = self.0.get_metrics();
+        let counters = self.store.get_metrics();
         let help = "Duration of a durable commit.";
         let buckets = SYNC_DURATION_BOUNDS_SECONDS.into_iter().zip(counters.sync_duration_buckets);
         let metric = Metric::new("store_sync_duration_seconds", help, counters.sync_count as f64);
         metrics.push(metric.with_buckets(counters.sync_duration_sum.as_secs_f64(), buckets));
+        if let Some(usage) = *self.disk_usage.borrow() {
+            let samples = [
+                ("store_size_bytes", "Size of the record store's files.", Some(usage.size_bytes)),
+                (
+                    "store_free_bytes",
+                    "Available space of the store's file system.",
+                    usage.free_bytes,
+                ),
+                ("store_capacity_bytes", "Size of the store's file system.", usage.capacity_bytes),
+            ];
+            let samples = samples.into_iter();
+            metrics
+                .extend(samples.filter_map(|(name, help, bytes)| {
+                    Some(Metric::new(name, help, bytes? as f64))
+                }));
+        }
         let samples = [
             (
                 "store_written_records_total",
@@ -115,7 +233,17 @@ impl Dependency for StoreAdapter {
                 counters.written_record_count as f64,
             ),
             ("store_failed_syncs_total", "Commits that failed.", counters.failed_sync_count as f64),
-            ("store_ready", "1 if the record store accepts operations.", self.0.is_ready().into()),
+            ("store_ready", "1 if the record store accepts operations.", self.is_ready().into()),
+            (
+                "store_refused",
+                "1 if the record store lacks acknowledged records.",
+                self.gate.is_refused().into(),
+            ),
+            (
+                "store_horizon_seconds",
+                "Unix time before which UUIDv7 IDs have expired, or 0.",
+                self.retention.get_known_horizon().time_ms as f64 / 1000.0,
+            ),
         ];
         metrics.extend(samples.map(|(name, help, value)| Metric::new(name, help, value)));
     }

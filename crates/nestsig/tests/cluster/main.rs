@@ -14,7 +14,9 @@ mod counterparty;
 mod deployment_guide;
 mod dev_up;
 mod enrollment;
+mod released_stores;
 mod store_backup;
+mod store_rollback;
 
 #[cfg(feature = "fault-injection")]
 mod fault_harness;

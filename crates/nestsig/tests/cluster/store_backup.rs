@@ -70,6 +70,7 @@ async fn coordinator_migrates_to_postgres_and_survives_its_crash() {
         ca_certificate: None,
         connection_count: Some(2),
         failover_is_fenced: false,
+        retention_s: None,
     };
     std::fs::write(config_path, files::encode_toml(&config).unwrap()).unwrap();
     std::fs::remove_dir_all(data_directory.join("store")).unwrap();

@@ -113,9 +113,11 @@ impl Simulation {
     fn check_reserved_nonces(&self) {
         let recorded_attempts: HashSet<_> = (self.calls.iter())
             .filter_map(|entry| match &entry.call {
-                Call::ReserveNonce { nonce_id, .. } => {
-                    self.store.read_record::<ReservationRecord>(nonce_id, self.now)
-                }
+                Call::ReserveNonce { nonce_id, .. } => self
+                    .store
+                    .list_versions::<ReservationRecord>(nonce_id, self.now)
+                    .into_iter()
+                    .next(),
                 _ => None,
             })
             .map(|record| record.attempt_id)

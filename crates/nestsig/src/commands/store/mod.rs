@@ -1,5 +1,6 @@
-//! `nestsig store`: backup, restore and replication of the record store.
+//! `nestsig store`: creation, backup, restore, export and replication of the record store.
 
+mod export;
 mod lifecycle;
 mod replication;
 
@@ -8,12 +9,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use nestsig_config::files::read_secret_text;
 use nestsig_config::{CoordinatorConfig, StoreConfig};
-use nestsig_store::backup::{create_backup, import_backup, restore_backup};
-use nestsig_store::{ConnectError, PostgresConfig, PostgresStore};
+use nestsig_store::backup::{
+    create_backup, create_incremental_backup, import_backup, restore_backup,
+};
+use nestsig_store::{PostgresConfig, PostgresStore};
 
 pub(crate) use self::lifecycle::create_embedded_store;
 use crate::commands::print_line;
-use crate::store_settings::create_admin_client;
+use crate::store_settings::{build_postgres_config, create_admin_client};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -38,19 +41,30 @@ pub(crate) enum Command {
     Backup(BackupArguments),
     /// Create a store from a backup. Sessions recorded after the backup are lost.
     Restore(RestoreArguments),
+    /// Print every record as one line of JSON, signatures included.
+    Export(Source),
     #[command(flatten)]
     Replication(replication::Command),
 }
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("source").required(true))]
-pub(crate) struct BackupArguments {
+pub(crate) struct Source {
     /// The configuration of a coordinator on this machine. A replicated member must be running.
     #[arg(long, value_name = "FILE", group = "source")]
     config: Option<PathBuf>,
     /// A store directory, read as it is. That of a replicated member may lack recent records.
     #[arg(long, group = "source")]
     directory: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct BackupArguments {
+    #[command(flatten)]
+    source: Source,
+    /// Write only the changes since this backup of the same directory, which is at most 8 days old.
+    #[arg(long, value_name = "FILE")]
+    base: Option<PathBuf>,
     /// The backup file to create. It must not exist.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -59,9 +73,9 @@ pub(crate) struct BackupArguments {
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("destination").required(true))]
 pub(crate) struct RestoreArguments {
-    /// The backup file.
-    #[arg(long, value_name = "FILE")]
-    input: PathBuf,
+    /// A full backup, followed by the incremental backups that build on it, in order.
+    #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
+    input: Vec<PathBuf>,
     /// The store directory to create. It must be missing or empty.
     #[arg(long, group = "destination")]
     directory: Option<PathBuf>,
@@ -79,22 +93,42 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Recover { config, .. } => lifecycle::accept_loss(&config),
         Command::Backup(arguments) => run_backup(&arguments),
         Command::Restore(arguments) => run_restore(arguments),
+        Command::Export(source) => run_export(&source),
         Command::Replication(command) => replication::run(command),
     }
 }
 
-fn run_backup(arguments: &BackupArguments) -> Result<()> {
-    let directory = match &arguments.config {
-        Some(path) => wait_for_current_directory(&CoordinatorConfig::load(path)?)?,
-        None => arguments.directory.clone().context("--directory is missing")?,
-    };
-    if arguments.config.is_none() && nestsig_raft::is_replicated_store(&directory) {
-        eprintln!(
-            "warning: this replicated member may lack records; --config waits for all of them"
-        );
+impl Source {
+    fn find_directory(&self) -> Result<PathBuf> {
+        if let Some(path) = &self.config {
+            return wait_for_current_directory(&CoordinatorConfig::load(path)?);
+        }
+        let directory = self.directory.clone().context("--directory is missing")?;
+        if nestsig_raft::is_replicated_store(&directory) {
+            eprintln!(
+                "warning: this replicated member may lack records; --config waits for all of them"
+            );
+        }
+        Ok(directory)
     }
-    let record_count = create_backup(&directory, &arguments.output)?;
-    print_line(format!("Wrote {record_count} records to {}.", arguments.output.display()))
+}
+
+fn run_backup(BackupArguments { source, base, output }: &BackupArguments) -> Result<()> {
+    let directory = source.find_directory()?;
+    let record_count = match base {
+        Some(base) => create_incremental_backup(&directory, base, output)?,
+        None => create_backup(&directory, output)?,
+    };
+    print_line(format!("Wrote {record_count} records to {}.", output.display()))
+}
+
+fn run_export(source: &Source) -> Result<()> {
+    match source.config.as_deref().map(CoordinatorConfig::load).transpose()? {
+        Some(CoordinatorConfig { store: store @ StoreConfig::Postgres { .. }, .. }) => {
+            export::export_postgres(build_postgres_config(&store)?)
+        }
+        _ => export::export_directory(&source.find_directory()?),
+    }
 }
 
 /// Returns the store's directory once it holds every record that was acknowledged before the call.
@@ -119,7 +153,12 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
             let url_file = arguments.postgres_url_file.context("--postgres-url-file is missing")?;
             let mut config = PostgresConfig::new(read_secret_text(&url_file)?.as_str());
             config.ca_certificate = arguments.postgres_ca_certificate;
-            import_into_postgres(&arguments.input, config)?
+            let [backup_file] = &arguments.input[..] else {
+                bail!(
+                    "--input: expected one full backup for PostgreSQL; restore the files to a directory, and back that up"
+                );
+            };
+            import_into_postgres(backup_file, config)?
         }
     };
     print_line(format!("Restored {record_count} records."))?;
@@ -134,9 +173,10 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
 async fn import_into_postgres(backup_file: &Path, config: PostgresConfig) -> Result<u64> {
     // The command serves no client, so the coordinators' configuration decides about failover.
     let config = PostgresConfig { is_failover_fenced: true, ..config };
-    match PostgresStore::create(&config).await {
-        Ok(()) | Err(ConnectError::AlreadyExists) => {}
-        Err(error) => return Err(error.into()),
-    }
-    Ok(import_backup(backup_file, &PostgresStore::connect(config).await?).await?)
+    PostgresStore::create_tables(&config).await?;
+    let record_count =
+        import_backup(backup_file, &PostgresStore::connect(config.clone()).await?).await?;
+    // It goes last, so that bookmarks still refuse the result of an interrupted import.
+    PostgresStore::accept_loss(&config).await?;
+    Ok(record_count)
 }

@@ -5,5 +5,6 @@ mod fixture;
 mod interoperability;
 mod nonce_loss;
 mod reservations;
+mod retention;
 mod sessions;
 mod upgrade;

@@ -151,6 +151,7 @@ impl ConfigBuilder<'_> {
             log_retention_s: None,
             cache_mib: None,
             erasure_purge_delay_s: None,
+            retention_s: None,
         })
     }
 }

@@ -1,0 +1,76 @@
+//! Which records retention deletes once their IDs are older than the horizon.
+//!
+//! An idle channel needs its reservation and its commitment, so those records never expire.
+
+use bytes::Bytes;
+
+use super::records::{
+    CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
+    SessionRecord, StoredRecord, decode_record, encode_key,
+};
+
+/// Returns a key's value, or `None` if that has yet to be read.
+type GetValue<'a> = dyn FnMut(&Bytes) -> Option<Option<Bytes>> + 'a;
+
+enum Undecided {
+    ValueUnread,
+    /// A later version may have written the record, so it is kept.
+    RecordUnreadable,
+}
+
+/// Returns the keys to delete atomically on account of `key`, which is older than the horizon, or
+/// `None` if `get_value` has returned `None`.
+pub fn select_expired_keys(key: &[u8], get_value: &mut GetValue) -> Option<Vec<Bytes>> {
+    match select_keys(key, get_value) {
+        Err(Undecided::ValueUnread) => None,
+        result => Some(result.unwrap_or_default()),
+    }
+}
+
+fn select_keys(key: &[u8], get_value: &mut GetValue) -> Result<Vec<Bytes>, Undecided> {
+    let (&prefix, id) = key.split_first().ok_or(Undecided::RecordUnreadable)?;
+    let id = str::from_utf8(id).map_err(|_| Undecided::RecordUnreadable)?;
+    let mut keys = vec![Bytes::copy_from_slice(key)];
+    let is_expired = match prefix {
+        SessionRecord::KEY_PREFIX => {
+            match read_record(id, get_value)? {
+                Some(SessionRecord {
+                    outcome: SessionOutcome::PartiallySigned(partial), ..
+                }) if partial.is_complete => false,
+                _ => {
+                    let completion: Option<CompletionRecord> = read_record(id, get_value)?;
+                    keys.extend(completion.is_some().then(|| encode_key::<CompletionRecord>(id)));
+                    completion.is_none_or(|completion| completion.0.is_none())
+                }
+            }
+        }
+        ReservationRecord::KEY_PREFIX => {
+            keys.push(encode_key::<ConsumptionRecord>(id));
+            has_reservation_ended(id, get_value)?
+        }
+        // A call can insert it just after its reservation was deleted.
+        ConsumptionRecord::KEY_PREFIX => read_record::<ReservationRecord>(id, get_value)?.is_none(),
+        _ => false,
+    };
+    Ok(if is_expired { keys } else { Vec::new() })
+}
+
+fn has_reservation_ended(nonce_id: &str, get_value: &mut GetValue) -> Result<bool, Undecided> {
+    if read_record(nonce_id, get_value)?.as_ref().is_none_or(ReservationRecord::is_finished) {
+        return Ok(true);
+    }
+    Ok(match read_record(nonce_id, get_value)? {
+        Some(ConsumptionRecord { consumption: Consumption::Session(session_id), .. }) => {
+            read_record::<SessionRecord>(&session_id, get_value)?.is_some()
+        }
+        consumption => consumption.is_some(),
+    })
+}
+
+fn read_record<R: StoredRecord>(
+    id: &str,
+    get_value: &mut GetValue,
+) -> Result<Option<R>, Undecided> {
+    let value = get_value(&encode_key::<R>(id)).ok_or(Undecided::ValueUnread)?;
+    value.map(decode_record).transpose().map_err(|_| Undecided::RecordUnreadable)
+}

@@ -1,0 +1,123 @@
+//! Reads a store that another process may have open. A closed store is locked meanwhile.
+
+use std::collections::BTreeSet;
+use std::io::BufWriter;
+use std::path::Path;
+
+use bytes::Bytes;
+
+use super::file::{BackupHeader, BackupReader, BackupWriter};
+use super::{BUFFER_BYTES, BackupError, get_parent_directory};
+use crate::rocks::change_log::Change;
+use crate::rocks::checkpoint::StoreView;
+use crate::rocks::directory::sync_path;
+use crate::{Entry, HORIZON_KEY, is_reserved_key};
+
+/// Changed keys are sorted and deduplicated in runs of this many, which bounds the memory.
+const MAX_RUN_KEYS: usize = 1 << 20;
+
+/// Passes each client record that is durable in `store_directory` to `visit_record`, in key order.
+pub fn visit_records<E: From<BackupError>>(
+    store_directory: &Path,
+    mut visit_record: impl FnMut(Entry) -> Result<(), E>,
+) -> Result<(), E> {
+    let view = StoreView::open(store_directory).map_err(BackupError::from)?;
+    for entry in view.iterate_records().map_err(BackupError::from)? {
+        let entry = entry.map_err(BackupError::from)?;
+        if !is_reserved_key(&entry.key) {
+            visit_record(entry)?;
+        }
+    }
+    Ok(())
+}
+
+/// Writes every record that is durable in `store_directory` to the new file `output_file`, with
+/// mode 0600, and returns the record count.
+pub fn create_backup(store_directory: &Path, output_file: &Path) -> Result<u64, BackupError> {
+    write_backup(store_directory, output_file, None, |view, write_record| {
+        view.iterate_records()?.try_for_each(|entry| {
+            let Entry { key, value } = entry?;
+            write_record(key, Some(value))
+        })
+    })
+}
+
+/// Like [`create_backup`], but reads and writes only the records that changed after `base_file`.
+pub fn create_incremental_backup(
+    store_directory: &Path,
+    base_file: &Path,
+    output_file: &Path,
+) -> Result<u64, BackupError> {
+    let create_error = || BackupError::UnusableBase { path: base_file.into() };
+    let header = BackupReader::open(base_file).map_err(BackupError::from_io(base_file))?.header;
+    let base = header.last_change.ok_or_else(create_error)?;
+    write_backup(store_directory, output_file, Some(base), |view, write_record| {
+        write_changes(view, base, write_record)?.then_some(()).ok_or_else(create_error)
+    })
+}
+
+/// Takes a key and its value, or `None` for a deleted record.
+type WriteRecord<'a> = dyn FnMut(Bytes, Option<Bytes>) -> Result<(), BackupError> + 'a;
+
+/// Returns whether the change log leads from `base` to the state of `view`.
+fn write_changes(
+    view: &StoreView,
+    base: Change,
+    write_record: &mut WriteRecord,
+) -> Result<bool, BackupError> {
+    let mut write_run = |keys: BTreeSet<Bytes>| {
+        keys.into_iter().try_for_each(|key| write_record(key.clone(), view.get_record(&key)?))
+    };
+    let (mut number, mut keys) = (base.number, BTreeSet::new());
+    for entry in view.iterate_changes(base.number) {
+        let entry = entry?;
+        let previous = entry.previous_change;
+        if previous.number != number || (number == base.number && previous != base) {
+            return Ok(false);
+        }
+        number += 1;
+        keys.extend(entry.into_keys());
+        if keys.len() >= MAX_RUN_KEYS {
+            write_run(std::mem::take(&mut keys))?;
+        }
+    }
+    write_run(keys)?;
+    let last_change = view.read_last_change()?;
+    Ok(last_change == base || (number > base.number && number == last_change.number))
+}
+
+fn write_backup(
+    store_directory: &Path,
+    output_file: &Path,
+    base: Option<Change>,
+    write_records: impl FnOnce(&StoreView, &mut WriteRecord) -> Result<(), BackupError>,
+) -> Result<u64, BackupError> {
+    let convert_error = BackupError::from_io(output_file);
+    if output_file.symlink_metadata().is_ok() {
+        return Err(BackupError::OutputExists { path: output_file.into() });
+    }
+    let output_directory = get_parent_directory(output_file);
+    let temporary_file = tempfile::Builder::new()
+        .prefix("incomplete-backup-")
+        .tempfile_in(output_directory)
+        .map_err(convert_error)?;
+    let view = StoreView::open_for_backup(store_directory)?;
+    let output = BufWriter::with_capacity(BUFFER_BYTES, temporary_file.as_file());
+    let header = BackupHeader { base, last_change: Some(view.read_last_change()?) };
+    let mut writer = BackupWriter::new(output, header).map_err(convert_error)?;
+    let mut record_count = 0;
+    write_records(&view, &mut |key, value| {
+        // A restore creates another store, which needs only the horizon of this one.
+        if is_reserved_key(&key) && key != HORIZON_KEY {
+            return Ok(());
+        }
+        record_count += u64::from(key != HORIZON_KEY);
+        writer.write_record(&key, value.as_deref()).map_err(convert_error)
+    })?;
+
+    writer.write_trailer().map_err(convert_error)?;
+    temporary_file.as_file().sync_all().map_err(convert_error)?;
+    temporary_file.persist_noclobber(output_file).map_err(|error| convert_error(error.error))?;
+    sync_path(output_directory).map_err(convert_error)?;
+    Ok(record_count)
+}

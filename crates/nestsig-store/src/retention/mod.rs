@@ -1,0 +1,126 @@
+//! Expiry of the records whose keys carry their time. See `journal/store-retention.md`.
+
+mod clock;
+mod sweep;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use self::clock::RetentionClock;
+pub use self::sweep::{SelectExpiredKeys, sweep_store};
+use crate::horizon::get_expiry_time_ms;
+use crate::reserved::get_unix_time_ms;
+use crate::{Consistency, HORIZON_KEY, Horizon, RecordStore, StoreError, StoreGate};
+
+const HORIZON_INTERVAL: Duration = Duration::from_secs(1);
+/// Limits sweeps to this fraction of the time, apart from their deletions.
+const SWEEP_DUTY_CYCLE: f64 = 0.05;
+
+/// One coordinator's view of a store's horizon.
+pub struct Retention {
+    store: Arc<dyn RecordStore>,
+    /// The store's horizon is not below it.
+    known_horizon: Mutex<Horizon>,
+}
+
+impl Retention {
+    /// Creates a view that knows of no horizon yet.
+    pub fn new(store: Arc<dyn RecordStore>) -> Self {
+        Self { store, known_horizon: Mutex::default() }
+    }
+
+    /// Returns the latest horizon that was read.
+    pub fn get_known_horizon(&self) -> Horizon {
+        *self.known_horizon.lock()
+    }
+
+    /// Reads the store's current horizon.
+    pub async fn read_horizon(&self) -> Result<Horizon, StoreError> {
+        let mut values =
+            self.store.get(vec![HORIZON_KEY.into()], Consistency::Linearizable).await?;
+        let mut known_horizon = self.known_horizon.lock();
+        *known_horizon = known_horizon.merge(Horizon::decode(values.pop().flatten().as_deref()));
+        Ok(*known_horizon)
+    }
+
+    /// Returns the values of `keys` and a horizon. An absent key that this horizon refuses is absent
+    /// for good. After a linearizable read, no other absent key has ever had a record.
+    pub async fn get_records(
+        &self,
+        keys: &[Bytes],
+        consistency: Consistency,
+    ) -> Result<(Vec<Option<Bytes>>, Horizon), StoreError> {
+        let mut horizon = self.get_known_horizon();
+        let mut values = self.store.get(keys.to_vec(), consistency).await?;
+        if consistency == Consistency::Linearizable
+            && list_absent_keys(keys, &values).any(|key| get_expiry_time_ms(key).is_some())
+        {
+            horizon = self.read_horizon().await?;
+        }
+        if list_absent_keys(keys, &values).any(|key| horizon.refuses_key(key)) {
+            // The first read may have missed an insert that preceded the horizon's advance.
+            values = self.store.get(keys.to_vec(), Consistency::Linearizable).await?;
+        }
+        Ok((values, horizon))
+    }
+
+    /// Keeps the horizon `period` behind the retention clock, and deletes the records that
+    /// `select_keys` names. It pauses while `gate` is closed.
+    pub async fn expire_records(
+        &self,
+        period: Duration,
+        gate: &StoreGate,
+        select_keys: SelectExpiredKeys,
+    ) -> Infallible {
+        let advance_horizon = async {
+            gate.wait_until_open().await;
+            let mut clock = RetentionClock::new(gate.get_last_bookmark_time_ms());
+            loop {
+                gate.wait_until_open().await;
+                if let Err(error) = self.advance_horizon(&mut clock, period).await {
+                    tracing::warn!(%error, "cannot advance the retention horizon");
+                }
+                sleep(HORIZON_INTERVAL).await;
+            }
+        };
+        let delete_records = async {
+            loop {
+                gate.wait_until_open().await;
+                let result = sweep_store(&*self.store, self.get_known_horizon(), select_keys).await;
+                let search_duration = result
+                    .inspect_err(|error| tracing::warn!(%error, "cannot delete expired records"))
+                    .unwrap_or_default();
+                sleep(search_duration.div_f64(SWEEP_DUTY_CYCLE).max(HORIZON_INTERVAL)).await;
+            }
+        };
+        tokio::select! {
+            never = advance_horizon => never,
+            never = delete_records => never,
+        }
+    }
+
+    async fn advance_horizon(
+        &self,
+        clock: &mut RetentionClock,
+        period: Duration,
+    ) -> Result<(), StoreError> {
+        let stored_clock_ms = self.read_horizon().await?.clock_ms;
+        let clock_ms = clock.read_time_ms(Instant::now(), get_unix_time_ms(), stored_clock_ms);
+        let horizon =
+            Horizon { time_ms: clock_ms.saturating_sub(period.as_millis() as u64), clock_ms };
+        self.store.expire(horizon, Vec::new()).await?;
+        self.read_horizon().await.map(drop)
+    }
+}
+
+fn list_absent_keys<'a>(
+    keys: &'a [Bytes],
+    values: &'a [Option<Bytes>],
+) -> impl Iterator<Item = &'a Bytes> {
+    keys.iter().zip(values).filter(|(_, value)| value.is_none()).map(|(key, _)| key)
+}

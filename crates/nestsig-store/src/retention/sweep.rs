@@ -1,0 +1,94 @@
+//! One pass over a store's keys that deletes the expired records.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+use uuid::Uuid;
+
+use crate::horizon::split_timed_key;
+use crate::reserved::{FIRST_CLIENT_KEY, Position};
+use crate::{Consistency, Horizon, RecordStore, SCAN_PAGE_KEYS, StoreError, is_reserved_key};
+
+/// Bounds the time for which a deletion delays the inserts behind it.
+const MAX_KEYS_PER_DELETION: usize = 128;
+
+/// Returns the keys to delete atomically on account of a key that the horizon covers.
+///
+/// The second parameter returns a key's value, or `None` if that has yet to be read. The function
+/// then returns `None` as well, and is called again.
+pub type SelectExpiredKeys =
+    fn(&[u8], &mut dyn FnMut(&Bytes) -> Option<Option<Bytes>>) -> Option<Vec<Bytes>>;
+
+/// Deletes what `select_keys` names for each key that `horizon`, which `store` has reached, covers.
+/// Returns the time spent on finding those keys.
+pub async fn sweep_store(
+    store: &dyn RecordStore,
+    horizon: Horizon,
+    select_keys: SelectExpiredKeys,
+) -> Result<Duration, StoreError> {
+    let mut search_duration = Duration::ZERO;
+    let mut next_key = (horizon.time_ms > 0).then(Bytes::new);
+    while let Some(start_key) = next_key {
+        let start_time = Instant::now();
+        let mut keys = store.scan_keys(start_key).await?;
+        let scan_duration = start_time.elapsed();
+        next_key = keys.get(SCAN_PAGE_KEYS - 1).map(|key| find_next_key(key, horizon));
+        keys.retain(|key| horizon.covers_key(key));
+        let covered_count = keys.len();
+        let groups = select_groups(store, keys, select_keys).await?;
+        let is_mostly_expired = groups.len() * 2 > covered_count;
+        search_duration += if is_mostly_expired { scan_duration } else { start_time.elapsed() };
+        for groups in groups.chunks(MAX_KEYS_PER_DELETION) {
+            store.expire(horizon, groups.concat()).await?;
+        }
+    }
+    Ok(search_duration)
+}
+
+/// Returns the key at which the scan continues, past the keys that differ from `last_key` only by
+/// being younger.
+fn find_next_key(last_key: &[u8], horizon: Horizon) -> Bytes {
+    let successor = [last_key, &[0]].concat();
+    if horizon.covers_key(last_key) {
+        successor.into()
+    } else if let Some((prefix, _)) = split_timed_key(last_key) {
+        let present = Uuid::from_u64_pair(horizon.clock_ms << 16, 0).to_string();
+        successor.max([prefix, present.as_bytes()].concat()).into()
+    } else if Position::from_key(last_key).is_some() {
+        FIRST_CLIENT_KEY.into()
+    } else {
+        successor.into()
+    }
+}
+
+/// Returns the non-empty result of `select_keys` for each of `undecided_keys`.
+async fn select_groups(
+    store: &dyn RecordStore,
+    mut undecided_keys: Vec<Bytes>,
+    select_keys: SelectExpiredKeys,
+) -> Result<Vec<Vec<Bytes>>, StoreError> {
+    let positions = undecided_keys.extract_if(.., |key| is_reserved_key(key));
+    let mut groups: Vec<_> = positions.map(|key| vec![key]).collect();
+    let mut values: HashMap<Bytes, Option<Bytes>> = HashMap::new();
+    loop {
+        let mut unread_keys = BTreeSet::new();
+        let mut get_value = |key: &Bytes| {
+            let value = values.get(key).cloned();
+            unread_keys.extend(value.is_none().then(|| key.clone()));
+            value
+        };
+        undecided_keys.retain(|key| {
+            let Some(group) = select_keys(key, &mut get_value) else { return true };
+            groups.extend((!group.is_empty()).then_some(group));
+            false
+        });
+        if unread_keys.is_empty() {
+            return Ok(groups);
+        }
+        let keys = Vec::from_iter(unread_keys);
+        let read_values = store.get(keys.clone(), Consistency::Linearizable).await?;
+        values.extend(keys.into_iter().zip(read_values));
+    }
+}

@@ -1,0 +1,109 @@
+//! Every damage to a file of a small store either stops start-up or loses nothing.
+
+use std::fs;
+use std::path::Path;
+
+use bytes::Bytes;
+use nestsig_store::RocksConfig;
+use nestsig_store::rocks::Database;
+use nestsig_store::testing::{copy_directory, generate_entry};
+use tempfile::tempdir;
+
+use crate::support::{erase_record, insert_records, open_store, read_files};
+
+const RECORD_COUNT: u64 = 6;
+
+/// Leaves records in a compacted table file, in a flushed one and in the log.
+async fn create_store(directory: &Path) {
+    insert_records(&open_store(directory), 0..2).await;
+    erase_record(&open_store(directory), 0).await;
+    Database::open(&RocksConfig::new(directory), &[]).unwrap().purge().unwrap();
+    insert_records(&open_store(directory), 2..4).await;
+    insert_records(&open_store(directory), 4..RECORD_COUNT).await;
+}
+
+/// Returns each damaged version of `content` with a description. `None` is a missing file.
+fn list_damages(content: &[u8], offset_step: usize) -> Vec<(String, Option<Vec<u8>>)> {
+    let mut damages = vec![("missing".to_owned(), None)];
+    // It starts at the end, so that every step includes the last byte.
+    for offset in (0..content.len()).rev().step_by(offset_step) {
+        damages.push((format!("truncated to {offset} bytes"), Some(content[..offset].to_vec())));
+        let mut flipped = content.to_vec();
+        flipped[offset] ^= 1 << (offset % 8);
+        damages.push((format!("bit flipped at offset {offset}"), Some(flipped)));
+    }
+    for block_bytes in [64, 512, 4096] {
+        for offset in (0..content.len()).step_by(block_bytes) {
+            let mut zeroed = content.to_vec();
+            zeroed[offset..content.len().min(offset + block_bytes)].fill(0);
+            damages.push((format!("{block_bytes} bytes zeroed at offset {offset}"), Some(zeroed)));
+        }
+    }
+    damages
+}
+
+/// Damages the manifest and the watermark at every offset, and other files at every `offset_step`.
+async fn sweep_damage(offset_step: usize) {
+    let [directory, copies] = [(); 2].map(|()| tempdir().unwrap());
+    create_store(directory.path()).await;
+    let (keys, mut expected): (Vec<_>, Vec<_>) =
+        (0..RECORD_COUNT).map(generate_entry).map(|entry| (entry.key, Some(entry.value))).unzip();
+    expected[0] = Some(Bytes::from("tombstone"));
+    let mut refusal_count = 0;
+    for (path, content) in read_files(directory.path()) {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        let damages = match name.split(['-', '.']).next() {
+            Some("MANIFEST" | "CURRENT" | "NESTSIG_WATERMARK") => list_damages(&content, 1),
+            // RocksDB only writes these large text files.
+            Some("LOG" | "OPTIONS") => list_damages(&content[..1], 1),
+            _ => list_damages(&content, offset_step),
+        };
+        for (description, damaged_content) in damages {
+            match damaged_content {
+                Some(damaged_content) => fs::write(&path, damaged_content).unwrap(),
+                None => fs::remove_file(&path).unwrap(),
+            }
+            let config = RocksConfig::new(copies.path().join("store"));
+            copy_directory(directory.path(), &config.directory);
+            let files = read_files(&config.directory);
+            if let Ok(database) = Database::open(&config, &[]) {
+                assert_eq!(
+                    database.get_records(&keys),
+                    Ok(expected.clone()),
+                    "{name}: {description}"
+                );
+            } else {
+                assert!(
+                    read_files(&config.directory) == files,
+                    "{name}: {description}: a file changed"
+                );
+                refusal_count += 1;
+            }
+        }
+        fs::write(&path, content).unwrap();
+    }
+    println!("{refusal_count} refusals");
+    assert!(refusal_count > 0);
+    Database::open(&RocksConfig::new(directory.path()), &[]).unwrap();
+}
+
+#[tokio::test]
+async fn damaged_store_is_refused_or_complete() {
+    sweep_damage(37).await;
+}
+
+#[tokio::test]
+#[ignore = "takes minutes"]
+async fn store_damaged_at_any_offset_is_refused_or_complete() {
+    sweep_damage(1).await;
+}
+
+#[test]
+fn missing_or_empty_directory_is_refused_and_left_alone() {
+    let parent = tempdir().unwrap();
+    for directory in [parent.path().to_owned(), parent.path().join("missing")] {
+        let error = Database::open(&RocksConfig::new(directory), &[]).err().unwrap();
+        assert!(error.to_string().contains("is missing or empty"), "{error}");
+        assert_eq!(parent.path().read_dir().unwrap().count(), 0);
+    }
+}

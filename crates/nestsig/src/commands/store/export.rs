@@ -1,0 +1,132 @@
+//! `nestsig store export`: one JSON line per record, in key order.
+
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use nestsig_node::coordinator::call::Culprit;
+use nestsig_node::coordinator::records::{
+    CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
+    SessionRecord, StoredRecord, decode_record,
+};
+use nestsig_store::backup::visit_records;
+use nestsig_store::{
+    Consistency, Entry, FIRST_CLIENT_KEY, PostgresConfig, PostgresStore, RecordStore,
+};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize)]
+struct Line<'a> {
+    version: u32,
+    r#type: &'static str,
+    id: &'a str,
+    #[serde(flatten)]
+    fields: Value,
+}
+
+pub(super) fn export_directory(directory: &Path) -> Result<()> {
+    let mut output = BufWriter::new(io::stdout().lock());
+    visit_records(directory, |entry| write_line(&mut output, entry))?;
+    Ok(output.flush()?)
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(super) async fn export_postgres(config: PostgresConfig) -> Result<()> {
+    let store = PostgresStore::connect(config).await?;
+    let mut output = BufWriter::new(io::stdout().lock());
+    let mut start_key = Bytes::from_static(FIRST_CLIENT_KEY);
+    loop {
+        let keys = store.scan_keys(start_key).await?;
+        let Some(last_key) = keys.last() else { return Ok(output.flush()?) };
+        start_key = [&last_key[..], &[0]].concat().into();
+        let values = store.get(keys.clone(), Consistency::Linearizable).await?;
+        (keys.into_iter().zip(values))
+            .filter_map(|(key, value)| Some(Entry { key, value: value? }))
+            .try_for_each(|entry| write_line(&mut output, entry))?;
+    }
+}
+
+fn write_line(output: &mut impl Write, Entry { key, value }: Entry) -> Result<()> {
+    let line = build_line(&key, value).with_context(|| format!("cannot decode record {key:?}"))?;
+    Ok(writeln!(output, "{}", serde_json::to_string(&line)?)?)
+}
+
+fn build_line(key: &[u8], value: Bytes) -> Result<Line<'_>> {
+    let (&prefix, id) = key.split_first().context("the key is empty")?;
+    let (r#type, fields) = match prefix {
+        SessionRecord::KEY_PREFIX => ("session", describe_session(decode_record(value)?)),
+        CompletionRecord::KEY_PREFIX => match decode_record(value)? {
+            CompletionRecord(Some(signature)) => {
+                ("completion", json!({"outcome": "signed", "signature": hex::encode(signature)}))
+            }
+            CompletionRecord(None) => ("completion", json!({"outcome": "erased"})),
+        },
+        ReservationRecord::KEY_PREFIX => {
+            ("reservation", describe_reservation(&decode_record(value)?))
+        }
+        ConsumptionRecord::KEY_PREFIX => {
+            ("consumption", describe_consumption(decode_record(value)?))
+        }
+        _ => bail!("key prefix {prefix:#04x} is unknown"),
+    };
+    Ok(Line { version: FORMAT_VERSION, r#type, id: str::from_utf8(id)?, fields })
+}
+
+fn describe_session(record: SessionRecord) -> Value {
+    let describe_failure = |outcome, culprits: Vec<Culprit>| {
+        let culprits = culprits.iter().map(|culprit| {
+            let path: Vec<&str> = culprit.path.iter().map(AsRef::as_ref).collect();
+            json!({"path": path, "reason": culprit.reason.to_string()})
+        });
+        json!({"outcome": outcome, "culprits": Value::from_iter(culprits)})
+    };
+    let mut fields = match record.outcome {
+        SessionOutcome::Signed(signature) => {
+            json!({"outcome": "signed", "signature": hex::encode(signature)})
+        }
+        SessionOutcome::PartiallySigned(partial) => {
+            let mut fields = json!({
+                "outcome": "partially_signed",
+                "public_nonce": hex::encode(partial.public_nonce),
+                "partial_signature": hex::encode(partial.partial_signature),
+            });
+            if partial.is_complete {
+                fields["outcome"] = "signed".into();
+                fields["signature"] = hex::encode(partial.signature).into();
+            }
+            fields
+        }
+        SessionOutcome::Failed(culprits) => describe_failure("failed", culprits),
+        SessionOutcome::NonceLost(culprits) => describe_failure("nonce_lost", culprits),
+        SessionOutcome::Erased => json!({"outcome": "erased"}),
+    };
+    if fields["outcome"] != "erased" {
+        fields["public_key"] = hex::encode(record.public_key).into();
+    }
+    fields["tree"] = (*record.tree).into();
+    fields["client"] = (*record.owner).into();
+    fields["request_digest"] = hex::encode(record.request_digest).into();
+    fields
+}
+
+fn describe_reservation(record: &ReservationRecord) -> Value {
+    json!({
+        "tree": *record.tree,
+        "client": *record.owner,
+        "channel": record.channel,
+        "funding_key": hex::encode(record.reservation.funding_key),
+        "public_nonce": hex::encode(record.reservation.public_nonce),
+    })
+}
+
+fn describe_consumption(record: ConsumptionRecord) -> Value {
+    match record.consumption {
+        Consumption::Released => json!({"state": "released"}),
+        Consumption::Session(session_id) => json!({"state": "consumed", "session_id": *session_id}),
+        Consumption::Lost(subtree) => json!({"state": "lost", "subtree": *subtree}),
+    }
+}

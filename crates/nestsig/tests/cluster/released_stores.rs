@@ -1,0 +1,132 @@
+//! Stores and a backup that commit 9d3e81e wrote. Its coordinators were killed, with records both in
+//! table files and in the log, and with an erasure that awaited its purge.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use nestsig_client::{Client, ClusterFile};
+use nestsig_harness::{Cluster, wait_until};
+use nestsig_store::RocksConfig;
+use nestsig_store::rocks::Database;
+use nestsig_store::testing::{copy_directory, is_on_disk};
+use nix::sys::signal::Signal;
+
+use crate::store_rollback::run_store_command;
+use crate::support::{SMALL_TOPOLOGY, build_request, replace_text, sign_and_verify, start_cluster};
+
+#[derive(serde::Deserialize)]
+struct ExpectedAnswers {
+    erased_signature: String,
+    /// The error code, the signature or the partial signature of each session ID.
+    sessions: BTreeMap<String, String>,
+}
+
+fn get_fixture_directory(kind: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/9d3e81e").join(kind)
+}
+
+async fn start_cluster_on_fixture(kind: &str, coordinator_count: usize) -> Cluster {
+    let arguments = ["--coordinators", &coordinator_count.to_string()];
+    let mut cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
+    cluster.stop_cluster(Signal::SIGTERM);
+    for replica in 0..coordinator_count {
+        let directory = &cluster.get_process("coordinator", replica).unwrap().data_dir;
+        fs::write(directory.join("store.bookmark"), "").unwrap();
+        copy_directory(
+            &get_fixture_directory(kind).join(format!("store-{replica}")),
+            &directory.join("store"),
+        );
+    }
+    cluster.restart_cluster(SMALL_TOPOLOGY, &arguments).await.unwrap();
+    cluster
+}
+
+async fn assert_recorded_answers(cluster: &Cluster, kind: &str) -> ExpectedAnswers {
+    let json = fs::read(get_fixture_directory(kind).join("expected.json")).unwrap();
+    let expected: ExpectedAnswers = serde_json::from_slice(&json).unwrap();
+    // The fixture's tree had other keys.
+    let client =
+        Client::connect(&ClusterFile { trees: None, ..cluster.file().clone() }).await.unwrap();
+    for (session_id, expected_answer) in &expected.sessions {
+        let answer = match client.get_session(session_id).await {
+            Ok(session) => hex::encode(session.signature.or(session.partial_signature).unwrap()),
+            Err(error) => format!("{:?}", error.code()).to_lowercase(),
+        };
+        assert_eq!(&answer, expected_answer, "{session_id}");
+    }
+    let export = run_store_command(cluster, "export --config config.toml");
+    assert_eq!(export.lines().count(), 11);
+    for (record_type, id) in
+        [("reservation", "live"), ("consumption", "consumed"), ("consumption", "released")]
+    {
+        assert!(export.contains(&format!(r#""type":"{record_type}","id":"{id}""#)), "{export}");
+    }
+    expected
+}
+
+#[tokio::test]
+async fn embedded_store_is_adopted_and_purged() {
+    let cluster = start_cluster_on_fixture("embedded", 1).await;
+    let expected = assert_recorded_answers(&cluster, "embedded").await;
+    let directory = &cluster.get_process("coordinator", 0).unwrap().data_dir;
+    let is_stored =
+        |signature: &str| is_on_disk(&directory.join("store"), &hex::decode(signature).unwrap());
+    assert!(is_stored(&expected.erased_signature));
+    replace_text(&directory.join("config.toml"), "[store]", "[store]\nerasure_purge_delay_s = 0");
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    wait_until("the earlier erasure is purged", || async {
+        !is_stored(&expected.erased_signature)
+    })
+    .await
+    .unwrap();
+
+    let client = cluster.connect_client().await.unwrap();
+    assert!(is_stored(&expected.sessions["flushed"]));
+    client.erase_session("flushed").await.unwrap();
+    wait_until("the new erasure is purged", || async { !is_stored(&expected.sessions["flushed"]) })
+        .await
+        .unwrap();
+    sign_and_verify(&client, &build_request("main")).await;
+}
+
+#[tokio::test]
+async fn replicated_store_is_adopted() {
+    let cluster = start_cluster_on_fixture("replicated", 3).await;
+    assert_recorded_answers(&cluster, "replicated").await;
+    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
+}
+
+#[tokio::test]
+async fn backup_is_restored() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    fs::remove_dir_all(cluster.get_process("coordinator", 0).unwrap().data_dir.join("store"))
+        .unwrap();
+    let backup_file = get_fixture_directory("embedded").join("records.backup");
+    run_store_command(&cluster, &format!("restore --input {backup_file:?} --directory store"));
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    assert_recorded_answers(&cluster, "embedded").await;
+}
+
+/// The embedded store's manifest ends with a flush, and the member's with a recovery.
+#[test]
+fn store_with_a_truncated_manifest_is_refused_or_complete() {
+    for kind in ["embedded", "replicated"] {
+        let directory = tempfile::tempdir().unwrap();
+        copy_directory(&get_fixture_directory(kind).join("store-0"), directory.path());
+        let manifest_name = fs::read_to_string(directory.path().join("CURRENT")).unwrap();
+        let manifest_path = directory.path().join(manifest_name.trim());
+        let manifest = fs::read(&manifest_path).unwrap();
+        let count_records = || {
+            let database =
+                Database::open_read_only(&RocksConfig::new(directory.path()), &["raft"]).ok()?;
+            Some(database.scan_records(&[], None, usize::MAX).unwrap().len())
+        };
+        assert_eq!(count_records(), Some(11));
+        for length in 0..manifest.len() {
+            fs::write(&manifest_path, &manifest[..length]).unwrap();
+            assert!(matches!(count_records(), None | Some(11)), "{kind}: length {length}");
+        }
+    }
+}

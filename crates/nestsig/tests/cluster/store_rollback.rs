@@ -1,0 +1,131 @@
+//! A coordinator whose store lacks acknowledged records.
+
+use std::path::PathBuf;
+
+use nestsig_client::ErrorCode;
+use nestsig_config::{CoordinatorConfig, StoreConfig, files};
+use nestsig_harness::{Cluster, wait_until};
+use nestsig_store::testing::{PostgresServer, copy_directory, read_files};
+
+use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster};
+use crate::workspace::Workspace;
+
+fn get_node_directory(cluster: &Cluster, replica: usize) -> PathBuf {
+    cluster.get_process("coordinator", replica).unwrap().data_dir.clone()
+}
+
+/// Runs `nestsig store ARGUMENTS` in the directory of the first coordinator.
+pub(crate) fn run_store_command(cluster: &Cluster, arguments: &str) -> String {
+    let script = format!("cd {:?}\nnestsig store {arguments}", get_node_directory(cluster, 0));
+    Workspace::new().run_script(".", &script).unwrap()
+}
+
+async fn connect_to_coordinator(cluster: &Cluster, replica: usize) -> nestsig_client::Client {
+    let mut file = cluster.file().clone();
+    file.coordinators = vec![file.coordinators.swap_remove(replica)];
+    nestsig_client::Client::connect(&file).await.unwrap()
+}
+
+async fn assert_store_refused(cluster: &Cluster, replica: usize) {
+    let is_refused = || async {
+        let value = cluster.read_metric("coordinator", replica, "nestsig_store_refused", &[]).await;
+        value.is_ok_and(|value| value == 1.0)
+    };
+    wait_until("the store is refused", is_refused).await.unwrap();
+    let client = connect_to_coordinator(cluster, replica).await;
+    let is_rejected =
+        || async { client.get_session("any").await.unwrap_err().code() == ErrorCode::Overloaded };
+    wait_until("reads are rejected", is_rejected).await.unwrap();
+    let has_remedy = || async {
+        cluster.read_log("coordinator", replica).unwrap().contains("--accept-data-loss")
+    };
+    wait_until("the log names the remedy", has_remedy).await.unwrap();
+}
+
+#[tokio::test]
+async fn children_expose_an_older_node_directory_until_the_loss_is_accepted() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let (directory, older_copy) = (get_node_directory(&cluster, 0), tempfile::tempdir().unwrap());
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    copy_directory(&directory, older_copy.path());
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
+
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    copy_directory(older_copy.path(), &directory);
+    let files = read_files(&directory.join("store"));
+    cluster.start_process("coordinator", 0).unwrap();
+    assert_store_refused(&cluster, 0).await;
+    assert!(read_files(&directory.join("store")) == files, "the refusal modified a file");
+
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    run_store_command(&cluster, "recover --config config.toml --accept-data-loss");
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
+}
+
+#[tokio::test]
+async fn bookmark_file_exposes_an_older_store_while_no_child_runs() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let (directory, older_copy) = (get_node_directory(&cluster, 0), tempfile::tempdir().unwrap());
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    copy_directory(&directory.join("store"), older_copy.path());
+    let read_bookmark = || std::fs::read(directory.join("store.bookmark")).unwrap_or_default();
+    let older_bookmark = read_bookmark();
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    wait_until("the file has a new bookmark", || async { read_bookmark() != older_bookmark })
+        .await
+        .unwrap();
+
+    for name in ["coordinator", "alice", "pair"] {
+        cluster.kill_process(name, 0).await.unwrap();
+    }
+    copy_directory(older_copy.path(), &directory.join("store"));
+    cluster.start_process("coordinator", 0).unwrap();
+    assert_store_refused(&cluster, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_coordinator_refuses_a_promoted_standby_that_lacks_the_records_of_another() {
+    let mut primary = PostgresServer::start_primary().await;
+    let mut standby = primary.create_standby();
+    standby.start_process().await;
+    let url =
+        format!("{} host={}", primary.get_config().url, standby.get_socket_directory().display());
+    let cluster = start_cluster(SMALL_TOPOLOGY, &["--coordinators", "2"]).await;
+    for replica in 0..2 {
+        cluster.kill_process("coordinator", replica).await.unwrap();
+        let [config_path, url_file] =
+            ["config.toml", "url"].map(|name| get_node_directory(&cluster, replica).join(name));
+        files::create_secret_file(&url_file, &url).unwrap();
+        let store = StoreConfig::Postgres {
+            url_file,
+            ca_certificate: None,
+            connection_count: Some(2),
+            failover_is_fenced: true,
+            retention_s: None,
+        };
+        let config = CoordinatorConfig { store, ..CoordinatorConfig::load(&config_path).unwrap() };
+        std::fs::write(config_path, files::encode_toml(&config).unwrap()).unwrap();
+    }
+    run_store_command(&cluster, "init --config config.toml");
+    cluster.restart_process("coordinator", 1).await.unwrap();
+    let count_query =
+        "SELECT count(*) FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_flush_lsn()";
+    wait_until("the standby is current", || async { primary.execute_sql(count_query) == "1" })
+        .await
+        .unwrap();
+    standby.crash_process();
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    let request = build_request("main");
+    sign_and_verify(&connect_to_coordinator(&cluster, 0).await, &request).await;
+    assert!(
+        run_store_command(&cluster, "export --config config.toml").contains(&request.session_id)
+    );
+
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    primary.crash_process();
+    standby.start_process().await;
+    standby.execute_sql("SELECT pg_promote()");
+    assert_store_refused(&cluster, 1).await;
+}
