@@ -20,6 +20,7 @@ from functools import partial
 from pathlib import Path
 
 import tail
+from audit import run_audit_log
 from cluster import ROOT, Cluster, Json, fetch_page, restrict_cores, start_cluster
 from delay_proxy import start_delay_proxy
 from measurement import DURATION_S, LARGE, PEAK_RATE, measure_load, print_roles, print_seconds
@@ -271,6 +272,7 @@ SCENARIOS = {
         run_replicas,
         run_shapes,
         run_counterparty,
+        run_audit_log,
         *tail.SCENARIOS,
     )
 }

@@ -61,10 +61,23 @@ killing a witness under `nestsig bench --rate 4500` cost 1.14 to 1.15 attempts p
 after. The slowest session went from 0.98 to 1.09 s to 0.86 to 0.88 s. Sessions that had waited for an unavailable subtree also did not count as
 completions, so the limiter underestimated capacity while they drained.
 
-Keeping the old incarnation for reserved nonces beside a new one for pooled nonces would remove the wait. It was
-not built, because it gives up the rule that a timeout erases every nonce.
+## One incarnation per witness
+
+The design above lost every reservation to a pause of 750 ms. It also hid one rollback in three: the restored signer's
+links were closed, so it failed over before its old witness could report another head.
+
+The first plan was a list of retired incarnations beside the active one. That list has no bound when witnesses pause in
+turn. Registering once at every witness, and only moving the *active* mark, is bounded and removed three rules: the longer
+failover timeout with reservations, the 10 s acknowledgement timeout and the registration retry. It also detects a
+rollback whose original signed only through a witness that was inactive in the snapshot.
+
+Keeping a chain is safe because erasure never provided the safety; the compare-and-swap does. The simulator restores and clones signers
+with reservations in two incarnations, and finds a planted bug that skips the inactive witness.
+
+The signer's conflict counter is itself rolled back, so two restores between scrapes could cancel out. On a mismatch the
+signer therefore sends an extension that cannot succeed, and the witness counts the conflict too.
 
 ## What remains
 
 A planned restart of a witness still loses its signers' reservations. Handing a chain to another witness would
-need both witnesses to agree that the old chain has ended.
+need both witnesses to agree that the old chain has ended. Cordons bound the cost instead.

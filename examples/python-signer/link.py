@@ -25,7 +25,7 @@ class Enrollment:
     levels: list[list[bytes]]
     audit_key: bytes
     allow_counterparty: bool
-    parent_dns_name: str | None = field(compare=False)
+    parent_dns_name: str = field(compare=False)
 
 
 @dataclass(frozen=True)
@@ -47,7 +47,7 @@ class Signer:
         self.reserved_by_parent: dict[str, dict[bytes, IssuedNonce]] = defaultdict(dict)
         self.enrollments: dict[bytes, Enrollment] = {}
         self.parent_keys: set[bytes] = set()
-        self.parents_by_tree_key: dict[bytes, set[str | None]] = defaultdict(set)
+        self.parents_by_tree_key: dict[bytes, set[str]] = defaultdict(set)
         for enrollment in enrollments:
             keys, _ = aggregate_path(enrollment.levels, secret_key.public_key)
             tree_key = keys[0].format()
@@ -124,7 +124,7 @@ class Link:
     def find_enrollment(self, tree_key: bytes) -> Enrollment | None:
         """Returns the enrollment for `tree_key`, if this link's parent may use it."""
         parents = self.signer.parents_by_tree_key.get(tree_key, set())
-        return self.signer.enrollments[tree_key] if parents & {None, self.parent_name} else None
+        return self.signer.enrollments[tree_key] if self.parent_name in parents else None
 
     def handle_commit(self, header: Header, *, is_reserved: bool) -> bytes:
         enrollment = self.find_enrollment(header.tree_key)

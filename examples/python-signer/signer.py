@@ -20,15 +20,17 @@ from google.protobuf.wrappers_pb2 import BytesValue as Frame
 from link import Enrollment, Link, Signer
 
 
-def read_enrollments(path: Path) -> list[Enrollment]:
-    entries = (json.loads(line) for line in path.read_text().splitlines() if line.strip())
+def read_enrollments(path: Path, parent_names: list[str]) -> list[Enrollment]:
+    entries = [json.loads(line) for line in path.read_text().splitlines() if line.strip()]
+    if len(parent_names) > 1 and not all("parent" in entry for entry in entries):
+        raise ValueError(f"{path}: with several parents, expected a `parent` in each enrollment")
     return [
         Enrollment(
             [sorted(map(bytes.fromhex, level)) for level in entry["key_path"]],
             bytes.fromhex(entry["audit_public_key"]),
             entry.get("allow_counterparty", False),
             # This example supports only parent names that are lower-case DNS labels.
-            f"{entry['parent']}.nestsig.internal" if "parent" in entry else None,
+            f"{entry['parent']}.nestsig.internal" if "parent" in entry else parent_names[0],
         )
         for entry in entries
     ]
@@ -54,7 +56,7 @@ async def serve_link(
 
 async def run_server(arguments: argparse.Namespace) -> None:
     secret_key = PrivateKey.from_hex(arguments.key_file.read_text().strip())
-    signer = Signer(secret_key, read_enrollments(arguments.enrollments))
+    signer = Signer(secret_key, read_enrollments(arguments.enrollments, arguments.parent))
     handler = grpc.stream_stream_rpc_method_handler(
         functools.partial(serve_link, signer, set(arguments.parent)),
         Frame.FromString,

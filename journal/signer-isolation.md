@@ -1,0 +1,60 @@
+# What a secret key must trust
+
+## Problem
+
+The argument for promise 2 took about 2,200 lines, mixed with timers and job scheduling. The key shared a process
+with 37,700 of our lines and with RocksDB. Only a comment kept a partial signature from leaving before its witness's
+acknowledgement.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Move the whole signer state machine into a crate | Rejected: it brings clocks, links and quotas into the argument. |
+| A core that owns the nonce table and looks nonces up by ID | Rejected: groups share that table, which promise 5 relies on. |
+| A core that hands out owned values: a `Nonce` that signing consumes, an unreadable batch, a chain that releases it | Chosen. The table, queues and failover can then lose or misroute a nonce, but cannot reuse one. |
+
+Lines at `64cc05b`, with comments and without tests:
+
+| Trusted for | Code | Lines |
+|---|---|---|
+| Promise 2 | `nestsig-signer-core` 608, the witness 281 | 889 |
+| The arithmetic | `nestsig-musig` and `nestsig-curve`, with the parts for other roles | 6,084 |
+| Policy and scheduling | The signer's state machine 1,776, `nestsig-signer` 690 | 2,466 |
+| Not reading the key's memory | All of our code that the binary is built from, without the coordinator, group and fan-out | about 20,200 |
+
+`cargo tree -e normal,no-proc-macro` lists 219 crates for `nestsig-signer` and 294 for `nestsig`.
+
+Most of the remaining dependencies come from TLS, gRPC and age. The coordinator's and the group's state machines are
+still compiled as part of `nestsig-node`, but nothing in the binary calls them.
+
+## Self-verification
+
+The core verifies each batch as one random linear combination, and returns no batch if that fails. Keeping the public
+nonce and digest for it raises the core's state per nonce from 56 to about 190 bytes, besides the 32 locked ones.
+
+## The key in freed memory
+
+`age::decrypt` grows its output buffer, which left 24 of the key's 32 bytes on the heap. Decrypting in a child process
+was considered. It would also keep the age identity out of the signer, but needs a command that prints a secret key.
+The key is instead decrypted into a buffer that never grows, on a thread whose stack is then overwritten and whose
+registers end with it. age still shrinks one internal buffer from 48 to 32 bytes, so the result depends on the
+allocator; a test scans a running signer.
+
+## Stopping all replicas
+
+With one of two replicas frozen, 76% of sessions were signed.
+
+| Option | Outcome |
+|---|---|
+| A frozen replica tells its parents, which then avoid the whole child | Rejected: an owner freezes when it distrusts those parents. |
+| Freeze at the witnesses | Rejected: replicas have disjoint witnesses, and it would lose reservations. |
+| Replicas gossip the setting | Rejected: permanent links between processes that should fail independently. |
+| One command that reaches each replica under the signer's own identity | Chosen. It can only freeze, so a stolen TLS key gains nothing but an outage. |
+
+## Parents of one group
+
+A group's children see one parent, so its parents shared one namespace of attempt IDs and one quota. Rewriting attempt
+IDs per parent fails, because failure reports are bound to them; an ID now belongs to the first parent that uses it.
+A quota at the group fails too, because the group does not know its share at each child. The signers divide each
+parent's guarantee among its trees instead, which works at any depth because a tree names its parent.
