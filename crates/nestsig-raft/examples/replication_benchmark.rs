@@ -72,7 +72,7 @@ impl Arguments {
     fn build_config(&self, member_id: MemberId) -> ReplicationConfig {
         let members = (0..).zip(self.addresses.iter().map(ToString::to_string)).collect();
         let database = RocksConfig::new(self.directory.join(member_id.to_string()));
-        ReplicationConfig::new(database, member_id, members)
+        ReplicationConfig::new(database, member_id, members, |_, _, _| false)
     }
 
     fn get_credential_files(&self) -> CredentialFiles {

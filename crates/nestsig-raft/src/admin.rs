@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nestsig_tls::Credentials;
 use serde::Serialize;
+use tokio::time::Instant;
 
 use crate::config::{MAX_MEMBERS, MemberAddresses, MemberId};
 use crate::error::{ReplicationError, Result};

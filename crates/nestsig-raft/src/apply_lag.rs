@@ -36,9 +36,14 @@ impl ApplyLag {
         self.pending_duration
     }
 
+    /// Returns the longer of the pending and the last completed measurement.
+    pub(crate) fn get_duration(&self) -> Duration {
+        self.completed_duration.unwrap_or_default().max(self.pending_duration)
+    }
+
     /// Returns false until a measurement has completed within `limit`.
     pub(crate) fn is_within(&self, limit: Duration) -> bool {
-        self.completed_duration.is_some_and(|duration| duration.max(self.pending_duration) <= limit)
+        self.completed_duration.is_some() && self.get_duration() <= limit
     }
 }
 

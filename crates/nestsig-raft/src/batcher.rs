@@ -5,13 +5,15 @@
 //! operation.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nestsig_store::{Entry, StoreError};
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::network::message::{MAX_OPERATION_ENTRIES, Operation, PAGE_BYTES};
 use crate::router::Router;
+use crate::runtime::spawn_task;
 use crate::types::{Values, get_entry_bytes};
 
 const MAX_PENDING_OPERATIONS: usize = 16;
@@ -20,7 +22,7 @@ const MAX_PENDING_OPERATIONS: usize = 16;
 const INTERVAL_PER_PENDING_OPERATION: Duration = Duration::from_micros(500);
 const MAX_QUEUED_CALLS: usize = 65_536;
 /// How long a call waits for a quorum.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Call {
     entries: Vec<Entry>,
@@ -34,13 +36,9 @@ pub(crate) struct Batcher {
 }
 
 impl Batcher {
-    pub(crate) fn spawn(
-        runtime: &tokio::runtime::Handle,
-        router: Arc<Router>,
-        build_operation: fn(Vec<Entry>) -> Operation,
-    ) -> Self {
+    pub(crate) fn spawn(router: Arc<Router>, build_operation: fn(Vec<Entry>) -> Operation) -> Self {
         let (calls, receiver) = mpsc::channel(MAX_QUEUED_CALLS);
-        runtime.spawn(merge_calls(receiver, router, build_operation));
+        spawn_task(merge_calls(receiver, router, build_operation));
         Self { calls }
     }
 
@@ -106,7 +104,7 @@ async fn merge_calls(
         }
         let pending_count = MAX_PENDING_OPERATIONS - permits.available_permits();
         let router = router.clone();
-        tokio::spawn(async move {
+        spawn_task(async move {
             execute_calls(calls, &router, build_operation).await;
             drop(permit);
         });

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use bytes::Bytes;
 use nestsig_config::StoreConfig;
 use nestsig_store::RocksConfig;
 use openraft::SnapshotPolicy;
@@ -27,6 +28,9 @@ pub type MemberId = u64;
 /// The `host:port` of each member.
 pub type MemberAddresses = BTreeMap<MemberId, String>;
 
+/// Returns whether an erasure may replace `value` with `tombstone`.
+pub type TombstonePredicate = fn(key: &[u8], tombstone: &Bytes, value: &Bytes) -> bool;
+
 /// Settings of one member.
 #[derive(Clone, Debug)]
 pub struct ReplicationConfig {
@@ -41,6 +45,8 @@ pub struct ReplicationConfig {
     pub election_timeout: Duration,
     /// How long applied entries stay in the log. A member that is down for longer needs a snapshot.
     pub log_retention: Duration,
+    /// A member stops if a snapshot differs from one of its records in any other way.
+    pub is_tombstone_of: TombstonePredicate,
     /// Lets tests show that their checks detect the data loss that the rejoin guard prevents.
     #[cfg(test)]
     pub(crate) is_guard_disabled: bool,
@@ -48,13 +54,19 @@ pub struct ReplicationConfig {
 
 impl ReplicationConfig {
     /// Creates settings with an `election_timeout` of 500 ms and a `log_retention` of 10 minutes.
-    pub fn new(database: RocksConfig, member_id: MemberId, members: MemberAddresses) -> Self {
+    pub fn new(
+        database: RocksConfig,
+        member_id: MemberId,
+        members: MemberAddresses,
+        is_tombstone_of: TombstonePredicate,
+    ) -> Self {
         Self {
             database,
             member_id,
             members,
             election_timeout: Duration::from_millis(500),
             log_retention: Duration::from_secs(600),
+            is_tombstone_of,
             #[cfg(test)]
             is_guard_disabled: false,
         }

@@ -19,6 +19,12 @@ pub enum ReplicationError {
     /// A database failed.
     #[error("{0}")]
     Storage(String),
+    /// The member's directory contradicts the store. In a response, this concerns the caller.
+    #[error(
+        "its directory contradicts the store: {0}; move the store directory away, list every \
+         member in store.members, and restart the coordinator"
+    )]
+    Diverged(String),
 }
 
 impl ReplicationError {

@@ -3,16 +3,20 @@
 //! Raft is safe only if a member remembers its vote and the entries that it acknowledged. A member
 //! that starts cannot tell a current disk from an old or empty one, so it first obtains from the
 //! others a [`Floor`]: an upper bound on everything that it promised before and that still matters.
-//! journal/rejoin-guard.md has the safety argument.
+//! docs/replication-safety.md has the safety argument.
 
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use tokio::time::Instant;
+
+use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
-use crate::network::message::Operation;
+use crate::network::message::{ConsensusState, Operation, Phase, Status};
 use crate::network::peers::{Peers, Poll};
 use crate::replica::Replica;
 use crate::router::Router;
+use crate::runtime::generate_random_number;
 use crate::storage::StoreId;
 use crate::types::{LogId, Vote};
 
@@ -20,6 +24,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The number of terms among which a stopped store chooses its next one.
+const RANDOM_TERM_COUNT: u64 = 1 << 24;
 
 /// The member adopts `vote`. Until its log reaches `log_id` it does not campaign, and refuses
 /// every candidate that it would refuse if its log ended there.
@@ -28,6 +34,25 @@ pub(crate) struct Floor {
     pub(crate) store_id: StoreId,
     pub(crate) vote: Option<Vote>,
     pub(crate) log_id: Option<LogId>,
+    /// Whether no member that holds `log_id` was running Raft.
+    pub(crate) is_store_stopped: bool,
+}
+
+impl Floor {
+    /// Returns the vote with which the member `member_id` starts Raft.
+    pub(crate) fn select_vote(&self, member_id: MemberId, disk: &ConsensusState) -> Option<Vote> {
+        let vote = select_greater_vote(disk.vote, self.vote)?;
+        let term_increment = if self.is_store_stopped && disk.last_log_id >= self.log_id {
+            // If every polled disk is old, the store has already used the following terms.
+            1 + generate_random_number() % RANDOM_TERM_COUNT
+        } else if vote.leader_id.node_id == member_id && Some(vote) != disk.vote {
+            // The disk lacks a leadership of this member, so that term must not resume.
+            1
+        } else {
+            return Some(vote);
+        };
+        Some(Vote::new(vote.leader_id.term.saturating_add(term_increment), member_id))
+    }
 }
 
 /// Waits for a floor from a quorum of the other members, or else from all members.
@@ -35,6 +60,7 @@ pub(crate) struct Floor {
 /// The caller must not process any Raft message until this returns.
 pub(crate) async fn obtain_floor(peers: &Peers, router: &Router) -> Floor {
     tokio::select! {
+        biased;
         floor = commit_barrier(router) => floor,
         floor = poll_until_complete(peers) => floor,
     }
@@ -53,7 +79,7 @@ pub(crate) async fn refresh_floor(peers: &Peers, replica: &Replica) -> Infallibl
     }
 }
 
-pub(crate) fn select_greater_vote(left: Option<Vote>, right: Option<Vote>) -> Option<Vote> {
+fn select_greater_vote(left: Option<Vote>, right: Option<Vote>) -> Option<Vote> {
     if right > left { right } else { left }
 }
 
@@ -65,7 +91,12 @@ async fn commit_barrier(router: &Router) -> Floor {
             && let Some(log_id) = outcome.log_id
         {
             let vote = Vote::new_committed(log_id.leader_id.term, log_id.leader_id.node_id);
-            return Floor { store_id: outcome.store_id, vote: Some(vote), log_id: Some(log_id) };
+            return Floor {
+                store_id: outcome.store_id,
+                vote: Some(vote),
+                log_id: Some(log_id),
+                is_store_stopped: false,
+            };
         }
     }
 }
@@ -93,28 +124,37 @@ async fn poll_twice(peers: &Peers) -> Result<Floor> {
     let second = compute_floor(peers.poll_members().await?)?;
     check_store_id(Some(second.store_id), Some(first.store_id))?;
     let vote = select_greater_vote(first.vote, second.vote);
-    Ok(Floor { store_id: first.store_id, vote, log_id: first.log_id.max(second.log_id) })
+    Ok(Floor { vote, log_id: first.log_id.max(second.log_id), ..second })
 }
 
 fn compute_floor(Poll { latest, statuses }: Poll) -> Result<Floor> {
     let store_id = latest
         .store_id
         .ok_or_else(|| ReplicationError::from_storage("the latest log has no store ID"))?;
-    let mut vote = latest.state.vote;
-    let mut empty_ids = Vec::new();
+    let statuses = statuses.into_iter().map(|(member_id, status)| {
+        status
+            .and_then(|status| {
+                check_store_id(status.store_id, Some(store_id)).map(|()| (member_id, status))
+            })
+            .map_err(|error| ReplicationError::Unavailable(format!("member {member_id}: {error}")))
+    });
+    let statuses = statuses.collect::<Result<Vec<_>>>()?;
+    let (mut vote, mut log_id, mut empty_ids) =
+        (latest.state.vote, latest.applied_log_id, Vec::new());
     let mut is_new_store = true;
-    for (member_id, status) in statuses {
-        let status = status
-            .and_then(|status| check_store_id(status.store_id, Some(store_id)).map(|()| status))
-            .map_err(|error| {
-                ReplicationError::Unavailable(format!("member {member_id}: {error}"))
-            })?;
-        vote = select_greater_vote(vote, status.state.vote);
-        is_new_store &= status.applied_log_id.is_none_or(|log_id| log_id.index == 0);
-        if status.state.last_log_id.is_none() {
-            empty_ids.push(member_id);
+    for (member_id, Status { state, applied_log_id, .. }) in &statuses {
+        vote = select_greater_vote(vote, state.vote);
+        // A learner cannot campaign, so no candidate would reach an entry that only it holds.
+        let is_voter = latest.state.membership.voter_ids().any(|voter_id| voter_id == *member_id);
+        log_id = log_id.max(if is_voter { state.last_log_id } else { *applied_log_id });
+        is_new_store &= applied_log_id.is_none_or(|log_id| log_id.index == 0);
+        if state.last_log_id.is_none() {
+            empty_ids.push(*member_id);
         }
     }
+    let is_store_stopped = statuses
+        .iter()
+        .all(|(_, status)| status.phase == Phase::Rejoining || status.state.last_log_id < log_id);
     let is_majority_empty = latest.state.membership.get_joint_config().iter().any(|voter_ids| {
         empty_ids.iter().filter(|id| voter_ids.contains(id)).count() > voter_ids.len() / 2
     });
@@ -124,7 +164,7 @@ fn compute_floor(Poll { latest, statuses }: Poll) -> Result<Floor> {
              lost; restore a directory, or accept the loss with `nestsig store recover`"
         )));
     }
-    Ok(Floor { store_id, vote, log_id: latest.state.last_log_id })
+    Ok(Floor { store_id, vote, log_id, is_store_stopped })
 }
 
 /// Fails if both IDs are known and differ.

@@ -12,12 +12,19 @@ mod config;
 mod error;
 mod failure_detector;
 mod guard;
+mod history;
 mod member;
 mod monitor;
 mod network;
+mod quorum_pair;
+mod quorum_read;
 mod replica;
+mod retention;
 mod router;
+mod runtime;
 mod server;
+#[cfg(test)]
+mod simulation;
 mod storage;
 mod store;
 #[cfg(test)]
@@ -25,7 +32,7 @@ mod tests;
 mod types;
 
 pub use admin::{AdminClient, MemberReport};
-pub use config::{MAX_MEMBERS, MemberAddresses, MemberId, ReplicationConfig};
+pub use config::{MAX_MEMBERS, MemberAddresses, MemberId, ReplicationConfig, TombstonePredicate};
 pub use error::ReplicationError;
 pub use network::message::Phase;
 pub use storage::initialize::{initialize_store, is_replicated_store, recover_store};

@@ -3,9 +3,12 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use nestsig_store::StoreMetrics;
+use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
@@ -14,15 +17,20 @@ use crate::config::ReplicationConfig;
 use crate::error::{ReplicationError, Result};
 use crate::failure_detector::detect_leader_failures;
 use crate::guard::{self, Floor};
+use crate::history::ForkDetector;
 use crate::monitor::monitor_replica;
 use crate::network::Transport;
-use crate::network::message::{ConsensusState, Phase, Status};
+use crate::network::message::{Phase, Status};
 use crate::network::peers::Peers;
+use crate::quorum_read::{DiskView, read_view};
 use crate::replica::Replica;
 use crate::router::Router;
-use crate::storage::{Storage, run_blocking};
+use crate::runtime::run_blocking;
+use crate::storage::Storage;
+use crate::storage::disk::Disk;
 
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
+const DIVERGENCE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 enum State {
@@ -35,23 +43,37 @@ pub(crate) struct Member {
     pub(crate) config: ReplicationConfig,
     pub(crate) peers: Arc<Peers>,
     pub(crate) router: Arc<Router>,
+    pub(crate) fork_detector: Arc<ForkDetector>,
     pub(crate) metrics: Arc<Mutex<StoreMetrics>>,
     /// Whether the replica is current and in a working quorum, or was within an election timeout.
     pub(crate) is_ready: watch::Sender<bool>,
+    disk: Arc<dyn Disk>,
     state: RwLock<State>,
+    /// The storage while it is open, with its floor once it has one, even if Raft has stopped.
+    storage: Mutex<Option<(Storage, Option<Floor>)>>,
+    has_storage_failed: AtomicBool,
 }
 
 impl Member {
-    pub(crate) fn new(config: ReplicationConfig, transport: Arc<dyn Transport>) -> Self {
-        let peers = Arc::new(Peers::new(transport, config.members.clone()));
-        let router = Arc::new(Router::new(peers.clone()));
+    pub(crate) fn new(
+        config: ReplicationConfig,
+        transport: Arc<dyn Transport>,
+        disk: Arc<dyn Disk>,
+    ) -> Self {
+        let fork_detector = Arc::<ForkDetector>::default();
+        let peers = Peers::new(transport, config.members.clone());
+        let peers = Arc::new(peers.with_fork_detector(fork_detector.clone()));
         Self {
             config,
+            router: Arc::new(Router::new(peers.clone())),
             peers,
-            router,
+            fork_detector,
             metrics: Arc::default(),
             is_ready: watch::Sender::new(false),
+            disk,
             state: RwLock::new(State::Closed),
+            storage: Mutex::default(),
+            has_storage_failed: AtomicBool::new(false),
         }
     }
 
@@ -70,7 +92,19 @@ impl Member {
     }
 
     pub(crate) fn set_ready(&self, is_ready: bool) {
+        self.has_storage_failed.fetch_and(!is_ready, Ordering::Relaxed);
         self.is_ready.send_if_modified(|value| std::mem::replace(value, is_ready) != is_ready);
+    }
+
+    /// Returns true from a storage failure until the member is ready again.
+    pub(crate) fn has_storage_failed(&self) -> bool {
+        self.has_storage_failed.load(Ordering::Relaxed)
+    }
+
+    /// Fails if the member has stopped because it contradicts the store.
+    pub(crate) fn check_not_diverged(&self) -> Result<()> {
+        let Some(reason) = self.fork_detector.get_divergence() else { return Ok(()) };
+        Err(self.build_state_error(&format!("has stopped: {}", ReplicationError::Diverged(reason))))
     }
 
     pub(crate) async fn get_status(&self) -> Result<Status> {
@@ -78,14 +112,21 @@ impl Member {
             return Ok(Status::clone(status));
         }
         let replica = self.get_replica()?;
+        replica.status_count.fetch_add(1, Ordering::SeqCst);
         let state = replica.get_consensus_state().await?;
-        let applied_log_id = replica.state_machine.get_applied().log_id;
         Ok(Status {
             store_id: Some(replica.floor.store_id),
-            applied_log_id,
+            applied_log_id: replica.state_machine.get_applied_log_id(),
             phase: *replica.phase.lock(),
             state,
         })
+    }
+
+    pub(crate) async fn read_disk(&self, keys: Vec<Bytes>) -> Result<DiskView> {
+        let storage = self.storage.lock().clone();
+        let storage = storage.and_then(|(storage, floor)| Some((storage, floor?)));
+        let (storage, floor) = storage.ok_or_else(|| self.build_state_error("has no floor"))?;
+        read_view(storage, floor.log_id, keys).await
     }
 
     fn build_state_error(&self, description: &str) -> ReplicationError {
@@ -93,69 +134,150 @@ impl Member {
     }
 
     pub(crate) async fn open_storage(&self) -> Result<Storage> {
-        let (config, metrics) = (self.config.database.clone(), self.metrics.clone());
-        run_blocking(move || Storage::open(&config, metrics)).await
+        let (config, disk) = (self.config.clone(), self.disk.clone());
+        let fork_detector = self.fork_detector.clone();
+        run_blocking(move || Storage::open(&config, &*disk, fork_detector)).await
     }
 
     /// Runs until the future is dropped. While the storage is down, the router forwards calls.
     pub(crate) async fn run(&self, mut storage: Storage) -> Infallible {
         loop {
-            let Err(error) = self.run_replica(storage).await;
-            tracing::error!(%error, "store member stopped; reopening its storage");
-            self.close_replica().await;
-            storage = loop {
-                tokio::time::sleep(REOPEN_INTERVAL).await;
-                match self.open_storage().await {
-                    Ok(storage) => break storage,
-                    Err(error) => tracing::error!(%error, "cannot reopen the store's storage"),
-                }
+            *self.storage.lock() = Some((storage.clone(), None));
+            let error = tokio::select! {
+                biased;
+                error = self.fork_detector.wait_for_divergence() => error,
+                Err(error) = Box::pin(self.run_replica(&storage)) => error,
             };
+            self.close_replica().await;
+            while self.save_divergence().await {
+                self.has_storage_failed.store(false, Ordering::Relaxed);
+                tokio::time::sleep(DIVERGENCE_LOG_INTERVAL).await;
+            }
+            tracing::error!(%error, "store member stopped; reopening its storage once it has space");
+            self.has_storage_failed.store(true, Ordering::Relaxed);
+            storage = self.reopen_storage(storage).await;
         }
     }
 
-    async fn run_replica(&self, mut storage: Storage) -> Result<Infallible> {
-        let disk_state = storage.read_consensus_state().await?;
-        let floor = self.rejoin_store(&storage, &disk_state).await?;
-        let replica = Replica::build(&self.config, storage, &disk_state, floor, self.peers.clone());
-        let replica = Arc::new(replica.await?);
+    /// Returns whether the member has diverged, and then logs why and marks its directory.
+    async fn save_divergence(&self) -> bool {
+        let Some(reason) = self.fork_detector.get_divergence() else { return false };
+        tracing::error!(error = %ReplicationError::Diverged(reason.clone()), "store member stopped");
+        let storage = self.storage.lock().clone();
+        if let Some((storage, _)) = storage
+            && let Err(error) =
+                run_blocking(move || storage.state_machine.save_divergence(&reason)).await
+        {
+            tracing::error!(%error, "cannot mark the store directory as diverged");
+        }
+        true
+    }
+
+    /// While the disk is full, the open databases still serve reads and other members' guards.
+    async fn reopen_storage(&self, storage: Storage) -> Storage {
+        if let Err(error) = self.publish_disk_status(&storage).await {
+            tracing::error!(%error, "cannot read the store's storage");
+        }
+        tokio::time::sleep(REOPEN_INTERVAL).await;
+        while self.check_free_space().await.is_err() {
+            tokio::time::sleep(REOPEN_INTERVAL).await;
+        }
+        *self.state.write() = State::Closed;
+        self.storage.lock().take();
+        let close_storage = move || {
+            drop(storage);
+            Ok(())
+        };
+        let _ = run_blocking(close_storage).await;
+        loop {
+            match self.open_storage().await {
+                Ok(storage) => return storage,
+                Err(error) => tracing::error!(%error, "cannot reopen the store's storage"),
+            }
+            tokio::time::sleep(REOPEN_INTERVAL).await;
+        }
+    }
+
+    async fn check_free_space(&self) -> Result<()> {
+        let disk = self.disk.clone();
+        match run_blocking(move || Ok(disk.is_full())).await? {
+            true => Err(ReplicationError::from_storage("the disk is full")),
+            false => Ok(()),
+        }
+    }
+
+    /// Without a leader the member writes nothing, so no failed write would tell it.
+    async fn monitor_free_space(&self) -> Result<Infallible> {
+        loop {
+            tokio::time::sleep(REOPEN_INTERVAL).await;
+            self.check_free_space().await?;
+        }
+    }
+
+    async fn run_replica(&self, storage: &Storage) -> Result<Infallible> {
+        // openraft would read all of these entries into memory at once.
+        let backlog = storage.clone();
+        let apply_backlog =
+            move || backlog.apply_log(backlog.log.read_summary()?.committed.next_index());
+        let backlog_result = run_blocking(apply_backlog).await;
+        let status = self.publish_disk_status(storage).await?;
+        let floor = self.rejoin_store(storage, &status).await?;
+        // A disk that is too full for the backlog needs a floor too, to serve reads.
+        *self.storage.lock() = Some((storage.clone(), Some(floor)));
+        backlog_result?;
+        self.check_free_space().await?;
+
+        let replica = Arc::new(Replica::build(self, storage, &status.state, floor).await?);
+        if replica.update_guard() && status.state.membership.voter_ids().eq([self.config.member_id])
+        {
+            // The floor says nothing about members that were added after this disk was written.
+            // They must find an entry of the new term here before they can ask for a vote.
+            replica.commit_new_term().await?;
+        }
         // Published first, so that no status reports the disk state after Raft has moved past it.
         *self.state.write() = State::Running(replica.clone());
         replica.raft.run();
         Err(tokio::select! {
+            biased;
             error = monitor_replica(self, &replica) => error,
             // After an error here, `monitor_replica` reports why Raft stopped.
             Ok(never) = Box::pin(detect_leader_failures(self, &replica)) => match never {},
             never = Box::pin(guard::refresh_floor(&self.peers, &replica)) => match never {},
+            Err(error) = self.monitor_free_space() => error,
             error = compact_log(&replica, self.config.log_retention) => error,
         })
     }
 
-    async fn rejoin_store(&self, storage: &Storage, disk_state: &ConsensusState) -> Result<Floor> {
-        let store_id = storage.state_machine.read_store_id()?;
-        if let Some(store_id) = store_id {
+    async fn publish_disk_status(&self, storage: &Storage) -> Result<Arc<Status>> {
+        let status = Arc::new(Status {
+            store_id: storage.state_machine.read_store_id()?,
+            applied_log_id: storage.state_machine.get_applied_log_id(),
+            phase: Phase::Rejoining,
+            state: storage.read_consensus_state().await?,
+        });
+        if let Some(store_id) = status.store_id {
             self.peers.store_id.get_or_init(|| store_id);
         }
-        self.peers.set_membership(&disk_state.membership);
-        let applied_log_id = storage.state_machine.get_applied().log_id;
-        let status =
-            Status { store_id, applied_log_id, phase: Phase::Rejoining, state: disk_state.clone() };
-        *self.state.write() = State::Rejoining(Arc::new(status));
+        *self.state.write() = State::Rejoining(status.clone());
+        Ok(status)
+    }
 
+    async fn rejoin_store(&self, storage: &Storage, status: &Status) -> Result<Floor> {
+        self.peers.set_membership(&status.state.membership);
         #[cfg(test)]
-        if let Some(store_id) = store_id.filter(|_| self.config.is_guard_disabled) {
-            return Ok(Floor { store_id, vote: None, log_id: None });
+        if let Some(store_id) = status.store_id.filter(|_| self.config.is_guard_disabled) {
+            return Ok(Floor { store_id, vote: None, log_id: None, is_store_stopped: false });
         }
         let floor = Box::pin(guard::obtain_floor(&self.peers, &self.router)).await;
-        guard::check_store_id(store_id, Some(floor.store_id))?;
-        if store_id.is_none() {
+        guard::check_store_id(status.store_id, Some(floor.store_id))?;
+        if status.store_id.is_none() {
             let state_machine = storage.state_machine.clone();
-            run_blocking(move || state_machine.join_store(floor.store_id, Default::default()))
-                .await?;
+            run_blocking(move || state_machine.join_store(floor.store_id)).await?;
             self.peers.store_id.get_or_init(|| floor.store_id);
         }
         tracing::info!(
-            last_log_index = disk_state.last_log_id.map(|log_id| log_id.index),
-            required_log_index = floor.log_id.map(|log_id| log_id.index),
+            last_log_index = status.state.last_log_id.index(),
+            required_log_index = floor.log_id.index(),
             "rejoining the store"
         );
         Ok(floor)
@@ -172,11 +294,17 @@ impl Member {
             }
         }
         self.close_replica().await;
+        self.has_storage_failed.store(false, Ordering::Relaxed);
+        self.storage.lock().take();
     }
 
     async fn close_replica(&self) {
         self.set_ready(false);
         self.router.set_leader(None);
+        if let Some(metrics) = &mut self.metrics.lock().replication {
+            (metrics.leader_id, metrics.is_leader) = (None, false);
+            metrics.missing_entry_counts.clear();
+        }
         let state = std::mem::replace(&mut *self.state.write(), State::Closed);
         if let State::Running(replica) = state {
             // A failure of the core has been logged already.

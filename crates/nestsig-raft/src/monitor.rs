@@ -1,9 +1,12 @@
 //! Tracks the leader, phase and readiness of a running replica.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use openraft::{Instant as _, RaftMetrics};
+use nestsig_store::ReplicationMetrics;
+use openraft::{Instant as _, LogIdOptionExt, RaftMetrics};
+use tokio::time::Instant;
 
 use crate::apply_lag::ApplyLag;
 use crate::config::{MemberId, ReplicationConfig};
@@ -23,7 +26,7 @@ const MIN_TRANSFER_INTERVAL: Duration = Duration::from_secs(5);
 /// Publishes the replica's leader, membership and phase until Raft stops, and returns the cause.
 pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> ReplicationError {
     let config = &member.config;
-    let mut published_leader = None;
+    let (mut published_leader, mut counted_leader) = (None, None);
     let mut last_ready_time = None;
     let mut last_transfer_time: Option<Instant> = None;
     let mut slow_duration = Duration::ZERO;
@@ -37,6 +40,7 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
         let is_current = replica.update_guard();
         // Until then, the membership that the guard found is the more recent one.
         if is_current {
+            member.peers.has_been_current.store(true, Ordering::Relaxed);
             member.peers.set_membership(metrics.membership_config.membership());
         }
 
@@ -45,10 +49,9 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
         if leader != published_leader {
             published_leader = leader;
             tracing::info!(leader_id, term = metrics.current_term, "store leader changed");
-            member.router.set_leader(leader_id.map(|id| match id == config.member_id {
-                true => Leader::Local(Arc::downgrade(replica)),
-                false => Leader::Remote(id),
-            }));
+            member.router.set_leader(
+                leader_id.map(|id| Leader { id, local_replica: Arc::downgrade(replica) }),
+            );
         }
 
         match leader_id {
@@ -65,6 +68,15 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
             // `cluster_committed` may be arbitrarily old.
             None => apply_lag = ApplyLag::default(),
         }
+        let is_new_leader =
+            leader.is_some() && std::mem::replace(&mut counted_leader, leader) != leader;
+        update_metrics(
+            member.metrics.lock().replication.get_or_insert_default(),
+            &metrics,
+            leader_id,
+            is_new_leader,
+            &apply_lag,
+        );
         let is_lagging = !apply_lag.is_within(config.election_timeout);
         let phase = match leader_id {
             _ if !is_current => Phase::CatchingUp,
@@ -92,6 +104,25 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
         }
         tokio::time::sleep(MONITOR_INTERVAL).await;
     }
+}
+
+fn update_metrics(
+    output: &mut ReplicationMetrics,
+    metrics: &RaftMetrics<Types>,
+    leader_id: Option<MemberId>,
+    is_new_leader: bool,
+    apply_lag: &ApplyLag,
+) {
+    (output.leader_id, output.is_leader) = (leader_id, leader_id == Some(metrics.id));
+    output.leader_change_count += u64::from(is_new_leader);
+    output.applied_index = metrics.last_applied.index().unwrap_or_default();
+    output.unapplied_entry_count =
+        metrics.cluster_committed.next_index().saturating_sub(metrics.last_applied.next_index());
+    output.apply_lag = apply_lag.get_duration();
+    let end_index = metrics.last_log_index.map_or(0, |index| index + 1);
+    output.missing_entry_counts = (metrics.replication.iter().flatten())
+        .map(|(member_id, matched)| (*member_id, end_index.saturating_sub(matched.next_index())))
+        .collect();
 }
 
 fn find_live_leader(metrics: &RaftMetrics<Types>, config: &ReplicationConfig) -> Option<MemberId> {

@@ -1,36 +1,45 @@
 //! A running Raft node, under the floor that the rejoin guard gave it.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_store::StoreError;
-use nestsig_store::rocks::read_records;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
 use openraft::storage::RaftLogStorage;
 use openraft::type_config::alias::InstantOf;
 use openraft::{BasicNode, ChangeMembers, Instant as _, Raft, RaftMetrics, ReadPolicy};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::compaction::COMPACTIONS_PER_RETENTION;
-use crate::config::{MemberId, ReplicationConfig};
+use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
-use crate::guard::{Floor, select_greater_vote};
+use crate::guard::Floor;
+use crate::member::Member;
 use crate::network::message::{ConsensusState, Operation, Outcome, Phase};
 use crate::network::peers::Peers;
 use crate::network::raft_client::RaftClientFactory;
+use crate::quorum_pair::{FollowerVote, is_quorum_pair};
+use crate::retention::{ExpiryLock, check_expiry_allowed};
 use crate::storage::Storage;
+use crate::storage::log::{LogReader, LogStore};
 use crate::storage::state_machine::StateMachine;
-use crate::types::{LogId, Types, Values, Vote};
+use crate::types::{Command, LogId, Types, Values, Vote};
 
 pub(crate) struct Replica {
     pub(crate) raft: Raft<Types, StateMachine>,
     pub(crate) state_machine: StateMachine,
+    pub(crate) log: LogReader,
     pub(crate) floor: Floor,
+    /// The number of status requests received.
+    pub(crate) status_count: AtomicU64,
     /// Updated by `monitor`.
     pub(crate) phase: Mutex<Phase>,
     pub(crate) last_snapshot_activity: Arc<Mutex<Option<Instant>>>,
+    pub(crate) expiry_lock: Arc<Mutex<ExpiryLock>>,
+    pub(crate) peers: Arc<Peers>,
     /// The floor's log ID, until the log has reached it.
     missing_log_id: Mutex<Option<LogId>>,
     leader_lease: Duration,
@@ -51,27 +60,26 @@ pub(crate) fn get_leader_contact(metrics: &RaftMetrics<Types>) -> Option<Instant
 impl Replica {
     /// Builds the node. It processes nothing until `raft.run()` is called.
     pub(crate) async fn build(
-        config: &ReplicationConfig,
-        mut storage: Storage,
+        member: &Member,
+        storage: &Storage,
         disk_state: &ConsensusState,
         floor: Floor,
-        peers: Arc<Peers>,
     ) -> Result<Self> {
-        if let Some(mut vote) = select_greater_vote(disk_state.vote, floor.vote)
+        let (config, state_machine) = (&member.config, storage.state_machine.clone());
+        let mut log = LogStore::open(storage, member.metrics.clone()).await?;
+        if let Some(vote) = floor.select_vote(config.member_id, disk_state)
             && Some(vote) != disk_state.vote
         {
-            if vote.leader_id.node_id == config.member_id {
-                // The disk lacks a leadership of this member, so that term must not resume.
-                vote = Vote::new(vote.leader_id.term.saturating_add(1), config.member_id);
-            }
-            storage.log.save_vote(&vote).await.map_err(ReplicationError::from_storage)?;
+            log.save_vote(&vote).await.map_err(ReplicationError::from_storage)?;
         }
         let has_reached_floor = disk_state.last_log_id >= floor.log_id;
         let raft_config = Arc::new(config.build_raft_config(has_reached_floor)?);
-        let Storage { log, state_machine } = storage;
+        let log_reader = log.reader.clone();
         let last_snapshot_activity = Arc::new(Mutex::new(None));
+        let expiry_lock = Arc::<Mutex<ExpiryLock>>::default();
         let network = RaftClientFactory {
-            peers,
+            peers: member.peers.clone(),
+            expiry_lock: expiry_lock.clone(),
             compaction_interval: config.log_retention / COMPACTIONS_PER_RETENTION,
             state_machine: state_machine.clone(),
             last_snapshot_activity: last_snapshot_activity.clone(),
@@ -80,13 +88,27 @@ impl Replica {
         Ok(Self {
             raft: raft.await.map_err(ReplicationError::from_storage)?,
             state_machine,
+            log: log_reader,
             floor,
+            status_count: AtomicU64::new(0),
             phase: Mutex::new(Phase::CatchingUp),
             last_snapshot_activity,
+            expiry_lock,
+            peers: member.peers.clone(),
             missing_log_id: Mutex::new(floor.log_id.filter(|_| !has_reached_floor)),
             leader_lease: config.get_leader_lease(),
             revoked_lease: Mutex::default(),
         })
+    }
+
+    /// Starts the node of an only voter, and waits until it has applied an entry above the floor.
+    pub(crate) async fn commit_new_term(&self) -> Result<()> {
+        self.raft.run();
+        self.raft.trigger().elect(false).await.map_err(ReplicationError::from_storage)?;
+        let mut progress = self.raft.watch_apply_progress();
+        let result = progress.wait_until(|applied| *applied > self.floor.log_id).await;
+        self.get_metrics().running_state.map_err(ReplicationError::from_storage)?;
+        result.map(drop).map_err(ReplicationError::from_storage)
     }
 
     pub(crate) fn get_metrics(&self) -> RaftMetrics<Types> {
@@ -176,28 +198,48 @@ impl Replica {
         Err(ReplicationError::Unavailable(format!("member {member_id} lacks log entry {log_id:?}")))
     }
 
-    pub(crate) async fn read_local(&self, keys: Vec<Bytes>) -> Result<Values, StoreError> {
-        read_records(self.state_machine.get_database().clone(), keys).await
+    /// Unlike a lease read, this does not depend on clocks.
+    async fn read_as_leader(
+        &self,
+        keys: Vec<Bytes>,
+        follower: Option<FollowerVote>,
+    ) -> Result<Values> {
+        // A follower may have committed entries beyond this member's commit index.
+        let last_write = self.log.find_last_write(&keys, self.state_machine.get_applied_log_id());
+        if !follower.is_some_and(|follower| is_quorum_pair(self, follower)) {
+            let barrier = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+            barrier.map_err(ReplicationError::from_unavailable)?;
+        }
+        let mut progress = self.raft.watch_apply_progress();
+        progress.wait_until_ge(&last_write).await.map_err(ReplicationError::from_unavailable)?;
+        self.state_machine.read_records(keys).await
     }
 
     /// Fails unless this member is the leader.
-    pub(crate) async fn execute_operation(&self, operation: Operation) -> Result<Outcome> {
+    pub(crate) async fn execute_operation(
+        &self,
+        operation: Operation,
+        follower: Option<FollowerVote>,
+    ) -> Result<Outcome> {
+        // Such a call has no history, so only the shared term shows that the two have not forked.
+        if follower.is_some_and(|follower| Some(follower.vote) != self.log.get_summary().vote) {
+            return Err(ReplicationError::from_unavailable("the leader has changed"));
+        }
         let store_id = self.floor.store_id;
         let change_membership = |change: ChangeMembers<MemberId, BasicNode>| {
             Box::pin(self.raft.change_membership(change, true))
         };
         let result = match operation {
             Operation::Get(keys) => {
-                // Unlike a lease read, ReadIndex does not depend on clocks.
-                let barrier = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
-                barrier.map_err(ReplicationError::from_unavailable)?;
-                return Ok(Outcome {
-                    store_id,
-                    log_id: None,
-                    values: self.read_local(keys).await?,
-                });
+                let values = self.read_as_leader(keys, follower).await?;
+                return Ok(Outcome { store_id, log_id: None, values });
             }
-            Operation::Write(command) => self.raft.client_write(command).await,
+            Operation::Write(command) => {
+                if let Command::Expire { .. } = command {
+                    Box::pin(check_expiry_allowed(self)).await?;
+                }
+                self.raft.client_write(command).await
+            }
             Operation::Barrier => self.raft.write_blank().await,
             Operation::AddLearner { member_id, address } => {
                 let nodes = [(member_id, BasicNode::new(address))];

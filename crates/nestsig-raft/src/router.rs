@@ -11,6 +11,7 @@ use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
 use crate::network::message::{Operation, Outcome};
 use crate::network::peers::{Peers, run_with_timeout};
+use crate::quorum_pair::forward_operation;
 use crate::replica::Replica;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -19,9 +20,9 @@ const MIN_RELAY_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A leader with which this member had recent contact.
 #[derive(Clone)]
-pub(crate) enum Leader {
-    Local(Weak<Replica>),
-    Remote(MemberId),
+pub(crate) struct Leader {
+    pub(crate) id: MemberId,
+    pub(crate) local_replica: Weak<Replica>,
 }
 
 pub(crate) struct Router {
@@ -59,6 +60,7 @@ impl Router {
                     // The timeout grows, so that a slow quorum is not mistaken for a dead relay.
                     let relay_timeout = MIN_RELAY_TIMEOUT.max(start_time.elapsed() / 2);
                     tokio::select! {
+                        biased;
                         result = self.send_to_relay(operation.clone(), relay_timeout) => result,
                         _ = leader_changes.changed() => continue,
                     }
@@ -83,12 +85,11 @@ impl Router {
         let mut leader_changes = self.leader.subscribe();
         let leader = leader_changes.borrow_and_update().clone();
         let attempt = async {
-            match leader.ok_or_else(build_no_leader_error)? {
-                Leader::Local(replica) => {
-                    let replica = replica.upgrade().ok_or_else(build_no_leader_error)?;
-                    replica.execute_operation(operation).await
-                }
-                Leader::Remote(id) => self.peers.forward_operation(id, operation, false).await,
+            let leader = leader.ok_or_else(build_no_leader_error)?;
+            let replica = leader.local_replica.upgrade().ok_or_else(build_no_leader_error)?;
+            match leader.id == *replica.raft.node_id() {
+                true => replica.execute_operation(operation, None).await,
+                false => forward_operation(&replica, &self.peers, leader.id, operation).await,
             }
         };
         tokio::select! {
@@ -105,7 +106,7 @@ impl Router {
         let relay_id = member_ids
             .get(index % member_ids.len().max(1))
             .ok_or_else(|| ReplicationError::from_unavailable("members is empty"))?;
-        let call = self.peers.forward_operation(*relay_id, operation, true);
+        let call = self.peers.relay_operation(*relay_id, operation);
         let result = run_with_timeout(timeout, call).await;
         if result.is_err() {
             self.relay_index.fetch_max(index + 1, Ordering::Relaxed);

@@ -1,8 +1,10 @@
 //! The receiving side of calls between members.
 
 use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures::channel::oneshot;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use openraft::LogIdOptionExt;
@@ -12,13 +14,15 @@ use crate::error::{ReplicationError, Result};
 use crate::guard::check_store_id;
 use crate::member::Member;
 use crate::network::message::{
-    Envelope, PROTOCOL_VERSION, Request, Response, build_sequence_error,
+    Envelope, Extension, Operation, PROTOCOL_VERSION, Phase, Request, Response, Status,
+    build_sequence_error,
 };
 use crate::network::{Frames, Handler};
+use crate::quorum_pair::{FollowerVote, wait_for_leader_sync};
 use crate::replica::Replica;
-use crate::storage::run_blocking;
-use crate::storage::state_machine::Applied;
-use crate::types::{LogId, Types, Vote, decode, encode};
+use crate::runtime::run_blocking;
+use crate::storage::snapshot::SnapshotMerge;
+use crate::types::{Command, LogId, Records, Types, Vote, decode, decode_prefix, encode};
 
 type Requests = BoxStream<'static, Result<Request>>;
 type Responses = BoxStream<'static, Result<Response>>;
@@ -30,43 +34,101 @@ pub(crate) fn create_handler(member: Arc<Member>) -> Handler {
     })
 }
 
-async fn handle_call(member: Arc<Member>, frames: Frames) -> Result<Responses> {
+async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Responses> {
+    let build_first_request_error = || build_sequence_error("the first request of a call");
+    let first_frame = frames.next().await.ok_or_else(build_first_request_error)?;
+    let (request, extension) = parse_request(&member, &first_frame)?;
+    let (history, follower) = match extension {
+        Some(Extension::History(history)) => (Some(history), None),
+        Some(Extension::FollowerVote(follower)) => (None, Some(follower)),
+        None => (None, None),
+    };
+    history.iter().try_for_each(|history| member.fork_detector.check_caller(history))?;
+    if let Err(error) = member.check_not_diverged() {
+        let (Request::GetStatus, Some(_)) = (request, history) else { return Err(error) };
+        // The other members' guards need an answer, and must treat this disk as lost.
+        let status = Status {
+            store_id: None,
+            phase: Phase::Rejoining,
+            applied_log_id: None,
+            state: Default::default(),
+        };
+        return Ok(stream::once(ready(Ok(Response::Status(status)))).boxed());
+    }
+
     let receiver = member.clone();
-    let mut requests: Requests = frames.map(move |frame| parse_request(&receiver, &frame)).boxed();
-    let response = match requests.try_next().await? {
-        Some(Request::GetStatus) => Response::Status(member.get_status().await?),
-        Some(Request::Execute { operation, may_relay: true }) => {
+    let requests = frames.map(move |frame| Ok(parse_request(&receiver, &frame)?.0)).boxed();
+    let response = match request {
+        Request::GetStatus => Response::Status(member.get_status().await?),
+        Request::Execute { operation, may_relay: true } => {
             Response::Execute(member.router.send_to_leader(operation).await?)
         }
-        Some(Request::Execute { operation, may_relay: false }) => {
-            Response::Execute(member.get_replica()?.execute_operation(operation).await?)
-        }
-        Some(Request::Append(first_request)) => {
+        Request::Execute { operation, may_relay: false } => match (operation, follower) {
+            (Operation::Write(Command::Insert(records)), Some(follower)) => {
+                return Ok(insert_for_follower(member.get_replica()?, records, follower));
+            }
+            (operation, _) => Response::Execute(
+                member.get_replica()?.execute_operation(operation, follower).await?,
+            ),
+        },
+        Request::Append(first_request) => {
             return Ok(append_entries(&*member.get_replica()?, first_request, requests));
         }
-        Some(Request::Vote { request, is_pre_vote }) => {
+        Request::Vote { request, is_pre_vote } => {
             Response::Vote(member.get_replica()?.handle_vote(request, is_pre_vote).await?)
         }
-        Some(Request::TransferLeader(request)) => {
+        Request::TransferLeader(request) => {
             Response::TransferLeader(member.get_replica()?.handle_transfer_leader(request).await?)
         }
-        Some(Request::BeginSnapshot { vote, applied }) => {
-            receive_snapshot(&*member.get_replica()?, vote, applied, requests).await?
+        Request::BeginSnapshot { vote, applied } => {
+            let replica = member.get_replica()?;
+            tracing::info!(log_index = applied.log_id.index(), "receiving a snapshot of the store");
+            let (state_machine, history) =
+                (replica.state_machine.clone(), history.unwrap_or_default());
+            let is_tombstone_of = member.config.is_tombstone_of;
+            let begin_merge =
+                move || Ok(SnapshotMerge::new(state_machine, is_tombstone_of, applied, history));
+            receive_snapshot(&replica, vote, run_blocking(begin_merge).await?, requests).await?
         }
-        Some(Request::SnapshotPage(_) | Request::FinishSnapshot) | None => {
-            return Err(build_sequence_error("the first request of a call"));
+        Request::ReadDisk(keys) => Response::DiskView(member.read_disk(keys).await?),
+        Request::CheckRetentionSupport => Response::RetentionSupported,
+        Request::SnapshotPage(_) | Request::FinishSnapshot => {
+            return Err(build_first_request_error());
         }
     };
     Ok(stream::once(ready(Ok(response))).boxed())
 }
 
-fn parse_request(member: &Member, frame: &[u8]) -> Result<Request> {
+/// Yields the outcome, preceded by a notice if this member syncs the entry before it commits it.
+fn insert_for_follower(
+    replica: Arc<Replica>,
+    records: Records,
+    follower: FollowerVote,
+) -> Responses {
+    let (sender, notice) = oneshot::channel();
+    let outcome = async move {
+        let sync = wait_for_leader_sync(&replica, records.clone(), follower);
+        let operation = Operation::Write(Command::Insert(records));
+        let mut write = pin!(replica.execute_operation(operation, Some(follower)));
+        tokio::select! {
+            biased;
+            result = &mut write => return result.map(Response::Execute),
+            Some(log_id) = sync => drop(sender.send(Ok(Response::Synced(log_id)))),
+        }
+        write.await.map(Response::Execute)
+    };
+    let notice = notice.into_stream().filter_map(|notice| ready(notice.ok()));
+    stream::select(notice, outcome.into_stream()).boxed()
+}
+
+fn parse_request(member: &Member, frame: &[u8]) -> Result<(Request, Option<Extension>)> {
     let version: u32 = decode(frame)?;
     if version != PROTOCOL_VERSION {
         let message = format!("protocol version is {version}, expected {PROTOCOL_VERSION}");
         return Err(ReplicationError::Invalid(message));
     }
-    let Envelope { store_id, target_id, request, .. } = decode(frame)?;
+    let (Envelope { store_id, target_id, request, .. }, suffix) = decode_prefix(frame)?;
+    let extension = (!suffix.is_empty()).then(|| decode(suffix)).transpose()?;
     let member_id = member.config.member_id;
     if target_id != member_id {
         let message = format!("member_id at this address is {member_id}, expected {target_id}");
@@ -101,7 +163,8 @@ fn parse_request(member: &Member, frame: &[u8]) -> Result<Request> {
         let message = "the request's vote and log IDs are inconsistent".to_owned();
         return Err(ReplicationError::Invalid(message));
     }
-    Ok(request)
+
+    Ok((request, extension))
 }
 
 fn append_entries(
@@ -123,30 +186,26 @@ fn append_entries(
 async fn receive_snapshot(
     replica: &Replica,
     vote: Vote,
-    applied: Applied,
+    mut merge: SnapshotMerge,
     mut requests: Requests,
 ) -> Result<Response> {
-    let (state_machine, log_id) = (replica.state_machine.clone(), applied.log_id);
-    tracing::info!(log_index = log_id.index(), "receiving a snapshot of the store");
-    let merge = run_blocking(move || Ok(state_machine.begin_merge(log_id))).await?;
-    let mut record_count = 0;
-    loop {
-        let records = match requests.try_next().await? {
-            Some(Request::SnapshotPage(records)) => records,
-            Some(Request::FinishSnapshot) => break,
+    let (mut record_count, mut is_complete) = (0, false);
+    while !is_complete {
+        let page = match requests.try_next().await? {
+            Some(Request::SnapshotPage(records)) if !records.0.is_empty() => records.0,
+            Some(Request::FinishSnapshot) => Arc::default(),
             _ => return Err(build_sequence_error("a snapshot page")),
         };
-        record_count += records.0.len();
-        let state_machine = replica.state_machine.clone();
-        let result = run_blocking(move || state_machine.merge_page(merge, &records.0)).await;
+        (record_count, is_complete) = (record_count + page.len(), page.is_empty());
+        let result = run_blocking(move || merge.merge_page(&page).map(|()| merge)).await;
         if let Err(ReplicationError::Storage(error)) = &result {
             // RocksDB refuses further writes until the member reopens it.
             tracing::error!(error, "cannot write a snapshot page");
             let _ = replica.raft.shutdown().await;
         }
-        result?;
+        merge = result?;
     }
     tracing::info!(record_count, "received a snapshot of the store");
-    let response = replica.raft.install_full_snapshot(vote, applied.into()).await;
+    let response = replica.raft.install_full_snapshot(vote, merge.into()).await;
     response.map(Response::Snapshot).map_err(ReplicationError::from_unavailable)
 }

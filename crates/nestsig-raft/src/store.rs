@@ -7,7 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use nestsig_store::{
-    Consistency, Entry, RecordStore, StoreError, StoreMetrics, validate_entries, validate_keys,
+    Consistency, Entry, Horizon, RecordStore, StoreError, StoreMetrics, validate_entries,
+    validate_keys,
 };
 use nestsig_tls::{Credentials, Listener};
 use tokio::sync::watch;
@@ -17,9 +18,11 @@ use crate::config::ReplicationConfig;
 use crate::error::{ReplicationError, Result};
 use crate::member::Member;
 use crate::network::grpc::{GrpcTransport, serve_calls};
-use crate::network::message::Operation;
+use crate::network::message::{MAX_OPERATION_ENTRIES, Operation};
 use crate::network::{Handler, Transport};
+use crate::quorum_read::read_from_quorum;
 use crate::server::create_handler;
+use crate::storage::Storage;
 use crate::types::{Command, Values};
 
 /// One member of a replicated record store.
@@ -59,7 +62,8 @@ impl ReplicatedStore {
         create_server: impl FnOnce(Handler) -> Result<BoxFuture<'static, Result<()>>>,
     ) -> Result<Self> {
         config.build_raft_config(false)?;
-        let member = Arc::new(Member::new(config, transport));
+        let disk = Arc::new(config.database.clone());
+        let member = Arc::new(Member::new(config, transport, disk));
         let storage = member.open_storage().await?;
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
@@ -78,32 +82,38 @@ impl ReplicatedStore {
                 return Err(error);
             }
         };
-        let spawn_batcher = |build| Batcher::spawn(runtime.handle(), member.router.clone(), build);
-        let (stop_signal, mut stop_receiver) = watch::channel(());
+        let (store, stop_receiver) = {
+            let _context = runtime.enter();
+            Self::from_member(member.clone())
+        };
+        let run_thread = move || {
+            let listener = async {
+                let result = server.await;
+                tracing::error!(?result, "the store's listener stopped");
+            };
+            runtime.block_on(run_member(&member, storage, stop_receiver.clone(), listener));
+            drop(runtime);
+            drop(stop_receiver);
+        };
+        let thread = std::thread::Builder::new().name("raft".to_owned()).spawn(run_thread);
+        thread.map_err(ReplicationError::from_unavailable)?;
+        Ok(store)
+    }
+
+    /// Spawns the batchers on the current runtime. Also returns the receiver for [`run_member`].
+    pub(crate) fn from_member(member: Arc<Member>) -> (Self, watch::Receiver<()>) {
+        let spawn_batcher = |build| Batcher::spawn(member.router.clone(), build);
+        let (stop_signal, stop_receiver) = watch::channel(());
         let store = Self {
-            member: member.clone(),
             reads: spawn_batcher(|entries| {
                 Operation::Get(entries.into_iter().map(|entry| entry.key).collect())
             }),
             inserts: spawn_batcher(|entries| Operation::Write(Command::Insert(entries.into()))),
             erasures: spawn_batcher(|entries| Operation::Write(Command::Erase(entries.into()))),
+            member,
             stop_signal,
         };
-        let run_member = move || {
-            runtime.block_on(async {
-                tokio::select! {
-                    _ = member.run(storage) => {}
-                    _ = stop_receiver.changed() => {}
-                    result = server => tracing::error!(?result, "the store's listener stopped"),
-                }
-                member.shut_down().await;
-            });
-            drop(runtime);
-            drop(stop_receiver);
-        };
-        let thread = std::thread::Builder::new().name("raft".to_owned()).spawn(run_member);
-        thread.map_err(ReplicationError::from_unavailable)?;
-        Ok(store)
+        (store, stop_receiver)
     }
 
     /// Fails as soon as the member stops being ready, which leaves the client time to repeat its
@@ -113,6 +123,7 @@ impl ReplicatedStore {
         batcher: &Batcher,
         entries: Vec<Entry>,
     ) -> Result<Values, StoreError> {
+        self.member.check_not_diverged()?;
         let mut is_ready = self.member.is_ready.subscribe();
         let was_ready = *is_ready.borrow();
         tokio::select! {
@@ -126,6 +137,22 @@ impl ReplicatedStore {
     }
 }
 
+/// Runs `member` until it is told to stop or `listener` ends, and then shuts it down.
+pub(crate) async fn run_member(
+    member: &Member,
+    storage: Storage,
+    mut stop_receiver: watch::Receiver<()>,
+    listener: impl Future<Output = ()>,
+) {
+    tokio::select! {
+        biased;
+        _ = stop_receiver.changed() => {}
+        () = listener => {}
+        _ = member.run(storage) => {}
+    }
+    member.shut_down().await;
+}
+
 #[async_trait]
 impl RecordStore for ReplicatedStore {
     async fn get(&self, keys: Vec<Bytes>, consistency: Consistency) -> Result<Values, StoreError> {
@@ -133,7 +160,11 @@ impl RecordStore for ReplicatedStore {
         if consistency == Consistency::Local
             && let Some(replica) = self.member.get_ready_replica()
         {
-            return replica.read_local(keys).await;
+            return Ok(replica.state_machine.read_records(keys).await?);
+        }
+        // The other disks may be full too, and then there is no leader.
+        if self.member.has_storage_failed() {
+            return Ok(read_from_quorum(&self.member.peers, &keys).await?);
         }
         let entries = keys.into_iter().map(|key| Entry::new(key, Bytes::new()));
         self.submit_entries(&self.reads, entries.collect()).await
@@ -147,12 +178,24 @@ impl RecordStore for ReplicatedStore {
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
         let replica = (self.member.get_ready_replica())
             .ok_or_else(|| StoreError::Unavailable("this member is not current".to_owned()))?;
-        nestsig_store::rocks::scan_keys(replica.state_machine.get_database().clone(), start_key)
-            .await
+        Ok(replica.state_machine.database.scan_keys(start_key).await?)
     }
 
-    async fn expire(&self, _: nestsig_store::Horizon, _: Vec<Bytes>) -> Result<(), StoreError> {
-        Err(StoreError::Unavailable("the replicated store does not support retention".to_owned()))
+    async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError> {
+        validate_keys(&keys)?;
+        // A snapshot would not convey the deletion.
+        if let Some(key) = keys.iter().find(|key| !horizon.covers_key(key)) {
+            return Err(StoreError::Unavailable(format!("{horizon:?} does not cover key {key:?}")));
+        }
+        let mut entries = keys.into_iter().map(|key| Entry::new(key, Bytes::new()));
+        loop {
+            let records = Vec::from_iter(entries.by_ref().take(MAX_OPERATION_ENTRIES)).into();
+            let operation = Operation::Write(Command::Expire { horizon, records });
+            self.member.router.send_to_leader(operation).await?;
+            if entries.len() == 0 {
+                return Ok(());
+            }
+        }
     }
 
     async fn erase(&self, entries: Vec<Entry>) -> Result<Values, StoreError> {
@@ -173,8 +216,15 @@ impl RecordStore for ReplicatedStore {
         self.member.get_ready_replica().is_some()
     }
 
+    fn is_readable(&self) -> bool {
+        self.is_ready() || self.member.has_storage_failed()
+    }
+
     fn get_metrics(&self) -> StoreMetrics {
-        self.member.metrics.lock().clone()
+        let mut metrics = self.member.metrics.lock().clone();
+        metrics.replication.get_or_insert_default().has_diverged =
+            self.member.check_not_diverged().is_err();
+        metrics
     }
 
     async fn shutdown(&self) {

@@ -4,43 +4,65 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nestsig_store::Entry;
+use nestsig_store::{Entry, HORIZON_KEY, Horizon};
 use openraft::type_config::alias;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::config::MemberAddresses;
+use crate::config::{MemberAddresses, MemberId};
 use crate::error::{ReplicationError, Result};
+use crate::runtime::Runtime;
+use crate::storage::snapshot::SnapshotMerge;
 
-openraft::declare_raft_types!(pub(crate) Types: D = Command, R = Values);
+openraft::declare_raft_types!(pub(crate) Types: D = Command, R = Values, AsyncRuntime = Runtime);
 
 pub(crate) type LogEntry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Membership = alias::MembershipOf<Types>;
 pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
-/// Has no data of its own: records stream from one live database into another.
-pub(crate) type Snapshot = alias::SnapshotOf<Types, ()>;
+/// Holds no records, which stream from one live database into another. The sender has `None`.
+pub(crate) type Snapshot = alias::SnapshotOf<Types, Option<SnapshotMerge>>;
 
 /// The value of each key of an operation, in input order.
 pub(crate) type Values = Vec<Option<Bytes>>;
 
 /// The payload of a log entry.
 ///
-/// Replaying a log suffix on records that already reflect part of it gives the same final state.
-/// Snapshots rely on that.
+/// Replaying a log suffix on records that already reflect part of it gives the same final state,
+/// if the horizon is the one before the suffix. Snapshots rely on that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     Insert(Records),
     /// Every key exists before the command is proposed. Otherwise a replay could erase a value
     /// that a later entry inserted.
     Erase(Records),
+    /// A member of the first release cannot decode it, and so never applies a later entry.
+    Expire {
+        #[serde(with = "HorizonFields")]
+        horizon: Horizon,
+        /// Their values are empty.
+        records: Records,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Horizon")]
+struct HorizonFields {
+    time_ms: u64,
+    clock_ms: u64,
 }
 
 impl Command {
     pub(crate) fn get_entries(&self) -> &[Entry] {
-        let (Self::Insert(records) | Self::Erase(records)) = self;
+        let (Self::Insert(records) | Self::Erase(records) | Self::Expire { records, .. }) = self;
         &records.0
+    }
+
+    /// Yields every key whose value the command may change.
+    pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = &[u8]> {
+        let horizon_key = matches!(self, Self::Expire { .. }).then_some(HORIZON_KEY);
+        self.get_entries().iter().map(|entry| &entry.key[..]).chain(horizon_key)
     }
 }
 
@@ -53,6 +75,12 @@ impl fmt::Display for Command {
 /// Entries that the log cache, the log writer and the replication streams share.
 #[derive(Clone, Debug)]
 pub(crate) struct Records(pub(crate) Arc<[Entry]>);
+
+impl Records {
+    pub(crate) fn get_keys(&self) -> Vec<Bytes> {
+        self.0.iter().map(|entry| entry.key.clone()).collect()
+    }
+}
 
 impl From<Vec<Entry>> for Records {
     fn from(entries: Vec<Entry>) -> Self {
@@ -82,6 +110,13 @@ pub(crate) fn get_addresses(membership: &Membership) -> MemberAddresses {
     membership.nodes().map(|(member_id, node)| (*member_id, node.addr.clone())).collect()
 }
 
+/// Returns whether the members that satisfy `predicate` are a majority of each voter set.
+pub(crate) fn is_quorum(membership: &Membership, predicate: impl Fn(MemberId) -> bool) -> bool {
+    membership.get_joint_config().iter().all(|voter_ids| {
+        voter_ids.iter().filter(|voter_id| predicate(**voter_id)).count() > voter_ids.len() / 2
+    }) && membership.voter_ids().next().is_some()
+}
+
 pub(crate) fn encode(value: &impl Serialize) -> Result<Bytes> {
     postcard::to_stdvec(value)
         .map(Bytes::from)
@@ -89,7 +124,12 @@ pub(crate) fn encode(value: &impl Serialize) -> Result<Bytes> {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| {
+    Ok(decode_prefix(bytes)?.0)
+}
+
+/// Also returns the bytes after the value.
+pub(crate) fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
+    postcard::take_from_bytes(bytes).map_err(|error| {
         let (length, type_name) = (bytes.len(), std::any::type_name::<T>());
         ReplicationError::Invalid(format!("{length} bytes are not a valid {type_name}: {error}"))
     })

@@ -21,7 +21,7 @@ pub use bookmark::{BookmarkKey, BookmarkPayload};
 pub use error::StoreError;
 pub use gate::StoreGate;
 pub use horizon::{HORIZON_EXEMPT_KEY_PREFIX, Horizon};
-pub use metrics::{DiskUsage, SYNC_DURATION_BOUNDS_SECONDS, StoreMetrics};
+pub use metrics::{DiskUsage, ReplicationMetrics, SYNC_DURATION_BOUNDS_SECONDS, StoreMetrics};
 pub use postgres::{ConnectError, PostgresConfig, PostgresStore};
 pub use record_store::{
     Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordStore,

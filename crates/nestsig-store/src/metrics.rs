@@ -31,6 +31,29 @@ pub struct StoreMetrics {
     pub written_record_count: u64,
     /// Commits that failed.
     pub failed_sync_count: u64,
+    /// Present for a member of a replicated store.
+    pub replication: Option<ReplicationMetrics>,
+}
+
+/// A member's view of its replicated store.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReplicationMetrics {
+    /// The leader with which the member has contact.
+    pub leader_id: Option<u64>,
+    /// Whether that is the member itself.
+    pub is_leader: bool,
+    /// Terms in which the member has had a leader.
+    pub leader_change_count: u64,
+    /// The index of the last applied entry.
+    pub applied_index: u64,
+    /// Entries that are committed but not applied.
+    pub unapplied_entry_count: u64,
+    /// The time from learning of a commit to applying it.
+    pub apply_lag: Duration,
+    /// On the leader: each member's ID, and the number of entries that it has not acknowledged.
+    pub missing_entry_counts: Vec<(u64, u64)>,
+    /// Whether the member has stopped because it contradicts the store.
+    pub has_diverged: bool,
 }
 
 impl StoreMetrics {

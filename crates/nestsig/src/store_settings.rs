@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use nestsig_config::{CoordinatorConfig, StoreConfig, files};
+use nestsig_node::coordinator::records::is_tombstone_of;
 use nestsig_raft::{AdminClient, ReplicationConfig};
 use nestsig_store::{PostgresConfig, RocksConfig};
 
@@ -58,7 +59,7 @@ pub(crate) fn build_replication_config(store: &StoreConfig) -> Result<Replicatio
     };
     let members = members.iter().map(|member| (member.id, member.address.to_string())).collect();
     let rocks_config = build_rocks_config(directory, *cache_mib, *erasure_purge_delay_s);
-    let mut config = ReplicationConfig::new(rocks_config, *member_id, members);
+    let mut config = ReplicationConfig::new(rocks_config, *member_id, members, is_tombstone_of);
     config.election_timeout =
         election_timeout_ms.map_or(config.election_timeout, Duration::from_millis);
     config.log_retention = log_retention_s.map_or(config.log_retention, Duration::from_secs);

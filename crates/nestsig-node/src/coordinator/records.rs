@@ -44,6 +44,39 @@ pub fn decode_record<R: StoredRecord>(value: Bytes) -> Result<R, DecodeError> {
     reader.is_empty().then_some(record).ok_or(DecodeError::InvalidValue { field: "record length" })
 }
 
+/// Returns whether the coordinator may replace `value` with `tombstone` under `key`. A member of a
+/// replicated store stops at any other difference between its record and the leader's.
+pub fn is_tombstone_of(key: &[u8], tombstone: &Bytes, value: &Bytes) -> bool {
+    fn decode_pair<R: StoredRecord>(left: &Bytes, right: &Bytes) -> Option<(R, R)> {
+        decode_record(left.clone()).ok().zip(decode_record(right.clone()).ok())
+    }
+    match key.first().copied() {
+        Some(SessionRecord::KEY_PREFIX) => decode_pair::<SessionRecord>(tombstone, value)
+            .is_some_and(|(tombstone, value)| {
+                let erase_fields = |record| SessionRecord {
+                    public_key: [0; 32],
+                    outcome: SessionOutcome::Erased,
+                    ..record
+                };
+                tombstone.outcome == SessionOutcome::Erased
+                    && erase_fields(tombstone) == erase_fields(value)
+            }),
+        Some(ReservationRecord::KEY_PREFIX) => decode_pair::<ReservationRecord>(tombstone, value)
+            .is_some_and(|(tombstone, value)| {
+                let erase_fields = |record| ReservationRecord {
+                    attempt_id: AttemptId::default(),
+                    parts: Vec::new(),
+                    ..record
+                };
+                tombstone.parts.is_empty() && erase_fields(tombstone) == erase_fields(value)
+            }),
+        Some(CompletionRecord::KEY_PREFIX) => {
+            matches!(decode_pair(tombstone, value), Some((CompletionRecord(None), _)))
+        }
+        _ => false,
+    }
+}
+
 /// The write-once record of a session ID.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SessionRecord {

@@ -1,5 +1,8 @@
-//! Messages between members. A request frame is an [`Envelope`], and a response frame is a
-//! `Result<Response>`.
+//! Messages between members. A request frame is an [`Envelope`] and an optional [`Extension`], and
+//! a response frame is a `Result<Response>`.
+//!
+//! New variants go last. A member of the first release refuses a request that it does not know,
+//! and gets only the responses that it knows.
 
 use std::fmt;
 
@@ -12,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::MemberId;
 use crate::error::ReplicationError;
+use crate::history::History;
+use crate::quorum_pair::FollowerVote;
+use crate::quorum_read::DiskView;
 use crate::storage::StoreId;
 use crate::storage::state_machine::Applied;
 use crate::types::{Command, LogId, Membership, Records, Types, Values, Vote};
@@ -31,6 +37,15 @@ pub(crate) struct Envelope {
     /// Prevents one process from being counted as two members after an address changes.
     pub(crate) target_id: MemberId,
     pub(crate) request: Request,
+}
+
+/// Follows the first envelope of a call. A member of the first release ignores it.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Extension {
+    /// What the caller has applied.
+    History(History),
+    /// Accompanies an operation that a follower sends to its leader.
+    FollowerVote(FollowerVote),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +70,8 @@ pub(crate) enum Request {
     },
     SnapshotPage(Records),
     FinishSnapshot,
+    ReadDisk(Vec<Bytes>),
+    CheckRetentionSupport,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +82,10 @@ pub(crate) enum Response {
     Vote(VoteResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
     Snapshot(SnapshotResponse<Types>),
+    /// May precede the outcome of an insertion that came with a [`FollowerVote`].
+    Synced(LogId),
+    DiskView(DiskView),
+    RetentionSupported,
 }
 
 /// Work for the leader. Every operation may be repeated.
@@ -92,7 +113,7 @@ pub(crate) struct Outcome {
 }
 
 /// What Raft assumes that a member never loses.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ConsensusState {
     pub(crate) vote: Option<Vote>,
     pub(crate) last_log_id: Option<LogId>,

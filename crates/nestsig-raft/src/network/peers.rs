@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::ready;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,14 +12,17 @@ use parking_lot::Mutex;
 
 use super::Transport;
 use super::message::{
-    Envelope, Operation, Outcome, PROTOCOL_VERSION, Request, Response, Status, build_sequence_error,
+    Envelope, Extension, Operation, Outcome, PROTOCOL_VERSION, Request, Response, Status,
+    build_sequence_error,
 };
 use crate::config::{MemberAddresses, MemberId};
 use crate::error::{ReplicationError, Result};
+use crate::history::ForkDetector;
+use crate::quorum_pair::FollowerVote;
 use crate::storage::StoreId;
 use crate::types::{Membership, decode, encode, get_addresses};
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Peers {
     transport: Arc<dyn Transport>,
@@ -26,6 +30,10 @@ pub(crate) struct Peers {
     /// From the latest membership seen.
     replicated_addresses: Mutex<MemberAddresses>,
     pub(crate) store_id: OnceLock<StoreId>,
+    /// Whether this process has had a current log, which shows that its disk is not an old one.
+    pub(crate) has_been_current: AtomicBool,
+    /// `None` on the command line.
+    fork_detector: Option<Arc<ForkDetector>>,
 }
 
 /// The answers of all members to one round of status requests.
@@ -43,7 +51,13 @@ impl Peers {
             configured_addresses: addresses,
             replicated_addresses: Mutex::default(),
             store_id: OnceLock::new(),
+            has_been_current: AtomicBool::new(false),
+            fork_detector: None,
         }
+    }
+
+    pub(crate) fn with_fork_detector(self, fork_detector: Arc<ForkDetector>) -> Self {
+        Self { fork_detector: Some(fork_detector), ..self }
     }
 
     pub(crate) fn set_membership(&self, membership: &Membership) {
@@ -57,17 +71,26 @@ impl Peers {
         addresses
     }
 
+    /// The call carries `follower` if it is given, and otherwise this member's history.
     pub(crate) async fn open_stream(
         &self,
         target_id: MemberId,
         requests: impl Stream<Item = Request> + Send + 'static,
+        follower: Option<FollowerVote>,
     ) -> Result<BoxStream<'static, Result<Response>>> {
         let address = self.get_addresses().remove(&target_id).ok_or_else(|| {
             ReplicationError::Unavailable(format!("member {target_id} has no known address"))
         })?;
         let store_id = self.store_id.get().copied();
+        let mut extension = follower.map(Extension::FollowerVote).or_else(|| {
+            Some(Extension::History(self.fork_detector.as_ref()?.history.lock().clone()))
+        });
         let frames = tokio_stream::StreamExt::map_while(requests, move |request| {
-            encode(&Envelope { version: PROTOCOL_VERSION, store_id, target_id, request }).ok()
+            let envelope = Envelope { version: PROTOCOL_VERSION, store_id, target_id, request };
+            match extension.take() {
+                Some(extension) => encode(&(envelope, extension)).ok(),
+                None => encode(&envelope).ok(),
+            }
         });
         let responses = self.transport.exchange_frames(&address, frames.boxed()).await?;
         Ok(responses.map(|frame| decode::<Result<Response>>(&frame?)?).boxed())
@@ -79,8 +102,15 @@ impl Peers {
         target_id: MemberId,
         requests: impl Stream<Item = Request> + Send + 'static,
     ) -> Result<Response> {
-        let mut responses = self.open_stream(target_id, requests).await?;
+        let mut responses = self.open_stream(target_id, requests, None).await?;
         let response = responses.next().await.ok_or_else(|| build_sequence_error("a response"))?;
+        if let (Err(ReplicationError::Diverged(reason)), Some(detector)) =
+            (&response, &self.fork_detector)
+        {
+            return Err(ReplicationError::from_unavailable(
+                detector.report_divergence(reason.clone()),
+            ));
+        }
         // Dropping an HTTP/2 stream before its end resets it.
         responses.next().await;
         response
@@ -94,13 +124,12 @@ impl Peers {
         self.send_requests(target_id, stream::once(ready(request))).await
     }
 
-    pub(crate) async fn forward_operation(
+    pub(crate) async fn relay_operation(
         &self,
         target_id: MemberId,
         operation: Operation,
-        may_relay: bool,
     ) -> Result<Outcome> {
-        match self.send_request(target_id, Request::Execute { operation, may_relay }).await? {
+        match self.send_request(target_id, Request::Execute { operation, may_relay: true }).await? {
             Response::Execute(outcome) => Ok(outcome),
             _ => Err(build_sequence_error("an outcome")),
         }
@@ -112,6 +141,23 @@ impl Peers {
             Response::Status(status) => Ok(status),
             _ => Err(build_sequence_error("a status")),
         }
+    }
+
+    /// Returns the members that must answer a poll whose latest log has `membership`. Every disk in it
+    /// may be from before the other configured members joined, unless those are known to have left.
+    fn list_required_members(&self, membership: &Membership) -> MemberAddresses {
+        let mut members = self.configured_addresses.clone();
+        if self.has_been_current.load(Ordering::Relaxed) {
+            members.clear();
+        } else if let Some(detector) = &self.fork_detector
+            // An only voter has no other evidence, and a removed ID may have been added again.
+            && membership.voter_ids().count() > 1
+        {
+            let history = detector.history.lock();
+            members.retain(|member_id, _| !history.member_ids.contains(member_id));
+        }
+        members.extend(get_addresses(membership));
+        members
     }
 
     /// Asks the known members for their status, and then the members that the latest log names,
@@ -134,11 +180,7 @@ impl Peers {
             }
             statuses.insert(member_id, result);
             let Some(latest) = &latest else { continue };
-            let mut members = get_addresses(&latest.state.membership);
-            // The disk of an only voter may predate the addition of the other configured members.
-            if latest.state.membership.voter_ids().count() == 1 {
-                members.extend(self.configured_addresses.clone());
-            }
+            let members = self.list_required_members(&latest.state.membership);
             if members.keys().all(|member_id| statuses.contains_key(member_id)) {
                 let is_complete = members.keys().all(|id| matches!(statuses.get(id), Some(Ok(_))));
                 // After a failure, a pending call may still reveal a later membership.

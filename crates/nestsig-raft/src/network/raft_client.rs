@@ -1,7 +1,7 @@
 //! The sending side of openraft's RPCs.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -15,13 +15,16 @@ use openraft::raft::{
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::message::{Phase, Request, Response, build_sequence_error};
 use super::peers::Peers;
 use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
-use crate::storage::run_blocking;
+use crate::retention::{ExpiryGuard, ExpiryLock, check_support};
+use crate::runtime::run_blocking;
+use crate::storage::snapshot::{SnapshotMerge, SnapshotReader};
 use crate::storage::state_machine::{Applied, StateMachine};
 use crate::types::{Snapshot, Types, Vote};
 
@@ -40,6 +43,7 @@ impl From<ReplicationError> for RPCError<Types> {
 pub(crate) struct RaftClientFactory {
     pub(crate) peers: Arc<Peers>,
     pub(crate) state_machine: StateMachine,
+    pub(crate) expiry_lock: Arc<Mutex<ExpiryLock>>,
     pub(crate) compaction_interval: Duration,
     /// When a transfer longer than `compaction_interval` last sent a page. It pauses compaction.
     pub(crate) last_snapshot_activity: Arc<Mutex<Option<Instant>>>,
@@ -75,16 +79,22 @@ impl RaftClient {
     }
 
     async fn send_snapshot(&self, vote: Vote, applied: Applied) -> Result<SnapshotResponse<Types>> {
-        let (sender, receiver) = mpsc::channel(1);
-        let requests = futures::stream::iter([Request::BeginSnapshot { vote, applied }])
-            .chain(ReceiverStream::new(receiver));
         // openraft retries every 100 ms, so no page is read for a member that is down.
         if self.shared.peers.get_status(self.target_id).await?.phase == Phase::Rejoining {
             return Err(ReplicationError::from_unavailable("the snapshot's receiver is rejoining"));
         }
+        if self.shared.state_machine.has_horizon().await? {
+            check_support(&self.shared.peers, self.target_id).await?;
+        }
+        let _expiry_guard = ExpiryGuard::new(self.shared.expiry_lock.clone());
+        let reader = SnapshotReader::new(self.shared.state_machine.clone(), applied.log_id);
+        let (sender, receiver) = mpsc::channel(1);
+        let first_request = Request::BeginSnapshot { vote, applied };
+        let requests = futures::stream::iter([first_request]).chain(ReceiverStream::new(receiver));
         let response = tokio::select! {
+            biased;
             response = self.shared.peers.send_requests(self.target_id, requests) => response?,
-            Err(error) = self.produce_pages(sender) => return Err(error),
+            Err(error) = self.produce_pages(reader, sender) => return Err(error),
         };
         match response {
             Response::Snapshot(response) => Ok(response),
@@ -92,21 +102,24 @@ impl RaftClient {
         }
     }
 
-    async fn produce_pages(&self, sender: mpsc::Sender<Request>) -> Result<()> {
-        let (start_time, mut previous_key) = (Instant::now(), None);
+    async fn produce_pages(
+        &self,
+        mut reader: SnapshotReader,
+        sender: mpsc::Sender<Request>,
+    ) -> Result<()> {
+        let start_time = Instant::now();
         // If the call has ended, its response gives the reason.
         while let Ok(permit) = sender.reserve().await {
             // Short attempts do not count: a receiver with a full disk causes them indefinitely.
             if start_time.elapsed() > self.shared.compaction_interval {
                 *self.shared.last_snapshot_activity.lock() = Some(Instant::now());
             }
-            let state_machine = self.shared.state_machine.clone();
-            let page = run_blocking(move || state_machine.read_page(previous_key)).await?;
-            let Some(last_entry) = page.last() else {
+            let page;
+            (page, reader) = run_blocking(move || Ok((reader.read_page()?, reader))).await?;
+            if page.is_empty() {
                 permit.send(Request::FinishSnapshot);
                 break;
-            };
-            previous_key = Some(last_entry.key.clone());
+            }
             permit.send(Request::SnapshotPage(page.into()));
         }
         Ok(())
@@ -142,7 +155,7 @@ fn parse_append_response(response: Result<Response>) -> RpcResult<AppendResult<T
 /// `RPCOption`'s timeouts are as short as the heartbeat interval, so they would fail calls on a
 /// loaded machine. The transport's keep-alive detects a dead peer instead, as openraft recommends.
 impl RaftNetworkV2<Types> for RaftClient {
-    type SnapshotData = ();
+    type SnapshotData = Option<SnapshotMerge>;
 
     async fn append_entries(
         &mut self,
@@ -162,7 +175,7 @@ impl RaftNetworkV2<Types> for RaftClient {
     {
         let requests = defer_commit_notices(requests).map(Request::Append).boxed();
         Box::pin(async move {
-            let responses = self.shared.peers.open_stream(self.target_id, requests).await?;
+            let responses = self.shared.peers.open_stream(self.target_id, requests, None).await?;
             Ok(responses.map(parse_append_response).boxed())
         })
     }
@@ -191,6 +204,7 @@ impl RaftNetworkV2<Types> for RaftClient {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
+            biased;
             closed = cancellation => Err(closed.into()),
             result = self.send_snapshot(vote, snapshot.meta.into()) => {
                 result.map_err(|error| Unreachable::new(&error).into())

@@ -3,15 +3,17 @@
 //! A member never creates a store by itself, so an empty disk is never mistaken for a new store.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use nestsig_store::RocksConfig;
-use openraft::{BasicNode, LogIdOptionExt};
+use openraft::BasicNode;
 
-use super::LOG_DIRECTORY_NAME;
-use super::log_database::{LogDatabase, Mutation};
+use super::Storage;
+use super::disk::{Disk, Mutation};
+use super::rocks::LOG_DIRECTORY_NAME;
 use super::state_machine::{Applied, StateMachine};
 use crate::config::{MAX_MEMBERS, ReplicationConfig};
 use crate::error::{ReplicationError, Result};
+use crate::runtime::generate_random_number;
 use crate::types::{LogId, Membership, StoredMembership, Vote};
 
 /// Returns whether a member of a replicated store has used `directory`.
@@ -22,15 +24,19 @@ pub fn is_replicated_store(directory: &Path) -> bool {
 /// Creates a replicated store whose voters are `config.members`, keeping the records of an
 /// embedded store in the directory. Run it for one member; the others start with empty directories.
 pub fn initialize_store(config: &ReplicationConfig) -> Result<()> {
+    initialize_disk(config, &config.database)
+}
+
+pub(crate) fn initialize_disk(config: &ReplicationConfig, disk: &dyn Disk) -> Result<()> {
     let membership = build_membership(config)?;
-    let state_machine = StateMachine::open(&config.database)?;
+    let state_machine = StateMachine::open(config, disk, Arc::default())?;
     if let Some(store_id) = state_machine.read_store_id()? {
         return Err(ReplicationError::Invalid(format!(
             "directory {} already belongs to replicated store {store_id:016x}",
             config.database.directory.display()
         )));
     }
-    write_initial_state(config, &state_machine, membership)
+    write_initial_state(config, &Storage { log: disk.open_log()?, state_machine }, membership)
 }
 
 /// Creates a new replicated store from one stopped member of a store that has lost its majority.
@@ -44,24 +50,14 @@ pub fn recover_store(config: &ReplicationConfig) -> Result<()> {
     if !config.database.directory.exists() {
         return Err(no_data_error);
     }
-    let state_machine = StateMachine::open(&config.database)?;
+    let state_machine = StateMachine::open(config, &config.database, Arc::default())?;
     if state_machine.get_applied().log_id.is_none() {
         return Err(no_data_error);
     }
-    apply_entire_log(&config.database, &state_machine)?;
-    write_initial_state(config, &state_machine, membership)
-}
-
-/// Any entry in the log may have been acknowledged, even if this member never learned that.
-fn apply_entire_log(config: &RocksConfig, state_machine: &StateMachine) -> Result<()> {
-    let log = LogDatabase::open(config)?;
-    loop {
-        let entries = log.read_page(state_machine.get_applied().log_id.next_index()..u64::MAX)?;
-        if entries.is_empty() {
-            return Ok(state_machine.get_database().sync()?);
-        }
-        state_machine.apply_entries(&entries)?;
-    }
+    let storage = Storage { log: config.database.open_log()?, state_machine };
+    // Any entry in the log may have been acknowledged, even if this member never learned that.
+    storage.apply_log(u64::MAX)?;
+    write_initial_state(config, &storage, membership)
 }
 
 fn build_membership(config: &ReplicationConfig) -> Result<Membership> {
@@ -79,20 +75,22 @@ fn build_membership(config: &ReplicationConfig) -> Result<Membership> {
 /// Presents the records as a snapshot at index 0, which the other members then need.
 fn write_initial_state(
     config: &ReplicationConfig,
-    state_machine: &StateMachine,
+    storage: &Storage,
     membership: Membership,
 ) -> Result<()> {
     let vote = Vote::new(1, config.member_id);
     let log_id = LogId::new(*vote.leader_id(), 0);
     // The store ID is written last, so an interrupted call can be repeated.
-    let mutations = [Mutation::TruncateFrom(0), Mutation::Purge(log_id), Mutation::SaveVote(vote)];
-    LogDatabase::open(&config.database)?.write(&mutations)?;
+    let mutations = [
+        Mutation::TruncateFrom(0),
+        Mutation::Purge(log_id),
+        Mutation::SaveCommitted(log_id),
+        Mutation::SaveVote(vote),
+    ];
+    storage.log.write_mutations(&mutations)?;
     let applied = Applied {
         log_id: Some(log_id),
         membership: StoredMembership::new(Some(log_id), membership),
     };
-    let mut batch = state_machine.get_database().create_batch();
-    batch.start_branch()?;
-    batch.commit(nestsig_store::rocks::Durability::Synced)?;
-    state_machine.join_store(getrandom::u64().map_err(ReplicationError::from_storage)?, applied)
+    storage.state_machine.create_store(generate_random_number(), applied)
 }

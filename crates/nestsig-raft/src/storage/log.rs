@@ -1,29 +1,30 @@
-//! openraft's log storage: a cache of recent entries in front of a group-commit writer thread.
+//! openraft's log storage: a cache of recent entries in front of a group-commit writer task.
 //!
 //! An appended entry is readable at once, so the leader replicates it while its own sync runs, and
 //! a leader with a slow disk commits at the speed of its followers.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
-use std::sync::{Arc, mpsc};
-use std::thread::JoinHandle;
-use std::time::Instant;
+use std::sync::Arc;
 
-use nestsig_store::{RocksConfig, StoreMetrics};
+use bytes::Bytes;
+use nestsig_store::StoreMetrics;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::Instant;
 
-use super::log_database::{LogDatabase, LogSummary, Mutation};
-use super::prefetch::Prefetcher;
-use super::run_blocking;
-use crate::error::{ReplicationError, Result};
+use super::Storage;
+use super::disk::{LogDatabase, LogSummary, Mutation};
+use super::state_machine::StateMachine;
+use crate::error::Result;
 use crate::network::message::PAGE_BYTES;
-use crate::types::{LogEntry, LogId, Types, Vote, get_entry_bytes};
+use crate::runtime::{run_blocking, spawn_task};
+use crate::types::{Command, LogEntry, LogId, Records, Types, Vote, get_entry_bytes};
 
 /// The most bytes that may wait for the writer, and the fewest that the cache keeps. An entry
 /// therefore leaves the cache only after it is on disk.
@@ -32,7 +33,7 @@ const CACHE_BYTES: usize = 16 << 20;
 struct WriteRequest {
     mutation: Mutation,
     callback: Option<IOFlushed<Types>>,
-    _queue_permit: OwnedSemaphorePermit,
+    queue_permit: OwnedSemaphorePermit,
 }
 
 /// The log as it is once all queued writes complete.
@@ -41,11 +42,16 @@ struct Cache {
     /// A suffix of the log.
     entries: VecDeque<LogEntry>,
     byte_count: usize,
+    /// The greatest ID of a membership entry that was appended since the log was opened.
+    last_membership_log_id: Option<LogId>,
 }
 
 impl Cache {
     fn push_entry(&mut self, entry: LogEntry) {
         self.summary.last = Some(entry.log_id);
+        if let EntryPayload::Membership(_) = entry.payload {
+            self.last_membership_log_id = self.last_membership_log_id.max(Some(entry.log_id));
+        }
         self.byte_count += get_log_entry_bytes(&entry);
         self.entries.push_back(entry);
         while let Some(oldest_bytes) = self.entries.front().map(get_log_entry_bytes)
@@ -87,8 +93,48 @@ fn get_log_entry_bytes(entry: &LogEntry) -> usize {
 
 #[derive(Clone)]
 pub(crate) struct LogReader {
-    database: Arc<LogDatabase>,
+    database: Arc<dyn LogDatabase>,
     cache: Arc<Mutex<Cache>>,
+}
+
+impl LogReader {
+    pub(crate) fn get_summary(&self) -> LogSummary {
+        self.cache.lock().summary
+    }
+
+    pub(crate) fn get_last_membership_log_id(&self) -> Option<LogId> {
+        self.cache.lock().last_membership_log_id
+    }
+
+    /// Returns the cached entry from `start_index` on that was proposed with `records`.
+    pub(crate) fn find_insertion(&self, records: &Records, start_index: u64) -> Option<LogId> {
+        let cache = self.cache.lock();
+        let mut entries =
+            cache.entries.iter().rev().take_while(|entry| entry.log_id.index >= start_index);
+        entries.find_map(|entry| match &entry.payload {
+            EntryPayload::Normal(Command::Insert(other)) if Arc::ptr_eq(&other.0, &records.0) => {
+                Some(entry.log_id)
+            }
+            _ => None,
+        })
+    }
+
+    /// Returns an upper bound on the entries after `applied` that change one of `keys`.
+    pub(crate) fn find_last_write(&self, keys: &[Bytes], applied: Option<LogId>) -> Option<LogId> {
+        let keys: HashSet<&[u8]> = keys.iter().map(|key| &key[..]).collect();
+        let cache = self.cache.lock();
+        for entry in cache.entries.iter().rev() {
+            if Some(entry.log_id) <= applied {
+                return None;
+            }
+            if let EntryPayload::Normal(command) = &entry.payload
+                && command.iterate_keys().any(|key| keys.contains(key))
+            {
+                return Some(entry.log_id);
+            }
+        }
+        cache.summary.last
+    }
 }
 
 impl RaftLogReader<Types> for LogReader {
@@ -140,51 +186,34 @@ fn convert_bounds(range: &impl RangeBounds<u64>) -> Range<u64> {
     start..end
 }
 
-/// Joins the writer on drop, so that the directory can be opened again.
-struct WriterThread(Option<JoinHandle<()>>);
-
-impl Drop for WriterThread {
-    fn drop(&mut self) {
-        if self.0.take().is_some_and(|thread| thread.join().is_err()) {
-            tracing::error!("the log writer thread panicked");
-        }
-    }
-}
-
 pub(crate) struct LogStore {
-    reader: LogReader,
-    prefetcher: Prefetcher,
+    pub(crate) reader: LogReader,
+    state_machine: StateMachine,
     queue_bytes: Arc<Semaphore>,
-    /// Declared before `_writer`: dropping it ends the thread.
-    requests: mpsc::Sender<WriteRequest>,
-    _writer: WriterThread,
+    requests: mpsc::UnboundedSender<WriteRequest>,
+    /// Saved with the next entry, so that it costs no sync.
+    unsaved_committed: Option<LogId>,
 }
 
 impl LogStore {
-    pub(super) fn open(
-        config: &RocksConfig,
-        prefetcher: Prefetcher,
-        metrics: Arc<Mutex<StoreMetrics>>,
-    ) -> Result<Self> {
-        let database = Arc::new(LogDatabase::open(config)?);
-        let cache =
-            Cache { summary: database.read_summary()?, entries: VecDeque::new(), byte_count: 0 };
-        let reader = LogReader { database: database.clone(), cache: Arc::new(Mutex::new(cache)) };
-        let (requests, receiver) = mpsc::channel();
-        let writer = std::thread::Builder::new()
-            .name("raft-log".to_owned())
-            .spawn(move || run_writer(&database, &receiver, &metrics))
-            .map_err(ReplicationError::from_storage)?;
-        let queue_bytes = Arc::new(Semaphore::new(CACHE_BYTES));
-        Ok(Self { reader, prefetcher, queue_bytes, requests, _writer: WriterThread(Some(writer)) })
-    }
-
-    pub(crate) fn get_vote(&self) -> Option<Vote> {
-        self.reader.cache.lock().summary.vote
-    }
-
-    pub(super) fn get_last_log_id(&self) -> Option<LogId> {
-        self.reader.cache.lock().summary.last
+    pub(crate) async fn open(storage: &Storage, metrics: Arc<Mutex<StoreMetrics>>) -> Result<Self> {
+        let database = storage.log.clone();
+        let summary = run_blocking(move || database.read_summary()).await?;
+        let cache = Cache {
+            summary,
+            entries: VecDeque::new(),
+            byte_count: 0,
+            last_membership_log_id: None,
+        };
+        let (requests, receiver) = mpsc::unbounded_channel();
+        spawn_task(run_writer(storage.log.clone(), receiver, metrics));
+        Ok(Self {
+            reader: LogReader { database: storage.log.clone(), cache: Arc::new(Mutex::new(cache)) },
+            state_machine: storage.state_machine.clone(),
+            queue_bytes: Arc::new(Semaphore::new(CACHE_BYTES)),
+            requests,
+            unsaved_committed: None,
+        })
     }
 
     async fn submit_mutation(
@@ -196,11 +225,11 @@ impl LogStore {
         let byte_count = entry.map_or(0, get_log_entry_bytes).min(CACHE_BYTES) as u32;
         let permit = self.queue_bytes.clone().acquire_many_owned(byte_count).await;
         if let Some(entry) = entry {
-            self.prefetcher.start_lookups(entry);
+            self.state_machine.prefetcher.start_lookups(entry);
             self.reader.cache.lock().push_entry(entry.clone());
         }
         let request =
-            WriteRequest { mutation, callback, _queue_permit: permit.map_err(io::Error::other)? };
+            WriteRequest { mutation, callback, queue_permit: permit.map_err(io::Error::other)? };
         self.requests.send(request).map_err(|_| io::Error::other("an earlier log write failed"))
     }
 
@@ -213,24 +242,26 @@ impl LogStore {
 
 /// Commits all queued requests with one sync. Stops at the first error, because a later write
 /// would leave a gap in the log.
-fn run_writer(
-    database: &LogDatabase,
-    receiver: &mpsc::Receiver<WriteRequest>,
-    metrics: &Mutex<StoreMetrics>,
+async fn run_writer(
+    database: Arc<dyn LogDatabase>,
+    mut receiver: mpsc::UnboundedReceiver<WriteRequest>,
+    metrics: Arc<Mutex<StoreMetrics>>,
 ) {
-    while let Ok(first_request) = receiver.recv() {
-        let requests: Vec<_> = std::iter::once(first_request).chain(receiver.try_iter()).collect();
-        let start_time = Instant::now();
-        let result = database.write(requests.iter().map(|request| &request.mutation));
-        let duration = start_time.elapsed();
-        let mut record_count = 0;
-        for request in requests {
-            if let Mutation::Append(entry) = &request.mutation {
+    let mut requests = Vec::new();
+    while receiver.recv_many(&mut requests, usize::MAX).await > 0 {
+        let (mut mutations, mut completions, mut record_count) = (Vec::new(), Vec::new(), 0);
+        for WriteRequest { mutation, callback, queue_permit } in requests.drain(..) {
+            if let Mutation::Append(entry) = &mutation {
                 record_count += get_records(entry).len();
             }
-            if let Some(callback) = request.callback {
-                callback.io_completed(result.clone().map_err(io::Error::from));
-            }
+            mutations.push(mutation);
+            completions.push((callback, queue_permit));
+        }
+        let (database, start_time) = (database.clone(), Instant::now());
+        let result = run_blocking(move || database.write_mutations(&mutations)).await;
+        let duration = start_time.elapsed();
+        for callback in completions.into_iter().filter_map(|(callback, _)| callback) {
+            callback.io_completed(result.clone().map_err(io::Error::from));
         }
         if result.is_err() {
             metrics.lock().failed_sync_count += 1;
@@ -258,11 +289,21 @@ impl RaftLogStorage<Types> for LogStore {
         Ok(())
     }
 
+    /// The member applies the saved entries itself before it starts Raft, so `read_committed` keeps
+    /// its default.
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        self.unsaved_committed = committed;
+        Ok(())
+    }
+
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = LogEntry> + Send,
         I::IntoIter: Send,
     {
+        if let Some(log_id) = self.unsaved_committed.take() {
+            self.submit_mutation(Mutation::SaveCommitted(log_id), None).await?;
+        }
         let mut entries = entries.into_iter();
         // Without entries, the callback must still follow the writes that are already queued.
         let mut mutation = entries.next().map_or(Mutation::None, Mutation::Append);
@@ -281,8 +322,11 @@ impl RaftLogStorage<Types> for LogStore {
         Ok(())
     }
 
-    /// Does not wait for the disk: openraft sends no heartbeat while this call runs.
+    /// Does not wait for its own write: openraft sends no heartbeat while this call runs.
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        // openraft purges as soon as it has queued a received snapshot. A crash before that is installed
+        // would leave a gap between the records and the log.
+        self.state_machine.wait_for_snapshot(log_id).await?;
         self.submit_mutation(Mutation::Purge(log_id), None).await?;
         let mut cache = self.reader.cache.lock();
         cache.retain_indexes(log_id.index.saturating_add(1)..u64::MAX);

@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use nestsig_store::rocks::{Database, prefetch_records};
-use openraft::EntryPayload;
+use openraft::{AsyncRuntime, EntryPayload};
 use parking_lot::Mutex;
-use tokio::task::JoinHandle;
 
+use super::disk::RecordDatabase;
+use crate::runtime::{JoinHandle, Runtime};
 use crate::types::{Command, LogEntry};
 
 /// Further entries are prefetched just before they are applied, as earlier results would be evicted.
@@ -19,13 +19,13 @@ const MAX_UNAPPLIED_ENTRIES: usize = 32;
 
 #[derive(Clone)]
 pub(super) struct Prefetcher {
-    database: Arc<Database>,
+    database: Arc<dyn RecordDatabase>,
     /// By log index.
     tasks: Arc<Mutex<BTreeMap<u64, JoinHandle<()>>>>,
 }
 
 impl Prefetcher {
-    pub(super) fn new(database: Arc<Database>) -> Self {
+    pub(super) fn new(database: Arc<dyn RecordDatabase>) -> Self {
         Self { database, tasks: Arc::default() }
     }
 
@@ -56,7 +56,7 @@ impl Prefetcher {
 
     fn spawn_task(&self, entry: &LogEntry) -> Option<JoinHandle<()>> {
         let EntryPayload::Normal(Command::Insert(records)) = &entry.payload else { return None };
-        let keys = records.0.iter().map(|record| record.key.clone()).collect();
-        Some(tokio::spawn(prefetch_records(self.database.clone(), keys)))
+        let (database, keys) = (self.database.clone(), records.get_keys());
+        Some(Runtime::spawn(async move { database.prefetch_records(keys).await }))
     }
 }

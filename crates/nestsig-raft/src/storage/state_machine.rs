@@ -1,34 +1,38 @@
 //! openraft's state machine: the record database and the position of the last applied entry.
-//!
-//! The database is also the snapshot. The sender reads it page by page while writes continue, and
-//! the receiver merges each page into its own database, so neither needs memory or disk for a copy.
-//! Merging is correct because keys are never deleted, every record sent is committed, and the
-//! entries after the snapshot's position can be replayed (see [`Command`]).
 
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use nestsig_store::rocks::{Database, Durability, RecordBatch};
-use nestsig_store::{Entry, RocksConfig};
+use nestsig_store::HORIZON_KEY;
+use nestsig_store::rocks::Durability;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::SnapshotMetaOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder, SnapshotMeta};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
+use super::StoreId;
+use super::disk::{Change, Disk, RecordDatabase};
 use super::prefetch::Prefetcher;
-use super::{METADATA_COLUMN_FAMILY, StoreId, read_metadata, run_blocking};
+use super::snapshot::SnapshotMerge;
+use crate::config::ReplicationConfig;
 use crate::error::{ReplicationError, Result};
-use crate::network::message::PAGE_BYTES;
-use crate::types::{Command, LogEntry, LogId, Snapshot, StoredMembership, Types, Values, encode};
+use crate::history::{ForkDetector, History};
+use crate::runtime::run_blocking;
+use crate::types::{Command, LogEntry, LogId, Snapshot, StoredMembership, Types, Values};
 
-/// Covers the metadata of both databases and the log entries.
-const FORMAT_VERSION: u32 = 1;
+/// Covers the metadata of both databases and the log entries. Version 1 has no expiries, and
+/// becomes version 2 with the first one.
+const FORMAT_VERSION: u32 = 2;
 const FORMAT_VERSION_KEY: &str = "format_version";
 const STORE_ID_KEY: &str = "store_id";
 const APPLIED_KEY: &str = "applied";
+const HISTORY_KEY: &str = "history";
+const DIVERGENCE_KEY: &str = "divergence";
+const REQUIRED_POSITION_KEY: &str = "required_position";
 const MAX_ENTRIES_PER_WRITE: usize = 16;
 
 /// The position up to which the records reflect the log.
@@ -48,169 +52,195 @@ impl From<Applied> for Snapshot {
     fn from(applied: Applied) -> Self {
         let meta =
             SnapshotMeta { last_log_id: applied.log_id, last_membership: applied.membership };
-        Self { meta, snapshot: () }
+        Self { meta, snapshot: None }
     }
 }
 
-/// An incoming snapshot. It is valid until anything else writes to the records.
-#[derive(Clone, Copy)]
-pub(crate) struct SnapshotMerge {
-    generation: u64,
-    is_obsolete: bool,
-}
-
-/// The inherent methods that touch the database block.
+/// The inherent methods that touch the database block, unless they are `async`.
 #[derive(Clone)]
 pub(crate) struct StateMachine {
-    database: Arc<Database>,
+    pub(crate) database: Arc<dyn RecordDatabase>,
     pub(super) prefetcher: Prefetcher,
+    pub(super) fork_detector: Arc<ForkDetector>,
     applied: Arc<Mutex<Applied>>,
+    /// The position of the last snapshot with a horizon that was merged, even in part. A replay of
+    /// earlier entries can briefly give a key that it deleted a value that the key never had.
+    required_position: Arc<Mutex<Option<LogId>>>,
+    /// The last expiry that this process has started to apply.
+    pub(super) last_expiry: Arc<Mutex<Option<LogId>>>,
+    /// Changes when a snapshot is installed, and when openraft's worker fails.
+    worker_result: watch::Sender<Result<()>>,
     /// Serializes writes, and counts changes of the writer. Without the count, a page of an older
-    /// snapshot could overwrite a tombstone.
-    write_generation: Arc<Mutex<u64>>,
+    /// snapshot could undo a later write.
+    pub(super) write_generation: Arc<Mutex<u64>>,
 }
 
 impl StateMachine {
-    pub(super) fn open(config: &RocksConfig) -> Result<Self> {
-        let database = Database::open_or_create(config, &[METADATA_COLUMN_FAMILY])
-            .map_err(ReplicationError::from_storage)?;
-        let version = read_metadata(&database, FORMAT_VERSION_KEY)?.unwrap_or(FORMAT_VERSION);
-        if version != FORMAT_VERSION {
+    pub(super) fn open(
+        config: &ReplicationConfig,
+        disk: &dyn Disk,
+        fork_detector: Arc<ForkDetector>,
+    ) -> Result<Self> {
+        let database = disk.open_records()?;
+        let version = database.decode_metadata(FORMAT_VERSION_KEY)?.unwrap_or(FORMAT_VERSION);
+        if version > FORMAT_VERSION {
             return Err(ReplicationError::Invalid(format!(
-                "directory {} has replication format version {version}, expected {FORMAT_VERSION}",
-                config.directory.display()
+                "directory {} has replication format version {version}, expected at most \
+                 {FORMAT_VERSION}",
+                config.database.directory.display()
             )));
         }
-        let applied = read_metadata(&database, APPLIED_KEY)?.unwrap_or_default();
-        let applied = Arc::new(Mutex::new(applied));
-        let database = Arc::new(database);
-        let prefetcher = Prefetcher::new(database.clone());
-        Ok(Self { database, prefetcher, applied, write_generation: Arc::default() })
-    }
-
-    pub(crate) fn get_database(&self) -> &Arc<Database> {
-        &self.database
+        let applied = database.decode_metadata(APPLIED_KEY)?.unwrap_or_default();
+        let history: History = database.decode_metadata(HISTORY_KEY)?.unwrap_or_default();
+        *fork_detector.history.lock() = history.align_with(&applied);
+        if let Some(Some(reason)) = database.decode_metadata(DIVERGENCE_KEY)? {
+            fork_detector.report_divergence(reason);
+        }
+        Ok(Self {
+            prefetcher: Prefetcher::new(database.clone()),
+            fork_detector,
+            applied: Arc::new(Mutex::new(applied)),
+            required_position: Arc::new(Mutex::new(
+                database.decode_metadata(REQUIRED_POSITION_KEY)?.flatten(),
+            )),
+            last_expiry: Arc::default(),
+            worker_result: watch::Sender::new(Ok(())),
+            write_generation: Arc::default(),
+            database,
+        })
     }
 
     pub(crate) fn get_applied(&self) -> Applied {
         self.applied.lock().clone()
     }
 
+    pub(crate) fn get_applied_log_id(&self) -> Option<LogId> {
+        self.applied.lock().log_id
+    }
+
     /// Returns `None` for an empty disk.
     pub(crate) fn read_store_id(&self) -> Result<Option<StoreId>> {
-        read_metadata(&self.database, STORE_ID_KEY)
+        self.database.decode_metadata(STORE_ID_KEY)
     }
 
-    /// Durably makes the directory a part of the store `store_id`, at the position `applied`.
-    pub(crate) fn join_store(&self, store_id: StoreId, applied: Applied) -> Result<()> {
-        let mut batch = self.database.create_batch();
-        self.put_metadata(&mut batch, FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
-        self.put_metadata(&mut batch, STORE_ID_KEY, &store_id)?;
-        self.commit_batch(batch, applied, Durability::Synced)
+    /// Returns whether retention has started.
+    pub(crate) async fn has_horizon(&self) -> Result<bool> {
+        Ok(self.read_records(vec![Bytes::from_static(HORIZON_KEY)]).await? != [None])
     }
 
-    /// Needs no sync: the log keeps each entry until `build_snapshot` has synced its effect.
-    pub(super) fn apply_entries(&self, entries: &[LogEntry]) -> Result<Vec<Values>> {
+    /// Fails if the records may reflect an expiry after `position`.
+    pub(super) fn check_valid_at(&self, position: Option<LogId>) -> Result<()> {
+        match *self.required_position.lock() {
+            Some(log_id) if Some(log_id) > position => Err(ReplicationError::Unavailable(format!(
+                "the records are not valid before log index {}",
+                log_id.index
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the change that must precede records of a snapshot at `position` that has a horizon.
+    pub(super) fn require_position(&self, position: Option<LogId>) -> Result<Change<'static>> {
+        self.check_valid_at(position)?;
+        *self.required_position.lock() = position;
+        Change::encode_metadata(REQUIRED_POSITION_KEY, &position)
+    }
+
+    /// Returns committed values that are at least as recent as the applied position.
+    pub(crate) async fn read_records(&self, keys: Vec<Bytes>) -> Result<Values> {
+        let position = self.get_applied_log_id();
+        let values = self.database.read_records(keys).await?;
+        self.check_valid_at(position).map(|()| values)
+    }
+
+    /// Durably makes an empty directory a part of the store `store_id`.
+    pub(crate) fn join_store(&self, store_id: StoreId) -> Result<()> {
+        self.save_store_id(store_id, Applied::default(), Change::DeleteReservedRecords)
+    }
+
+    /// Durably makes the records the state of the new store `store_id` at the position `applied`.
+    pub(super) fn create_store(&self, store_id: StoreId, applied: Applied) -> Result<()> {
+        self.save_store_id(store_id, applied, Change::StartBranch)
+    }
+
+    fn save_store_id(&self, store_id: StoreId, applied: Applied, change: Change) -> Result<()> {
+        let changes = vec![
+            change,
+            Change::encode_metadata(REQUIRED_POSITION_KEY, &None::<LogId>)?,
+            Change::encode_metadata(FORMAT_VERSION_KEY, &FORMAT_VERSION)?,
+            Change::encode_metadata(STORE_ID_KEY, &store_id)?,
+            Change::encode_metadata(DIVERGENCE_KEY, &None::<String>)?,
+        ];
+        self.replace_position(changes, applied, History::default())
+    }
+
+    /// Keeps a restart from serving the records again.
+    pub(crate) fn save_divergence(&self, reason: &str) -> Result<()> {
+        let change = Change::encode_metadata(DIVERGENCE_KEY, &Some(reason))?;
+        self.database.write_changes(&[change], Durability::Synced).map(drop)
+    }
+
+    /// Invalidates the snapshot that is being received, and returns the new generation.
+    pub(super) fn acquire_write_lock(&self) -> MutexGuard<'_, u64> {
         let mut generation = self.write_generation.lock();
         *generation += 1;
-        let mut applied = self.get_applied();
-        let mut batch = self.database.create_batch();
-        let mut results = Vec::with_capacity(entries.len());
-        for entry in entries {
-            applied.log_id = Some(entry.log_id);
-            results.push(match &entry.payload {
-                EntryPayload::Normal(Command::Insert(records)) => {
-                    batch.insert_if_absent(&records.0)?
-                }
-                EntryPayload::Normal(Command::Erase(records)) => batch.erase(&records.0)?,
-                EntryPayload::Membership(membership) => {
-                    applied.membership = StoredMembership::new(applied.log_id, membership.clone());
-                    Values::new()
-                }
-                EntryPayload::Blank => Values::new(),
-            });
-        }
-        self.commit_batch(batch, applied, Durability::Buffered)?;
-        Ok(results)
+        generation
     }
 
-    /// Returns the records after `previous_key`, ending with the one that reaches [`PAGE_BYTES`].
-    pub(crate) fn read_page(&self, previous_key: Option<Bytes>) -> Result<Vec<Entry>> {
-        let start_key = previous_key.map_or_else(Vec::new, |key| [&key[..], &[0]].concat());
-        Ok(self.database.scan_records(&start_key, None, PAGE_BYTES)?)
-    }
-
-    /// Starts to receive the snapshot at `log_id`, and invalidates any earlier transfer.
-    pub(crate) fn begin_merge(&self, log_id: Option<LogId>) -> SnapshotMerge {
-        let mut generation = self.write_generation.lock();
-        *generation += 1;
-        SnapshotMerge { generation: *generation, is_obsolete: log_id <= self.applied.lock().log_id }
-    }
-
-    pub(crate) fn merge_page(&self, merge: SnapshotMerge, entries: &[Entry]) -> Result<()> {
-        let generation = self.write_generation.lock();
-        if merge.is_obsolete {
-            return Ok(());
-        }
-        if *generation != merge.generation {
-            return Err(ReplicationError::from_unavailable(
-                "a later write superseded the snapshot",
-            ));
-        }
-        let mut batch = self.database.create_batch();
-        for entry in entries {
-            batch.overwrite(entry.key.clone(), entry.value.clone())?;
-        }
-        batch.commit(Durability::Buffered)?;
-        Ok(())
-    }
-
-    fn finish_merge(&self, applied: Applied) -> Result<()> {
-        let mut generation = self.write_generation.lock();
-        *generation += 1;
-        let mut batch = self.database.create_batch();
-        // The snapshot may have replaced values with tombstones.
-        batch.schedule_purge();
-        self.commit_batch(batch, applied, Durability::Synced)
-    }
-
-    fn commit_batch(
+    /// Durably applies `changes` and continues from `applied`, at which `history` arrives.
+    pub(super) fn replace_position(
         &self,
-        mut batch: RecordBatch,
+        mut changes: Vec<Change>,
         applied: Applied,
-        durability: Durability,
+        history: History,
     ) -> Result<()> {
-        self.put_metadata(&mut batch, APPLIED_KEY, &applied)?;
-        batch.commit(durability)?;
+        let history = history.align_with(&applied);
+        changes.push(Change::encode_metadata(APPLIED_KEY, &applied)?);
+        changes.push(Change::encode_metadata(HISTORY_KEY, &history)?);
+        self.database.write_changes(&changes, Durability::Synced)?;
+        *self.fork_detector.history.lock() = history;
         *self.applied.lock() = applied;
         Ok(())
     }
 
-    fn put_metadata(
+    /// Needs no sync: the log keeps each entry until `build_snapshot` has synced its effect.
+    pub(super) fn apply_entries(&self, entries: &[LogEntry]) -> Result<Vec<Values>> {
+        let _write_lock = self.acquire_write_lock();
+        let (mut applied, mut changes) = (self.get_applied(), Vec::new());
+        for entry in entries {
+            applied.log_id = Some(entry.log_id);
+            match &entry.payload {
+                EntryPayload::Normal(command) => {
+                    if let Command::Expire { .. } = command {
+                        *self.last_expiry.lock() = applied.log_id;
+                        changes.push(Change::encode_metadata(FORMAT_VERSION_KEY, &FORMAT_VERSION)?);
+                    }
+                    changes.push(Change::Execute(command));
+                }
+                EntryPayload::Membership(membership) => {
+                    applied.membership = StoredMembership::new(applied.log_id, membership.clone());
+                }
+                EntryPayload::Blank => {}
+            }
+            let mut history = self.fork_detector.history.lock();
+            if history.push_position(&applied) {
+                changes.push(Change::encode_metadata(HISTORY_KEY, &*history)?);
+            }
+        }
+        changes.push(Change::encode_metadata(APPLIED_KEY, &applied)?);
+        let mut results = self.database.write_changes(&changes, Durability::Buffered)?.into_iter();
+        *self.applied.lock() = applied;
+        let values = entries.iter().map(|entry| match entry.payload {
+            EntryPayload::Normal(_) => results.next().unwrap_or_default(),
+            _ => Values::new(),
+        });
+        Ok(values.collect())
+    }
+
+    async fn apply_stream(
         &self,
-        batch: &mut RecordBatch,
-        key: &str,
-        value: &impl Serialize,
-    ) -> Result<()> {
-        let column_family = self.database.get_column_family(METADATA_COLUMN_FAMILY)?;
-        batch.as_raw_mut().put_cf(column_family, key, encode(value)?);
-        Ok(())
-    }
-}
-
-impl RaftStateMachine<Types> for StateMachine {
-    type SnapshotData = ();
-    type SnapshotBuilder = Self;
-
-    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
-        let applied = self.get_applied();
-        Ok((applied.log_id, applied.membership))
-    }
-
-    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
-    where
-        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
-    {
+        entries: impl Stream<Item = io::Result<EntryResponder<Types>>> + Unpin,
+    ) -> io::Result<()> {
         let mut chunks = entries.ready_chunks(MAX_ENTRIES_PER_WRITE);
         while let Some(chunk) = chunks.next().await {
             let (entries, responders): (Vec<_>, Vec<_>) =
@@ -227,13 +257,52 @@ impl RaftStateMachine<Types> for StateMachine {
         Ok(())
     }
 
+    /// Waits until the snapshot at `log_id`, which openraft has started to install, is durable.
+    pub(super) async fn wait_for_snapshot(&self, log_id: LogId) -> Result<()> {
+        let mut results = self.worker_result.subscribe();
+        let result = results
+            .wait_for(|result| result.is_err() || self.get_applied_log_id() >= Some(log_id))
+            .await;
+        result.map_err(ReplicationError::from_storage)?.clone()
+    }
+
+    pub(super) fn sync_records(&self) -> Result<()> {
+        self.database.write_changes(&[], Durability::Synced).map(drop)
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = Option<SnapshotMerge>;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let applied = self.get_applied();
+        Ok((applied.log_id, applied.membership))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let result = self.apply_stream(entries).await;
+        result.inspect_err(|error| {
+            drop(self.worker_result.send_replace(Err(ReplicationError::from_storage(error))))
+        })
+    }
+
     async fn get_snapshot_builder(&mut self) -> Self {
         self.clone()
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, (): ()) -> io::Result<()> {
-        let (state_machine, applied) = (self.clone(), meta.clone().into());
-        Ok(run_blocking(move || state_machine.finish_merge(applied)).await?)
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<Types>,
+        merge: Option<SnapshotMerge>,
+    ) -> io::Result<()> {
+        let merge = merge.ok_or_else(|| io::Error::other("the snapshot was not received"))?;
+        let result = run_blocking(move || merge.install_position()).await;
+        drop(self.worker_result.send_replace(result.clone()));
+        Ok(result?)
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
@@ -243,11 +312,11 @@ impl RaftStateMachine<Types> for StateMachine {
 }
 
 impl RaftSnapshotBuilder<Types> for StateMachine {
-    type SnapshotData = ();
+    type SnapshotData = Option<SnapshotMerge>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (applied, database) = (self.get_applied(), self.database.clone());
-        run_blocking(move || Ok(database.sync()?)).await?;
+        let (applied, state_machine) = (self.get_applied(), self.clone());
+        run_blocking(move || state_machine.sync_records()).await?;
         Ok(applied.into())
     }
 }

@@ -8,19 +8,20 @@ use std::time::Duration;
 
 use nestsig_store::testing::{generate_entry, read_files, wait_for_value, wait_until};
 use nestsig_store::{Consistency, RecordStore, RocksConfig};
+use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
-use super::network::{Endpoint, Network};
 use crate::network::peers::Peers;
 use crate::replica::Replica;
-use crate::{
-    AdminClient, MemberAddresses, MemberId, Phase, ReplicatedStore, ReplicationConfig,
-    initialize_store,
-};
+use crate::simulation::network::{CLIENT_ID, Endpoint, Network, create_addresses};
+use crate::simulation::workload::is_tombstone_of;
+use crate::storage::Storage;
+use crate::{AdminClient, MemberId, Phase, ReplicatedStore, ReplicationConfig, initialize_store};
 
 pub(super) const ELECTION_TIMEOUT: Duration = Duration::from_millis(300);
-const CLIENT_ID: MemberId = 1000;
+/// Above every term that a test reaches.
+pub(super) const UNUSED_TERM: u64 = 1 << 40;
 
 pub(super) type Stores = Arc<Mutex<BTreeMap<MemberId, Arc<ReplicatedStore>>>>;
 
@@ -37,12 +38,12 @@ pub(super) struct Cluster {
 
 impl Cluster {
     /// Creates `member_count` stopped members with empty disks.
-    pub(super) fn new(member_count: u64, seed: u64) -> Self {
-        let members: MemberAddresses = (0..member_count).map(|id| (id, id.to_string())).collect();
-        let mut config = ReplicationConfig::new(RocksConfig::new(""), 0, members);
+    pub(super) fn new(member_count: u64) -> Self {
+        let members = create_addresses(0..member_count);
+        let mut config = ReplicationConfig::new(RocksConfig::new(""), 0, members, is_tombstone_of);
         config.election_timeout = ELECTION_TIMEOUT;
         Self {
-            network: Arc::new(Mutex::new(Network::new(seed))),
+            network: Arc::new(Mutex::new(Network::new(0))),
             stores: Stores::default(),
             config,
             directory: TempDir::new().unwrap(),
@@ -50,14 +51,50 @@ impl Cluster {
     }
 
     pub(super) async fn create_running(member_count: u64) -> Self {
-        let cluster = Self::new(member_count, 0);
+        let cluster = Self::new(member_count);
         cluster.bootstrap_store().await;
         cluster
     }
 
+    /// Starts three members that purge their logs and erased values quickly, with records 0 to 9.
+    pub(super) async fn create_with_short_log() -> Self {
+        let mut cluster = Self::new(3);
+        cluster.config.log_retention = Duration::from_millis(500);
+        cluster.config.database.erasure_purge_delay = Duration::from_millis(100);
+        cluster.bootstrap_store().await;
+        cluster.insert_records(0, 0..10).await;
+        cluster.check_records(0..10).await;
+        cluster
+    }
+
+    /// Grows a store that has records 0 to 9, inserts 10 to 19, and stops it. Also returns the
+    /// disks of the initial members from before the growth.
+    pub(super) async fn create_grown(
+        initial_count: u64,
+        final_count: u64,
+    ) -> (Self, Vec<DiskImage>) {
+        let mut cluster = Self::create_running(initial_count).await;
+        cluster.insert_records(0, 0..10).await;
+        cluster.crash_all().await;
+        let images = (0..initial_count).map(|member_id| cluster.read_disk(member_id)).collect();
+        cluster.config.members = create_addresses(0..final_count);
+        cluster.start_all().await;
+        wait_until("member 0 is ready", async || cluster.get_store(0).is_ready()).await;
+        for member_id in initial_count..final_count {
+            cluster
+                .create_admin_client()
+                .add_member(member_id, &member_id.to_string())
+                .await
+                .unwrap();
+        }
+        cluster.insert_records(final_count - 1, 10..20).await;
+        cluster.crash_all().await;
+        (cluster, images)
+    }
+
     /// Starts three members, and elects member 0 without waiting for `election_timeout`.
     pub(super) async fn create_with_leader(election_timeout: Duration) -> Self {
-        let mut cluster = Self::new(3, 0);
+        let mut cluster = Self::new(3);
         cluster.config.election_timeout = election_timeout;
         initialize_store(&cluster.get_config(0)).unwrap();
         cluster.start_all().await;
@@ -157,6 +194,18 @@ impl Cluster {
         wait_until("all running members are ready", is_ready).await;
     }
 
+    /// Waits until the running members have purged every entry that one of them holds.
+    pub(super) async fn wait_until_purged(&self) {
+        let get_metrics = || {
+            self.get_running_ids().into_iter().map(|id| self.get_replica(id).unwrap().get_metrics())
+        };
+        let last_index = get_metrics().map(|metrics| metrics.last_log_index).max().flatten();
+        wait_until("the logs are purged", async || {
+            get_metrics().all(|metrics| metrics.purged.index() >= last_index)
+        })
+        .await;
+    }
+
     pub(super) async fn insert_records(&self, member_id: MemberId, indexes: Range<u64>) {
         let entries: Vec<_> = indexes.map(generate_entry).collect();
         let store = self.get_store(member_id);
@@ -182,10 +231,16 @@ impl Cluster {
             assert!(wait_for_value("a read", read).await == expected, "member {member_id}");
             wait_until("the member holds the records", async || {
                 let Some(replica) = self.get_replica(member_id) else { return false };
-                replica.read_local(keys.clone()).await.unwrap() == expected
+                replica.state_machine.read_records(keys.clone()).await.unwrap() == expected
             })
             .await;
         }
+    }
+
+    /// Opens the databases of a stopped member.
+    pub(super) fn open_storage(&self, member_id: MemberId) -> Storage {
+        let config = self.get_config(member_id);
+        Storage::open(&config, &config.database, Arc::default()).unwrap()
     }
 
     pub(super) fn read_disk(&self, member_id: MemberId) -> DiskImage {

@@ -6,7 +6,7 @@ use nestsig_store::testing::wait_until;
 use openraft::Instant as _;
 use openraft::raft::VoteRequest;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, UNUSED_TERM};
 use crate::MemberId;
 use crate::network::message::{Request, Response};
 use crate::types::Vote;
@@ -33,7 +33,7 @@ async fn crash_members(cluster: &Cluster, member_ids: &[MemberId]) {
 async fn is_pre_vote_granted(cluster: &Cluster) -> bool {
     let peers = cluster.create_peers();
     let last_log_id = peers.get_status(1).await.unwrap().state.last_log_id;
-    let request = VoteRequest::new(Vote::new(1000, 2), last_log_id);
+    let request = VoteRequest::new(Vote::new(UNUSED_TERM, 2), last_log_id);
     let response = peers.send_request(1, Request::Vote { request, is_pre_vote: true }).await;
     matches!(response.unwrap(), Response::Vote(response) if response.vote_granted)
 }

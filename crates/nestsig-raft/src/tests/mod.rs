@@ -1,9 +1,9 @@
 //! Tests of whole members, with real databases, on an in-process network.
 
 mod cluster;
+mod divergence;
 mod failure_detector;
-mod network;
 mod protocol;
-mod randomized;
 mod rejoin;
 mod replication;
+mod retention;

@@ -3,14 +3,13 @@
 use nestsig_store::testing::{generate_entry, wait_for_value, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore, RocksStore};
 use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteRequest};
-use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::{EntryPayload, LogIdOptionExt};
 
-use super::cluster::{Cluster, DiskImage, ELECTION_TIMEOUT};
+use super::cluster::{Cluster, DiskImage, ELECTION_TIMEOUT, UNUSED_TERM};
 use crate::network::message::{Request, Response};
-use crate::storage::Storage;
+use crate::storage::disk::Mutation;
 use crate::types::{LogEntry, LogId, Vote};
-use crate::{Phase, initialize_store, recover_store};
+use crate::{MemberId, Phase, initialize_store, recover_store};
 
 /// Commits records 10 to 19 on members 0 and 1 only, stops both, gives member 1 an old or empty
 /// disk, and starts members 1 and 2. These two are a majority that lacks the records.
@@ -66,7 +65,15 @@ async fn empty_disk_loses_no_record() {
     check_stale_majority_waits(true).await;
 }
 
-/// Applied entries are not synced, and the commit index is not saved. A read is still current,
+/// Gives a stopped member the record database of `image`, and keeps its log.
+fn revert_records(cluster: &Cluster, member_id: MemberId, mut image: DiskImage) {
+    let current_image = cluster.read_disk(member_id).into_iter();
+    image.retain(|path, _| !path.starts_with("raft-log"));
+    image.extend(current_image.filter(|(path, _)| path.starts_with("raft-log")));
+    cluster.write_disk(member_id, &image);
+}
+
+/// Applied entries are not synced, and the last commit is not saved. A read is still current,
 /// because it waits for the first entry of the new term.
 #[tokio::test]
 async fn first_read_after_power_loss_on_all_members_is_current() {
@@ -76,11 +83,8 @@ async fn first_read_after_power_loss_on_all_members_is_current() {
     cluster.start_all().await;
     cluster.insert_records(0, 0..10).await;
     cluster.crash_all().await;
-    for (member_id, mut image) in old_images {
-        let current_image = cluster.read_disk(member_id).into_iter();
-        image.retain(|path, _| !path.starts_with("raft-log"));
-        image.extend(current_image.filter(|(path, _)| path.starts_with("raft-log")));
-        cluster.write_disk(member_id, &image);
+    for (member_id, image) in old_images {
+        revert_records(&cluster, member_id, image);
     }
     cluster.start_all().await;
     cluster.check_records(0..10).await;
@@ -115,13 +119,12 @@ async fn floor_is_lowered_when_an_uncommitted_entry_is_lost() {
     cluster.insert_records(0, 0..10).await;
     cluster.check_records(0..10).await;
     cluster.crash_all().await;
-    let mut storage = Storage::open(&cluster.get_config(0).database, Default::default()).unwrap();
+    let storage = cluster.open_storage(0);
     let index = storage.read_consensus_state().await.unwrap().last_log_id.next_index();
-    let vote = Vote::new_committed(1000, 0);
+    let vote = Vote::new_committed(UNUSED_TERM, 0);
     let entry =
         LogEntry { log_id: LogId::new(vote.leader_id, index), payload: EntryPayload::Blank };
-    storage.log.save_vote(&vote).await.unwrap();
-    storage.log.blocking_append([entry]).await.unwrap();
+    storage.log.write_mutations(&[Mutation::SaveVote(vote), Mutation::Append(entry)]).unwrap();
     drop(storage);
 
     cluster.start_member(1).await;
@@ -144,7 +147,7 @@ async fn member_below_its_floor_refuses_stale_candidates_and_leaders() {
     let peers = cluster.create_peers();
     assert_eq!(peers.get_status(1).await.unwrap().phase, Phase::CatchingUp);
     let stale_log_id = peers.get_status(2).await.unwrap().state.last_log_id;
-    let request = VoteRequest::new(Vote::new(1000, 2), stale_log_id);
+    let request = VoteRequest::new(Vote::new(UNUSED_TERM, 2), stale_log_id);
     let result = peers.send_request(1, Request::Vote { request, is_pre_vote: false }).await;
     assert!(result.err().unwrap().to_string().contains("member 1 lacks log entry"));
 
@@ -173,7 +176,7 @@ async fn member_rejoins_through_a_quorum_while_another_is_down() {
 
 #[tokio::test]
 async fn empty_disks_never_form_a_store() {
-    let cluster = Cluster::new(3, 0);
+    let cluster = Cluster::new(3);
     cluster.start_all().await;
     check_no_service(&cluster).await;
     let error = cluster.create_admin_client().list_members().await.unwrap_err();
@@ -221,7 +224,7 @@ async fn member_initialized_again_stays_out_of_the_store() {
 
 #[tokio::test]
 async fn embedded_store_grows_with_its_records() {
-    let cluster = Cluster::new(3, 0);
+    let cluster = Cluster::new(3);
     RocksStore::create(&cluster.get_config(0).database.directory).unwrap();
     let embedded = RocksStore::open(cluster.get_config(0).database).unwrap();
     embedded.insert_if_absent((0..10_000).map(generate_entry).collect()).await.unwrap();
@@ -236,24 +239,41 @@ async fn embedded_store_grows_with_its_records() {
 }
 
 #[tokio::test]
-async fn disk_from_before_growth_does_not_make_an_only_voter() {
-    let mut cluster = Cluster::create_running(1).await;
-    cluster.insert_records(0, 0..10).await;
-    cluster.crash_all().await;
-    let single_voter_image = cluster.read_disk(0);
-    cluster.config.members = (0..3).map(|id| (id, id.to_string())).collect();
-    cluster.start_all().await;
-    wait_until("member 0 is ready", async || cluster.get_store(0).is_ready()).await;
-    let admin = cluster.create_admin_client();
-    admin.add_member(1, "1").await.unwrap();
-    admin.add_member(2, "2").await.unwrap();
-    cluster.insert_records(2, 10..20).await;
+async fn disks_from_before_growth_do_not_form_a_quorum() {
+    for (initial_count, final_count) in [(1, 3), (2, 5)] {
+        let (cluster, images) = Cluster::create_grown(initial_count, final_count).await;
+        for (member_id, image) in (0..).zip(&images) {
+            cluster.write_disk(member_id, image);
+            cluster.start_member(member_id).await;
+        }
+        check_no_service(&cluster).await;
+        cluster.start_all().await;
+        cluster.check_records(0..20).await;
+        cluster.crash_all().await;
+    }
+}
 
+/// openraft reads all entries of one commit notice into memory, so it must not see the backlog.
+#[tokio::test]
+async fn backlog_is_applied_before_raft_starts() {
+    const ENTRY_COUNT: u64 = 50;
+    let cluster = Cluster::create_running(1).await;
     cluster.crash_all().await;
-    cluster.write_disk(0, &single_voter_image);
-    cluster.start_member(0).await;
-    check_no_service(&cluster).await;
+    let old_image = cluster.read_disk(0);
     cluster.start_all().await;
-    cluster.check_records(0..20).await;
+    for index in 0..ENTRY_COUNT {
+        cluster.insert_records(0, 200 * index..200 * (index + 1)).await;
+    }
+    cluster.crash_all().await;
+    revert_records(&cluster, 0, old_image);
+
+    // A second configured member keeps the first one in the guard.
+    let mut cluster = cluster;
+    cluster.config.members.insert(1, "1".to_owned());
+    cluster.start_member(0).await;
+    let peers = cluster.create_peers();
+    let status = wait_for_value("a status", async || peers.get_status(0).await.ok()).await;
+    assert_eq!(status.phase, Phase::Rejoining);
+    assert_eq!(status.applied_log_id.next_index() + 1, status.state.last_log_id.next_index());
     cluster.crash_all().await;
 }

@@ -75,6 +75,14 @@ async fn follower_acknowledges_entries_while_its_apply_is_blocked() {
     for index in 0..COMMIT_COUNT {
         cluster.insert_records(0, index..index + 1).await;
     }
+    let get_metrics = |member_id| cluster.get_store(member_id).get_metrics().replication.unwrap();
+    wait_until("the metrics show the leader and both lags", async || {
+        let (leader, follower) = (get_metrics(0), get_metrics(1));
+        (leader.is_leader, follower.is_leader, follower.leader_id) == (true, false, Some(0))
+            && follower.unapplied_entry_count >= COMMIT_COUNT
+            && matches!(leader.missing_entry_counts[..], [(0, 0), (1, 0), (2, COMMIT_COUNT..)])
+    })
+    .await;
     unblock.send(()).unwrap();
     cluster.check_records(0..COMMIT_COUNT).await;
     cluster.crash_all().await;
@@ -107,12 +115,7 @@ async fn follower_with_a_lag_within_the_limit_stays_ready_after_a_short_leader_l
 
 #[tokio::test]
 async fn erased_value_leaves_every_log_and_a_snapshot_carries_its_tombstone() {
-    let mut cluster = Cluster::new(3, 0);
-    cluster.config.log_retention = Duration::from_millis(500);
-    cluster.config.database.erasure_purge_delay = Duration::from_millis(100);
-    cluster.bootstrap_store().await;
-    cluster.insert_records(0, 0..10).await;
-    cluster.check_records(0..10).await;
+    let cluster = Cluster::create_with_short_log().await;
     cluster.crash_members(&[2]).await;
     let Entry { key, value } = generate_entry(0);
     assert!(is_on_disk(&cluster.get_config(2).database.directory, &value));
@@ -122,16 +125,13 @@ async fn erased_value_leaves_every_log_and_a_snapshot_carries_its_tombstone() {
     wait_for_value("the erasure", erase).await;
     // These records span several snapshot pages.
     cluster.insert_records(1, 10..6000).await;
-    let applied = cluster.get_replica(1).unwrap().get_metrics().last_applied;
-    wait_until("both logs are purged", async || {
-        (0..2).all(|id| cluster.get_replica(id).unwrap().get_metrics().purged >= applied)
-    })
-    .await;
+    cluster.wait_until_purged().await;
 
     cluster.start_member(2).await;
     cluster.check_records(1..6000).await;
     cluster.wait_until_ready().await;
-    let values = cluster.get_replica(2).unwrap().read_local(vec![key]).await.unwrap();
+    let values =
+        cluster.get_replica(2).unwrap().state_machine.read_records(vec![key]).await.unwrap();
     assert_eq!(values, [Some("tombstone".into())]);
     wait_until("the value is on no disk", async || {
         (0..3)

@@ -4,6 +4,7 @@ mod call_log;
 mod coordinator;
 mod group;
 mod record_store;
+mod replication_metrics;
 mod store_bookmarks;
 
 use std::path::PathBuf;

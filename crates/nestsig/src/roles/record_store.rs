@@ -206,6 +206,9 @@ impl Dependency for StoreAdapter {
 
     fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         let counters = self.store.get_metrics();
+        if let Some(member) = &counters.replication {
+            super::replication_metrics::collect_metrics(member, metrics);
+        }
         let help = "Duration of a durable commit.";
         let buckets = SYNC_DURATION_BOUNDS_SECONDS.into_iter().zip(counters.sync_duration_buckets);
         let metric = Metric::new("store_sync_duration_seconds", help, counters.sync_count as f64);

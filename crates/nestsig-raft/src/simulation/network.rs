@@ -12,38 +12,48 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use tokio_stream::wrappers::ReceiverStream;
 
-use crate::MemberId;
+use super::runtime::Spawner;
 use crate::error::{ReplicationError, Result};
 use crate::network::{Frames, Handler, Transport};
+use crate::{MemberAddresses, MemberId};
 
 /// How long a call stays silent after a lost frame, as until a keep-alive timeout.
 const LOSS_DETECTION_DELAY: Duration = Duration::from_millis(300);
 const MAX_DELAY_MS: u64 = 250;
+/// The sender of calls that come from no member.
+pub(crate) const CLIENT_ID: MemberId = 1000;
 
-pub(super) struct Network {
-    servers: HashMap<MemberId, (Arc<Endpoint>, Handle, Handler)>,
+pub(crate) fn create_addresses(member_ids: impl IntoIterator<Item = MemberId>) -> MemberAddresses {
+    member_ids.into_iter().map(|member_id| (member_id, member_id.to_string())).collect()
+}
+
+pub(crate) struct Network {
+    servers: HashMap<MemberId, (Arc<Endpoint>, Spawner, Handler)>,
     /// Pairs of sender and receiver.
-    pub(super) blocked_links: HashSet<(MemberId, MemberId)>,
-    pub(super) delay_probability: f64,
+    pub(crate) blocked_links: HashSet<(MemberId, MemberId)>,
+    /// The minimum time from the sender to the receiver.
+    pub(crate) latency: Duration,
+    pub(crate) delay_probability: f64,
     random: ChaCha8Rng,
 }
 
 impl Network {
-    pub(super) fn new(seed: u64) -> Self {
+    pub(crate) fn new(seed: u64) -> Self {
         Self {
             servers: HashMap::new(),
             blocked_links: HashSet::new(),
+            latency: Duration::ZERO,
             delay_probability: 0.0,
             random: ChaCha8Rng::seed_from_u64(seed),
         }
     }
 
     /// Cuts off the member's current process. Frames that it has sent are still delivered.
-    pub(super) fn disconnect_member(&mut self, member_id: MemberId) {
+    pub(crate) fn disconnect_member(&mut self, member_id: MemberId) {
         if let Some((endpoint, ..)) = self.servers.remove(&member_id) {
             endpoint.is_connected.store(false, Ordering::SeqCst);
         }
@@ -51,34 +61,34 @@ impl Network {
 }
 
 /// The network interface of one process.
-pub(super) struct Endpoint {
+pub(crate) struct Endpoint {
     network: Arc<Mutex<Network>>,
     member_id: MemberId,
     is_connected: Arc<AtomicBool>,
 }
 
 impl Endpoint {
-    pub(super) fn new(network: Arc<Mutex<Network>>, member_id: MemberId) -> Arc<Self> {
+    pub(crate) fn new(network: Arc<Mutex<Network>>, member_id: MemberId) -> Arc<Self> {
         Arc::new(Self { network, member_id, is_connected: Arc::new(AtomicBool::new(true)) })
     }
 
-    pub(super) fn register_handler(self: &Arc<Self>, handler: Handler) {
-        let server = (self.clone(), Handle::current(), handler);
+    pub(crate) fn register_handler(self: &Arc<Self>, handler: Handler) {
+        let server = (self.clone(), Spawner::get_current(), handler);
         self.network.lock().servers.insert(self.member_id, server);
     }
 
     /// Sends `frames` from a task on `runtime`, and returns them as `receiver_id` sees them.
     fn send_frames(
         &self,
-        runtime: &Handle,
+        runtime: &Spawner,
         receiver_id: MemberId,
         mut frames: Frames,
     ) -> BoxStream<'static, Result<Bytes>> {
         let (network, is_connected) = (self.network.clone(), self.is_connected.clone());
         let link = (self.member_id, receiver_id);
         // A `None` frame is the regular end of the stream.
-        let (sender, receiver) = mpsc::channel::<(Duration, Option<Bytes>)>(16);
-        runtime.spawn(async move {
+        let (sender, receiver) = mpsc::channel::<(Instant, Option<Bytes>)>(16);
+        drop(runtime.spawn_task(async move {
             loop {
                 let frame = frames.next().await;
                 if !is_connected.load(Ordering::SeqCst) {
@@ -87,20 +97,22 @@ impl Endpoint {
                 if network.lock().blocked_links.contains(&link) {
                     return tokio::time::sleep(LOSS_DETECTION_DELAY).await;
                 }
-                let delay_ms = {
-                    let Network { random, delay_probability, .. } = &mut *network.lock();
+                let delay = {
+                    let Network { random, latency, delay_probability, .. } = &mut *network.lock();
                     let is_delayed = random.random_bool(*delay_probability);
-                    if is_delayed { random.random_range(1..=MAX_DELAY_MS) } else { 0 }
+                    let delay_ms =
+                        if is_delayed { random.random_range(1..=MAX_DELAY_MS) } else { 0 };
+                    *latency + Duration::from_millis(delay_ms)
                 };
                 let is_last = frame.is_none();
-                if sender.send((Duration::from_millis(delay_ms), frame)).await.is_err() || is_last {
+                if sender.send((Instant::now() + delay, frame)).await.is_err() || is_last {
                     return;
                 }
             }
-        });
-        let frames = ReceiverStream::new(receiver).then(|(delay, frame)| async move {
-            if !delay.is_zero() {
-                tokio::time::sleep(delay).await;
+        }));
+        let frames = ReceiverStream::new(receiver).then(|(arrival_time, frame)| async move {
+            if arrival_time > Instant::now() {
+                tokio::time::sleep_until(arrival_time).await;
             }
             frame.map(Ok)
         });
@@ -121,7 +133,7 @@ impl Transport for Endpoint {
         let server = self.network.lock().servers.get(&server_id).cloned();
         let (server, runtime, handler) =
             server.ok_or_else(|| ReplicationError::from_unavailable("connection refused"))?;
-        let requests = self.send_frames(&Handle::current(), server_id, requests);
+        let requests = self.send_frames(&Spawner::get_current(), server_id, requests);
         let responses = handler(tokio_stream::StreamExt::map_while(requests, Result::ok).boxed());
         Ok(server.send_frames(&runtime, self.member_id, responses))
     }

@@ -1,0 +1,119 @@
+//! Detects that two members have applied different entries at one log index.
+//!
+//! Raft excludes that unless a whole quorum has lost data, as when the disk and the configuration
+//! of a former only voter are restored. Such a quorum resumes in a random term (see `guard`), so
+//! log IDs distinguish its entries from those of the history that it lacks.
+
+use std::collections::BTreeSet;
+
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::config::MemberId;
+use crate::error::{ReplicationError, Result};
+use crate::storage::state_machine::Applied;
+use crate::types::LogId;
+
+const MAX_TERM_COUNT: usize = 1024;
+
+/// The terms and memberships that a member has applied.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct History {
+    /// The first known entry of each recent term, in order.
+    term_starts: Vec<LogId>,
+    last_log_id: Option<LogId>,
+    membership_index: Option<u64>,
+    /// Present and removed members.
+    pub(crate) member_ids: BTreeSet<MemberId>,
+}
+
+impl History {
+    /// Adds the next entry, and returns whether it starts a term or a membership.
+    pub(crate) fn push_position(&mut self, applied: &Applied) -> bool {
+        self.last_log_id = applied.log_id;
+        let membership_index = applied.membership.log_id().index();
+        let is_new_membership =
+            std::mem::replace(&mut self.membership_index, membership_index) != membership_index;
+        if is_new_membership {
+            self.member_ids.extend(applied.membership.nodes().map(|(member_id, _)| member_id));
+        }
+        let leader_id = self.term_starts.last().map(|start| start.leader_id);
+        let term_start = applied.log_id.filter(|log_id| Some(log_id.leader_id) != leader_id);
+        self.term_starts.extend(term_start);
+        self.term_starts.drain(..self.term_starts.len().saturating_sub(MAX_TERM_COUNT));
+        term_start.is_some() || is_new_membership
+    }
+
+    /// Moves the end to `applied`. Forgets the earlier terms unless they lead there: a process of
+    /// the first release applies entries and sends snapshots without a history.
+    pub(crate) fn align_with(mut self, applied: &Applied) -> Self {
+        self.term_starts.retain(|start| Some(*start) <= applied.log_id);
+        let leader_id = applied.log_id.map(|log_id| log_id.leader_id);
+        if self.term_starts.last().map(|start| start.leader_id) != leader_id {
+            self.term_starts.clear();
+        }
+        self.push_position(applied);
+        self
+    }
+
+    /// Returns whether no log contains both this history and `log_id`.
+    fn contradicts(&self, log_id: LogId) -> bool {
+        let preceding_count = self.term_starts.partition_point(|start| start.index <= log_id.index);
+        match self.term_starts[..preceding_count].last() {
+            None => self.term_starts.first().is_some_and(|next| next.leader_id < log_id.leader_id),
+            Some(start) if Some(log_id.index) <= self.last_log_id.index() => {
+                start.leader_id != log_id.leader_id
+            }
+            Some(start) => start.leader_id > log_id.leader_id,
+        }
+    }
+}
+
+/// Compares a member's history with what other members send, and holds the reason why it stopped.
+#[derive(Default)]
+pub(crate) struct ForkDetector {
+    pub(crate) history: Mutex<History>,
+    divergence: watch::Sender<Option<String>>,
+}
+
+impl ForkDetector {
+    /// Stops the member permanently, and returns the error that says so.
+    pub(crate) fn report_divergence(&self, reason: String) -> ReplicationError {
+        self.divergence.send_modify(|first_reason| {
+            first_reason.get_or_insert_with(|| reason.clone());
+        });
+        ReplicationError::Diverged(reason)
+    }
+
+    pub(crate) fn get_divergence(&self) -> Option<String> {
+        self.divergence.borrow().clone()
+    }
+
+    pub(crate) async fn wait_for_divergence(&self) -> ReplicationError {
+        // `self` holds the sender, so the channel is open.
+        let _ = self.divergence.subscribe().wait_for(Option::is_some).await;
+        ReplicationError::Diverged(self.get_divergence().unwrap_or_default())
+    }
+
+    /// After a fork, the side that lacks a membership change stops, or else both do. An error means
+    /// that the caller must stop.
+    pub(crate) fn check_caller(&self, caller: &History) -> Result<()> {
+        let own = self.history.lock();
+        let conflict = (caller.last_log_id.filter(|log_id| own.contradicts(*log_id)))
+            .or(own.last_log_id.filter(|log_id| caller.contradicts(*log_id)));
+        let Some(reason) = conflict.map(describe_conflict) else { return Ok(()) };
+        if own.membership_index <= caller.membership_index {
+            self.report_divergence(reason.clone());
+        }
+        if caller.membership_index <= own.membership_index {
+            return Err(ReplicationError::Diverged(reason));
+        }
+        Ok(())
+    }
+}
+
+fn describe_conflict(log_id: LogId) -> String {
+    format!("another member committed a different entry at or before log index {}", log_id.index)
+}

@@ -1,0 +1,152 @@
+//! A linearizable read that needs no leader and writes nothing, for members whose disks are full.
+//!
+//! The latest log of a quorum would win an election, so it holds every committed entry. A key that
+//! none of its unapplied entries changes therefore has its applied value.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::{EntryPayload, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::batcher::CALL_TIMEOUT;
+use crate::config::MemberId;
+use crate::error::{ReplicationError, Result};
+use crate::network::message::{MAX_OPERATION_ENTRIES, Request, Response};
+use crate::network::peers::{Peers, run_with_timeout};
+use crate::runtime::run_blocking;
+use crate::storage::Storage;
+use crate::types::{Command, LogId, Membership, Values, is_quorum};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// Keeps a silent member from delaying the next attempt.
+const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What the disk of one member holds for some keys.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DiskView {
+    floor_log_id: Option<LogId>,
+    applied_log_id: Option<LogId>,
+    values: Values,
+    log: LogView,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LogView {
+    last_log_id: Option<LogId>,
+    membership: Membership,
+    /// One element for each key.
+    writes: Vec<PendingWrites>,
+}
+
+/// The last unapplied entries that name a key.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct PendingWrites {
+    insertion: Option<LogId>,
+    removal: Option<LogId>,
+}
+
+/// Describes `keys` on a disk for which the rejoin guard has produced `floor_log_id`.
+pub(crate) async fn read_view(
+    storage: Storage,
+    floor_log_id: Option<LogId>,
+    keys: Vec<Bytes>,
+) -> Result<DiskView> {
+    let (state_machine, log_keys) = (storage.state_machine.clone(), keys.clone());
+    let log = run_blocking(move || scan_log(&storage, &log_keys)).await?;
+    // Read after the scan, so that it covers the entries that were purged meanwhile.
+    let applied_log_id = state_machine.get_applied_log_id();
+    let values = state_machine.read_records(keys).await?;
+    Ok(DiskView { floor_log_id, applied_log_id, values, log })
+}
+
+fn scan_log(storage: &Storage, keys: &[Bytes]) -> Result<LogView> {
+    let last_log_id = storage.log.read_summary()?.last;
+    let applied = storage.state_machine.get_applied();
+    let mut membership = applied.membership.membership().clone();
+    let mut writes: HashMap<_, _> =
+        keys.iter().map(|key| (&key[..], PendingWrites::default())).collect();
+    let mut indexes = applied.log_id.next_index()..last_log_id.next_index();
+    loop {
+        let entries = storage.log.read_page(indexes.clone())?;
+        let Some(last_entry) = entries.last() else { break };
+        indexes.start = last_entry.log_id.index + 1;
+        for entry in entries.into_iter().filter(|entry| Some(entry.log_id) > applied.log_id) {
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Membership(later_membership) => membership = later_membership,
+                EntryPayload::Normal(command) => {
+                    for key in command.iterate_keys() {
+                        let Some(pending) = writes.get_mut(key) else { continue };
+                        match command {
+                            Command::Insert(_) => pending.insertion = Some(entry.log_id),
+                            _ => pending.removal = Some(entry.log_id),
+                        }
+                    }
+                }
+            }
+        }
+    }
+    let writes = keys.iter().map(|key| writes[&key[..]]).collect();
+    Ok(LogView { last_log_id: last_log_id.max(applied.log_id), membership, writes })
+}
+
+/// Returns the current value of each key.
+pub(crate) async fn read_from_quorum(peers: &Peers, keys: &[Bytes]) -> Result<Values> {
+    let (start_time, mut values) = (Instant::now(), Values::new());
+    for keys in keys.chunks(MAX_OPERATION_ENTRIES) {
+        values.extend(loop {
+            match poll_views(peers, keys).await {
+                Err(_) if start_time.elapsed() < CALL_TIMEOUT => {}
+                result => break result?,
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        });
+    }
+    Ok(values)
+}
+
+async fn poll_views(peers: &Peers, keys: &[Bytes]) -> Result<Values> {
+    let request_view = |member_id| async move {
+        let call = peers.send_request(member_id, Request::ReadDisk(keys.to_vec()));
+        (member_id, run_with_timeout(VIEW_TIMEOUT, call).await)
+    };
+    let mut calls: FuturesUnordered<_> =
+        peers.get_addresses().into_keys().map(request_view).collect();
+    let mut views = BTreeMap::new();
+    loop {
+        let error = match resolve_values(&views) {
+            Ok(values) => return Ok(values),
+            Err(error) => error,
+        };
+        if let (member_id, Ok(Response::DiskView(view))) = calls.next().await.ok_or(error)?
+            && [view.values.len(), view.log.writes.len()] == [keys.len(); 2]
+        {
+            views.insert(member_id, view);
+        }
+    }
+}
+
+fn resolve_values(views: &BTreeMap<MemberId, DiskView>) -> Result<Values> {
+    let log = views.values().map(|view| &view.log).max_by_key(|log| log.last_log_id);
+    let log = log.filter(|log| {
+        is_quorum(&log.membership, |member_id| {
+            views.get(&member_id).is_some_and(|view| view.floor_log_id <= log.last_log_id)
+        })
+    });
+    let Some((log, view)) = log.zip(views.values().max_by_key(|view| view.applied_log_id)) else {
+        let message = format!("the disks of members {:?} are not a current quorum", views.keys());
+        return Err(ReplicationError::Unavailable(message));
+    };
+    let is_undecided = view.values.iter().zip(&log.writes).any(|(value, writes)| {
+        writes.insertion.filter(|_| value.is_none()).max(writes.removal) > view.applied_log_id
+    });
+    if is_undecided {
+        return Err(ReplicationError::from_unavailable("a write of the key awaits a leader"));
+    }
+    Ok(view.values.clone())
+}

@@ -1,0 +1,103 @@
+//! The interface of a member's two databases: RocksDB, or memory in the simulation.
+//!
+//! RocksDB serializes the writes of a database. With a single one, applying a committed entry
+//! would wait for the sync of the next log entry, and a commit would cost two syncs.
+//!
+//! Methods that are not `async` may block.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use nestsig_store::Entry;
+use nestsig_store::rocks::Durability;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::Result;
+use crate::types::{Command, LogEntry, LogId, Values, Vote, decode, encode};
+
+/// An empty disk yields empty databases, and a full one may yield databases whose writes fail.
+pub(crate) trait Disk: Send + Sync + 'static {
+    fn open_records(&self) -> Result<Arc<dyn RecordDatabase>>;
+
+    fn open_log(&self) -> Result<Arc<dyn LogDatabase>>;
+
+    /// Returns whether too little space is free to reopen the databases.
+    fn is_full(&self) -> bool;
+}
+
+pub(crate) enum Mutation {
+    None,
+    Append(LogEntry),
+    SaveVote(Vote),
+    SaveCommitted(LogId),
+    /// Deletes the entries at this index and above.
+    TruncateFrom(u64),
+    /// Deletes the entries up to and including this one.
+    Purge(LogId),
+}
+
+/// The positions that describe a log.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LogSummary {
+    pub(crate) vote: Option<Vote>,
+    pub(crate) purged: Option<LogId>,
+    /// A lower bound.
+    pub(crate) committed: Option<LogId>,
+    pub(crate) last: Option<LogId>,
+}
+
+pub(crate) trait LogDatabase: Send + Sync {
+    fn read_summary(&self) -> Result<LogSummary>;
+
+    /// Returns the first entries in `indexes`, and none only if there are none.
+    fn read_page(&self, indexes: Range<u64>) -> Result<Vec<LogEntry>>;
+
+    /// Applies `mutations` atomically, in order, with one sync.
+    fn write_mutations(&self, mutations: &[Mutation]) -> Result<()>;
+}
+
+pub(crate) enum Change<'a> {
+    Execute(&'a Command),
+    Overwrite(&'a Entry),
+    Delete(&'a Bytes),
+    /// Removes the identity of the empty embedded store that a new member may start with.
+    DeleteReservedRecords,
+    /// Voids all earlier bookmarks.
+    StartBranch,
+    SaveMetadata(&'static str, Bytes),
+}
+
+impl Change<'_> {
+    pub(crate) fn encode_metadata(key: &'static str, value: &impl Serialize) -> Result<Self> {
+        Ok(Self::SaveMetadata(key, encode(value)?))
+    }
+}
+
+#[async_trait]
+pub(crate) trait RecordDatabase: Send + Sync {
+    fn read_metadata(&self, key: &str) -> Result<Option<Bytes>>;
+
+    /// Returns the first records from `start` and before `end`, and none only if there are none.
+    fn read_page(&self, start: &[u8], end: Option<&[u8]>) -> Result<Vec<Entry>>;
+
+    fn has_client_records(&self) -> Result<bool>;
+
+    async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>>;
+
+    async fn read_records(&self, keys: Vec<Bytes>) -> Result<Values>;
+
+    /// Speeds up an insertion of `keys` that follows soon.
+    async fn prefetch_records(&self, keys: Vec<Bytes>);
+
+    /// Applies `changes` atomically, in order, and returns the result of each command among them.
+    fn write_changes(&self, changes: &[Change], durability: Durability) -> Result<Vec<Values>>;
+}
+
+impl dyn RecordDatabase {
+    pub(crate) fn decode_metadata<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+        self.read_metadata(key)?.map(|bytes| decode(&bytes)).transpose()
+    }
+}

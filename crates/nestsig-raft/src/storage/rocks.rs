@@ -1,0 +1,196 @@
+//! A member's databases in RocksDB.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use nestsig_store::rocks::rocksdb::{Direction, IteratorMode};
+use nestsig_store::rocks::{
+    Database, Durability, has_space_for_recovery, prefetch_records, read_records, scan_keys,
+};
+use nestsig_store::{Entry, RocksConfig};
+use serde::de::DeserializeOwned;
+
+use super::disk::{Change, Disk, LogDatabase, LogSummary, Mutation, RecordDatabase};
+use crate::error::{ReplicationError, Result};
+use crate::network::message::PAGE_BYTES;
+use crate::types::{Command, LogEntry, Values, decode, encode};
+
+pub(super) const LOG_DIRECTORY_NAME: &str = "raft-log";
+/// Holds the metadata of each database.
+const METADATA_COLUMN_FAMILY: &str = "raft";
+/// Maps a big-endian index to its entry.
+const LOG_COLUMN_FAMILY: &str = "log";
+const VOTE_KEY: &str = "vote";
+const PURGED_KEY: &str = "purged";
+const COMMITTED_KEY: &str = "committed";
+/// Only a lagging follower reads the log from disk, once and in order.
+const LOG_CACHE_BYTES: usize = 8 << 20;
+
+impl Disk for RocksConfig {
+    fn open_records(&self) -> Result<Arc<dyn RecordDatabase>> {
+        let database = open_database(self, &[METADATA_COLUMN_FAMILY], self.is_full())?;
+        Ok(Arc::new(RocksRecords(Arc::new(database))))
+    }
+
+    fn open_log(&self) -> Result<Arc<dyn LogDatabase>> {
+        let mut config = self.clone();
+        config.directory.push(LOG_DIRECTORY_NAME);
+        config.cache_bytes = LOG_CACHE_BYTES;
+        let column_families = [METADATA_COLUMN_FAMILY, LOG_COLUMN_FAMILY];
+        Ok(Arc::new(RocksLog(open_database(&config, &column_families, self.is_full())?)))
+    }
+
+    fn is_full(&self) -> bool {
+        [self.directory.clone(), self.directory.join(LOG_DIRECTORY_NAME)]
+            .iter()
+            .any(|directory| matches!(has_space_for_recovery(directory), Ok(false)))
+    }
+}
+
+fn open_database(
+    config: &RocksConfig,
+    column_families: &[&str],
+    is_read_only: bool,
+) -> Result<Database> {
+    let open = if is_read_only { Database::open_read_only } else { Database::open_or_create };
+    open(config, column_families).map_err(ReplicationError::from_storage)
+}
+
+fn read_metadata(database: &Database, key: &str) -> Result<Option<Bytes>> {
+    let value = database.as_raw().get_cf(database.get_column_family(METADATA_COLUMN_FAMILY)?, key);
+    Ok(value.map_err(ReplicationError::from_storage)?.map(Bytes::from))
+}
+
+struct RocksRecords(Arc<Database>);
+
+#[async_trait]
+impl RecordDatabase for RocksRecords {
+    fn read_metadata(&self, key: &str) -> Result<Option<Bytes>> {
+        read_metadata(&self.0, key)
+    }
+
+    fn read_page(&self, start: &[u8], end: Option<&[u8]>) -> Result<Vec<Entry>> {
+        Ok(self.0.scan_records(start, end, PAGE_BYTES)?)
+    }
+
+    fn has_client_records(&self) -> Result<bool> {
+        Ok(self.0.has_client_records()?)
+    }
+
+    async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>> {
+        Ok(scan_keys(self.0.clone(), start_key).await?)
+    }
+
+    async fn read_records(&self, keys: Vec<Bytes>) -> Result<Values> {
+        Ok(read_records(self.0.clone(), keys).await?)
+    }
+
+    async fn prefetch_records(&self, keys: Vec<Bytes>) {
+        prefetch_records(self.0.clone(), keys).await;
+    }
+
+    fn write_changes(&self, changes: &[Change], durability: Durability) -> Result<Vec<Values>> {
+        let metadata = self.0.get_column_family(METADATA_COLUMN_FAMILY)?;
+        let (mut batch, mut results) = (self.0.create_batch(), Vec::new());
+        for change in changes {
+            match change {
+                Change::Execute(Command::Insert(records)) => {
+                    results.push(batch.insert_if_absent(&records.0)?);
+                }
+                Change::Execute(Command::Erase(records)) => results.push(batch.erase(&records.0)?),
+                Change::Execute(Command::Expire { horizon, records }) => {
+                    batch.expire(*horizon, &records.get_keys())?;
+                    results.push(Values::new());
+                }
+                Change::Delete(key) => batch.delete(std::slice::from_ref(key))?,
+                Change::DeleteReservedRecords => batch.delete_reserved_records()?,
+                Change::StartBranch => batch.start_branch()?,
+                Change::Overwrite(Entry { key, value }) => {
+                    batch.overwrite(key.clone(), value.clone())?;
+                }
+                Change::SaveMetadata(key, value) => batch.as_raw_mut().put_cf(metadata, key, value),
+            }
+        }
+        batch.commit(durability)?;
+        Ok(results)
+    }
+}
+
+struct RocksLog(Database);
+
+impl RocksLog {
+    fn decode_metadata<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+        read_metadata(&self.0, key)?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    /// Yields each entry with its encoded size.
+    fn iterate_entries(
+        &self,
+        mode: IteratorMode,
+    ) -> Result<impl Iterator<Item = Result<(LogEntry, usize)>>> {
+        let column_family = self.0.get_column_family(LOG_COLUMN_FAMILY)?;
+        Ok(self.0.as_raw().iterator_cf(column_family, mode).map(|item| {
+            let (_, value) = item.map_err(ReplicationError::from_storage)?;
+            Ok((decode(&value)?, value.len()))
+        }))
+    }
+}
+
+impl LogDatabase for RocksLog {
+    fn read_summary(&self) -> Result<LogSummary> {
+        let last_entry = self.iterate_entries(IteratorMode::End)?.next().transpose()?;
+        let purged = self.decode_metadata(PURGED_KEY)?;
+        Ok(LogSummary {
+            vote: self.decode_metadata(VOTE_KEY)?,
+            purged,
+            committed: self.decode_metadata(COMMITTED_KEY)?,
+            last: last_entry.map(|(entry, _)| entry.log_id).or(purged),
+        })
+    }
+
+    fn read_page(&self, indexes: Range<u64>) -> Result<Vec<LogEntry>> {
+        let start_key = indexes.start.to_be_bytes();
+        let (mut entries, mut page_bytes) = (Vec::new(), 0);
+        for item in self.iterate_entries(IteratorMode::From(&start_key, Direction::Forward))? {
+            let (entry, entry_bytes) = item?;
+            if entry.log_id.index >= indexes.end || page_bytes >= PAGE_BYTES {
+                break;
+            }
+            page_bytes += entry_bytes;
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+
+    fn write_mutations(&self, mutations: &[Mutation]) -> Result<()> {
+        let log = self.0.get_column_family(LOG_COLUMN_FAMILY)?;
+        let metadata = self.0.get_column_family(METADATA_COLUMN_FAMILY)?;
+        let mut batch = self.0.create_batch();
+        for mutation in mutations {
+            let raw_batch = batch.as_raw_mut();
+            match mutation {
+                Mutation::None => {}
+                Mutation::Append(entry) => {
+                    raw_batch.put_cf(log, entry.log_id.index.to_be_bytes(), encode(entry)?);
+                }
+                Mutation::SaveVote(vote) => raw_batch.put_cf(metadata, VOTE_KEY, encode(vote)?),
+                Mutation::SaveCommitted(log_id) => {
+                    raw_batch.put_cf(metadata, COMMITTED_KEY, encode(log_id)?);
+                }
+                Mutation::TruncateFrom(index) => {
+                    raw_batch.delete_range_cf(log, index.to_be_bytes(), u64::MAX.to_be_bytes());
+                }
+                Mutation::Purge(log_id) => {
+                    let end_key = log_id.index.saturating_add(1).to_be_bytes();
+                    raw_batch.delete_range_cf(log, 0_u64.to_be_bytes(), end_key);
+                    raw_batch.put_cf(metadata, PURGED_KEY, encode(log_id)?);
+                    // A deleted entry may hold a value that is erased now or later.
+                    batch.schedule_purge();
+                }
+            }
+        }
+        Ok(batch.commit(Durability::Synced)?)
+    }
+}

@@ -1,0 +1,174 @@
+//! Snapshots that stream from one live record database into another.
+//!
+//! The sender reads page by page while writes continue, and the receiver merges each page into its
+//! own database, so neither needs memory or disk for a copy. That is correct because every record
+//! sent is committed, and the entries after the snapshot's position can be replayed (see
+//! [`Command`](crate::types::Command)). A replay needs the horizon at that position, so an expiry
+//! ends the transfer.
+
+use nestsig_store::rocks::Durability;
+use nestsig_store::{Entry, HORIZON_KEY, Horizon};
+
+use super::disk::Change;
+use super::state_machine::{Applied, StateMachine};
+use crate::config::TombstonePredicate;
+use crate::error::{ReplicationError, Result};
+use crate::history::History;
+use crate::types::{LogId, Snapshot};
+
+/// Returns the first key after the last one of `page`.
+fn compute_next_key(page: &[Entry]) -> Option<Vec<u8>> {
+    page.last().map(|entry| [&entry.key[..], &[0]].concat())
+}
+
+/// An outgoing snapshot.
+pub(crate) struct SnapshotReader {
+    state_machine: StateMachine,
+    position: Option<LogId>,
+    next_key: Vec<u8>,
+}
+
+impl SnapshotReader {
+    pub(crate) fn new(state_machine: StateMachine, position: Option<LogId>) -> Self {
+        Self { state_machine, position, next_key: Vec::new() }
+    }
+
+    /// Returns an empty page at the end. Blocks.
+    pub(crate) fn read_page(&mut self) -> Result<Vec<Entry>> {
+        let page = self.state_machine.database.read_page(&self.next_key, None)?;
+        self.state_machine.check_valid_at(self.position)?;
+        if *self.state_machine.last_expiry.lock() > self.position {
+            return Err(build_superseded_error());
+        }
+        if let Some(next_key) = compute_next_key(&page) {
+            self.next_key = next_key;
+        }
+        Ok(page)
+    }
+}
+
+/// An incoming snapshot. It is valid until anything else writes to the records. Its methods block.
+pub(crate) struct SnapshotMerge {
+    state_machine: StateMachine,
+    is_tombstone_of: TombstonePredicate,
+    applied: Applied,
+    history: History,
+    generation: u64,
+    /// Stored only together with the position. Its key precedes every key that it covers.
+    horizon: Option<Entry>,
+    /// All smaller keys are merged.
+    next_key: Vec<u8>,
+}
+
+impl SnapshotMerge {
+    /// Invalidates any earlier transfer.
+    pub(crate) fn new(
+        state_machine: StateMachine,
+        is_tombstone_of: TombstonePredicate,
+        applied: Applied,
+        history: History,
+    ) -> Self {
+        let generation = *state_machine.acquire_write_lock();
+        Self {
+            state_machine,
+            is_tombstone_of,
+            applied,
+            history,
+            generation,
+            horizon: None,
+            next_key: Vec::new(),
+        }
+    }
+
+    /// An empty page ends the snapshot.
+    pub(crate) fn merge_page(&mut self, page: &[Entry]) -> Result<()> {
+        let StateMachine { database, write_generation, .. } = &self.state_machine;
+        let generation = write_generation.lock();
+        if self.applied.log_id <= self.state_machine.get_applied_log_id() {
+            return Ok(());
+        }
+        if *generation != self.generation {
+            return Err(build_superseded_error());
+        }
+        self.state_machine.check_valid_at(self.applied.log_id)?;
+        if let Some(horizon) = page.iter().find(|entry| entry.key == HORIZON_KEY) {
+            self.horizon = Some(horizon.clone());
+            let change = self.state_machine.require_position(self.applied.log_id)?;
+            database.write_changes(&[change], Durability::Buffered)?;
+        }
+        let end_key = compute_next_key(page);
+        let mut received = page.iter().filter(|entry| entry.key != HORIZON_KEY).peekable();
+        loop {
+            let held_page = database.read_page(&self.next_key, end_key.as_deref())?;
+            let mut changes = Vec::new();
+            for held in held_page.iter().filter(|entry| entry.key != HORIZON_KEY) {
+                while let Some(entry) = received.next_if(|entry| entry.key < held.key) {
+                    changes.push(Change::Overwrite(entry));
+                }
+                let entry = received.next_if(|entry| entry.key == held.key);
+                changes.extend(self.reconcile_record(held, entry)?);
+            }
+            let next_key = compute_next_key(&held_page);
+            while let Some(entry) = received.next_if(|_| next_key.is_none()) {
+                changes.push(Change::Overwrite(entry));
+            }
+            if !changes.is_empty() {
+                database.write_changes(&changes, Durability::Buffered)?;
+            }
+            let Some(next_key) = next_key else { break };
+            self.next_key = next_key;
+        }
+        self.next_key = end_key.unwrap_or_default();
+        Ok(())
+    }
+
+    /// Returns the change of a record that this member holds. Only an erasure or an expiry
+    /// may change it.
+    fn reconcile_record<'a>(
+        &self,
+        held: &'a Entry,
+        received: Option<&'a Entry>,
+    ) -> Result<Option<Change<'a>>> {
+        let (Entry { key, value }, is_tombstone_of) = (held, self.is_tombstone_of);
+        let horizon = Horizon::decode(self.horizon.as_ref().map(|entry| &entry.value[..]));
+        // An earlier snapshot may have been more recent, so this member can be ahead.
+        match received {
+            None => Ok(horizon.covers_key(key).then_some(Change::Delete(key))),
+            Some(entry) if entry.value == value => Ok(None),
+            Some(entry) if is_tombstone_of(key, &entry.value, value) => {
+                Ok(Some(Change::Overwrite(entry)))
+            }
+            Some(entry) if is_tombstone_of(key, value, &entry.value) => Ok(None),
+            // The record has expired, and the horizon lets its key be inserted again.
+            Some(entry) if horizon.covers_key(key) && !horizon.refuses_key(key) => {
+                Ok(Some(Change::Overwrite(entry)))
+            }
+            Some(_) => {
+                let reason = format!("the leader has another value for key {key:?}");
+                let error = self.state_machine.fork_detector.report_divergence(reason);
+                Err(ReplicationError::from_unavailable(error))
+            }
+        }
+    }
+
+    /// Makes the merged records durable, as the state at the snapshot's position.
+    pub(super) fn install_position(self) -> Result<()> {
+        let generation = self.state_machine.acquire_write_lock();
+        // An entry that was applied after the last page may have restored an expired key.
+        if self.horizon.is_some() && *generation != self.generation + 1 {
+            return Err(build_superseded_error());
+        }
+        let changes = self.horizon.iter().map(Change::Overwrite).collect();
+        self.state_machine.replace_position(changes, self.applied, self.history)
+    }
+}
+
+impl From<SnapshotMerge> for Snapshot {
+    fn from(merge: SnapshotMerge) -> Self {
+        Self { meta: Self::from(merge.applied.clone()).meta, snapshot: Some(merge) }
+    }
+}
+
+fn build_superseded_error() -> ReplicationError {
+    ReplicationError::from_unavailable("a later write superseded the snapshot")
+}

@@ -1,0 +1,67 @@
+//! The horizon, on real databases.
+
+use bytes::Bytes;
+use nestsig_store::testing::{check_expiry, is_on_disk, wait_for_value, wait_until};
+use nestsig_store::{Entry, HORIZON_KEY, Horizon, RecordStore};
+
+use super::cluster::Cluster;
+use crate::simulation::workload::encode_key;
+
+const HORIZON: Horizon = Horizon { time_ms: 100, clock_ms: 100 };
+
+async fn expire_keys(cluster: &Cluster, horizon: Horizon, keys: &[Bytes]) {
+    let expire = async || cluster.get_store(0).expire(horizon, keys.to_vec()).await.ok();
+    wait_for_value("an expiry", expire).await;
+}
+
+#[tokio::test]
+async fn retention_starts_only_once_every_member_confirms_its_support() {
+    let cluster = Cluster::create_with_leader(std::time::Duration::from_secs(8)).await;
+    cluster.crash_members(&[2]).await;
+    let error = cluster.get_store(1).expire(HORIZON, vec![]).await.unwrap_err();
+    assert!(error.to_string().contains("member 2 is down or runs a release without"), "{error}");
+
+    cluster.start_member(2).await;
+    expire_keys(&cluster, Horizon::default(), &[]).await;
+    check_expiry(&*cluster.get_store(1)).await;
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn snapshot_carries_the_horizon_and_deletes_only_expired_records() {
+    let cluster = Cluster::create_with_short_log().await;
+    let [expired, kept] =
+        [2, 3].map(|time_ms| Entry::new(encode_key(time_ms), vec![time_ms as u8; 8]));
+    let expired = Entry { value: nestsig_store::testing::generate_entry(1000).value, ..expired };
+    let insert = async || {
+        cluster.get_store(2).insert_if_absent(vec![expired.clone(), kept.clone()]).await.ok()
+    };
+    wait_for_value("an insert", insert).await;
+    let keys = vec![expired.key.clone(), kept.key, HORIZON_KEY.into()];
+    let wait_for_values = async |expected: Vec<Option<Bytes>>| {
+        wait_until("member 2 holds the expected values", async || {
+            let Some(replica) = cluster.get_replica(2) else { return false };
+            replica
+                .state_machine
+                .read_records(keys.clone())
+                .await
+                .is_ok_and(|values| values == expected)
+        })
+        .await;
+    };
+    wait_for_values(vec![Some(expired.value.clone()), Some(kept.value.clone()), None]).await;
+    cluster.crash_members(&[2]).await;
+    let (image, directory) = (cluster.read_disk(2), cluster.get_config(2).database.directory);
+    assert!(is_on_disk(&directory, &expired.value));
+    cluster.start_member(2).await;
+    expire_keys(&cluster, HORIZON, &[]).await;
+
+    cluster.crash_members(&[2]).await;
+    expire_keys(&cluster, HORIZON, &[expired.key]).await;
+    cluster.wait_until_purged().await;
+    cluster.write_disk(2, &image);
+    cluster.start_member(2).await;
+    wait_for_values(vec![None, Some(kept.value), Some(HORIZON.encode())]).await;
+    wait_until("the value leaves the disk", async || !is_on_disk(&directory, &expired.value)).await;
+    cluster.crash_all().await;
+}
