@@ -139,6 +139,11 @@ impl Client {
         self.credentials.reload(Some(tls))
     }
 
+    /// Returns the cluster file's pins.
+    pub fn get_pins(&self) -> Option<&TreePins> {
+        self.pins.as_deref()
+    }
+
     /// Returns whether the keys of `tree` are verified against a pin.
     pub fn is_pinned(&self, tree: &str) -> bool {
         self.verifies_replies

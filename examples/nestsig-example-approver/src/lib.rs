@@ -1,8 +1,10 @@
-//! An example approver. It reads `policy_data` as a PSBT, checks that the message is a Taproot
-//! sighash of that transaction, and enforces a spending limit. See `docs/policy.md`.
+//! An example approver. It reads `policy_data` as a PSBT or its summary, checks that the message
+//! is a Taproot sighash of that transaction, and enforces a spending limit. See `docs/policy.md`.
 
 mod limit;
+mod own_script;
 mod spend;
+mod summary;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -55,8 +57,12 @@ impl Approver for SpendingApprover {
                 self.signer_name
             )));
         }
+<<<<<<< HEAD
         let ApproveRequest { message, policy_data, request_id, .. } = request.get_ref();
         let decision = verify_spend(message, policy_data).and_then(|spend| {
+=======
+        let decision = verify_spend(request.get_ref()).and_then(|spend| {
+>>>>>>> 2a063bb (Add nestsig psbt sign)
             self.limit
                 .lock()
                 .unwrap_or_else(PoisonError::into_inner)

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use bitcoin::{Amount, Txid};
+use bitcoin::Amount;
 
 use crate::spend::Spend;
 
@@ -14,7 +14,7 @@ const MAX_SPENDS_PER_WINDOW: usize = 10_000;
 /// Its state is in memory, so a restart resets the limit.
 pub(crate) struct DailyLimit {
     limit: Amount,
-    spends: HashMap<Txid, (Instant, Amount)>,
+    spends: HashMap<[u8; 32], (Instant, Amount)>,
 }
 
 impl DailyLimit {
@@ -25,10 +25,14 @@ impl DailyLimit {
     /// Counts a transaction once, with the largest amount that any of its inputs or attempts asks for.
     pub(crate) fn record_spend(&mut self, now: Instant, spend: Spend) -> Result<()> {
         self.spends.retain(|_, (approved_at, _)| now - *approved_at < WINDOW);
-        if self.spends.get(&spend.txid).is_some_and(|(_, amount)| *amount >= spend.amount) {
+        if self
+            .spends
+            .get(&spend.transaction_hash)
+            .is_some_and(|(_, amount)| *amount >= spend.amount)
+        {
             return Ok(());
         }
-        let other_spends = self.spends.iter().filter(|(txid, _)| **txid != spend.txid);
+        let other_spends = self.spends.iter().filter(|(hash, _)| **hash != spend.transaction_hash);
         let spent: Amount = other_spends.clone().map(|(_, (_, amount))| *amount).sum();
         let (actual, remaining) = (spend.amount.to_sat(), (self.limit - spent).to_sat());
         ensure!(
@@ -39,19 +43,17 @@ impl DailyLimit {
             other_spends.count() < MAX_SPENDS_PER_WINDOW,
             "expected at most {MAX_SPENDS_PER_WINDOW} transactions in 24 hours"
         );
-        self.spends.insert(spend.txid, (now, spend.amount));
+        self.spends.insert(spend.transaction_hash, (now, spend.amount));
         Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::hashes::Hash;
-
     use super::*;
 
     fn create_spend(txid_byte: u8, amount_sat: u64) -> Spend {
-        Spend { txid: Txid::from_byte_array([txid_byte; 32]), amount: Amount::from_sat(amount_sat) }
+        Spend { transaction_hash: [txid_byte; 32], amount: Amount::from_sat(amount_sat) }
     }
 
     #[test]

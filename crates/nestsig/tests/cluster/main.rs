@@ -24,6 +24,7 @@ mod http_api;
 mod logging;
 mod operations;
 mod promises;
+mod psbt;
 mod replication;
 mod revocation;
 mod signer_controls;

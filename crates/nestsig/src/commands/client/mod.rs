@@ -5,6 +5,7 @@ mod key;
 mod message;
 mod nonce;
 mod pin;
+mod psbt;
 mod session;
 mod sign;
 mod status;
@@ -26,6 +27,9 @@ pub(crate) enum Command {
     Key(key::Arguments),
     /// Sign a message, and verify the signature.
     Sign(Box<sign::Arguments>),
+    /// Sign Bitcoin transactions.
+    #[command(subcommand)]
+    Psbt(psbt::Command),
     /// Verify a BIP-340 signature offline.
     Verify(verify::Arguments),
     /// Read or erase a recorded session.
@@ -45,6 +49,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Pin(arguments) => pin::run(arguments),
         Command::Key(arguments) => key::run(arguments),
         Command::Sign(arguments) => sign::run(*arguments),
+        Command::Psbt(command) => psbt::run(command),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Session(command) => session::run(command),
         Command::Nonce(command) => nonce::run(command),

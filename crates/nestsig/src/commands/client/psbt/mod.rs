@@ -1,0 +1,195 @@
+//! `nestsig psbt`.
+
+mod inputs;
+mod policy_data;
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use bitcoin::hashes::Hash;
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::{
+    Psbt, TapSighash, TapSighashType, TxOut, Witness, consensus, psbt, secp256k1, taproot,
+};
+use nestsig_client::{Client, Request, Response, SignRequest};
+use serde_json::json;
+
+use self::inputs::{OwnInput, find_own_inputs, list_spent_outputs};
+use self::policy_data::PolicyData;
+use super::{CommonArguments, print_line};
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Sign every input of a PSBT that a tree can spend by its Taproot key path.
+    Sign(Arguments),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    common: CommonArguments,
+    /// The tree's name.
+    #[arg(long, value_name = "NAME")]
+    tree: String,
+    /// The PSBT in base64, hex or binary, or `-` for standard input.
+    file: PathBuf,
+    /// Write the signed PSBT to this file, in binary, instead of printing it in base64.
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Also try this channel's key for inputs that have no derivation path. Repeatable.
+    #[arg(long = "channel", value_name = "INDEX", value_delimiter = ',')]
+    channels: Vec<u32>,
+    /// Turn the signatures into final witnesses.
+    #[arg(long)]
+    finalize: bool,
+    /// Allow this sighash type, such as SIGHASH_SINGLE, which does not cover the whole transaction.
+    #[arg(long, value_name = "TYPE")]
+    allow_sighash: Option<TapSighashType>,
+    /// Put this text before the generated session IDs, for a client with an `id_prefix`.
+    #[arg(long, value_name = "TEXT", default_value = "")]
+    id_prefix: String,
+    /// The timeout of each input's session [default: 2000]
+    #[arg(long, value_name = "MS")]
+    timeout_ms: Option<u32>,
+}
+
+pub(super) fn run(Command::Sign(arguments): Command) -> Result<()> {
+    let Arguments { common, file, output, .. } = &arguments;
+    let mut psbt =
+        read_psbt(file).with_context(|| format!("cannot read the PSBT {}", file.display()))?;
+    let spent_outputs = list_spent_outputs(&psbt)?;
+    common.run_with_client(async |client| {
+        let signed_inputs = sign_inputs(&client, &arguments, &mut psbt, &spent_outputs).await?;
+        if let Some(path) = output {
+            nestsig_config::files::replace_public_file(path, psbt.serialize())?;
+        }
+        if common.json {
+            let transaction = (psbt.inputs.iter().all(inputs::is_final)).then(|| {
+                consensus::encode::serialize_hex(&psbt.clone().extract_tx_unchecked_fee_rate())
+            });
+            let psbt = psbt.to_string();
+            print_line(
+                json!({ "psbt": psbt, "signed_inputs": signed_inputs, "transaction": transaction }),
+            )?;
+        } else if output.is_none() {
+            print_line(&psbt)?;
+        }
+        Ok(())
+    })
+}
+
+fn read_psbt(path: &Path) -> Result<Psbt> {
+    let mut bytes = Vec::new();
+    match path.to_str() {
+        Some("-") => std::io::stdin().read_to_end(&mut bytes)?,
+        _ => std::fs::File::open(path)?.read_to_end(&mut bytes)?,
+    };
+    if bytes.starts_with(b"psbt\xff") {
+        return Ok(Psbt::deserialize(&bytes)?);
+    }
+    let text: String =
+        String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}').split_whitespace().collect();
+    match text.get(..6) {
+        Some("cHNidP") => Ok(text.parse()?),
+        Some("707362") => Ok(Psbt::deserialize(&hex::decode(text)?)?),
+        _ => bail!("expected the magic bytes of BIP-174, in binary or in base64 or hex as UTF-8"),
+    }
+}
+
+/// Adds the signatures to `psbt`, and describes each of their sessions.
+async fn sign_inputs(
+    client: &Client,
+    arguments: &Arguments,
+    psbt: &mut Psbt,
+    spent_outputs: &[TxOut],
+) -> Result<Vec<serde_json::Value>> {
+    let Arguments { tree, channels, .. } = arguments;
+    let own_inputs = find_own_inputs(client, tree, channels, psbt, spent_outputs).await?;
+    ensure!(
+        !own_inputs.is_empty(),
+        "tree {tree:?} can spend none of the inputs that are not final; an input needs a \
+         derivation path that ends in its channel, or --channel"
+    );
+    let requests = build_requests(arguments, psbt, spent_outputs, &own_inputs)?;
+    let results = client.execute_calls(requests.iter().cloned().map(Request::Sign).collect()).await;
+
+    let mut descriptions = Vec::new();
+    for ((own_input, request), result) in own_inputs.into_iter().zip(requests).zip(results) {
+        let (OwnInput { index, channel, sighash_type, .. }, session_id) =
+            (own_input, request.session_id);
+        let response = result.with_context(|| format!("input {index}, session {session_id:?}"))?;
+        let Response::Session(session) = response else {
+            bail!("expected a session, got {response:?}")
+        };
+        let signature = secp256k1::schnorr::Signature::from_slice(session.signature())?;
+        add_signature(
+            &mut psbt.inputs[index],
+            taproot::Signature { signature, sighash_type },
+            arguments.finalize,
+        );
+        descriptions.push(json!({ "index": index, "channel": channel, "session_id": session_id }));
+    }
+    Ok(descriptions)
+}
+
+fn build_requests(
+    arguments: &Arguments,
+    psbt: &Psbt,
+    spent_outputs: &[TxOut],
+    own_inputs: &[OwnInput],
+) -> Result<Vec<SignRequest>> {
+    let policy_data = PolicyData::new(&psbt.unsigned_tx, spent_outputs)?;
+    let (mut cache, prevouts) =
+        (SighashCache::new(&psbt.unsigned_tx), Prevouts::All(spent_outputs));
+    let requests =
+        own_inputs.iter().map(|&OwnInput { index, channel, sighash_type, ref taproot }| {
+            ensure!(
+                matches!(sighash_type, TapSighashType::Default | TapSighashType::All)
+                    || Some(sighash_type) == arguments.allow_sighash,
+                "input {index} asks for {sighash_type}, which needs --allow-sighash"
+            );
+            let mut preimage = Vec::new();
+            cache
+                .taproot_encode_signing_data_to(
+                    &mut preimage,
+                    index,
+                    &prevouts,
+                    None,
+                    None,
+                    sighash_type,
+                )
+                .with_context(|| format!("input {index}"))?;
+            Ok(SignRequest {
+                session_id: arguments.id_prefix.clone() + &nestsig_client::generate_id(),
+                tree: arguments.tree.clone(),
+                message: TapSighash::hash(&preimage).to_byte_array().to_vec().into(),
+                channel,
+                taproot: Some(taproot.clone()),
+                expected_public_key: Some(
+                    inputs::get_output_key(&spent_outputs[index]).to_vec().into(),
+                ),
+                timeout_ms: arguments.timeout_ms,
+                policy_data: policy_data.encode_for_input(&preimage),
+            })
+        });
+    requests.collect()
+}
+
+fn add_signature(input: &mut psbt::Input, signature: taproot::Signature, finalize: bool) {
+    input.tap_key_sig = Some(signature);
+    if finalize {
+        // BIP-174's finalizer removes all other fields.
+        let psbt::Input { non_witness_utxo, witness_utxo, proprietary, unknown, .. } =
+            std::mem::take(input);
+        let final_script_witness = Some(Witness::p2tr_key_spend(&signature));
+        *input = psbt::Input {
+            non_witness_utxo,
+            witness_utxo,
+            final_script_witness,
+            proprietary,
+            unknown,
+            ..Default::default()
+        };
+    }
+}
