@@ -57,12 +57,7 @@ impl Approver for SpendingApprover {
                 self.signer_name
             )));
         }
-<<<<<<< HEAD
-        let ApproveRequest { message, policy_data, request_id, .. } = request.get_ref();
-        let decision = verify_spend(message, policy_data).and_then(|spend| {
-=======
         let decision = verify_spend(request.get_ref()).and_then(|spend| {
->>>>>>> 2a063bb (Add nestsig psbt sign)
             self.limit
                 .lock()
                 .unwrap_or_else(PoisonError::into_inner)
@@ -72,7 +67,7 @@ impl Approver for SpendingApprover {
         Ok(Response::new(ApproveResponse {
             is_approved: reason.is_none(),
             reason: reason.unwrap_or_default(),
-            request_id: request_id.clone(),
+            request_id: request.into_inner().request_id,
         }))
     }
 }

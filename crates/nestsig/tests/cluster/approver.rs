@@ -50,7 +50,19 @@ async fn assert_refused_by_carol(client: &Client, request: SignRequest) {
     assert_eq!(culprit.reason, "refused");
 }
 
-async fn set_approver(cluster: &Cluster, address: SocketAddr) {
+/// The approver needs an identity from the cluster's CA, and borrows alice's.
+pub(crate) fn bind_example_approver(
+    cluster: &Cluster,
+    limit_sat: u64,
+) -> (SocketAddr, impl Future<Output = Result<(), tonic::transport::Error>> + use<>) {
+    let tls_directory = cluster.get_process("alice", 0).unwrap().data_dir.to_str().unwrap();
+    let options = format!(
+        "approver --listen 127.0.0.1:0 --signer carol --daily-limit-sat {limit_sat} --tls-dir"
+    );
+    bind_server(Arguments::parse_from(options.split(' ').chain([tls_directory]))).unwrap()
+}
+
+pub(crate) async fn set_approver(cluster: &Cluster, address: SocketAddr) {
     let config_path = cluster.get_process("carol", 0).unwrap().data_dir.join("config.toml");
     let policy = PolicyConfig {
         name: "alice".parse().ok(),
@@ -80,14 +92,12 @@ async fn wait_for_approver_health(cluster: &Cluster, expected: f64) {
 async fn approver_enforces_a_spending_limit_and_fails_closed() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     let client = cluster.connect_client().await.unwrap();
-    // The approver needs an identity from the cluster's CA, and borrows alice's.
-    let tls_directory = cluster.get_process("alice", 0).unwrap().data_dir.to_str().unwrap();
-    let options = "approver --listen 127.0.0.1:0 --signer carol --daily-limit-sat 50000 --tls-dir";
-    let arguments = Arguments::parse_from(options.split(' ').chain([tls_directory]));
     let approver_runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let (address, server) =
-        approver_runtime.spawn(async { bind_server(arguments).unwrap() }).await.unwrap();
+    let (address, server) = {
+        let _guard = approver_runtime.enter();
+        bind_example_approver(&cluster, 50_000)
+    };
     approver_runtime.spawn(server);
 
     set_approver(&cluster, address).await;
