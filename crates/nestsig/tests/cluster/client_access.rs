@@ -2,8 +2,9 @@
 
 use std::fs;
 
-use nestsig_client::{Client, ClientTls, ClusterFile, ErrorCode};
+use nestsig_client::{Client, ClientTls, ClusterFile, ErrorCode, SignRequest};
 use nestsig_harness::{Cluster, Signal, wait_until};
+use serde_json::{Value, json};
 
 use crate::support::{BINARY, SMALL_TOPOLOGY, build_request, start_cluster, wait_until_signing};
 
@@ -94,4 +95,43 @@ async fn repeat_is_freed_when_its_client_leaves() {
     wait_for_pending_calls(1.0).await;
     cluster.resume_process("alice", 0).unwrap();
     assert!(first.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn audit_log_has_each_call_and_joins_with_a_signer_on_the_attempt_id() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    for name in ["bob", "coordinator"] {
+        append_config(&cluster, name, "[audit_log]\nfile = 'audit.jsonl'");
+        cluster.restart_process(name, 0).await.unwrap();
+    }
+    let client = cluster.connect_client().await.unwrap();
+    let request = SignRequest { channel: Some(7), ..build_request("main") };
+    let session = client.sign(request.clone()).await.unwrap();
+    client.get_status().await.unwrap();
+    client.sign(SignRequest { message: "other".into(), ..request.clone() }).await.unwrap_err();
+    client.get_session("line\nbreak").await.unwrap_err();
+    connect_as(&cluster, "carol").await;
+    cluster.stop_process("coordinator", 0, Signal::SIGTERM).await.unwrap();
+
+    let [calls, decisions] = ["coordinator", "bob"].map(|name| {
+        let path = cluster.get_process(name, 0).unwrap().data_dir.join("audit.jsonl");
+        let text = fs::read_to_string(path).unwrap();
+        assert!(session.signature().chunks(32).all(|half| !text.contains(&hex::encode(half))));
+        text.lines().map(|line| line.parse().unwrap()).collect::<Vec<Value>>()
+    });
+    let summaries =
+        calls.iter().map(|call| [&call["client"], &call["session_id"], &call["outcome"]]);
+    let expected = json!([
+        ["client", request.session_id, "ok"],
+        ["client", request.session_id, "conflict"],
+        ["client", "line\nbreak", "invalid_request"],
+        ["carol", null, "unauthorized"],
+    ]);
+    assert_eq!(json!(summaries.take(4).collect::<Vec<_>>()), expected);
+    let identity = cluster.file().client_tls.load_credentials().unwrap().get_identity();
+    assert_eq!(calls[0]["certificate"], hex::encode(identity.pin));
+    assert!(calls[0]["attempt_ids"].as_array().unwrap().contains(&decisions[0]["attempt_id"]));
+    for field in ["channel", "message"] {
+        assert_eq!(calls[0][field], decisions[0][field]);
+    }
 }
