@@ -3,7 +3,7 @@
 
 #![no_main]
 
-#[path = "../../crates/nestsig-curve/tests/differential/oracle.rs"]
+#[path = "../../tests/nestsig-curve-checks/tests/differential/oracle.rs"]
 mod oracle;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
@@ -66,7 +66,7 @@ fuzz_target!(|input: Input| {
         history.push(oracle::compute_expected(&[(scalar, base)]));
         items.push((item.addend.build_point(&mut history), scalar, base));
     }
-    for backend in [Backend::Auto, Backend::Portable] {
+    for backend in [Backend::Ifma, Backend::Avx2, Backend::Portable] {
         set_backend(backend);
         oracle::check_batch(&items);
     }

@@ -3,6 +3,7 @@
 //! During the run it only sends and records. Keys are derived before it and signatures are
 //! verified after it, so neither competes with the service for CPU.
 
+mod flat_musig;
 mod history;
 #[cfg(feature = "fault-injection")]
 mod link_delay;

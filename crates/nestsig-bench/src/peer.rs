@@ -6,7 +6,7 @@
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
-use nestsig_curve::measure_peer;
+use crate::flat_musig::measure_peer;
 
 const IDLE_SAMPLE_DURATION: Duration = Duration::from_millis(250);
 const LOADED_SAMPLE_DURATION: Duration = Duration::from_millis(5);

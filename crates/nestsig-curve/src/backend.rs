@@ -2,93 +2,87 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
-use serde::{Deserialize, Serialize};
+use crate::algorithms::Operations;
+use crate::library;
 
-use crate::algorithms::instantiate_operations;
-use crate::portable::PortableField;
-#[cfg(target_arch = "x86_64")]
-use crate::vector::VectorBackend;
-use crate::{Point, PointError, Scalar, library};
+/// Whether [vector nonce generation](set_vector_nonce_generation) is on unless it is set.
+///
+/// It makes nonce generation about twice as fast on the portable back end. It is off on other
+/// architectures than x86-64 because the taint check cannot read their machine code. Turn it on
+/// there if CPU limits throughput and the signer shares no core with untrusted code. See
+/// `journal/vector-nonce-generation.md`.
+pub const DEFAULT_VECTOR_NONCE_GENERATION: bool = cfg!(target_arch = "x86_64");
 
 static BACKEND: AtomicU8 = AtomicU8::new(Backend::Auto as u8);
-static VECTOR_NONCE_GENERATION: AtomicBool = AtomicBool::new(false);
+static VECTOR_NONCE_GENERATION: AtomicBool = AtomicBool::new(DEFAULT_VECTOR_NONCE_GENERATION);
 
 /// The implementation of the batch functions.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub enum Backend {
-    /// AVX-512 IFMA if the processor supports it, otherwise [`Backend::Portable`].
+    /// The first of the following that the processor supports.
     #[default]
     Auto,
+    /// Eight points at once, on AVX-512 IFMA.
+    Ifma,
+    /// Four points at once, on AVX2.
+    Avx2,
     /// The same batched algorithms on 64-bit integers.
     Portable,
     /// libsecp256k1, one item at a time.
     Library,
 }
 
-/// Selects the back end for all threads.
+impl Backend {
+    /// Every implementation, fastest first.
+    pub const ALL: [Self; 4] = [Self::Ifma, Self::Avx2, Self::Portable, Self::Library];
+
+    /// Whether this processor can run the back end.
+    pub fn is_supported(self) -> bool {
+        self == Self::Auto || self.get_operations().is_some()
+    }
+
+    fn get_operations(self) -> Option<Operations> {
+        match self {
+            #[cfg(target_arch = "x86_64")]
+            Self::Ifma => crate::ifma::get_operations(),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => crate::avx2::get_operations(),
+            Self::Portable => Some(crate::portable::get_operations()),
+            Self::Library => Some(library::OPERATIONS),
+            _ => None,
+        }
+    }
+}
+
+/// Selects `backend` for all threads, or the next in [`Backend::ALL`] that the processor supports.
 pub fn set_backend(backend: Backend) {
     BACKEND.store(backend as u8, Ordering::Relaxed);
 }
 
-/// Lets [`multiply_generator_secret`](crate::multiply_generator_secret) use the vector back end,
-/// if that is active.
-///
-/// This makes nonce generation, the largest cost of a signing session, over 10 times cheaper. It
-/// is off by default because secret nonces then pass through this crate's own arithmetic, which has
-/// had no external audit. Turn it on when CPU limits throughput and the signer shares no core with
-/// untrusted code. See `journal/vector-nonce-generation.md`.
+/// Returns the back end in use, which is never [`Backend::Auto`].
+pub fn get_active_backend() -> Backend {
+    iterate_backends().next().map_or(Backend::Library, |(backend, _)| backend)
+}
+
+/// Chooses whether [`multiply_generator_secret`](crate::multiply_generator_secret) uses the active
+/// back end or libsecp256k1.
 pub fn set_vector_nonce_generation(enabled: bool) {
     VECTOR_NONCE_GENERATION.store(enabled, Ordering::Relaxed);
 }
 
-/// Whether the batch functions for public data run on AVX-512 IFMA.
-pub fn is_vector_backend_active() -> bool {
-    #[cfg(target_arch = "x86_64")]
-    return get_vector_backend().is_some();
-    #[cfg(not(target_arch = "x86_64"))]
-    false
-}
-
-/// Whether [`multiply_generator_secret`](crate::multiply_generator_secret) runs on AVX-512 IFMA.
+/// Whether [`multiply_generator_secret`](crate::multiply_generator_secret) runs this crate's own
+/// arithmetic.
 pub fn is_vector_nonce_generation_active() -> bool {
-    is_vector_backend_active() && VECTOR_NONCE_GENERATION.load(Ordering::Relaxed)
+    VECTOR_NONCE_GENERATION.load(Ordering::Relaxed) && get_active_backend() != Backend::Library
 }
 
-#[cfg(target_arch = "x86_64")]
-pub(crate) fn get_vector_backend() -> Option<VectorBackend> {
-    VectorBackend::detect().filter(|_| is_selected(Backend::Auto))
-}
-
-#[cfg(target_arch = "x86_64")]
-pub(crate) fn get_vector_backend_for_secrets() -> Option<VectorBackend> {
-    get_vector_backend().filter(|_| is_vector_nonce_generation_active())
-}
-
-fn is_selected(backend: Backend) -> bool {
-    BACKEND.load(Ordering::Relaxed) == backend as u8
-}
-
-type ParseFunction = fn(&[&[u8; 64]]) -> Vec<Result<Point, PointError>>;
-type BatchFunction<Item> = fn(&[Item]) -> Vec<Point>;
-
-/// One back end's implementation of the batch functions for public data.
-pub(crate) struct Operations {
-    pub(crate) parse_raw_points: ParseFunction,
-    pub(crate) sum_point_lists: fn(&[&[Point]]) -> Vec<Point>,
-    pub(crate) add_generator_multiples: BatchFunction<(Point, Scalar)>,
-    pub(crate) add_point_multiples: BatchFunction<(Point, Scalar, Point)>,
-    pub(crate) compute_linear_combination: fn(&[(Scalar, Point)]) -> Point,
+/// Yields the active back end, and then the slower ones that the processor supports.
+pub(crate) fn iterate_backends() -> impl Iterator<Item = (Backend, Operations)> {
+    let selected = BACKEND.load(Ordering::Relaxed);
+    let backends = Backend::ALL.into_iter().filter(move |&backend| backend as u8 >= selected);
+    backends.filter_map(|backend| Some((backend, backend.get_operations()?)))
 }
 
 pub(crate) fn get_operations() -> Operations {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(vector) = get_vector_backend() {
-        return vector.get_operations();
-    }
-    if is_selected(Backend::Library) {
-        library::OPERATIONS
-    } else {
-        instantiate_operations::<PortableField, _>()
-    }
+    iterate_backends().next().map_or(library::OPERATIONS, |(_, operations)| operations)
 }

@@ -1,7 +1,9 @@
 //! The batch functions, which dispatch to the active back end.
 
-use crate::backend::get_operations;
-use crate::{Point, PointError, Scalar, library};
+use crate::backend::{get_operations, iterate_backends};
+use crate::{
+    Backend, Point, PointError, Scalar, is_vector_nonce_generation_active, library, run_and_erase,
+};
 
 /// Returns [`Point::from_raw`] of each encoding.
 pub fn parse_raw_points(encodings: &[&[u8; 64]]) -> Vec<Result<Point, PointError>> {
@@ -37,6 +39,13 @@ pub fn compute_linear_combination(terms: &[(Scalar, Point)]) -> Point {
     (get_operations().compute_linear_combination)(terms)
 }
 
+/// [`compute_linear_combination`] on the next slower back end, whose field arithmetic differs from
+/// that of the active one. Returns `None` if only libsecp256k1 remains.
+pub fn compute_linear_combination_on_second_backend(terms: &[(Scalar, Point)]) -> Option<Point> {
+    let (backend, operations) = iterate_backends().nth(1)?;
+    (backend != Backend::Library).then(|| (operations.compute_linear_combination)(terms))
+}
+
 /// Whether [`compute_linear_combination`] of `terms` is infinity.
 pub fn is_linear_combination_infinity(terms: &[(Scalar, Point)]) -> bool {
     compute_linear_combination(terms).is_infinity()
@@ -44,11 +53,10 @@ pub fn is_linear_combination_infinity(terms: &[(Scalar, Point)]) -> bool {
 
 /// Returns `k*G` for each secret nonce `k`, in constant time. Zero gives infinity.
 ///
-/// Uses libsecp256k1 unless [vector nonce generation](crate::set_vector_nonce_generation) is on.
+/// The results are treated as public. Uses libsecp256k1 if
+/// [vector nonce generation](crate::set_vector_nonce_generation) is off.
 pub fn multiply_generator_secret(scalars: &[Scalar]) -> Vec<Point> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(vector) = crate::backend::get_vector_backend_for_secrets() {
-        return vector.multiply_generator_secret(scalars);
-    }
-    scalars.iter().map(library::ffi::derive_public_key).collect()
+    let operations =
+        if is_vector_nonce_generation_active() { get_operations() } else { library::OPERATIONS };
+    run_and_erase(|| (operations.multiply_generator_secret)(scalars))
 }

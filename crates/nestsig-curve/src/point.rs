@@ -6,7 +6,8 @@ use std::ops::Neg;
 use crate::algorithms::parse::reject_invalid_points;
 use crate::library::ffi;
 use crate::portable::PortableField;
-use crate::words::{FIELD_PRIME, Words, parse_words, serialize_words, subtract_words};
+use crate::portable::field::subtract_words;
+use crate::words::{FIELD_PRIME, Words, parse_words, serialize_words};
 
 /// Why bytes do not encode a point.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]

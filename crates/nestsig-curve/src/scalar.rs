@@ -35,6 +35,7 @@ pub fn serialize_scalar(scalar: &Scalar) -> [u8; 32] {
 pub(crate) fn generate_secret_scalar() -> Scalar {
     let mut bytes = Zeroizing::new([0; 32]);
     getrandom::fill(&mut *bytes).expect("the operating system's random source failed");
+    crate::mark_secret(&mut *bytes);
     reduce_scalar(&bytes)
 }
 

@@ -4,9 +4,6 @@ use sha2::block_api::compress256;
 
 /// The number of messages that the vector back end hashes at once.
 pub(crate) const MESSAGES_PER_VECTOR: usize = 16;
-/// Fewer messages are faster one at a time, on the processor's SHA instructions.
-#[cfg(target_arch = "x86_64")]
-const MIN_VECTOR_MESSAGES: usize = 6;
 
 const INITIAL_STATE: State = [
     0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
@@ -37,6 +34,7 @@ impl BatchHasher {
         items: &[Item],
         append_message: impl Fn(&Item, &mut Vec<u8>),
     ) -> Vec<[u8; 32]> {
+        let compress_messages = crate::backend::get_operations().compress_messages;
         let mut digests = vec![[0; 32]; items.len()];
         let mut buffer = Vec::with_capacity(items.len().min(MESSAGES_PER_VECTOR) * 5 * BLOCK_SIZE);
         for (items, digests) in
@@ -55,27 +53,24 @@ impl BatchHasher {
             for (blocks, range) in messages.iter_mut().zip(&ranges[..items.len()]) {
                 *blocks = buffer[range.clone()].as_chunks().0;
             }
-            self.compress_messages(&messages, digests);
+            compress_messages(&self.state, &messages, digests);
         }
         digests
     }
+}
 
-    fn compress_messages(
-        &self,
-        messages: &[&[Block]; MESSAGES_PER_VECTOR],
-        digests: &mut [[u8; 32]],
-    ) {
-        #[cfg(target_arch = "x86_64")]
-        if digests.len() >= MIN_VECTOR_MESSAGES
-            && let Some(vector) = crate::backend::get_vector_backend()
-        {
-            return vector.compress_messages(&self.state, messages, digests);
-        }
-        for (blocks, digest) in messages.iter().zip(digests) {
-            let mut state = self.state;
-            compress256(&mut state, blocks);
-            digest.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
-        }
+/// Continues from a state with each padded message, and writes as many digests as are requested.
+pub(crate) type CompressFunction = fn(&State, &[&[Block]; MESSAGES_PER_VECTOR], &mut [[u8; 32]]);
+
+pub(crate) fn compress_serially(
+    initial_state: &State,
+    messages: &[&[Block]; MESSAGES_PER_VECTOR],
+    digests: &mut [[u8; 32]],
+) {
+    for (blocks, digest) in messages.iter().zip(digests) {
+        let mut state = *initial_state;
+        compress256(&mut state, blocks);
+        digest.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
     }
 }
 
@@ -90,36 +85,4 @@ fn append_padding(buffer: &mut Vec<u8>, message_size: usize) {
     buffer.extend_from_slice(&padding);
     buffer.truncate(length_offset);
     buffer.extend_from_slice(&bit_count.to_be_bytes());
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::{RngExt, SeedableRng};
-    use rand_chacha::ChaCha8Rng;
-    use sha2::{Digest, Sha256};
-
-    use super::*;
-
-    #[test]
-    fn digests_match_sha2_for_mixed_lengths_and_every_lane_count() {
-        let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let prefix: Block = rng.random();
-        let lengths = (0..331).map(|index| index * 97 % 331).chain([4096, 0, 1, 2, 3, 4]);
-        let messages: Vec<Vec<u8>> =
-            lengths.map(|length| (0..length).map(|_| rng.random()).collect()).collect();
-        let expected: Vec<[u8; 32]> = messages
-            .iter()
-            .map(|message| Sha256::new_with_prefix(prefix).chain_update(message).finalize().into())
-            .collect();
-        let hasher = BatchHasher::new(&[prefix]);
-        for batch_size in 1..=40 {
-            let actual: Vec<_> = messages
-                .chunks(batch_size)
-                .flat_map(|batch| {
-                    hasher.hash_items(batch, |message, buffer| buffer.extend(message))
-                })
-                .collect();
-            assert_eq!(actual, expected, "batch_size {batch_size}");
-        }
-    }
 }

@@ -7,10 +7,10 @@ use k256::elliptic_curve::hazmat::FieldArithmetic;
 pub(crate) type FieldElement = <Secp256k1 as FieldArithmetic>::FieldElement;
 
 /// A 256-bit integer, least significant word first.
-pub(crate) type Words = [u64; 4];
+pub type Words = [u64; 4];
 
 /// `2^256 mod p`.
-pub(crate) const FOLD_256: u64 = 0x1_0000_03D1;
+pub const FOLD_256: u64 = 0x1_0000_03D1;
 pub(crate) const FIELD_PRIME: Words = [FOLD_256.wrapping_neg(), u64::MAX, u64::MAX, u64::MAX];
 
 #[inline]
@@ -37,29 +37,6 @@ pub(crate) fn convert_to_words(element: &FieldElement) -> Words {
     parse_words(&element.to_bytes().into())
 }
 
-/// Returns the wrapped sum and whether it overflowed.
-#[inline(always)]
-pub(crate) fn add_words<const COUNT: usize>(
-    mut left: [u64; COUNT],
-    right: [u64; COUNT],
-) -> ([u64; COUNT], bool) {
-    let mut has_carry = false;
-    for (word, &addend) in left.iter_mut().zip(&right) {
-        (*word, has_carry) = word.carrying_add(addend, has_carry);
-    }
-    (left, has_carry)
-}
-
-/// Returns the wrapped difference and whether it underflowed.
-#[inline(always)]
-pub(crate) fn subtract_words(mut left: Words, right: Words) -> (Words, bool) {
-    let mut has_borrow = false;
-    for (word, &subtrahend) in left.iter_mut().zip(&right) {
-        (*word, has_borrow) = word.borrowing_sub(subtrahend, has_borrow);
-    }
-    (left, has_borrow)
-}
-
 /// Whether `words` is below `p`.
 #[inline(always)]
 pub(crate) fn is_reduced(&[w0, w1, w2, w3]: &Words) -> bool {
@@ -72,6 +49,7 @@ pub(crate) mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+    use crate::portable::field::subtract_words;
 
     /// Returns elements near 0, `p` and each power of two, with long runs of equal bits, and random.
     pub(crate) fn generate_edge_elements() -> Vec<Words> {

@@ -57,11 +57,18 @@ pub fn count_cores() -> usize {
 
 /// Selects the process's curve back end and returns its worker pool.
 pub fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
-    nestsig_curve::set_backend(match config.arithmetic {
+    let backend = match config.arithmetic {
         Arithmetic::Auto => nestsig_curve::Backend::Auto,
+        Arithmetic::Avx2 => nestsig_curve::Backend::Avx2,
         Arithmetic::Portable => nestsig_curve::Backend::Portable,
         Arithmetic::Library => nestsig_curve::Backend::Library,
-    });
+    };
+    anyhow::ensure!(
+        backend.is_supported(),
+        "node.arithmetic selects the {backend:?} back end, which this processor does not support"
+    );
+    nestsig_curve::set_backend(backend);
+    tracing::info!(backend = ?nestsig_curve::get_active_backend(), "selected the curve back end");
     Ok(WorkerPool::new(config.worker_threads.unwrap_or_else(count_cores))?)
 }
 

@@ -52,14 +52,16 @@ impl NodeConfig {
     }
 }
 
-/// The implementation of curve arithmetic on public data.
+/// The implementation of curve arithmetic.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Arithmetic {
     /// The fastest back end that the processor supports.
     #[default]
     Auto,
-    /// The batched back end for processors without AVX-512 IFMA, on every processor.
+    /// The AVX2 back end, even if the processor has AVX-512 IFMA.
+    Avx2,
+    /// The batched back end without vector instructions, on every processor.
     Portable,
     /// The library back end, on every processor.
     Library,

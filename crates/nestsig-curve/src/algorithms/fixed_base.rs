@@ -5,6 +5,7 @@ use super::field::Field;
 use super::group::{Jacobian, Selection};
 use super::inverse::invert_public;
 use super::normalize::normalize_points;
+use super::sum::{MIN_ROUND_ADDITIONS, PointLists};
 use crate::tables::{PUBLIC_TABLE, PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_COUNT};
 use crate::{Point, Scalar};
 
@@ -18,6 +19,10 @@ const PREFETCH_COUNT: usize = 40;
 pub(crate) fn add_generator_multiples<F: Field<N>, const N: usize>(
     items: &[(Point, Scalar)],
 ) -> Vec<Point> {
+    // Lists pay off from two rounds of affine additions.
+    if items.len() / N * PUBLIC_WINDOW_COUNT / 4 >= MIN_ROUND_ADDITIONS {
+        return list_entries(items).compute_sums::<F, N>();
+    }
     let mut sums = vec![Jacobian::<F, N>::INFINITY; items.len().div_ceil(N)];
     for (sum, chunk) in sums.iter_mut().zip(items.chunks(N)) {
         match chunk.len() {
@@ -28,6 +33,26 @@ pub(crate) fn add_generator_multiples<F: Field<N>, const N: usize>(
         }
     }
     normalize_points(&mut sums, items.len(), invert_public)
+}
+
+#[inline(always)]
+fn list_entries(items: &[(Point, Scalar)]) -> PointLists<'_> {
+    let mut lists = PointLists::new(items.len(), items.len() * (PUBLIC_WINDOW_COUNT + 1));
+    for (index, (addend, scalar)) in items.iter().enumerate() {
+        if !addend.is_infinity() {
+            lists.push_point(index, addend, false);
+        }
+        let digits = Digits::from_scalar(scalar);
+        for (window, multiples) in PUBLIC_TABLE.iter().enumerate() {
+            let digit = digits.get_digit(window * PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_BITS);
+            if digit != 0 {
+                let entry = &multiples[digit.unsigned_abs() as usize - 1];
+                prefetch_point(entry);
+                lists.push_point(index, entry, digit < 0);
+            }
+        }
+    }
+    lists
 }
 
 /// Spreads the windows of item `i` over the lanes `i`, `i + STRIDE`, ..., so that a short chunk

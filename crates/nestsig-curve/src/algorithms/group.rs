@@ -5,15 +5,16 @@
 
 use zeroize::Zeroize;
 
+use super::affine::Affine;
 use super::field::{Field, Loose, Mask};
 use crate::Point;
 
 /// References to one point per lane, with the sign to apply.
 #[derive(Clone, Copy)]
 pub(crate) struct Selection<'a, const N: usize> {
-    points: [&'a Point; N],
-    negative: Mask,
-    finite: Mask,
+    pub(super) points: [&'a Point; N],
+    pub(super) negative: Mask,
+    pub(super) finite: Mask,
 }
 
 impl<'a, const N: usize> Selection<'a, N> {
@@ -52,9 +53,14 @@ impl<'a, const N: usize> Selection<'a, N> {
     }
 
     #[inline(always)]
-    pub(crate) fn load_points<F: Field<N>>(&self) -> Jacobian<F, N> {
+    pub(crate) fn load_affine<F: Field<N>>(&self) -> Affine<F, N> {
         let (x, y) = F::load_coordinates(&self.points);
-        Jacobian { x, y: y.apply_signs(self.negative), z: F::ONE, infinity: !self.finite }
+        Affine { x, y, negative: self.negative, finite: self.finite }
+    }
+
+    #[inline(always)]
+    pub(crate) fn load_points<F: Field<N>>(&self) -> Jacobian<F, N> {
+        Jacobian::from_affine(&self.load_affine())
     }
 }
 
@@ -91,7 +97,7 @@ impl<F: Field<N>, const N: usize> Chord<F, N> {
     fn compute_sum(&self) -> Jacobian<F, N> {
         let delta_x_squared = self.delta_x.square().carry();
         let z = (self.z * self.delta_x).carry();
-        let minus_cube = (delta_x_squared * self.delta_x).negate_lanes(Mask::MAX).carry();
+        let minus_cube = (F::Loose::from(F::ZERO) - delta_x_squared * self.delta_x).carry();
         let scaled_x = self.x * delta_x_squared;
         let x = self.delta_y.square() + minus_cube.into() - (scaled_x << 1);
         let y = self.delta_y.multiply_add_product((scaled_x - x).carry(), self.y, minus_cube);
@@ -114,6 +120,11 @@ pub(crate) fn scale_coordinates<F: Field<N>, const N: usize>(
 impl<F: Field<N>, const N: usize> Jacobian<F, N> {
     pub(crate) const INFINITY: Self =
         Self { x: F::ZERO, y: F::ZERO, z: F::ZERO, infinity: Mask::MAX };
+
+    #[inline(always)]
+    fn from_affine(&Affine { x, y, negative, finite }: &Affine<F, N>) -> Self {
+        Self { x, y: y.apply_signs(negative), z: F::ONE, infinity: !finite }
+    }
 
     /// Takes the lanes in `mask` from `other`.
     #[inline(always)]
@@ -173,22 +184,24 @@ impl<F: Field<N>, const N: usize> Jacobian<F, N> {
         *self = Chord::from_mixed(self, x, y, negative).compute_sum();
     }
 
-    /// Adds any affine points, in variable time.
     #[inline(always)]
     pub(crate) fn add_selection(&mut self, selection: &Selection<N>) {
+        self.add_affine(&selection.load_affine());
+    }
+
+    /// Adds any affine points, in variable time.
+    #[inline(always)]
+    pub(crate) fn add_affine(&mut self, other: &Affine<F, N>) {
         F::run_with_features(
             #[inline(always)]
             || {
-                let regular = !self.infinity & selection.finite;
-                if self.infinity & selection.finite != 0 {
-                    self.assign_lanes(self.infinity, &selection.load_points());
+                let regular = !self.infinity & other.finite;
+                if self.infinity & other.finite != 0 {
+                    self.assign_lanes(self.infinity, &Self::from_affine(other));
                 }
                 if regular != 0 {
-                    let (x, y) = F::load_coordinates(&selection.points);
-                    self.complete_addition(
-                        regular,
-                        &Chord::from_mixed(self, x, y, selection.negative),
-                    );
+                    let chord = Chord::from_mixed(self, other.x, other.y, other.negative);
+                    self.complete_addition(regular, &chord);
                 }
             },
         )
@@ -232,8 +245,8 @@ impl<F: Field<N>, const N: usize> Jacobian<F, N> {
             regular &= !equal_x;
         }
         let sum = chord.compute_sum();
-        if regular == Mask::MAX {
-            *self = sum;
+        if regular == F::ALL_LANES {
+            *self = Self { infinity: !regular, ..sum };
         } else {
             self.assign_lanes(regular, &sum);
         }

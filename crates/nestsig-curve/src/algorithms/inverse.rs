@@ -26,7 +26,16 @@ pub(crate) fn invert_secret(words: &Words) -> Words {
 }
 
 /// Inverts an element below `p` in variable time. Zero gives zero.
+///
+/// The limb bounds of the GCD depend on its convergence, which the bounds check cannot follow. One
+/// multiplication in a checked field verifies each result instead.
 pub(crate) fn invert_public(words: &Words) -> Words {
+    let inverse = run_binary_gcd(words);
+    let product = PortableField::splat(inverse) * PortableField::splat(*words);
+    if product.get_first_lane() == [1, 0, 0, 0] { inverse } else { invert_secret(words) }
+}
+
+fn run_binary_gcd(words: &Words) -> Words {
     // Invariants for the input x: b is odd, a = u*x and b = v*x (mod p). At the end b = 1.
     let (mut a, mut b) = (split_words(*words), split_words(FIELD_PRIME));
     let (mut u, mut v) = ([1, 0, 0, 0, 0], [0; 5]);
@@ -48,8 +57,10 @@ fn reduce_limbs(limbs: Limbs) -> Words {
         (l3 >> 36) | (l4 << 16),
     ];
     let overflow = limbs[4] >> 48;
-    let (low, high) =
-        (PortableField(words), PortableField::fold_overflow([0; 4], overflow.unsigned_abs()));
+    let (low, high) = (
+        PortableField::splat(words),
+        PortableField::fold_overflow([0; 4], overflow.unsigned_abs()),
+    );
     (if overflow < 0 { low - high } else { low + high }).get_first_lane()
 }
 
@@ -131,8 +142,8 @@ fn apply_row(row: [i64; 2], left: &Limbs, right: &Limbs) -> Limbs {
 #[test]
 fn binary_gcd_matches_k256() {
     for words in crate::words::tests::generate_edge_elements() {
-        let inverse = invert_public(&words);
+        let inverse = run_binary_gcd(&words);
         assert_eq!(inverse, invert_secret(&words), "{words:x?}");
-        assert_eq!(invert_public(&inverse), words);
+        assert_eq!(run_binary_gcd(&inverse), words);
     }
 }

@@ -4,37 +4,62 @@
 //! [`Field::run_with_features`]. Otherwise it would be compiled without the back end's
 //! processor features, and each vector instruction would become a call.
 
+mod affine;
 mod digits;
-pub(crate) mod field;
+pub mod field;
 mod fixed_base;
-pub(crate) mod group;
-pub(crate) mod inverse;
+mod group;
+mod inverse;
 mod joint_digits;
 mod linear_combination;
-pub(crate) mod normalize;
+mod normalize;
 pub(crate) mod parse;
+mod secret;
 mod sum;
 mod variable_base;
 
 use self::field::Field;
-use crate::backend::Operations;
+use crate::sha256::{CompressFunction, compress_serially};
+use crate::{Point, PointError, Scalar};
 
-pub(crate) fn instantiate_operations<F: Field<N>, const N: usize>() -> Operations {
-    macro_rules! instantiate {
-        ($module:ident::$function:ident) => {
-            |input| {
-                F::run_with_features(
-                    #[inline(always)]
-                    || $module::$function::<F, N>(input),
-                )
-            }
-        };
-    }
-    Operations {
-        parse_raw_points: instantiate!(parse::parse_raw_points),
-        sum_point_lists: instantiate!(sum::sum_point_lists),
-        add_generator_multiples: instantiate!(fixed_base::add_generator_multiples),
-        add_point_multiples: instantiate!(variable_base::add_point_multiples),
-        compute_linear_combination: instantiate!(linear_combination::compute_linear_combination),
+type ParseFunction = fn(&[&[u8; 64]]) -> Vec<Result<Point, PointError>>;
+type BatchFunction<Item> = fn(&[Item]) -> Vec<Point>;
+
+/// One back end's implementation of the crate's batch functions of the same names.
+#[allow(missing_docs)]
+pub struct Operations {
+    pub parse_raw_points: ParseFunction,
+    pub sum_point_lists: fn(&[&[Point]]) -> Vec<Point>,
+    pub add_generator_multiples: BatchFunction<(Point, Scalar)>,
+    pub add_point_multiples: BatchFunction<(Point, Scalar, Point)>,
+    pub compute_linear_combination: fn(&[(Scalar, Point)]) -> Point,
+    pub multiply_generator_secret: BatchFunction<Scalar>,
+    pub compress_messages: CompressFunction,
+}
+
+impl Operations {
+    /// Instantiates the algorithms for the field `F`.
+    pub fn new<F: Field<N>, const N: usize>() -> Self {
+        macro_rules! instantiate {
+            ($module:ident::$function:ident) => {
+                |input| {
+                    F::run_with_features(
+                        #[inline(always)]
+                        || $module::$function::<F, N>(input),
+                    )
+                }
+            };
+        }
+        Self {
+            parse_raw_points: instantiate!(parse::parse_raw_points),
+            sum_point_lists: instantiate!(sum::sum_point_lists),
+            add_generator_multiples: instantiate!(fixed_base::add_generator_multiples),
+            add_point_multiples: instantiate!(variable_base::add_point_multiples),
+            compute_linear_combination: instantiate!(
+                linear_combination::compute_linear_combination
+            ),
+            multiply_generator_secret: instantiate!(secret::multiply_generator_secret),
+            compress_messages: compress_serially,
+        }
     }
 }

@@ -50,7 +50,7 @@ pub(crate) fn normalize_points<F: Field<N>, const N: usize>(
 /// Inverts nonzero elements: each inverse is the product of the other lanes divided by the product
 /// of all lanes.
 #[inline(always)]
-fn invert_lanes<F: Field<N>, const N: usize>(
+pub(super) fn invert_lanes<F: Field<N>, const N: usize>(
     elements: F,
     invert_element: fn(&Words) -> Words,
 ) -> F {

@@ -12,7 +12,7 @@ use secp256k1::ffi;
 use zeroize::Zeroizing;
 
 use crate::scalar::generate_secret_scalar;
-use crate::{Point, Scalar, serialize_scalar};
+use crate::{Point, Scalar, declassify_value, serialize_scalar};
 
 struct SharedContext(NonNull<ffi::Context>);
 
@@ -23,7 +23,7 @@ unsafe impl Send for SharedContext {}
 unsafe impl Sync for SharedContext {}
 
 /// Returns the process's context, which is never freed.
-pub(crate) fn get_context() -> *const ffi::Context {
+fn get_context() -> *const ffi::Context {
     static CONTEXT: LazyLock<SharedContext> = LazyLock::new(|| {
         let seed = Zeroizing::new(serialize_scalar(&generate_secret_scalar()));
         // SAFETY: the flags are valid, the new context is not shared yet, and `seed` has 32 bytes.
@@ -80,13 +80,15 @@ pub(crate) fn decompress_point(bytes: &[u8; 33]) -> Option<Point> {
 }
 
 /// Returns `secret*G` in constant time, always with libsecp256k1. Zero gives infinity.
+///
+/// The result is treated as public.
 pub fn derive_public_key(secret: &Scalar) -> Point {
     let bytes = Zeroizing::new(serialize_scalar(secret));
     // SAFETY: `bytes` has 32 bytes, and `key` is read only if the call initialized it.
     unsafe {
         let mut key = ffi::PublicKey::new();
         let status = ffi::secp256k1_ec_pubkey_create(get_context(), &mut key, bytes.as_ptr());
-        convert_result(status, &key)
+        convert_result(declassify_value(status), &declassify_value(key))
     }
 }
 

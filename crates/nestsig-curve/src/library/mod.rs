@@ -2,7 +2,7 @@
 
 pub(crate) mod ffi;
 
-use crate::backend::Operations;
+use crate::algorithms::Operations;
 use crate::{Point, Scalar};
 
 pub(crate) const OPERATIONS: Operations = Operations {
@@ -11,6 +11,8 @@ pub(crate) const OPERATIONS: Operations = Operations {
     add_generator_multiples: |items| items.iter().map(ffi::add_generator_multiple).collect(),
     add_point_multiples: |items| items.iter().map(ffi::add_point_multiple).collect(),
     compute_linear_combination,
+    multiply_generator_secret: |scalars| scalars.iter().map(ffi::derive_public_key).collect(),
+    compress_messages: crate::sha256::compress_serially,
 };
 
 fn compute_linear_combination(terms: &[(Scalar, Point)]) -> Point {

@@ -4,7 +4,6 @@
 //! machine share one copy in memory and in the caches.
 
 #![allow(unsafe_code)]
-#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no vector nonce generation"))]
 
 mod layout;
 
@@ -33,7 +32,7 @@ type PublicTable = [[Point; PUBLIC_ENTRY_COUNT]; PUBLIC_WINDOW_COUNT];
 pub(crate) static PUBLIC_TABLE: &PublicTable = include_table!(PublicTable, "public_table.bin");
 
 /// One window, transposed: element `[w][j]` is word `w` of entry `j`.
-pub(crate) type SecretWindow = [[u64; SECRET_ENTRY_COUNT]; 8];
+pub type SecretWindow = [[u64; SECRET_ENTRY_COUNT]; 8];
 type SecretTable = [SecretWindow; SECRET_WINDOW_COUNT];
 
 /// Entry `j` of window `i` is `(2j + 1) * 2^(i * SECRET_WINDOW_BITS) * G/2`.

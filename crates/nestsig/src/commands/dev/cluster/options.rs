@@ -37,7 +37,7 @@ pub(crate) struct ClusterOptions {
     /// Set `vector_nonce_generation` on every signer.
     #[arg(long)]
     pub vector_nonce_generation: bool,
-    /// The curve back end: auto, portable or library.
+    /// The curve back end of every process: auto, avx2, portable or library.
     #[arg(long, default_value = "auto", value_parser = parse_variant::<Arithmetic>)]
     pub arithmetic: Arithmetic,
     /// The hedging policy: off, sequential or doubling.

@@ -3,32 +3,58 @@
 mod oracle;
 
 use std::iter::successors;
-use std::sync::{Mutex, PoisonError};
 
+use libtest_mimic::Trial;
 use nestsig_curve::*;
 use oracle::{check_batch, check_parsing, compute_expected};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use sha2::{Digest, Sha256};
 
 const G: Point = Point::GENERATOR;
 const LAMBDA: &str = "5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72";
 const FIELD_PRIME: k256::U256 =
     k256::U256::from_be_hex("fffffffffffffffffffffffffffffffffffffffffffffffffffffffefffffc2f");
 
-/// Checks `items` on every back end, in batches whose sizes cycle through `batch_sizes`.
-fn check_all_backends(mut items: &[(Point, Scalar, Point)], batch_sizes: &[usize]) {
-    static BACKEND_LOCK: Mutex<()> = Mutex::new(());
-    let _guard = BACKEND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+fn main() -> std::process::ExitCode {
+    macro_rules! list_tests {
+        ($($test:ident,)*) => { [$((stringify!($test), $test as fn()),)*] };
+    }
+    let tests = list_tests![
+        random_inputs_match_at_every_batch_size,
+        edge_scalars_and_coordinates_match,
+        every_joint_digit_matches_in_the_first_and_last_windows,
+        equal_and_opposite_operands_match,
+        twice_a_top_window_entry_matches,
+        large_linear_combinations_match,
+        secret_multiples_match_across_reseeds_of_the_blinding,
+        encodings_round_trip_and_reject_altered_bytes,
+        digests_match_sha2_for_mixed_lengths_and_every_lane_count,
+    ];
+    let trials = Backend::ALL.into_iter().flat_map(|backend| {
+        tests.map(|(name, test)| {
+            let trial = Trial::test(format!("{backend:?}::{name}").to_lowercase(), move || {
+                set_backend(backend);
+                set_vector_nonce_generation(true);
+                assert_eq!(get_active_backend(), backend);
+                test();
+                Ok(())
+            });
+            trial.with_ignored_flag(!backend.is_supported())
+        })
+    });
+    // The back end is a setting of the whole process.
+    let mut arguments = libtest_mimic::Arguments::from_args();
+    arguments.test_threads = Some(1);
+    libtest_mimic::run(&arguments, trials.collect()).exit_code()
+}
+
+/// Checks `items` in batches whose sizes cycle through `batch_sizes`.
+fn check_batches(mut items: &[(Point, Scalar, Point)], batch_sizes: &[usize]) {
     for &batch_size in batch_sizes.iter().cycle() {
         let (batch, remainder) = items.split_at(batch_size.min(items.len()));
-        for (backend, vector_nonce_generation) in
-            [(Backend::Library, false), (Backend::Portable, false), (Backend::Auto, true)]
-        {
-            set_backend(backend);
-            set_vector_nonce_generation(vector_nonce_generation);
-            check_batch(batch);
-        }
+        check_batch(batch);
         if remainder.is_empty() {
             return;
         }
@@ -78,27 +104,24 @@ fn generate_edge_points() -> Vec<Point> {
     points.flat_map(|point| [point, -point]).collect()
 }
 
-#[test]
 fn random_inputs_match_at_every_batch_size() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     let batch_sizes: Vec<_> = (0..=20).chain([31, 32, 33, 64, 65, 129, 300]).collect();
     let items: Vec<_> = (0..batch_sizes.iter().sum())
         .map(|_: usize| (generate_point(rng), generate_scalar(rng), generate_point(rng)))
         .collect();
-    check_all_backends(&items, &batch_sizes);
+    check_batches(&items, &batch_sizes);
 }
 
-#[test]
 fn edge_scalars_and_coordinates_match() {
     let rng = &mut ChaCha8Rng::seed_from_u64(2);
     let points = [generate_edge_points(), vec![Point::INFINITY; 8], vec![G; 8]].concat();
     let mut choose_point = || *points.choose(rng).unwrap();
     let items: Vec<_> =
         generate_edge_scalars().into_iter().map(|k| (choose_point(), k, choose_point())).collect();
-    check_all_backends(&items, &[1, 2, 3, 8, 13, 40, 400]);
+    check_batches(&items, &[1, 2, 3, 8, 13, 40, 400]);
 }
 
-#[test]
 fn every_joint_digit_matches_in_the_first_and_last_windows() {
     let rng = &mut ChaCha8Rng::seed_from_u64(4);
     let (lambda, base) = (get_lambda(), generate_point(rng));
@@ -109,10 +132,9 @@ fn every_joint_digit_matches_in_the_first_and_last_windows() {
             items.extend(coordinates.clone().map(|b| (base, (a + b * lambda) * weight, base)));
         }
     }
-    check_all_backends(&items, &[2, 4, 24]);
+    check_batches(&items, &[2, 4, 24]);
 }
 
-#[test]
 fn equal_and_opposite_operands_match() {
     let rng = &mut ChaCha8Rng::seed_from_u64(3);
     let small = [0_u64, 1, 2, 16, 1 << 12, 1 << 13, 1 << 16, 1 << 26].map(Scalar::from);
@@ -129,21 +151,19 @@ fn equal_and_opposite_operands_match() {
         }
     }
     for batch_sizes in [&[1][..], &[2, 4, 3], &[8, 100]] {
-        check_all_backends(&items, batch_sizes);
+        check_batches(&items, batch_sizes);
     }
 }
 
 /// Blinding does not protect the last addition: its operands are `k*G - T` and `T` for one of the
 /// few entries `T` of the top window.
-#[test]
 fn twice_a_top_window_entry_matches() {
     let top_weight = Scalar::from(1_u128 << 126).square();
     let scalars = (0..128_u64).map(|digit| -(top_weight * Scalar::from(digit)));
     let items: Vec<_> = scalars.cycle().take(1024).map(|k| (G, k, G)).collect();
-    check_all_backends(&items, &[32]);
+    check_batches(&items, &[32]);
 }
 
-#[test]
 fn encodings_round_trip_and_reject_altered_bytes() {
     for point in generate_edge_points().into_iter().chain([G, Point::INFINITY]) {
         assert_eq!(Point::from_raw(&point.to_raw()), Ok(point));
@@ -164,8 +184,49 @@ fn encodings_round_trip_and_reject_altered_bytes() {
     assert_eq!(parse_scalar(&secp256k1::constants::CURVE_ORDER), None);
 }
 
-#[test]
-fn peer_benchmark_produces_a_valid_signature() {
-    // `measure_peer` panics unless its signature verifies.
-    assert!(!measure_peer(3, std::time::Duration::from_millis(1)).is_zero());
+/// Every window size, with distinct points and with buckets full of equal and opposite ones.
+fn large_linear_combinations_match() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(5);
+    let logarithms: Vec<_> = (0..1000).map(|_| generate_scalar(rng)).collect();
+    let points: Vec<_> = logarithms.iter().map(derive_public_key).collect();
+    for term_count in (5..16).map(|exponent| 1 << exponent) {
+        for point_count in [1, 3, points.len()] {
+            let mut logarithm = Scalar::ZERO;
+            let mut generate_term = |index: usize| {
+                let scalar = generate_scalar(rng);
+                logarithm += scalar * logarithms[index % point_count];
+                (scalar, points[index % point_count])
+            };
+            let terms: Vec<_> = (0..term_count).map(&mut generate_term).collect();
+            let expected = derive_public_key(&logarithm);
+            assert_eq!(compute_linear_combination(&terms), expected, "{term_count} terms");
+        }
+    }
+}
+
+fn secret_multiples_match_across_reseeds_of_the_blinding() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(6);
+    let scalars: Vec<_> = (0..4200).map(|_| generate_scalar(rng)).collect();
+    let expected: Vec<_> = scalars.iter().map(derive_public_key).collect();
+    assert_eq!(multiply_generator_secret(&scalars), expected);
+}
+
+fn digests_match_sha2_for_mixed_lengths_and_every_lane_count() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let prefix: [u8; 64] = rng.random();
+    let lengths = (0..331).map(|index| index * 97 % 331).chain([4096, 0, 1, 2, 3, 4]);
+    let messages: Vec<Vec<u8>> =
+        lengths.map(|length| (0..length).map(|_| rng.random()).collect()).collect();
+    let expected: Vec<[u8; 32]> = messages
+        .iter()
+        .map(|message| Sha256::new_with_prefix(prefix).chain_update(message).finalize().into())
+        .collect();
+    let hasher = BatchHasher::new(&[prefix]);
+    for batch_size in 1..=40 {
+        let actual: Vec<_> = messages
+            .chunks(batch_size)
+            .flat_map(|batch| hasher.hash_items(batch, |message, buffer| buffer.extend(message)))
+            .collect();
+        assert_eq!(actual, expected, "batch_size {batch_size}");
+    }
 }

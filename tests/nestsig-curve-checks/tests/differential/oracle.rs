@@ -70,6 +70,9 @@ pub(crate) fn check_batch(items: &[(Point, Scalar, Point)]) {
     let expected = compute_expected(&terms);
     assert_eq!(compute_linear_combination(&terms), expected, "linear combination of {terms:?}");
     assert_eq!(is_linear_combination_infinity(&terms), expected.is_infinity());
+    let has_second_backend = matches!(get_active_backend(), Backend::Ifma | Backend::Avx2);
+    let second_result = compute_linear_combination_on_second_backend(&terms);
+    assert_eq!(second_result, has_second_backend.then_some(expected));
     terms.push((-ONE, expected));
     assert!(is_linear_combination_infinity(&terms), "linear combination of {terms:?}");
 }

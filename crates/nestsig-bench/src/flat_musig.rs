@@ -6,15 +6,11 @@
 
 #![allow(unsafe_code)]
 
-use std::ptr::{from_ref, null};
+use std::ptr::{NonNull, from_ref, null};
 use std::time::Duration;
 
 use nix::time::{ClockId, clock_gettime};
 use secp256k1::ffi;
-
-use crate::library::ffi::get_context;
-use crate::scalar::generate_secret_scalar;
-use crate::serialize_scalar;
 
 /// Returns the CPU time of one flat MuSig2 session of `signer_count` signers in libsecp256k1,
 /// averaged over `duration` of CPU time on the calling thread.
@@ -22,7 +18,7 @@ use crate::serialize_scalar;
 /// # Panics
 ///
 /// If `signer_count` is 0.
-pub fn measure_peer(signer_count: usize, duration: Duration) -> Duration {
+pub(crate) fn measure_peer(signer_count: usize, duration: Duration) -> Duration {
     assert!(signer_count > 0, "signer_count is 0, expected at least 1");
     let group = FlatGroup::generate(signer_count);
     let start_time = get_thread_cpu_time();
@@ -51,6 +47,7 @@ fn collect_pointers<T>(values: &[T]) -> Vec<*const T> {
 }
 
 struct FlatGroup {
+    context: NonNull<ffi::Context>,
     keypairs: Vec<ffi::Keypair>,
     public_keys: Vec<ffi::PublicKey>,
     aggregate_key: ffi::XOnlyPublicKey,
@@ -59,14 +56,15 @@ struct FlatGroup {
 
 impl FlatGroup {
     fn generate(signer_count: usize) -> Self {
-        let context = get_context();
         // SAFETY: the FFI types are byte arrays, for which zeros are valid. Every pointer refers to
         // a live value of the documented size, and each is initialized before it is an input.
         unsafe {
+            let owned_context = ffi::secp256k1_context_create(ffi::SECP256K1_START_NONE);
+            let context = owned_context.as_ptr();
             let mut keypairs = vec![ffi::Keypair::new(); signer_count];
             let mut public_keys = vec![ffi::PublicKey::new(); signer_count];
             for (keypair, public_key) in keypairs.iter_mut().zip(&mut public_keys) {
-                let secret = serialize_scalar(&generate_secret_scalar());
+                let secret: [u8; 32] = rand::random();
                 assert_success(ffi::secp256k1_keypair_create(context, keypair, secret.as_ptr()));
                 assert_success(ffi::secp256k1_keypair_pub(context, public_key, keypair));
             }
@@ -78,14 +76,14 @@ impl FlatGroup {
                 collect_pointers(&public_keys).as_ptr(),
                 signer_count,
             ));
-            Self { keypairs, public_keys, aggregate_key, cache }
+            Self { context: owned_context, keypairs, public_keys, aggregate_key, cache }
         }
     }
 
     fn run_session(&self) {
-        let context = get_context();
+        let context = self.context.as_ptr();
         let signer_count = self.keypairs.len();
-        let message = serialize_scalar(&generate_secret_scalar());
+        let message: [u8; 32] = rand::random();
         // SAFETY: as in `generate`. The null arguments are documented as optional.
         unsafe {
             let mut secret_nonces: Vec<ffi::MusigSecNonce> = vec![std::mem::zeroed(); signer_count];
@@ -148,4 +146,17 @@ impl FlatGroup {
             ));
         }
     }
+}
+
+impl Drop for FlatGroup {
+    fn drop(&mut self) {
+        // SAFETY: `generate` created the context, and nothing else refers to it.
+        unsafe { ffi::secp256k1_context_destroy(self.context) }
+    }
+}
+
+#[test]
+fn peer_produces_a_valid_signature() {
+    // `measure_peer` panics unless its signature verifies.
+    assert!(!measure_peer(3, Duration::from_millis(1)).is_zero());
 }

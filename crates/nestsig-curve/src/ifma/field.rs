@@ -1,20 +1,20 @@
 //! Arithmetic modulo `p = 2^256 - 2^32 - 977` on eight elements at once, in five 52-bit limbs.
 //!
 //! IFMA reads only 52 bits of each operand, so carries must be propagated before a multiplication.
-//! The types enforce that: every operator returns a [`LooseVector`], and only a [`VectorField`] can be
+//! The types enforce that: every operator returns a [`LooseVector`], and only an [`IfmaField`] can be
 //! multiplied. No function has a branch or an address that depends on an element's value.
 
 // Index loops mirror the limb formulas. Closures would not inherit the caller's target features.
 #![allow(clippy::needless_range_loop)]
 
-use std::ops::{Add, Mul, Shl, Sub};
+use std::ops::{Mul, Shl};
 
 use zeroize::Zeroize;
 
-use super::lanes::{LANE_COUNT, Lanes, transpose_rows};
+use super::lanes::{self, LANE_COUNT, Lanes};
 use crate::Point;
-use crate::algorithms::field::{Field, Loose, Mask};
-use crate::words::{FOLD_256, Words};
+use crate::algorithms::field::{FOLD_256, Field, Loose, Mask, SecretWindow, Words};
+use crate::limbs::{implement_lane_access, implement_limbwise_operators};
 
 const LIMB_MASK: u64 = (1 << 52) - 1;
 const TOP_LIMB_MASK: u64 = (1 << 48) - 1;
@@ -24,14 +24,14 @@ const FOLD_260: Lanes = Lanes::splat(FOLD_256 << 4);
 /// Elements with limb 4 below 2^50; not necessarily below `p`. Only the low 52 bits of limbs 0 to 3
 /// count. IFMA ignores the others, so they are cleared only on conversion to a [`LooseVector`].
 #[derive(Clone, Copy, Zeroize)]
-pub(super) struct VectorField([Lanes; 5]);
+pub(super) struct IfmaField(pub(super) [Lanes; 5]);
 
 /// Elements with signed limbs. A product's limbs are below 2^56, so any sum or difference of up to
 /// 64 products stays within the 2^62 that [`LooseVector::carry`] accepts.
 #[derive(Clone, Copy)]
 pub(super) struct LooseVector([Lanes; 5]);
 
-impl VectorField {
+impl IfmaField {
     #[inline(always)]
     pub(super) fn from_words([w0, w1, w2, w3]: [Lanes; 4]) -> Self {
         Self([
@@ -61,75 +61,15 @@ impl VectorField {
     }
 }
 
-impl Field<LANE_COUNT> for VectorField {
+impl Field<LANE_COUNT> for IfmaField {
     type Loose = LooseVector;
 
-    const ZERO: Self = Self([Lanes::ZERO; 5]);
-    const ONE: Self = Self([Lanes::splat(1), Lanes::ZERO, Lanes::ZERO, Lanes::ZERO, Lanes::ZERO]);
-
-    #[inline(always)]
-    fn splat([w0, w1, w2, w3]: Words) -> Self {
-        Self::from_words([Lanes::splat(w0), Lanes::splat(w1), Lanes::splat(w2), Lanes::splat(w3)])
-    }
-
-    #[inline(always)]
-    fn run_with_features<Output>(operation: impl FnOnce() -> Output) -> Output {
-        #[inline(never)]
-        #[target_feature(enable = "avx512ifma,avx512dq")]
-        fn run_with_ifma<Output>(operation: impl FnOnce() -> Output) -> Output {
-            operation()
-        }
-        // SAFETY: the parent module detects the features before any code that can name this type runs.
-        unsafe { run_with_ifma(operation) }
-    }
-
-    #[inline(always)]
-    fn load_coordinates(points: &[&Point; LANE_COUNT]) -> (Self, Self) {
-        let mut rows = [Lanes::ZERO; LANE_COUNT];
-        for (row, point) in rows.iter_mut().zip(points) {
-            *row = Lanes::from_point(point);
-        }
-        let [x0, x1, x2, x3, y @ ..] = transpose_rows(rows);
-        (Self::from_words([x0, x1, x2, x3]), Self::from_words(y))
-    }
-
-    #[inline(always)]
-    fn store_points(x: &Self, y: &Self) -> [Point; LANE_COUNT] {
-        let ([x0, x1, x2, x3], [y0, y1, y2, y3]) = (x.to_words(), y.to_words());
-        transpose_rows([x0, x1, x2, x3, y0, y1, y2, y3]).map(Lanes::to_point)
-    }
-
-    #[inline(always)]
-    fn get_first_lane(self) -> Words {
-        self.to_words().map(|word| word.to_array()[0])
-    }
-
-    #[inline(always)]
-    fn find_zeros(self) -> Mask {
-        let [w0, w1, w2, w3] = self.to_words();
-        (w0 | w1 | w2 | w3).compare_equal(Lanes::ZERO)
-    }
+    implement_lane_access!();
 
     /// Limb 1 of a small multiple of `p` is all zeros or all ones.
     #[inline(always)]
     fn find_possible_zeros(self) -> Mask {
-        !(self.0[1] + 1).test_bits(LIMB_MASK - 1)
-    }
-
-    #[inline(always)]
-    fn blend(mut self, mask: Mask, other: Self) -> Self {
-        for index in 0..5 {
-            self.0[index] = self.0[index].blend(mask, other.0[index]);
-        }
-        self
-    }
-
-    #[inline(always)]
-    fn swap_lanes(mut self, distance: usize) -> Self {
-        for index in 0..5 {
-            self.0[index] = self.0[index].swap_lanes(distance);
-        }
-        self
+        ((self.0[1] + 1) & (LIMB_MASK - 1)).find_zeros()
     }
 
     #[inline(always)]
@@ -152,7 +92,7 @@ impl Field<LANE_COUNT> for VectorField {
     }
 }
 
-impl Mul for VectorField {
+impl Mul for IfmaField {
     type Output = LooseVector;
 
     #[inline(always)]
@@ -162,7 +102,7 @@ impl Mul for VectorField {
 }
 
 #[inline(always)]
-fn add_product(mut columns: [Lanes; 10], left: VectorField, right: VectorField) -> [Lanes; 10] {
+fn add_product(mut columns: [Lanes; 10], left: IfmaField, right: IfmaField) -> [Lanes; 10] {
     for index in 0..5 {
         accumulate_row(&mut columns[index..], right.0[index], &left.0);
     }
@@ -170,7 +110,7 @@ fn add_product(mut columns: [Lanes; 10], left: VectorField, right: VectorField) 
 }
 
 #[inline(always)]
-fn compute_square(VectorField(limbs): VectorField) -> [Lanes; 10] {
+fn compute_square(IfmaField(limbs): IfmaField) -> [Lanes; 10] {
     let mut columns = [Lanes::ZERO; 10];
     accumulate_row(&mut columns[1..], limbs[0], &limbs[1..4]);
     accumulate_row(&mut columns[3..], limbs[1], &limbs[2..4]);
@@ -214,21 +154,14 @@ fn reduce_columns(mut columns: [Lanes; 10]) -> LooseVector {
 }
 
 #[inline(always)]
-fn propagate_carries(mut limbs: [Lanes; 5]) -> VectorField {
+fn propagate_carries(mut limbs: [Lanes; 5]) -> IfmaField {
     for index in 0..4 {
         limbs[index + 1] = limbs[index + 1] + limbs[index].shift_right_signed(52);
     }
-    VectorField(limbs)
+    IfmaField(limbs)
 }
 
-#[cfg(test)]
-impl LooseVector {
-    pub(super) fn splat(limbs: [i64; 5]) -> Self {
-        Self(limbs.map(|limb| Lanes::splat(limb as u64)))
-    }
-}
-
-impl Loose<VectorField> for LooseVector {
+impl Loose<IfmaField> for LooseVector {
     #[inline(always)]
     fn negate_lanes(mut self, mask: Mask) -> Self {
         for index in 0..5 {
@@ -238,7 +171,7 @@ impl Loose<VectorField> for LooseVector {
     }
 
     #[inline(always)]
-    fn carry(self) -> VectorField {
+    fn carry(self) -> IfmaField {
         let mut limbs = self.0;
         // Folds all but one multiple of 2^256. The one that stays absorbs a negative carry, so
         // the result is positive for inputs of either sign.
@@ -248,9 +181,9 @@ impl Loose<VectorField> for LooseVector {
     }
 }
 
-impl From<VectorField> for LooseVector {
+impl From<IfmaField> for LooseVector {
     #[inline(always)]
-    fn from(VectorField([l0, l1, l2, l3, l4]): VectorField) -> Self {
+    fn from(IfmaField([l0, l1, l2, l3, l4]): IfmaField) -> Self {
         Self([l0 & LIMB_MASK, l1 & LIMB_MASK, l2 & LIMB_MASK, l3 & LIMB_MASK, l4])
     }
 }
@@ -268,24 +201,6 @@ impl Shl<u64> for LooseVector {
     }
 }
 
-macro_rules! implement_limbwise_operator {
-    ($operator:ident, $method:ident, $left:ty) => {
-        impl<Right: Into<LooseVector>> $operator<Right> for $left {
-            type Output = LooseVector;
-
-            #[inline(always)]
-            fn $method(self, other: Right) -> LooseVector {
-                let (left, mut result) = (LooseVector::from(self), other.into());
-                for index in 0..5 {
-                    result.0[index] = left.0[index].$method(result.0[index]);
-                }
-                result
-            }
-        }
-    };
-}
-
-implement_limbwise_operator!(Add, add, VectorField);
-implement_limbwise_operator!(Add, add, LooseVector);
-implement_limbwise_operator!(Sub, sub, VectorField);
-implement_limbwise_operator!(Sub, sub, LooseVector);
+implement_limbwise_operators!(
+    LooseVector: Add::add for LooseVector, Sub::sub for LooseVector, Sub::sub for IfmaField
+);

@@ -1,0 +1,146 @@
+//! `k*G` for secret `k`, with no branch or address that depends on `k` or on the blinding.
+//!
+//! The sum starts at `-r*G` for a secret random `r`, and the table entries are selected by
+//! `k + r + offset`. That blinds the digits and the coordinates. The additions are incomplete: for
+//! a random `k`, two operands are equal or opposite with probability below 2^-240. Such a lane ends
+//! with `z = 0`, and is computed again by libsecp256k1.
+
+use std::any::Any;
+use std::cell::Cell;
+
+use k256::U256;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use super::field::{Field, Loose, Mask};
+use super::group::{Jacobian, scale_coordinates};
+use super::inverse::invert_secret;
+use super::normalize::normalize_points;
+use crate::scalar::generate_secret_scalar;
+use crate::tables::{SECRET_ENTRY_COUNT, SECRET_TABLE, SECRET_WINDOW_BITS, compute_secret_offset};
+use crate::{Point, Scalar, declassify_value, derive_public_key};
+
+/// The number of vectors after which the blinding is drawn again. In between it is doubled.
+const BLINDING_RESEED_INTERVAL: usize = 256;
+
+thread_local! {
+    /// The [`Blinding`] in the field of the back end that this thread used last.
+    static BLINDING: Cell<Option<Box<dyn Any>>> = const { Cell::new(None) };
+}
+
+#[derive(ZeroizeOnDrop)]
+struct Blinding<F: Field<N>, const N: usize> {
+    /// `r`, per lane.
+    scalars: [Scalar; N],
+    /// `-r*G`, per lane.
+    points: Jacobian<F, N>,
+    offset: Scalar,
+    remaining_uses: usize,
+}
+
+#[inline(always)]
+pub(crate) fn multiply_generator_secret<F: Field<N>, const N: usize>(
+    scalars: &[Scalar],
+) -> Vec<Point> {
+    let blinding = BLINDING.take().and_then(|blinding| blinding.downcast().ok());
+    let mut blinding = match blinding {
+        Some(blinding) => blinding,
+        None => Box::new(Blinding::<F, N>::new()),
+    };
+    let sums = vec![Jacobian::INFINITY; scalars.len().div_ceil(N)];
+    let mut sums = Zeroizing::new(sums.into_boxed_slice());
+    for (sum, chunk) in sums.iter_mut().zip(scalars.chunks(N)) {
+        blinding.advance_state();
+        *sum = blinding.multiply_chunk(chunk);
+        sum.infinity = declassify_value(sum.z.find_zeros());
+    }
+    BLINDING.set(Some(blinding));
+    let mut points = normalize_points(&mut sums, scalars.len(), invert_secret);
+    for (point, scalar) in points.iter_mut().zip(scalars) {
+        *point = declassify_value(*point);
+        if point.is_infinity() {
+            *point = derive_public_key(scalar);
+        }
+    }
+    points
+}
+
+impl<F: Field<N>, const N: usize> Blinding<F, N> {
+    /// Returns `r = -1`, which serves only to compute the first random blinding.
+    #[inline(always)]
+    fn new() -> Self {
+        let (x, y) = F::load_coordinates(&[&Point::GENERATOR; N]);
+        Self {
+            scalars: [-Scalar::ONE; N],
+            points: Jacobian { x, y, z: F::ONE, infinity: 0 },
+            offset: compute_secret_offset(),
+            remaining_uses: 0,
+        }
+    }
+
+    #[inline(always)]
+    fn advance_state(&mut self) {
+        if self.remaining_uses == 0 {
+            self.randomize_coordinates();
+            let scalars = [(); N].map(|()| generate_secret_scalar());
+            self.points = self.multiply_chunk(&scalars);
+            self.scalars = scalars.map(|scalar| -scalar);
+            self.remaining_uses = BLINDING_RESEED_INTERVAL;
+        }
+        self.remaining_uses -= 1;
+        self.points.double_repeatedly(1);
+        for scalar in &mut self.scalars {
+            *scalar += *scalar;
+        }
+    }
+
+    /// Multiplies `z` by a random factor, without changing the points.
+    #[inline(always)]
+    fn randomize_coordinates(&mut self) {
+        let [w0, w1, w2, w3] = U256::from(generate_secret_scalar()).to_words();
+        // An odd integer of at most `n` is not zero modulo `p`.
+        let factor = F::splat([w0 | 1, w1, w2, w3]);
+        let Jacobian { x, y, z, .. } = &mut self.points;
+        let (scaled_x, scaled_y) = scale_coordinates(*x, *y, factor);
+        (*x, *y, *z) = (scaled_x.carry(), scaled_y.carry(), (*z * factor).carry());
+    }
+
+    /// Returns `k*G` for each of up to `N` scalars. The other lanes multiply zero.
+    #[inline(always)]
+    fn multiply_chunk(&self, scalars: &[Scalar]) -> Jacobian<F, N> {
+        F::run_with_features(
+            #[inline(always)]
+            || {
+                let mut words = [[0; N]; 5];
+                for (lane, blinding) in self.scalars.iter().enumerate() {
+                    let blinded = scalars.get(lane).unwrap_or(&Scalar::ZERO) + blinding;
+                    let blinded = U256::from(blinded + self.offset);
+                    for (row, word) in words.iter_mut().zip(blinded.to_words()) {
+                        row[lane] = word;
+                    }
+                }
+                let mut sum = self.points;
+                for (window_index, window) in SECRET_TABLE.iter().enumerate() {
+                    let (indices, negative) = get_digits(&words, window_index * SECRET_WINDOW_BITS);
+                    let (x, y) = F::select_coordinates(window, indices);
+                    sum.add_affine_incomplete(x, y, negative);
+                }
+                sum
+            },
+        )
+    }
+}
+
+/// Returns the entry indices and signs of the window at `bit_offset`. A window value `u` of `w` bits
+/// stands for the odd digit `2u - (2^w - 1)`.
+#[inline(always)]
+fn get_digits<const N: usize>(words: &[[u64; N]; 5], bit_offset: usize) -> ([u64; N], Mask) {
+    let (low, high, shift) = (words[bit_offset / 64], words[bit_offset / 64 + 1], bit_offset % 64);
+    let (mut indices, mut negative) = ([0; N], 0);
+    for lane in 0..N {
+        let value = (low[lane] >> shift) | (high[lane] << 1 << (63 - shift));
+        let ones_if_negative = ((value >> (SECRET_WINDOW_BITS - 1)) & 1).wrapping_sub(1);
+        indices[lane] = (value ^ ones_if_negative) % SECRET_ENTRY_COUNT as u64;
+        negative |= ones_if_negative & (1 << lane);
+    }
+    (indices, negative as Mask)
+}

@@ -1,0 +1,17 @@
+//! The AVX2 back end, which computes on four points at once.
+//!
+//! All submodules are private, and [`get_operations`] is their only entry point. Their code
+//! therefore runs only after the processor features were detected.
+
+#![allow(unsafe_code)]
+
+mod field;
+mod lanes;
+
+use crate::algorithms::Operations;
+
+/// Returns `None` unless the processor supports AVX2 and BMI2.
+pub(crate) fn get_operations() -> Option<Operations> {
+    let is_supported = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2");
+    is_supported.then(Operations::new::<field::Avx2Field, _>)
+}

@@ -1,0 +1,85 @@
+//! The machine word of the portable back end, and the selections that must not become branches.
+//!
+//! The bounds check replaces this module with one of symbolic words.
+
+#![allow(unsafe_code)]
+
+use std::array::from_fn;
+
+use crate::Point;
+use crate::algorithms::field::{Mask, SecretWindow};
+
+pub(super) type Word = u64;
+pub(super) type Carry = bool;
+
+pub(super) const fn to_word(value: u64) -> Word {
+    value
+}
+
+pub(super) fn from_word(word: Word) -> u64 {
+    word
+}
+
+pub(super) fn is_set(carry: Carry) -> bool {
+    carry
+}
+
+#[inline(never)]
+pub(super) fn run_with_features<Output>(operation: impl FnOnce() -> Output) -> Output {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("bmi2") {
+        #[target_feature(enable = "bmi2")]
+        fn run_with_bmi2<Output>(operation: impl FnOnce() -> Output) -> Output {
+            operation()
+        }
+        // SAFETY: the target feature was just detected.
+        return unsafe { run_with_bmi2(operation) };
+    }
+    operation()
+}
+
+/// Returns all ones if `condition` is true, otherwise zero.
+#[inline(always)]
+pub(super) fn expand_bit(condition: bool) -> Word {
+    let mut mask = u64::from(condition).wrapping_neg();
+    // SAFETY: the template is a comment. It hides from the compiler that `mask` has two values.
+    unsafe {
+        std::arch::asm!("/* {} */", inout(reg) mask, options(pure, nomem, nostack, preserves_flags));
+    }
+    mask
+}
+
+/// Returns `other` if bit 0 of `mask` is set, otherwise `words`.
+#[inline(always)]
+pub(super) fn blend_words(words: [Word; 4], mask: Mask, other: [Word; 4]) -> [Word; 4] {
+    let ones = expand_bit(mask & 1 == 1);
+    std::array::from_fn(|index| words[index] ^ ((words[index] ^ other[index]) & ones))
+}
+
+#[inline(always)]
+pub(super) fn load_words([Point { x, y }]: &[&Point; 1]) -> [Word; 8] {
+    [x[0], x[1], x[2], x[3], y[0], y[1], y[2], y[3]]
+}
+
+#[inline(always)]
+pub(super) fn store_words(x: [Word; 4], y: [Word; 4]) -> [Point; 1] {
+    [Point { x, y }]
+}
+
+/// Loads every entry of `window`, and returns the words of entry `selected_index`.
+#[inline(always)]
+pub(super) fn select_words(window: &SecretWindow, [selected_index]: [u64; 1]) -> [Word; 8] {
+    let row_masks: [_; 8] = from_fn(|row| expand_bit(row as u64 == selected_index >> 3));
+    let column_masks: [_; 8] = from_fn(|column| expand_bit(column as u64 == selected_index & 7));
+    let mut words = [0; 8];
+    for (word, candidates) in words.iter_mut().zip::<&[[u64; 64]]>(window) {
+        let mut selected_row = [0; 8];
+        for (row, mask) in candidates.as_chunks::<8>().0.iter().zip(&row_masks) {
+            selected_row = from_fn(|column| selected_row[column] | (row[column] & mask));
+        }
+        for (candidate, mask) in selected_row.iter().zip(&column_masks) {
+            *word |= candidate & mask;
+        }
+    }
+    words
+}
