@@ -5,10 +5,12 @@ use k256::{FieldBytes, Scalar, U256};
 use zeroize::Zeroizing;
 
 use crate::words::parse_words;
+use crate::{declassify_value, mark_secret};
 
-/// Parses a scalar; `None` if `bytes` is not below the group order.
+/// Parses a scalar in constant time; `None` if `bytes` is not below the group order.
 pub fn parse_scalar(bytes: &[u8; 32]) -> Option<Scalar> {
-    Scalar::from_repr((*bytes).into()).into()
+    let scalar = Scalar::from_repr((*bytes).into());
+    declassify_value(bool::from(scalar.is_some())).then_some(scalar.unwrap_or(Scalar::ZERO))
 }
 
 /// Reduces `bytes`, such as a hash, modulo the group order in constant time.
@@ -35,7 +37,7 @@ pub fn serialize_scalar(scalar: &Scalar) -> [u8; 32] {
 pub(crate) fn generate_secret_scalar() -> Scalar {
     let mut bytes = Zeroizing::new([0; 32]);
     getrandom::fill(&mut *bytes).expect("the operating system's random source failed");
-    crate::mark_secret(&mut *bytes);
+    mark_secret(&mut *bytes);
     reduce_scalar(&bytes)
 }
 

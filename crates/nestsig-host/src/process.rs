@@ -55,9 +55,9 @@ pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
-/// Selects the process's curve back end and returns its worker pool.
-pub fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
-    let backend = match config.arithmetic {
+/// Selects the process's curve back end.
+pub fn select_backend(arithmetic: Arithmetic) -> Result<()> {
+    let backend = match arithmetic {
         Arithmetic::Auto => nestsig_curve::Backend::Auto,
         Arithmetic::Avx2 => nestsig_curve::Backend::Avx2,
         Arithmetic::Portable => nestsig_curve::Backend::Portable,
@@ -65,9 +65,15 @@ pub fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
     };
     anyhow::ensure!(
         backend.is_supported(),
-        "node.arithmetic selects the {backend:?} back end, which this processor does not support"
+        "arithmetic selects the {backend:?} back end, which this processor does not support"
     );
     nestsig_curve::set_backend(backend);
+    Ok(())
+}
+
+/// Selects the process's curve back end and returns its worker pool.
+pub fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
+    select_backend(config.arithmetic)?;
     tracing::info!(backend = ?nestsig_curve::get_active_backend(), "selected the curve back end");
     Ok(WorkerPool::new(config.worker_threads.unwrap_or_else(count_cores))?)
 }

@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
-use nestsig_curve::{Point, Scalar, derive_public_key, parse_scalar, serialize_scalar};
+use nestsig_curve::{
+    Point, Scalar, derive_public_key, mark_secret, parse_scalar, serialize_scalar,
+};
 use zeroize::Zeroizing;
 
 use crate::{Error, Result};
@@ -100,7 +102,9 @@ impl SecretKey {
 
     /// Parses a big-endian integer from 1 to `n - 1`.
     pub fn from_bytes(bytes: &[u8; 32]) -> Result<Self> {
-        let scalar = Zeroizing::new(parse_scalar(bytes).ok_or(Error::InvalidSecretKey)?);
+        let mut bytes = Zeroizing::new(*bytes);
+        mark_secret(&mut *bytes);
+        let scalar = Zeroizing::new(parse_scalar(&bytes).ok_or(Error::InvalidSecretKey)?);
         let public_key = PublicKey::from_point(derive_public_key(&scalar))
             .map_err(|_| Error::InvalidSecretKey)?;
         Ok(Self { scalar, public_key })

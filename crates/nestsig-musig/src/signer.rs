@@ -4,8 +4,8 @@ use std::fmt;
 use std::iter::zip;
 
 use nestsig_curve::{
-    Scalar, compute_linear_combination, derive_public_key, multiply_generator_secret,
-    serialize_scalar,
+    Scalar, compute_linear_combination, declassify_value, derive_public_key, mark_secret,
+    multiply_generator_secret, run_and_erase, serialize_scalar,
 };
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
@@ -51,12 +51,13 @@ impl SecretNonce {
     pub fn generate() -> Result<Self> {
         let mut secret_nonce = Self::EMPTY;
         getrandom::fill(&mut secret_nonce.0).map_err(Error::Randomness)?;
-        Ok(secret_nonce)
+        Ok(Self::from_random_bytes(&mut secret_nonce.0))
     }
 
     /// Takes `bytes` and zeroizes them. They must be fresh output of a cryptographic random number
     /// generator, with no other copy.
     pub fn from_random_bytes(bytes: &mut [u8; 32]) -> Self {
+        mark_secret(bytes);
         let secret_nonce = Self(*bytes);
         bytes.zeroize();
         secret_nonce
@@ -71,7 +72,7 @@ impl SecretNonce {
     /// Returns `NonceGen`'s `rand`, which stays secret if either the key or `rand'` does.
     pub(crate) fn derive_seed(&self, secret_key: &SecretKey) -> Result<Zeroizing<[u8; 32]>> {
         // The fold reads every byte, so its timing does not reveal a prefix of zeros.
-        if self.0.iter().fold(0, |bits, byte| bits | byte) == 0 {
+        if declassify_value(self.0.iter().fold(0, |bits, byte| bits | byte) == 0) {
             return Err(Error::InvalidSecretNonce);
         }
         let mask = Zeroizing::new(hash::NONCE_AUX.chain(self.0.as_slice()).finalize());
@@ -83,6 +84,7 @@ impl SecretNonce {
     }
 
     /// Returns the `(k1, k2)` of round 1.
+    #[inline(never)]
     fn into_scalars(
         self,
         secret_key: &SecretKey,
@@ -118,7 +120,7 @@ impl NonceInput<'_> {
 }
 
 fn compute_signer_digest(seed: &[u8; 32], extra_in: &[u8]) -> [u8; 32] {
-    hash::SIGNER_DIGEST.chain(seed).chain(extra_in).finalize()
+    declassify_value(hash::SIGNER_DIGEST.chain(seed).chain(extra_in).finalize())
 }
 
 /// `NonceGen`'s encoding of an absent `aggpk` and an absent message: round 1 precedes both.
@@ -145,6 +147,15 @@ pub(crate) fn derive_nonce_scalars(
 /// Runs round 1 for each input. The digest is a hash of the secret, so it is unpredictable and
 /// indistinguishable from a group's.
 pub fn generate_nonces(
+    secret_key: &SecretKey,
+    inputs: &[NonceInput<'_>],
+) -> Vec<Result<Contribution>> {
+    run_and_erase(|| compute_contributions(secret_key, inputs))
+}
+
+// Neither inlined nor generic, so that every caller runs the code that the taint check covers.
+#[inline(never)]
+fn compute_contributions(
     secret_key: &SecretKey,
     inputs: &[NonceInput<'_>],
 ) -> Vec<Result<Contribution>> {
@@ -176,7 +187,9 @@ pub fn sign(
     extra_in: &[u8],
     values: &SessionValues,
 ) -> Result<PartialSignature> {
-    sign_with_scalars(secret_key, secret_nonce.into_scalars(secret_key, extra_in)?, values)
+    run_and_erase(|| {
+        sign_with_scalars(secret_key, secret_nonce.into_scalars(secret_key, extra_in)?, values)
+    })
 }
 
 /// BIP-327 `Sign`.
@@ -212,14 +225,26 @@ pub fn sign_sessions(
     inputs: &[SigningInput<'_>],
     secrets: impl IntoIterator<Item = (SecretNonce, impl AsRef<[u8]>)>,
 ) -> Result<SignedSessions> {
-    // Each capacity suffices, so no reallocation leaves a copy of a secret behind.
-    let mut scalars = Zeroizing::new(Vec::with_capacity(inputs.len()));
-    for (secret_nonce, extra_in) in secrets.into_iter().take(inputs.len()) {
-        scalars.extend(secret_nonce.into_scalars(secret_key, extra_in.as_ref()).as_deref());
-    }
-    if scalars.len() < inputs.len() {
-        return Err(Error::InvalidSecretNonce);
-    }
+    run_and_erase(|| {
+        // Each capacity suffices, so no reallocation leaves a copy of a secret behind.
+        let mut scalars = Zeroizing::new(Vec::with_capacity(inputs.len()));
+        for (secret_nonce, extra_in) in secrets.into_iter().take(inputs.len()) {
+            scalars.extend(secret_nonce.into_scalars(secret_key, extra_in.as_ref()).as_deref());
+        }
+        if scalars.len() < inputs.len() {
+            return Err(Error::InvalidSecretNonce);
+        }
+        sign_batch(secret_key, inputs, &scalars)
+    })
+}
+
+// Not inlined, for the same reason as `compute_contributions`.
+#[inline(never)]
+fn sign_batch(
+    secret_key: &SecretKey,
+    inputs: &[SigningInput<'_>],
+    scalars: &[[Scalar; 2]],
+) -> Result<SignedSessions> {
     let sessions: Vec<_> = inputs.iter().map(|input| input.session).collect();
     let (paths, key) = (check_nonce_paths(&sessions), &secret_key.public_key());
     let sign_verified = |values: &[Result<SessionValues>], hint_claims: &[HintClaim]| {

@@ -3,6 +3,7 @@
 mod approver;
 mod audit;
 mod freeze;
+mod self_test;
 mod signer;
 mod witness;
 
@@ -15,6 +16,8 @@ pub enum Command {
     Signer(Arguments),
     /// Run a witness, which stops a rolled-back signer from reusing a nonce.
     Witness(Arguments),
+    /// Check a curve back end on this machine, by signing with throwaway keys.
+    SelfTest(self_test::Arguments),
     /// Make every replica of a signer refuse all requests, even after a restart.
     Freeze(freeze::Arguments),
 }
@@ -25,6 +28,7 @@ impl Command {
         match self {
             Self::Signer(arguments) => signer::run(arguments.config_path),
             Self::Freeze(arguments) => freeze::run(arguments),
+            Self::SelfTest(arguments) => self_test::run(&arguments),
             Self::Witness(arguments) => witness::run(arguments.config_path),
         }
     }

@@ -67,6 +67,14 @@ pub enum Arithmetic {
     Library,
 }
 
+impl std::str::FromStr for Arithmetic {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(text))
+    }
+}
+
 /// The `[tls]` table: paths of PEM files, and revoked keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

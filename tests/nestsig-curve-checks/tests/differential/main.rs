@@ -116,7 +116,7 @@ fn random_inputs_match_at_every_batch_size() {
 fn edge_scalars_and_coordinates_match() {
     let rng = &mut ChaCha8Rng::seed_from_u64(2);
     let points = [generate_edge_points(), vec![Point::INFINITY; 8], vec![G; 8]].concat();
-    let mut choose_point = || *points.choose(rng).unwrap();
+    let mut choose_point = || *points.choose(rng).expect("points is not empty");
     let items: Vec<_> =
         generate_edge_scalars().into_iter().map(|k| (choose_point(), k, choose_point())).collect();
     check_batches(&items, &[1, 2, 3, 8, 13, 40, 400]);
@@ -144,7 +144,11 @@ fn equal_and_opposite_operands_match() {
     let mut items = Vec::new();
     for &scalar in &scalars {
         // The addend equals a partial sum of the table entries, or its negation.
-        items.extend(points.iter().map(|&addend| (addend, scalar, *points.choose(rng).unwrap())));
+        items.extend(
+            points
+                .iter()
+                .map(|&addend| (addend, scalar, *points.choose(rng).expect("points is not empty"))),
+        );
         for base in [G, Point::INFINITY, generate_point(rng)] {
             let product = compute_expected(&[(scalar, base)]);
             items.extend([product, -product, base, -base].map(|addend| (addend, scalar, base)));

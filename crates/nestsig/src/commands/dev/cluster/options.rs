@@ -38,7 +38,7 @@ pub(crate) struct ClusterOptions {
     #[arg(long)]
     pub vector_nonce_generation: bool,
     /// The curve back end of every process: auto, avx2, portable or library.
-    #[arg(long, default_value = "auto", value_parser = parse_variant::<Arithmetic>)]
+    #[arg(long, default_value = "auto")]
     pub arithmetic: Arithmetic,
     /// The hedging policy: off, sequential or doubling.
     #[arg(long, default_value = "sequential", value_parser = parse_variant::<HedgingPolicy>)]

@@ -1,0 +1,71 @@
+//! Small programs with known leaks, which the tracker must report exactly.
+
+use std::arch::asm;
+use std::hint::black_box;
+
+use nestsig_curve::*;
+
+use super::semantics::Leak::{self, *};
+
+pub(crate) struct Program {
+    pub(crate) name: &'static str,
+    /// The back end whose instructions the program needs.
+    pub(crate) backend: Backend,
+    pub(crate) expected_leaks: &'static [Leak],
+    pub(crate) run: fn(&[u8; 32]),
+}
+
+/// A program in which `rsi` points to the secret, and `rdi` to 4 KiB of public memory.
+macro_rules! assemble_program {
+    ($name:ident, $backend:ident, $leaks:expr, $code:literal) => {
+        Program {
+            name: stringify!($name),
+            backend: Backend::$backend,
+            expected_leaks: &$leaks,
+            run: |secret| {
+                let mut table = [0_u8; 4096];
+                // SAFETY: the code accesses only `secret`, `table` and clobbered registers.
+                unsafe { asm!($code, in("rsi") secret, in("rdi") &mut table, clobber_abi("C")) }
+            },
+        }
+    };
+}
+
+#[rustfmt::skip]
+pub(crate) const PROGRAMS: &[Program] = &[
+    assemble_program!(conditional_move, Portable, [], "cmp byte ptr [rsi], 9; cmovb eax, ecx; mov [rdi], eax"),
+    assemble_program!(overwritten_secret, Portable, [], "mov rax, [rsi]; xor eax, eax; mov al, [rdi + rax]"),
+    assemble_program!(branch, Portable, [Branch], "test byte ptr [rsi], 1; jz 2f; nop; 2:"),
+    assemble_program!(branch_never_taken, Portable, [Branch], "cmp qword ptr [rsi], 1; je 2f; nop; 2:"),
+    assemble_program!(branch_on_old_carry, Portable, [Branch], "cmp byte ptr [rsi], 9; inc rdi; jc 2f; nop; 2:"),
+    assemble_program!(branch_after_zero_shift, Portable, [Branch], "mov cl, 0; cmp byte ptr [rsi], 9; shl rdi, cl; jc 2f; nop; 2:"),
+    assemble_program!(indirect_jump, Portable, [Branch], "lea rcx, [rip + 2f]; mov eax, [rsi]; and eax, 1; add rax, rcx; jmp rax; 2: nop"),
+    assemble_program!(table_load, Portable, [Address], "movzx eax, byte ptr [rsi + 31]; mov al, [rdi + rax]"),
+    assemble_program!(table_store, Portable, [Address], "movzx eax, byte ptr [rsi]; mov byte ptr [rdi + rax], 1"),
+    assemble_program!(prefetch, Portable, [Address], "movzx eax, byte ptr [rsi]; prefetcht0 [rdi + rax]"),
+    assemble_program!(selected_pointer, Portable, [Address], "cmp byte ptr [rsi], 9; cmovb rdi, rsi; mov al, [rdi]"),
+    assemble_program!(partial_register, Portable, [Address], "mov eax, [rsi]; mov al, 0; movzx eax, ah; mov al, [rdi + rax]"),
+    assemble_program!(copy_through_stack, Portable, [Address], "push qword ptr [rsi]; pop rax; movzx eax, al; mov al, [rdi + rax]"),
+    assemble_program!(string_copy, Portable, [Address], "mov ecx, 32; rep movsb; movzx eax, byte ptr [rdi - 1]; mov al, [rdi + rax]"),
+    assemble_program!(string_length, Portable, [Address], "movzx ecx, byte ptr [rsi]; rep stosb"),
+    assemble_program!(division, Portable, [VariableTimeInstruction], "mov rax, [rsi]; xor edx, edx; div rdi"),
+    assemble_program!(floating_point, Portable, [VariableTimeInstruction], "mulsd xmm0, [rsi]"),
+    assemble_program!(bit_deposit, Avx2, [VariableTimeInstruction], "pdep rax, rdi, [rsi]"),
+    assemble_program!(vector_branch, Avx2, [Branch], "vpmuludq ymm0, ymm1, [rsi]; vzeroupper; vptest xmm0, xmm0; jz 2f; nop; 2:"),
+    assemble_program!(mask_branch, Ifma, [Branch], "vmovdqu64 ymm17, [rsi]; vpmadd52luq zmm17, zmm1, zmm2; vptestmq k1, zmm17, zmm17; kortestb k1, k1; jz 2f; nop; 2:"),
+    assemble_program!(masked_load, Ifma, [Address], "kmovb k1, [rsi]; vmovdqu64 zmm0 {{k1}}, [rdi]"),
+    assemble_program!(merged_lanes, Ifma, [Address], "vmovdqu ymm0, [rsi]; kmovb k1, [rdi]; vpaddq zmm0 {{k1}}, zmm1, zmm1; vpextrb eax, xmm0, 0; mov al, [rdi + rax]"),
+    assemble_program!(unerased_register, Portable, [UnerasedRegister], "movups xmm9, [rsi]; nop dword ptr [rax + 0x5EC2E703]"),
+    Program {
+        name: "deep_stack_frame",
+        backend: Backend::Portable,
+        expected_leaks: &[UnerasedStack],
+        run: |secret| run_and_erase(|| _ = black_box(&[*secret; 8192])),
+    },
+    Program {
+        name: "variable_time_multiplication",
+        backend: Backend::Auto,
+        expected_leaks: &[Branch, Address, VariableTimeInstruction],
+        run: |secret| _ = black_box(add_generator_multiples(&[(Point::INFINITY, reduce_scalar(secret))])),
+    },
+];

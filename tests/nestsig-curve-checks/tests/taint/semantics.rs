@@ -1,0 +1,158 @@
+//! How one instruction propagates taint, and when it leaks.
+//!
+//! The operands come from iced-x86's instruction tables. Plain moves copy taint byte by byte. Any
+//! other instruction taints all its outputs if any input is tainted.
+
+use iced_x86::{
+    FlowControl, Instruction, InstructionInfo, InstructionInfoFactory, Mnemonic, OpAccess, OpKind,
+    Register,
+};
+
+use super::shadow::{Location, Shadow, Taint};
+
+/// The only instructions that may read a secret, as prefixes of the mnemonic without a leading `v`.
+/// Division, floating-point arithmetic, bit scans, `pdep`, `pext`, gathers, compressions and
+/// `vmaskmov` are absent because their time depends on their operands on some processors.
+const CONSTANT_TIME_PREFIXES: &str = "adc adox align and blend broadcast bswap cdq cmov cqo cwde \
+    dec extract imul inc insert kand kmov knot kor kshift ktest kunpck kxnor kxor lea mov mulx neg \
+    not or pack padd palignr pand pblend pbroadcast pcmpeq pcmpgt pcmpq pcmpuq perm pextr pinsr \
+    pmadd52 pmov pmuldq pmullq pmuludq pop por prol pror pshuf psll psra psrl psub pternlog ptest \
+    punpck push pxor rol ror sar sbb set sha256 shl shr shuf stos test unpck xchg xor zeroupper";
+/// These are also prefixes of floating-point instructions, and must match in full.
+const CONSTANT_TIME_MNEMONICS: [Mnemonic; 4] =
+    [Mnemonic::Add, Mnemonic::Cmp, Mnemonic::Mul, Mnemonic::Sub];
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) enum Leak {
+    Branch,
+    Address,
+    VariableTimeInstruction,
+    UnerasedRegister,
+    UnerasedStack,
+}
+
+pub(crate) struct Semantics {
+    pub(crate) instruction: Instruction,
+    pub(crate) info: InstructionInfo,
+    is_constant_time: bool,
+    is_plain_move: bool,
+}
+
+pub(crate) fn is_written(access: OpAccess) -> bool {
+    use OpAccess::*;
+    matches!(access, Write | CondWrite | ReadWrite | ReadCondWrite)
+}
+
+/// A conditional write may keep the old value, which is thus an input.
+fn is_input(access: OpAccess) -> bool {
+    !matches!(access, OpAccess::None | OpAccess::Write | OpAccess::NoMemAccess)
+}
+
+impl Semantics {
+    pub(crate) fn new(instruction: Instruction) -> Self {
+        let name = format!("{:?}", instruction.mnemonic()).to_lowercase();
+        let name = name.trim_start_matches('v');
+        let has_prefix =
+            |prefixes: &str| prefixes.split_whitespace().any(|prefix| name.starts_with(prefix));
+        // With a memory operand, the bit index of `bt` is part of the address.
+        let is_register_bit_test = name == "bt" && instruction.op0_kind() == OpKind::Register;
+        Self {
+            instruction,
+            info: InstructionInfoFactory::new().info(&instruction).clone(),
+            is_constant_time: has_prefix(CONSTANT_TIME_PREFIXES)
+                || CONSTANT_TIME_MNEMONICS.contains(&instruction.mnemonic())
+                || is_register_bit_test,
+            is_plain_move: (name == "mov" || has_prefix("movzx movap movup movdqa movdqu"))
+                && instruction.op_mask() == Register::None,
+        }
+    }
+
+    /// Whether `rcx` is the number of iterations.
+    pub(crate) fn is_repeated(&self) -> bool {
+        self.instruction.is_string_instruction()
+            && (self.instruction.has_rep_prefix() || self.instruction.has_repne_prefix())
+    }
+
+    /// Updates `shadow`. `memory` has the location of each of `info.used_memory()`.
+    pub(crate) fn propagate_taint(&self, shadow: &mut Shadow, memory: &[Location]) -> Option<Leak> {
+        let instruction = &self.instruction;
+        let has_secret_address = self.has_secret_address(shadow);
+        let registers = self.info.used_registers().iter();
+        let registers = registers.map(|used| (Location::Register(used.register()), used.access()));
+        let accesses = self.info.used_memory().iter().map(|used| match used.access() {
+            // The location of a string instruction is exactly what it writes.
+            OpAccess::CondWrite if self.is_repeated() => OpAccess::Write,
+            access => access,
+        });
+        let operands = registers.chain(memory.iter().copied().zip(accesses));
+        let mut inputs = operands.clone().filter(|&(_, access)| is_input(access));
+        let reads_secret = shadow.flags & instruction.rflags_read() != 0
+            || inputs.any(|(location, _)| shadow.read_taint(location) != 0);
+
+        let taint = match instruction.op1_kind() {
+            OpKind::Register if self.is_plain_move => {
+                shadow.read_taint(Location::Register(instruction.op1_register()))
+            }
+            OpKind::Memory if self.is_plain_move => shadow.read_taint(memory[0]),
+            _ if reads_secret => Taint::MAX,
+            _ => 0,
+        };
+        for (location, _) in operands.filter(|&(_, access)| is_written(access)) {
+            if instruction.mnemonic() == Mnemonic::Vzeroupper {
+                shadow.write_taint(location, shadow.read_taint(location) & 0xFFFF);
+            } else if !self.is_advanced_pointer(location) {
+                shadow.write_taint(location, taint);
+            }
+        }
+        self.update_flags(shadow, reads_secret);
+
+        if has_secret_address {
+            Some(Leak::Address)
+        } else if reads_secret && instruction.flow_control() != FlowControl::Next {
+            Some(Leak::Branch)
+        } else {
+            (reads_secret && !self.is_constant_time).then_some(Leak::VariableTimeInstruction)
+        }
+    }
+
+    /// A mask and a repeat count also decide which addresses are accessed.
+    fn has_secret_address(&self, shadow: &Shadow) -> bool {
+        let instruction = &self.instruction;
+        let is_secret = |register| shadow.read_taint(Location::Register(register)) != 0;
+        let count = if self.is_repeated() { Register::RCX } else { Register::None };
+        // A prefetch has an explicit operand but no used memory, and `push` has the opposite.
+        let has_explicit_operand = instruction.op_kinds().any(|kind| kind == OpKind::Memory)
+            && !matches!(instruction.mnemonic(), Mnemonic::Lea | Mnemonic::Nop);
+        let explicit = (instruction.memory_base(), instruction.memory_index());
+        let used = self.info.used_memory().iter().map(|used| (used.base(), used.index()));
+        used.chain(has_explicit_operand.then_some(explicit)).any(|(base, index)| {
+            [base, index, instruction.op_mask(), count].into_iter().any(is_secret)
+        })
+    }
+
+    /// Whether the instruction changes `location` by an amount that does not depend on its data.
+    fn is_advanced_pointer(&self, location: Location) -> bool {
+        match location {
+            Location::Register(Register::RSP) => self.instruction.is_stack_instruction(),
+            Location::Register(Register::RSI | Register::RDI | Register::RCX) => {
+                self.instruction.is_string_instruction()
+            }
+            _ => false,
+        }
+    }
+
+    fn update_flags(&self, shadow: &mut Shadow, reads_secret: bool) {
+        use Mnemonic::*;
+        let instruction = &self.instruction;
+        // A shift by `cl` keeps the flags if `cl` is zero.
+        let is_variable_shift =
+            matches!(instruction.mnemonic(), Shl | Shr | Sar | Shld | Shrd | Rol | Ror | Rcl | Rcr)
+                && instruction.op_kind(instruction.op_count() - 1) == OpKind::Register;
+        if !is_variable_shift {
+            shadow.flags &= !instruction.rflags_modified();
+        }
+        if reads_secret {
+            shadow.flags |= instruction.rflags_written() | instruction.rflags_undefined();
+        }
+    }
+}
