@@ -2,7 +2,9 @@
 
 use std::iter::zip;
 
-use nestsig_curve::{Scalar, add_generator_multiples, sum_point_lists};
+use nestsig_curve::{
+    Scalar, add_generator_multiples, compute_linear_combination_on_second_backend, sum_point_lists,
+};
 
 use crate::batch::{map_batch, update_batch};
 use crate::bip340::{SignatureCheck, verify_checks};
@@ -250,7 +252,7 @@ pub fn complete_signatures(
     map_batch(
         checks.collect(),
         |&check| check,
-        |checks| verify_checks(checks, |_| None),
+        |checks| verify_checks(checks, compute_linear_combination_on_second_backend),
         |check, is_valid| is_valid.then_some(check.signature).ok_or(Error::InvalidSignature),
     )
 }

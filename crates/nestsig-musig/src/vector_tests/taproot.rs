@@ -4,7 +4,7 @@ use super::*;
 use crate::signer::sign_with_scalars;
 use crate::{
     GroupKey, PartialCheck, SecretKey, Taproot, derive_keys, verify_partial_signatures,
-    verify_signature,
+    verify_signature, verify_signatures,
 };
 
 /// The BIP-341 signature hash of each commitment transaction, which the BOLT's vectors omit.
@@ -26,6 +26,11 @@ fn signature_verification_matches_bip340() {
         let result =
             verify_signature(&decode_array(key), &decode_hex(message), &decode_array(signature));
         assert_eq!(result.is_ok(), expected == "TRUE", "{row}");
+        if let Ok(point) = Point::from_x_only(&decode_array(key)) {
+            let (message, signature) = (decode_hex(message), decode_array(signature));
+            let batch = [(PublicKey::from_point(point).unwrap(), &message[..], &signature); 8];
+            assert_eq!(verify_signatures(&batch), [result.is_ok(); 8], "{row}");
+        }
     }
 }
 
