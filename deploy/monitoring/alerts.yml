@@ -1,4 +1,5 @@
 # Prometheus alert rules. They expect every nestsig process in a scrape job named "nestsig".
+# docs/runbook.md has the responses, and alerts.test.yml the tests.
 groups:
   - name: nestsig-safety
     rules:
@@ -16,8 +17,25 @@ groups:
         expr: nestsig_child_quarantined == 1 or increase(nestsig_quarantines_total[15m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.node }} quarantined replica {{ $labels.replica }} of {{ $labels.child }}"
+          summary: "{{ $labels.node }} quarantined {{ $labels.child }} at {{ $labels.address }}"
           description: The replica sent an invalid value, which no honest node does. Contact its owner.
+      - alert: NestsigSignerFaulty
+        expr: increase(nestsig_signer_faulty_batches_total[15m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} on {{ $labels.instance }} computed an invalid partial signature"
+          description: It withheld the batch. Suspect the machine's memory or processor.
+      - alert: NestsigRecordsMissing
+        expr: nestsig_store_refused == 1 or nestsig_raft_diverged == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The record store of {{ $labels.instance }} lacks or contradicts acknowledged records"
+          description: It answers no session until an operator acts. The log names the cause.
+      - alert: NestsigFaultInjectionBuild
+        expr: nestsig_build_info{fault_injection="true"}
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} accepts fault injection on its metrics port"
 
   - name: nestsig-availability
     rules:
@@ -50,12 +68,71 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of signing sessions fail"
           description: Each failure names its culprits. Run `nestsig status`.
+      - alert: NestsigLatencyObjectiveMissed
+        expr: >
+          1 - sum(rate(nestsig_session_duration_seconds_bucket{outcome="signed", le=~"2(\\.0)?"}[5m]))
+          / sum(rate(nestsig_session_duration_seconds_count[5m])) > 0.0001
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of signing calls get no signature within 2 s"
+          description: See "A slow leaf" in the runbook.
+      # The second clause covers a series that appears with its first error.
+      - alert: NestsigOutcomeUnknown
+        expr: >
+          increase(nestsig_client_errors_total{code="outcome_unknown"}[5m]) > 0
+          or (nestsig_client_errors_total{code="outcome_unknown"}
+            unless last_over_time(nestsig_client_errors_total[1h] offset 5m))
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.client }} got outcome_unknown from {{ $labels.instance }}"
+          description: The client must repeat those IDs. Check the record store first.
+      - alert: NestsigSignerFrozen
+        expr: min by (node) (nestsig_signer_frozen) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} is frozen, so none of its trees can sign"
+      - alert: NestsigSignerPartlyFrozen
+        expr: max by (node) (nestsig_signer_frozen) > min by (node) (nestsig_signer_frozen)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Only some replicas of {{ $labels.node }} are frozen, and the others still sign"
+      - alert: NestsigApproverFailing
+        expr: rate(nestsig_signer_approver_calls_total{result="failed"}[2m]) > 0
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} on {{ $labels.instance }} refuses requests because its approver does not answer"
+      - alert: NestsigAuditLogFailing
+        expr: nestsig_audit_log_failing == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log"
+          description: See "A full disk" in the runbook.
+      - alert: NestsigNoLeader
+        expr: nestsig_raft_leader_id == -1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has no contact with a leader of the replicated store"
+      - alert: NestsigLeaderUnstable
+        expr: increase(nestsig_raft_leader_changes_total[15m]) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} saw {{ $value | humanize }} leader changes in 15 minutes"
+      - alert: NestsigMemberLagging
+        expr: nestsig_raft_apply_lag_seconds > 0.5 or nestsig_raft_replication_lag_entries > 10000
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reports a lagging member of the replicated store"
       - alert: NestsigChildDisconnected
         expr: nestsig_child_connected == 0
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.node }} has no link to replica {{ $labels.replica }} of {{ $labels.child }}"
+          summary: "{{ $labels.node }} has no link to {{ $labels.child }} at {{ $labels.address }}"
       - alert: NestsigWitnessDisconnected
         expr: nestsig_signer_witness_connected == 0
         for: 2m
@@ -68,9 +145,46 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} rejected its configuration"
           description: It runs on its previous settings and may fail to restart. The log names the cause.
+      - alert: NestsigLogBlocked
+        expr: increase(nestsig_log_lines_dropped_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} drops log lines because nothing reads its standard error"
+
+  - name: nestsig-certificates
+    rules:
+      - alert: NestsigCertificateExpiring
+        expr: nestsig_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "tls.{{ $labels.file }} of {{ $labels.node }} expires in {{ $value | humanizeDuration }}"
+      - alert: NestsigCertificateExpiryImminent
+        expr: nestsig_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: critical }
+        annotations:
+          summary: "tls.{{ $labels.file }} of {{ $labels.node }} expires in {{ $value | humanizeDuration }}"
+      # Only for peers that export no expiry of their own: clients, approvers, PostgreSQL, and nodes
+      # that another Prometheus scrapes.
+      - alert: NestsigPeerCertificateExpiring
+        expr: >
+          min by (peer) (nestsig_peer_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+          unless on (peer) label_replace(nestsig_certificate_expiry_timestamp_seconds, "peer", "$1", "node", "(.*)")
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.peer }} expires in {{ $value | humanizeDuration }}"
+          description: After a renewal, this resolves when the peer has reconnected.
 
   - name: nestsig-capacity
     rules:
+      - alert: NestsigStoreDiskFilling
+        expr: >
+          nestsig_store_free_bytes / nestsig_store_capacity_bytes < 0.1
+          or predict_linear(nestsig_store_free_bytes[6h], 4 * 86400) < 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The store's disk on {{ $labels.instance }} is 90% full, or will be full within 4 days"
+          description: See "A full disk" in the runbook.
       - alert: NestsigOverloaded
         expr: rate(nestsig_answers_total{code="overloaded"}[1m]) > 0
         for: 5m

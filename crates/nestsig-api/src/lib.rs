@@ -9,6 +9,7 @@ mod convert;
 mod grpc;
 mod http;
 mod metering;
+mod metrics;
 mod origin;
 mod queries;
 mod quota;

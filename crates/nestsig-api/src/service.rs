@@ -21,6 +21,7 @@ use crate::clients::{Client, ClientTable};
 use crate::convert::{
     convert_funding_key, convert_result, copy_bytes, create_invalid_request_error, parse_request,
 };
+use crate::metrics::{CallClass, CallMetrics, OTHER_LABEL};
 use crate::origin::{Origin, Pools};
 use crate::queries::{MAX_CONCURRENT_QUERY_COUNT, QueryRunner, count_listed_children, is_query};
 use crate::quota::Lease;
@@ -45,6 +46,7 @@ pub struct Api(Arc<Shared>);
 struct Shared {
     sink: Box<dyn Fn(ApiEvent) + Send + Sync>,
     audit_sink: Option<AuditSink>,
+    metrics: CallMetrics,
     clients: RwLock<ClientTable>,
     client_pools: Pools,
     unlisted_pools: Pools,
@@ -63,6 +65,7 @@ impl Api {
         Self(Arc::new(Shared {
             sink: Box::new(sink),
             audit_sink,
+            metrics: CallMetrics::new(),
             clients: RwLock::new(ClientTable::new(clients)),
             client_pools: Pools::for_clients(),
             unlisted_pools: Pools::for_unlisted_identities(),
@@ -81,6 +84,11 @@ impl Api {
     /// calls to other coordinators, or hold them until one is ready.
     pub fn set_store_ready(&self, is_ready: bool) {
         self.0.is_store_ready.send_replace(is_ready);
+    }
+
+    /// Appends the sessions' durations, and the errors by client and by culprit.
+    pub fn collect_metrics(&self, metrics: &mut Vec<nestsig_node::metrics::Metric>) {
+        self.0.metrics.collect_metrics(metrics);
     }
 
     pub(crate) fn is_store_ready(&self) -> bool {
@@ -142,7 +150,14 @@ impl Api {
     }
 
     pub(crate) fn audit_undecoded_request(&self, origin: &Origin, path: &str, error: &Error) {
+        self.count_rejection(origin, CallClass::Other, error);
         self.audit_call(AuditEntry::for_path(&origin.identity, path), Some(error), &[]);
+    }
+
+    fn count_rejection(&self, origin: &Origin, class: CallClass, error: &Error) {
+        let is_listed = self.find_client(&origin.identity).is_ok();
+        let client = if is_listed { &origin.identity.name } else { OTHER_LABEL };
+        self.0.metrics.record_answer(client, class, Some(error));
     }
 
     fn audit_call(&self, entry: AuditEntry, error: Option<&Error>, attempt_ids: &[AttemptId]) {
@@ -189,7 +204,9 @@ impl Batch<'_> {
         let is_audited = self.api.0.audit_sink.is_some();
         let mut entry =
             is_audited.then(|| Box::new(AuditEntry::for_call(&self.origin.identity, &request)));
-        self.admit_call(request, respond, &mut entry).inspect_err(|error| {
+        let class = CallClass::classify_request(&request);
+        self.admit_call(request, class, respond, &mut entry).inspect_err(|error| {
+            self.api.count_rejection(self.origin, class, error);
             if let Some(entry) = entry {
                 self.api.audit_call(*entry, Some(error), &[]);
             }
@@ -201,6 +218,7 @@ impl Batch<'_> {
     fn admit_call(
         &mut self,
         request: Request,
+        class: CallClass,
         respond: impl FnOnce(Response, Lease) + Send + 'static,
         audit_entry: &mut Option<Box<AuditEntry>>,
     ) -> Result<(), Error> {
@@ -208,6 +226,11 @@ impl Batch<'_> {
         client.authorize_call(&request)?;
         let lease = self.origin.bytes.acquire(CALL_OVERHEAD_BYTES + request.encoded_len())?;
         let connection_id = self.origin.connection_id;
+        let (api, name) = (self.api.clone(), self.origin.identity.name.clone());
+        let respond = move |response, lease| {
+            api.0.metrics.record_answer(&name, class, find_error(&response));
+            respond(response, lease);
+        };
         if !is_query(&request) {
             let call = ParsedCall::parse(request)?;
             let audit = audit_entry.take().map(|entry| (self.api.clone(), entry));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use nestsig_config::{Arithmetic, NodeConfig};
-use nestsig_node::machine::StateMachine;
+use nestsig_node::machine::{Metric, StateMachine};
 use nestsig_runtime::logging::{create_unlimited_span, flush_log, write_last_line};
 use nestsig_runtime::process::{SignalRequest, Signals, initialize_process};
 use nestsig_runtime::{Dependency, Handle, Monitor, WorkerPool};
@@ -88,6 +88,7 @@ pub async fn serve_nodes<M: StateMachine>(
 ) -> Result<()> {
     let reload_status = Arc::new(ReloadStatus::default());
     dependencies.push(reload_status.clone());
+    dependencies.push(Arc::new(collect_build_info));
     let handles = nodes.iter().map(|node| node.handle.clone()).collect();
     let monitor = Arc::new(Monitor { nodes: handles, dependencies });
     for address in BTreeSet::from_iter(nodes.iter().filter_map(|node| node.config.metrics_listen)) {
@@ -108,4 +109,12 @@ pub async fn serve_nodes<M: StateMachine>(
     stop_intake.await;
     futures::future::join_all(monitor.nodes.iter().map(Handle::shut_down)).await;
     Ok(())
+}
+
+fn collect_build_info(metrics: &mut Vec<Metric>) {
+    let metric = Metric::new("build_info", "Always 1. The labels identify the binary.", 1.0)
+        .with_label("version", env!("CARGO_PKG_VERSION"))
+        .with_label("commit", env!("NESTSIG_COMMIT"))
+        .with_label("fault_injection", cfg!(feature = "fault-injection"));
+    metrics.push(metric);
 }

@@ -161,10 +161,6 @@ impl Dependency for ReloadStatus {
         let count = self.finished_count.load(Ordering::SeqCst) as f64;
         let has_failed = self.has_last_failed.load(Ordering::SeqCst).into();
         metrics.extend([
-            Metric::new("build_info", "Always 1. The labels identify the binary.", 1.0)
-                .with_label("version", env!("CARGO_PKG_VERSION"))
-                .with_label("commit", env!("NESTSIG_COMMIT"))
-                .with_label("fault_injection", cfg!(feature = "fault-injection")),
             Metric::new("config_reloads_total", "Finished reloads, including failed ones.", count),
             Metric::new("config_reload_failed", "1 if the last reload failed.", has_failed),
         ]);

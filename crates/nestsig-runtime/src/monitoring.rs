@@ -39,6 +39,21 @@ pub trait Dependency: Send + Sync + 'static {
     fn collect_metrics(&self, metrics: &mut Vec<Metric>);
 }
 
+/// A function that only appends metrics.
+impl<F: Fn(&mut Vec<Metric>) + Send + Sync + 'static> Dependency for F {
+    fn get_name(&self) -> &str {
+        "metrics"
+    }
+
+    fn is_ready(&self) -> bool {
+        true
+    }
+
+    fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        self(metrics);
+    }
+}
+
 /// What a process reports on.
 pub struct Monitor<M: StateMachine> {
     /// The nodes of the process.

@@ -359,6 +359,7 @@ impl ReplicaSet {
                     Metric::new(name, help, value)
                         .with_label("child", &child.name)
                         .with_label("replica", index)
+                        .with_label("address", &replica.address)
                 }));
             }
         }

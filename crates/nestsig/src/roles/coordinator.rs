@@ -62,7 +62,7 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
         Listener::bind(initial.grpc_listen, &credentials)?,
         Listener::bind(initial.http_listen, &credentials)?,
     );
-    let restricted_api = api.clone();
+    let (restricted_api, measured_api) = (api.clone(), api.clone());
     let node = RunningNode {
         handle,
         config: initial.node.clone(),
@@ -76,6 +76,7 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
     };
     let mut dependencies = Vec::from_iter(call_log.as_ref().map(|log| log.get_dependency()));
     dependencies.push(store.clone());
+    dependencies.push(Arc::new(move |metrics: &mut _| measured_api.collect_metrics(metrics)));
     let result = serve_nodes(signals, &[node], dependencies, stop_servers).await;
     if let Some(call_log) = call_log {
         call_log.flush().await;

@@ -13,22 +13,32 @@ use crate::workspace::{Workspace, allocate_host};
 
 pub(crate) const GUIDE: &str = include_str!("../../../../docs/deployment.md");
 
-struct Deployment {
-    workspace: Workspace,
-    hosts: HashMap<&'static str, String>,
+pub(crate) struct Deployment {
+    pub(crate) workspace: Workspace,
+    pub(crate) hosts: HashMap<&'static str, String>,
 }
 
 impl Deployment {
-    /// Runs each block of a section for each of its owners, and returns the output.
-    fn run_section(&mut self, heading: &str) -> String {
-        let section = GUIDE.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
+    pub(crate) fn new() -> Self {
+        let workspace = Workspace::new();
+        fs::create_dir(workspace.join("public")).unwrap();
+        Self { workspace, hosts: HashMap::new() }
+    }
+
+    pub(crate) fn run_section(&mut self, heading: &str) -> String {
+        self.run_blocks(GUIDE, heading)
+    }
+
+    /// Runs each block of a section of `page` for each of its owners, and returns the output.
+    pub(crate) fn run_blocks(&mut self, page: &'static str, heading: &str) -> String {
+        let section = page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
         let mut output = String::new();
         for block in section.split("```").filter_map(|block| block.strip_prefix("sh\n# Owners: ")) {
             let (owners, script) = block.split_once('\n').unwrap();
             assert!(!script.replace("../public", "").contains(".."), "private path in {script}");
             for owner in owners.split(' ') {
                 let host = self.hosts.entry(owner).or_insert_with(allocate_host);
-                let script = format!("OWNER={owner} HOST={host}\n{script}");
+                let script = format!("OWNER={owner} HOST={host}; export no_proxy=$HOST\n{script}");
                 output += &self.workspace.run_script(owner, &script).unwrap();
             }
         }
@@ -62,7 +72,7 @@ impl Deployment {
     }
 }
 
-async fn connect_client(workspace: &Workspace, cluster_path: &str) -> Client {
+pub(crate) async fn connect_client(workspace: &Workspace, cluster_path: &str) -> Client {
     let cluster = ClusterFile::load(workspace.join(cluster_path)).unwrap();
     for process in &cluster.processes {
         let url = process.metrics_url.replace("/metrics", "/ready");
@@ -75,8 +85,7 @@ async fn connect_client(workspace: &Workspace, cluster_path: &str) -> Client {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn owners_sign_restore_rotate_and_refuse() {
-    let mut deployment = Deployment { workspace: Workspace::new(), hosts: HashMap::new() };
-    fs::create_dir(deployment.workspace.join("public")).unwrap();
+    let mut deployment = Deployment::new();
     assert!(deployment.run_section("The ceremony").contains("\ntr(xpub"));
     let client = connect_client(&deployment.workspace, "operator/client/cluster.json").await;
     let session = sign_and_verify(&client, &build_request("custody")).await;

@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 
-use nestsig_harness::{Cluster, fetch_text, wait_until};
+use nestsig_client::SignRequest;
+use nestsig_harness::{Cluster, fetch_text, run_command, wait_until};
 use nix::sys::signal::Signal;
 
-use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster};
+use crate::support::{BINARY, SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster};
 
 /// Replaces alice's configuration, sends SIGHUP and returns whether the reload succeeded.
 async fn reload_alice(cluster: &Cluster, config: &str) -> bool {
@@ -64,7 +65,7 @@ async fn rolling_restart_fails_no_session() {
 
 #[tokio::test]
 async fn dashboard_alerts_and_manual_name_only_exported_metrics() {
-    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let cluster = start_cluster(SMALL_TOPOLOGY, &["--coordinators", "3"]).await;
     sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
     let mut exposition = String::new();
     for process in &cluster.file().processes {
@@ -79,6 +80,29 @@ async fn dashboard_alerts_and_manual_name_only_exported_metrics() {
         let names = find_metric_names(&text);
         assert!(names.len() >= 10, "{path} names only {names:?}");
         assert_eq!(Vec::from_iter(&names - &exported_names), [""; 0], "unknown metrics in {path}");
+    }
+}
+
+#[tokio::test]
+async fn metrics_show_latency_errors_by_client_and_the_build() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let (client, request) = (cluster.connect_client().await.unwrap(), build_request("main"));
+    sign_and_verify(&client, &request).await;
+    client.sign(SignRequest { message: "other".into(), ..request }).await.unwrap_err();
+    cluster.kill_process("alice", 0).await.unwrap();
+    client.sign(SignRequest { timeout_ms: Some(2000), ..build_request("main") }).await.unwrap_err();
+    let version = run_command(std::process::Command::new(BINARY).arg("--version")).unwrap();
+    let commit = version.split(['(', ',']).nth(1).unwrap();
+    for (name, labels) in [
+        ("session_duration_seconds_count", &[("outcome", "signed")][..]),
+        ("session_duration_seconds_count", &[("outcome", "unsigned")]),
+        ("client_errors_total", &[("client", "client"), ("code", "conflict")]),
+        ("client_errors_total", &[("client", "client"), ("code", "failed")]),
+        ("culprits_total", &[("culprit", "alice"), ("reason", "timeout")]),
+        ("build_info", &[("commit", commit)]),
+    ] {
+        let value = cluster.read_metric("coordinator", 0, &format!("nestsig_{name}"), labels).await;
+        assert_eq!(value.unwrap(), 1.0, "{name} {labels:?}");
     }
 }
 

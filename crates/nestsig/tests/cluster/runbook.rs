@@ -1,0 +1,69 @@
+//! Follows `docs/runbook.md` on the deployment of `docs/deployment.md`.
+
+use nestsig_client::{Client, SignRequest};
+use nestsig_tls::{CredentialFiles, Credentials, Target};
+
+use crate::deployment_guide::{Deployment, connect_client};
+use crate::support::{assert_culprit, build_request, sign_and_verify, wait_until_signing};
+
+const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+
+async fn connect_when_signing(deployment: &Deployment, tree: &str) -> Client {
+    let client = connect_client(&deployment.workspace, "operator/client/cluster.json").await;
+    wait_until_signing(&client, tree).await;
+    client
+}
+
+async fn start_deployment() -> (Deployment, Client) {
+    let mut deployment = Deployment::new();
+    deployment.run_section("The ceremony");
+    let client = connect_when_signing(&deployment, "custody").await;
+    (deployment, client)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owners_handle_a_slow_leaf_a_full_disk_and_a_stolen_key() {
+    let (mut deployment, client) = start_deployment().await;
+    deployment.workspace.run_script("bob", "kill -STOP $(cat signer.pid)").unwrap();
+    let request = SignRequest { timeout_ms: Some(2000), ..build_request("custody") };
+    assert_culprit(&client.sign(request).await.unwrap_err(), "compliance/bob", "timeout");
+    let output = deployment.run_blocks(RUNBOOK, "A slow leaf");
+    assert!(output.contains(r#"{culprit="compliance/bob",reason="timeout"} 1"#), "{output}");
+    assert!(output.contains(&format!("address=\"{}:7101\"", deployment.hosts["bob"])), "{output}");
+
+    let request = build_request("custody");
+    let session = sign_and_verify(&client, &request).await;
+    deployment.run_blocks(RUNBOOK, "A full disk");
+    assert!(!deployment.workspace.join("operator/coordinator/store").exists());
+    assert_eq!(sign_and_verify(&client, &request).await, session);
+
+    let [ca, certificate, key] = ["ca.crt", "tls.crt", "tls.key"]
+        .map(|name| deployment.workspace.join("alice/signer").join(name));
+    let old_credentials = Credentials::load(&CredentialFiles { ca, certificate, key }).unwrap();
+    deployment.run_blocks(RUNBOOK, "A stolen TLS key");
+    let witness = Target::for_node("alice-witness", &format!("{}:7100", deployment.hosts["alice"]));
+    let is_refused = || async {
+        let _stream = nestsig_tls::connect(&old_credentials, &witness).await;
+        let script = "grep 'cannot accept.*revoked' alice/witness.log; grep revoked operator/*.log";
+        deployment.workspace.run_script(".", script).is_ok()
+    };
+    nestsig_harness::wait_until("the old key is refused", is_refused).await.unwrap();
+    sign_and_verify(&client, &build_request("custody")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owners_replace_the_coordinator_and_a_signer_from_backups() {
+    let (mut deployment, client) = start_deployment().await;
+    let request = build_request("custody");
+    let session = sign_and_verify(&client, &request).await;
+    deployment.run_blocks(RUNBOOK, "What to back up");
+    sign_and_verify(&client, &build_request("custody")).await;
+
+    deployment.run_blocks(RUNBOOK, "A compromised coordinator");
+    let client = connect_when_signing(&deployment, "custody").await;
+    assert_eq!(sign_and_verify(&client, &request).await, session);
+
+    deployment.run_blocks(RUNBOOK, "Replacing a signer");
+    let client = connect_when_signing(&deployment, "custody-2").await;
+    sign_and_verify(&client, &build_request("custody")).await;
+}
