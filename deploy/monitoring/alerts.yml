@@ -99,11 +99,23 @@ groups:
         annotations:
           summary: "Only some replicas of {{ $labels.node }} are frozen, and the others still sign"
       - alert: NestsigApproverFailing
-        expr: rate(nestsig_signer_approver_calls_total{result="failed"}[2m]) > 0
-        for: 3m
+        expr: nestsig_signer_approver_up == 0
+        for: 1m
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} on {{ $labels.instance }} refuses requests because its approver does not answer"
+      - alert: NestsigReservationsLost
+        expr: increase(nestsig_signer_lost_reservations_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} erased {{ $value | humanize }} reserved nonces"
+          description: Their channels must reconnect. Check the signer's witnesses.
+      - alert: NestsigReplicaStillCordoned
+        expr: nestsig_cordoned == 1
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} on {{ $labels.instance }} has been cordoned for 6 hours"
       - alert: NestsigAuditLogFailing
         expr: nestsig_audit_log_failing == 1
         labels: { severity: critical }

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use nestsig_config::{
-    CoordinatorConfig, GroupConfig, HexBytes, Name, SignerConfig, StoreConfig, Topology,
-    WitnessConfig, files, read_enrollments,
+    CoordinatorConfig, GroupConfig, HexBytes, Name, SignerConfig, Topology, WitnessConfig, files,
+    read_enrollments,
 };
 use nestsig_host::settings::load_tls_files;
 
@@ -23,7 +23,7 @@ pub struct CheckReport {
     pub summary: String,
     /// What will fail soon, or may fail depending on other nodes.
     pub warnings: Vec<String>,
-    /// The configuration if it is a coordinator's, whose record store the caller checks.
+    /// The configuration if it is a coordinator's, whose trees and store the caller checks.
     pub coordinator: Option<CoordinatorConfig>,
 }
 
@@ -110,13 +110,6 @@ fn summarize_file(path: &Path, kind: FileKind) -> Result<String> {
         FileKind::Coordinator => {
             let config = CoordinatorConfig::load(path)?;
             load_credentials(&config.node, &config.tls)?;
-            for child in &config.children {
-                parse_key(&child.key)
-                    .with_context(|| format!("{}: child `{}`", path.display(), child.name))?;
-            }
-            if let StoreConfig::Postgres { url_file, .. } = &config.store {
-                files::read_secret_text(url_file)?;
-            }
             let audit_key = read_audit_public_key(&config.audit_secret_key)?;
             Ok(format!(
                 "coordinator `{}`, audit key {audit_key}, trees: {}",

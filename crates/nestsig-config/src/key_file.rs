@@ -64,7 +64,7 @@ impl KeyProtection {
     /// Decrypts the file at `path`.
     pub fn read_encrypted_file(&self, path: &Path) -> Result<Zeroizing<Vec<u8>>> {
         let ciphertext = std::fs::read(path).in_file(path)?;
-        let (Self::PassphraseFile(secret_path) | Self::IdentityFile(secret_path)) = self;
+        let secret_path = self.get_path();
         let plaintext = match self {
             Self::PassphraseFile(_) => {
                 let decrypt_with = |passphrase| {
@@ -83,6 +83,12 @@ impl KeyProtection {
         plaintext
             .map_err(|error| format!("cannot decrypt with {}: {error}", secret_path.display()))
             .in_file(path)
+    }
+
+    /// Returns the path of the secret.
+    pub fn get_path(&self) -> &Path {
+        let (Self::PassphraseFile(path) | Self::IdentityFile(path)) = self;
+        path
     }
 
     pub(crate) fn path_mut(&mut self) -> &mut PathBuf {

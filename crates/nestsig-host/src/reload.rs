@@ -3,12 +3,13 @@
 //! A fault in one file or setting must not keep a peer authorized or a signer signing. The TLS files
 //! and each setting that restricts access therefore take effect even if the rest is invalid.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use nestsig_config::{ConfigFields, NodeConfig};
+use nestsig_config::{ConfigFields, HexBytes, NodeConfig};
 use nestsig_node::machine::{Metric, StateMachine};
 use nestsig_runtime::{AccessPolicy, Dependency, Handle};
 
@@ -52,12 +53,11 @@ pub struct RunningNode<M: StateMachine> {
 
 impl<M: StateMachine> RunningNode<M> {
     async fn reload_files(&self) -> Result<()> {
-        let result = self.apply_reconfiguration().await;
         let fields = ConfigFields::read(&self.config_path).unwrap_or_default();
-        let tls = fields.get_tls_files();
-        if let Some(tls) = &tls {
-            self.handle.get_credentials().revoke_keys(tls.revoked_keys.iter().map(|pin| pin.0));
-        }
+        let revoked_keys = fields.get::<Vec<String>>("tls.revoked_keys").unwrap_or_default();
+        let pins = revoked_keys.iter().filter_map(|pin| pin.parse::<HexBytes<32>>().ok());
+        self.handle.get_credentials().revoke_keys(pins.map(|pin| pin.0));
+        let (result, tls) = (self.apply_reconfiguration().await, fields.get_tls_files());
         if result.is_err() {
             self.apply_restrictions(fields).await?;
         }
@@ -118,6 +118,27 @@ macro_rules! warn_about_fixed_fields {
     };
 }
 pub use warn_about_fixed_fields;
+
+/// A file that a node reads only at start-up.
+pub struct FixedFile {
+    path: PathBuf,
+    modified_at: Option<SystemTime>,
+}
+
+impl FixedFile {
+    /// Records the modification time of the file at `path`.
+    pub fn new(path: &Path) -> Self {
+        let modified_at = path.metadata().and_then(|metadata| metadata.modified()).ok();
+        Self { path: path.into(), modified_at }
+    }
+
+    /// Logs that a restart is needed if the file was modified. Owners may delete it after start-up.
+    pub fn warn_if_modified(&self) {
+        if ![None, self.modified_at].contains(&Self::new(&self.path).modified_at) {
+            tracing::warn!(file = %self.path.display(), "this change takes effect only on a restart");
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct ReloadStatus {

@@ -8,7 +8,9 @@ use anyhow::{Context, Result};
 use nestsig_config::{ConfigFields, KeyFile, Name, PolicyConfig, SignerConfig, WitnessPeer};
 use nestsig_host::audit_log::AuditLog;
 use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
-use nestsig_host::reload::{Reconfiguration, Restrictions, RunningNode, warn_about_fixed_fields};
+use nestsig_host::reload::{
+    FixedFile, Reconfiguration, Restrictions, RunningNode, warn_about_fixed_fields,
+};
 use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
 use nestsig_host::{load_enrollments, load_valid_enrollments};
 use nestsig_musig::{PublicKey, SecretKey};
@@ -33,6 +35,7 @@ pub(crate) fn run(config_path: PathBuf) -> Result<()> {
 struct SignerHost {
     config_path: PathBuf,
     initial: SignerConfig,
+    key_files: [FixedFile; 2],
     public_key: PublicKey,
     reserved_quota: usize,
     approver: Arc<Approver>,
@@ -57,6 +60,7 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         freeze_file: FreezeFile::new(&config_path),
         peers: (config.parents.clone(), config.witnesses.clone()).into(),
         config_path: config_path.clone(),
+        key_files: [&config.key.file, config.key.protection.get_path()].map(FixedFile::new),
         initial: config,
     });
     let options = NodeOptions {
@@ -162,6 +166,7 @@ impl SignerHost {
             config,
             [listen, vector_nonce_generation, key, nonces, audit_log]
         );
+        self.key_files.iter().for_each(FixedFile::warn_if_modified);
         let reserved_quota = get_reserved_quota(&config, &enrollments);
         if reserved_quota > self.reserved_quota {
             tracing::warn!(reserved_quota, "the larger quota of reserved nonces needs a restart");

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use nestsig_config::{CoordinatorConfig, StoreConfig, files};
+use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_node::coordinator::records::is_tombstone_of;
 use nestsig_raft::{AdminClient, ReplicationConfig};
 use nestsig_store::{PostgresConfig, RocksConfig};
@@ -36,10 +36,10 @@ pub(crate) fn build_postgres_config(store: &StoreConfig) -> Result<PostgresConfi
         bail!("store.kind: expected \"postgres\"");
     };
     Ok(PostgresConfig {
-        url: files::read_secret_text(url_file)?.trim().to_owned(),
         ca_certificate: ca_certificate.clone(),
         connection_count: connection_count.unwrap_or(PostgresConfig::DEFAULT_CONNECTION_COUNT),
         is_failover_fenced: *failover_is_fenced,
+        ..PostgresConfig::read_url_file(url_file)?
     })
 }
 

@@ -1,34 +1,43 @@
 //! Settings of a PostgreSQL store, and their translation to connection and TLS parameters.
 
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestsig_config::StoreConfig;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
-use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
+use nestsig_config::{StoreConfig, files};
+use nestsig_tls::PeerExpiries;
+use parking_lot::Mutex;
+use tokio_postgres::config::{SslMode, TargetSessionAttrs};
+use tokio_postgres::tls::MakeTlsConnect;
+use tokio_postgres::{Client, Connection, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::ConnectError;
+use super::hosts::{split_hosts, try_hosts};
+use super::tls::TlsSettings;
+use super::url::parse_url;
 
-/// Applies per host, so that an unreachable host does not delay a failover for long.
+/// Applies per address, so that an unreachable host does not delay a failover for long.
 const DEFAULT_TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+type TlsStream = <MakeRustlsConnect as MakeTlsConnect<Socket>>::Stream;
 
 /// Settings of a PostgreSQL store. It has no `Debug` because `url` may contain a password.
 #[derive(Clone)]
 pub struct PostgresConfig {
     /// A connection string in URL or key-value form. Of several hosts, the primary is used.
     pub url: String,
-    /// A PEM file of CA certificates. If set, TLS is required, and the server's certificate and
-    /// host name are verified. Otherwise a non-local host needs `sslmode=disable` in `url`.
+    /// The directory at which relative paths in `url` start.
+    pub base_directory: PathBuf,
+    /// A PEM file of CA certificates. If set, it replaces `sslrootcert` in `url`, and `sslmode` is
+    /// `verify-full`.
     pub ca_certificate: Option<PathBuf>,
     /// 2 to 256 connections, of which half serve reads and half serve writes.
     pub connection_count: usize,
     /// Whether the operator guarantees that the primary is stopped before a standby is promoted.
     pub is_failover_fenced: bool,
+    /// Receives the expiries of the servers' certificates, `sslrootcert` and `sslcert`.
+    pub expiries: PeerExpiries,
 }
 
 impl PostgresConfig {
@@ -39,30 +48,41 @@ impl PostgresConfig {
     pub fn new(url: impl Into<String>) -> Self {
         Self {
             url: url.into(),
+            base_directory: PathBuf::new(),
             ca_certificate: None,
             connection_count: Self::DEFAULT_CONNECTION_COUNT,
             is_failover_fenced: false,
+            expiries: PeerExpiries::default(),
         }
     }
-}
 
-pub(super) struct ConnectionParameters {
-    pub(super) server: tokio_postgres::Config,
-    pub(super) tls: MakeRustlsConnect,
-}
+    /// Creates the default settings for the connection string in the private file `url_file`.
+    pub fn read_url_file(url_file: &Path) -> nestsig_config::Result<Self> {
+        let base_directory = files::get_parent_directory(url_file).into();
+        Ok(Self { base_directory, ..Self::new(files::read_secret_text(url_file)?.as_str()) })
+    }
 
-impl TryFrom<&PostgresConfig> for ConnectionParameters {
-    type Error = ConnectError;
+    /// Does what opening the store does before it connects, and returns warnings.
+    pub fn check_settings(&self) -> Result<Vec<String>, ConnectError> {
+        let TlsSettings { mode, expiries, is_server_verified, .. } = self.load_settings()?.tls;
+        let mut warnings = Vec::from_iter(expiries.into_iter().filter_map(|(option, expiry)| {
+            Some(format!("a certificate in PostgreSQL's {option} {}", expiry?.get_warning()?))
+        }));
+        if mode == SslMode::Require && !is_server_verified {
+            warnings.push("sslmode=require does not authenticate the server without a CA".into());
+        }
+        Ok(warnings)
+    }
 
-    fn try_from(config: &PostgresConfig) -> Result<Self, ConnectError> {
+    fn load_settings(&self) -> Result<Settings, ConnectError> {
         let count_range = StoreConfig::CONNECTION_COUNT_RANGE;
-        if !count_range.contains(&config.connection_count) {
+        if !count_range.contains(&self.connection_count) {
             return Err(ConnectError::InvalidConfig(format!(
                 "connection_count is {}, expected {count_range:?}",
-                config.connection_count
+                self.connection_count
             )));
         }
-        let mut server: tokio_postgres::Config = config.url.trim().parse()?;
+        let (mut server, options) = parse_url(self.url.trim())?;
         // A standby could answer "not found" for a recorded key.
         server.target_session_attrs(TargetSessionAttrs::ReadWrite);
         if server.get_connect_timeout().is_none() {
@@ -71,61 +91,64 @@ impl TryFrom<&PostgresConfig> for ConnectionParameters {
         if server.get_application_name().is_none() {
             server.application_name("nestsig");
         }
-
-        let (ssl_mode, roots) = match &config.ca_certificate {
-            Some(path) => {
-                let roots = load_roots(path).map_err(|error| {
-                    ConnectError::InvalidConfig(format!(
-                        "ca_certificate {}: {error}",
-                        path.display()
-                    ))
-                })?;
-                (SslMode::Require, roots)
-            }
-            None if allows_plaintext(&server) => (SslMode::Disable, RootCertStore::empty()),
-            None => {
-                return Err(ConnectError::InvalidConfig(
-                    "set ca_certificate to use TLS, or sslmode=disable to use plaintext".into(),
-                ));
-            }
-        };
-        server.ssl_mode(ssl_mode);
-        #[allow(deprecated, reason = "ring is the only rustls provider that the workspace builds")]
-        let tls =
-            ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
-                .with_safe_default_protocol_versions()
-                .map_err(|error| ConnectError::InvalidConfig(error.to_string()))?
-                .with_root_certificates(roots)
-                .with_no_client_auth();
-        Ok(Self { server, tls: MakeRustlsConnect::new(tls) })
+        let tls = TlsSettings::load(self, &server, &options)
+            .map_err(|error| ConnectError::InvalidConfig(error.to_string()))?;
+        Ok(Settings { hosts: split_hosts(server.ssl_mode(tls.mode))?, tls })
     }
 }
 
-fn load_roots(path: &Path) -> Result<RootCertStore, Box<dyn std::error::Error>> {
-    let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(path)? {
-        roots.add(certificate?)?;
-    }
-    if roots.is_empty() {
-        return Err("the file contains no PEM certificate".into());
-    }
-    Ok(roots)
+struct Settings {
+    hosts: Vec<tokio_postgres::Config>,
+    tls: TlsSettings,
 }
 
-fn allows_plaintext(server: &tokio_postgres::Config) -> bool {
-    let is_local_host = |host: &Host| match host {
-        Host::Unix(_) => true,
-        Host::Tcp(name) => {
-            name == "localhost" || name.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+/// The settings of new connections.
+pub(super) struct ConnectionParameters(Mutex<Arc<Settings>>);
+
+impl TryFrom<&PostgresConfig> for ConnectionParameters {
+    type Error = ConnectError;
+
+    fn try_from(config: &PostgresConfig) -> Result<Self, ConnectError> {
+        let settings = config.load_settings()?;
+        for &(option, expiry) in &settings.tls.expiries {
+            config.expiries.record_expiry(&format!("postgresql:{option}"), expiry);
         }
-    };
-    match server.get_ssl_mode() {
-        SslMode::Disable => true,
-        SslMode::Prefer => {
-            server.get_hosts().iter().all(is_local_host)
-                && server.get_hostaddrs().iter().all(IpAddr::is_loopback)
+        Ok(Self(Mutex::new(settings.into())))
+    }
+}
+
+impl ConnectionParameters {
+    /// Returns false and changes nothing if `replacement` names other servers or another database,
+    /// whose records only a restart verifies.
+    pub(super) fn replace_credentials(&self, replacement: Self) -> bool {
+        fn get_location(host: &tokio_postgres::Config) -> impl PartialEq {
+            (
+                host.get_hosts(),
+                host.get_hostaddrs(),
+                host.get_ports(),
+                host.get_dbname().or(host.get_user()),
+            )
         }
-        _ => false,
+        let (mut current, replacement) = (self.0.lock(), replacement.0.into_inner());
+        let is_same_store =
+            current.hosts.iter().map(get_location).eq(replacement.hosts.iter().map(get_location));
+        if is_same_store {
+            *current = replacement;
+        }
+        is_same_store
+    }
+
+    pub(super) fn count_hosts(&self) -> usize {
+        self.0.lock().hosts.len()
+    }
+
+    /// Connects to the first host that is a primary. Each stage has a timeout of its own.
+    pub(super) async fn connect(
+        &self,
+    ) -> Result<(Client, Connection<Socket, TlsStream>), ConnectError> {
+        let settings = self.0.lock().clone();
+        let tls = &MakeRustlsConnect::new(settings.tls.client_config.clone());
+        try_hosts(&settings.hosts, |host| async move { host.connect(tls.clone()).await }).await
     }
 }
 
@@ -136,13 +159,30 @@ mod tests {
     #[test]
     fn plaintext_needs_local_hosts_or_explicit_sslmode() {
         for (url, expected) in [
-            ("host=/socket/directory", true),
-            ("host=localhost,127.0.0.1,::1", true),
-            ("host=database.invalid sslmode=disable", true),
-            ("host=localhost sslmode=require", false),
-            ("host=localhost,database.invalid", false),
+            ("host=/socket/directory", Some(SslMode::Disable)),
+            ("host=localhost,127.0.0.1,::1", Some(SslMode::Disable)),
+            ("host=database.invalid sslmode=disable", Some(SslMode::Disable)),
+            ("host=localhost sslmode=require", Some(SslMode::Require)),
+            ("host=localhost sslmode=verify-ca", None),
+            ("host=localhost,database.invalid", None),
         ] {
-            assert_eq!(allows_plaintext(&url.parse().unwrap()), expected, "{url}");
+            let settings = PostgresConfig::new(url).load_settings();
+            assert_eq!(settings.ok().map(|settings| settings.tls.mode), expected, "{url}");
+        }
+    }
+
+    #[test]
+    fn check_names_what_would_prevent_a_connection() {
+        for (url, expected) in [
+            ("user=a", "at least 1 host"),
+            ("host=::1,::1 port=1,2,3", "3 ports"),
+            ("host=::1 sslmode=verify", "sslmode: expected"),
+            ("host=::1 sslrootcert=absent.crt", "absent.crt"),
+            ("host=::1 sslcert=a.crt", "sslkey"),
+            ("postgres://[::1]?sslpassword=a", "unknown option `sslpassword`"),
+        ] {
+            let error = PostgresConfig::new(url).check_settings().unwrap_err().to_string();
+            assert!(error.contains(expected), "{url}: {error}");
         }
     }
 }

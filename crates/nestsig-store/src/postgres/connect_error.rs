@@ -38,6 +38,8 @@ pub enum ConnectError {
     UnsupportedVersion { expected: i32, actual: i32 },
     #[error("PostgreSQL did not respond within {0:?}")]
     Timeout(Duration),
+    #[error("{}", .0.join("; "))]
+    Unreachable(Vec<String>),
     #[error("PostgreSQL: {0}")]
     Server(String),
 }

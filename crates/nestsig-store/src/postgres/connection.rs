@@ -15,7 +15,7 @@ use super::ConnectError;
 use super::acknowledged::{AcknowledgedWrite, AcknowledgedWrites};
 use super::config::ConnectionParameters;
 use super::durability::{CommitScope, SELECT_SETTINGS, check_settings};
-use super::hosts::try_hosts;
+use super::pool::apply_timeout;
 use super::schema::{check_schema_version, create_schema_if_missing, enable_retention};
 use crate::horizon::get_expiry_time_ms;
 use crate::reserved::{HORIZON_KEY, IDENTITY_KEY, Identity};
@@ -117,11 +117,7 @@ impl Connection {
         slot: &ConnectionSlot,
         schema_mode: SchemaMode,
     ) -> Result<Self, ConnectError> {
-        let parameters = &*slot.parameters;
-        let (client, mut stream) = try_hosts(&parameters.server, |host| async move {
-            host.connect(parameters.tls.clone()).await
-        })
-        .await?;
+        let (client, mut stream) = slot.parameters.connect().await?;
         let io_task = IoTask(tokio::spawn(async move {
             while let Some(Ok(message)) = poll_fn(|context| stream.poll_message(context)).await {
                 // If the wait for a synchronous standby is cancelled, the server sends a warning
@@ -138,6 +134,15 @@ impl Connection {
                 }
             }
         }));
+        apply_timeout(Self::prepare_session(slot, schema_mode, client, io_task)).await
+    }
+
+    async fn prepare_session(
+        slot: &ConnectionSlot,
+        schema_mode: SchemaMode,
+        client: Client,
+        io_task: IoTask,
+    ) -> Result<Self, ConnectError> {
         client.batch_execute(CONFIGURE_SESSION).await?;
         if schema_mode == SchemaMode::CreateIfMissing {
             create_schema_if_missing(&client).await?;

@@ -1,10 +1,11 @@
 //! Finds the primary among the hosts of a connection string.
 //!
-//! tokio-postgres also tries each host, but its `connect_timeout` covers only the TCP connection.
-//! The kernel completes that for a paused server, so the hosts after it would never be tried.
+//! tokio-postgres also tries each host and address, but its `connect_timeout` covers only the TCP
+//! connection. The kernel completes that for a paused server, so the others would never be tried.
 
 use std::time::Duration;
 
+use nestsig_tls::{race_attempts, resolve_host};
 use tokio_postgres::Config;
 use tokio_postgres::config::Host;
 
@@ -12,49 +13,86 @@ use super::ConnectError;
 
 /// The time for TLS and authentication, in addition to `connect_timeout`.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A slow handshake with the last host delays no other.
+const LAST_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(9);
 
-/// Calls `connect_host` for each host of `server` until one succeeds, or returns the last error.
-/// The last host has no timeout except the caller's.
+/// Calls `connect_address` for the addresses of each of `hosts` until one succeeds.
 pub(super) async fn try_hosts<T, Attempt>(
-    server: &Config,
-    connect_host: impl Fn(Config) -> Attempt,
+    hosts: &[Config],
+    connect_address: impl Fn(Config) -> Attempt,
 ) -> Result<T, ConnectError>
 where
     Attempt: Future<Output = Result<T, tokio_postgres::Error>>,
 {
-    let timeout = server.get_connect_timeout().copied().unwrap_or_default() + HANDSHAKE_TIMEOUT;
-    let mut hosts = split_hosts(server);
-    // tokio-postgres names the error in a list of hosts that cannot be split.
-    let last_host = hosts.pop().unwrap_or_else(|| server.clone());
-    for host in hosts {
-        if let Ok(Ok(connection)) = tokio::time::timeout(timeout, connect_host(host)).await {
-            return Ok(connection);
+    let mut errors = Vec::new();
+    for (index, host) in hosts.iter().enumerate() {
+        let timeout = host.get_connect_timeout().copied().unwrap_or_default()
+            + if index + 1 == hosts.len() { LAST_HANDSHAKE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+        let addresses = resolve_addresses(host).await;
+        let addresses =
+            addresses.map_err(|error| errors.push(error.to_string())).unwrap_or_default();
+        let attempts = addresses.into_iter().map(|address| {
+            let name = match (address.get_hostaddrs(), address.get_hosts()) {
+                ([], [Host::Unix(path)]) => path.display().to_string(),
+                (ips, _) => ips.iter().map(ToString::to_string).collect(),
+            };
+            let attempt = connect_address(address);
+            async move {
+                match tokio::time::timeout(timeout, attempt).await {
+                    Ok(result) => {
+                        result.map_err(|error| format!("{} (at {name})", ConnectError::from(error)))
+                    }
+                    Err(_) => Err(format!(
+                        "PostgreSQL at {name} completed no handshake within {timeout:?}"
+                    )),
+                }
+            }
+        });
+        match race_attempts(attempts.collect()).await {
+            Ok(connection) => return Ok(connection),
+            Err(address_errors) => errors.extend(address_errors),
         }
     }
-    Ok(connect_host(last_host).await?)
+    Err(ConnectError::Unreachable(errors))
 }
 
-/// Returns one configuration per host, or none if the hosts, addresses and ports differ in number.
-fn split_hosts(server: &Config) -> Vec<Config> {
+/// Returns one configuration for each address of `host`.
+async fn resolve_addresses(host: &Config) -> nestsig_tls::Result<Vec<Config>> {
+    let ([Host::Tcp(name)], []) = (host.get_hosts(), host.get_hostaddrs()) else {
+        return Ok(vec![host.clone()]);
+    };
+    let addresses = resolve_host(name, 0).await?;
+    Ok(addresses.iter().map(|address| host.clone().hostaddr(address.ip()).clone()).collect())
+}
+
+/// Returns one configuration per host.
+pub(super) fn split_hosts(server: &Config) -> Result<Vec<Config>, ConnectError> {
     let (hosts, addresses, ports) =
         (server.get_hosts(), server.get_hostaddrs(), server.get_ports());
     let host_count = hosts.len().max(addresses.len());
     let is_consistent = [0, host_count].contains(&hosts.len().min(addresses.len()))
         && [0, 1, host_count].contains(&ports.len());
-    if !is_consistent {
-        return Vec::new();
+    if host_count == 0 || !is_consistent {
+        return Err(ConnectError::InvalidConfig(format!(
+            "expected at least 1 host and lists of equal length, got {} hosts, {} hostaddrs and {} ports",
+            hosts.len(),
+            addresses.len(),
+            ports.len()
+        )));
     }
     let select_host = |index: usize| {
         let mut config = copy_without_hosts(server);
-        hosts.get(index).map(|host| match host {
-            Host::Tcp(name) => config.host(name),
-            Host::Unix(path) => config.host_path(path),
-        });
+        match hosts.get(index) {
+            Some(Host::Tcp(name)) => config.host(name),
+            Some(Host::Unix(path)) => config.host_path(path),
+            // tokio-postgres starts no TLS handshake without a host.
+            None => config.host(addresses[index].to_string()),
+        };
         addresses.get(index).map(|&address| config.hostaddr(address));
         ports.get(index).or(ports.first()).map(|&port| config.port(port));
         config
     };
-    (0..host_count).map(select_host).collect()
+    Ok((0..host_count).map(select_host).collect())
 }
 
 /// `Config` has no method that removes a host.
@@ -98,12 +136,12 @@ mod tests {
             ("host=a,/b port=1", &["host=a port=1", "host=/b port=1"][..]),
             ("host=a,b port=1,2", &["host=a port=1", "host=b port=2"]),
             ("host=a,b hostaddr=::1,::2", &["host=a hostaddr=::1", "host=b hostaddr=::2"]),
-            ("hostaddr=::1,::2", &["hostaddr=::1", "hostaddr=::2"]),
+            ("hostaddr=::1,::2", &["host=::1 hostaddr=::1", "host=::2 hostaddr=::2"]),
             ("host=a,b hostaddr=::1", &[]),
             ("host=a,b port=1,2,3", &[]),
         ] {
             let expected: Vec<_> = expected.iter().copied().map(parse_config).collect();
-            assert_eq!(split_hosts(&parse_config(hosts)), expected, "{hosts}");
+            assert_eq!(split_hosts(&parse_config(hosts)).unwrap_or_default(), expected, "{hosts}");
         }
     }
 }

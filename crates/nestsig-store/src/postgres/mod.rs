@@ -10,6 +10,8 @@ mod hosts;
 mod pool;
 mod schema;
 mod store;
+mod tls;
+mod url;
 
 pub use config::PostgresConfig;
 pub use connect_error::ConnectError;

@@ -98,7 +98,7 @@ impl<Group: RequestGroup> Pool<Group> {
             self.record_error(error, 1);
             connection = loop {
                 self.fail_queued_requests_if_disconnected();
-                match apply_timeout(Connection::connect(&slot, SchemaMode::RequireExisting)).await {
+                match Connection::connect(&slot, SchemaMode::RequireExisting).await {
                     Ok(connection) => break connection,
                     Err(error) => self.record_error(error, 0),
                 }

@@ -76,15 +76,18 @@ impl PostgresStore {
         let read_pool = Pool::new(reader_count);
         let write_pool = Pool::new(config.connection_count - reader_count);
         let mut workers = JoinSet::new();
-        for index in 0..config.connection_count {
-            let slot = ConnectionSlot { index, ..first_slot.clone() };
-            let connection =
-                apply_timeout(Connection::connect(&slot, SchemaMode::RequireExisting)).await?;
+        let slots = Vec::from_iter(
+            (0..config.connection_count)
+                .map(|index| ConnectionSlot { index, ..first_slot.clone() }),
+        );
+        // Concurrent connections share one name lookup.
+        let connections =
+            slots.iter().map(|slot| Connection::connect(slot, SchemaMode::RequireExisting));
+        let connections = futures::future::try_join_all(connections).await?;
+        for (slot, connection) in slots.into_iter().zip(connections) {
             // Only at start-up: after a failover, the URL lists a server that is not a standby.
-            let server = &slot.parameters.server;
-            let host_count = server.get_hosts().len().max(server.get_hostaddrs().len());
-            apply_timeout(connection.check_settings(host_count - 1)).await?;
-            if index < reader_count {
+            apply_timeout(connection.check_settings(slot.parameters.count_hosts() - 1)).await?;
+            if slot.index < reader_count {
                 workers.spawn(Arc::clone(&read_pool).run_worker(connection, slot));
             } else {
                 workers.spawn(Arc::clone(&write_pool).run_worker(connection, slot));
@@ -93,15 +96,18 @@ impl PostgresStore {
         Ok(Self { read_pool, write_pool, workers: Mutex::new(workers), first_slot })
     }
 
+    /// Uses the password and TLS files of `config` for later connections.
+    pub fn reload_credentials(&self, config: &PostgresConfig) -> Result<(), ConnectError> {
+        if !self.first_slot.parameters.replace_credentials(config.try_into()?) {
+            tracing::warn!("a URL with another host or database takes effect only on a restart");
+        }
+        Ok(())
+    }
+
     /// Measures the table and its index, on a connection of its own.
     pub async fn measure_disk_usage(&self) -> Result<DiskUsage, ConnectError> {
-        let size_bytes = apply_timeout(async {
-            Connection::connect(&self.first_slot, SchemaMode::RequireExisting)
-                .await?
-                .measure_table_size()
-                .await
-        })
-        .await?;
+        let connection = Connection::connect(&self.first_slot, SchemaMode::RequireExisting).await?;
+        let size_bytes = apply_timeout(connection.measure_table_size()).await?;
         Ok(DiskUsage { size_bytes, free_bytes: None, capacity_bytes: None })
     }
 }
@@ -120,7 +126,7 @@ async fn connect_once(
     config: &PostgresConfig,
     schema_mode: SchemaMode,
 ) -> Result<Connection, ConnectError> {
-    apply_timeout(Connection::connect(&create_slot(config)?, schema_mode)).await
+    Connection::connect(&create_slot(config)?, schema_mode).await
 }
 
 async fn call_pool<Group: RequestGroup, Output>(

@@ -326,6 +326,49 @@ async fn tls_verifies_issuer_and_host_name() {
     )
     .await;
     assert_connect_fails(create_config("127.0.0.1", &certificate), "not valid for name").await;
+
+    // The server now also requires a client certificate, for which its own serves.
+    std::fs::write(
+        server.append_to_file("pg_hba.conf", ""),
+        "local all all trust\nhostssl all all all trust clientcert=verify-ca\n",
+    )
+    .unwrap();
+    // Under TLS 1.2, OpenSSL accepts client keys only on this curve.
+    change_setting(&server, "ssl_ecdh_curve", "secp384r1").await;
+    change_setting(&server, "ssl_ca_file", "server.crt").await;
+    let client = "sslcert=server.crt sslkey=server.key";
+    for (options, expected_error) in [
+        (format!("{client} sslmode=require"), None),
+        (
+            format!(
+                "{client} sslmode=verify-ca sslrootcert=server.crt ssl_max_protocol_version=TLSv1.2"
+            ),
+            None,
+        ),
+        (format!("{client} sslmode=verify-full sslrootcert=server.crt host=localhost"), None),
+        (
+            format!("{client} sslmode=verify-full sslrootcert=server.crt"),
+            Some("not valid for name"),
+        ),
+        (format!("{client} sslmode=verify-ca sslrootcert=other.crt"), Some("invalid peer")),
+        (format!("{client} sslmode=require sslrootcert=other.crt"), Some("invalid peer")),
+        ("sslmode=require".into(), Some("requires a valid client certificate")),
+    ] {
+        let url = format!(
+            "hostaddr=127.0.0.1 port={} user=nestsig dbname=postgres {options}",
+            server.port
+        );
+        let base_directory = certificate.parent().unwrap().into();
+        let config = PostgresConfig { base_directory, ..PostgresConfig::new(url) };
+        match expected_error {
+            Some(expected) => assert_connect_fails(config, expected).await,
+            None => {
+                assert_records_present(&connect_minimal_store(config.clone()).await, 0..10).await;
+                assert!(config.expiries.list_expiries().contains_key("postgresql:sslcert"));
+            }
+        }
+    }
+
     change_setting(&server, "ssl", "off").await;
     assert_connect_fails(create_config("localhost", &certificate), "does not support TLS").await;
 }

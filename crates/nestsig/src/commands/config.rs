@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use nestsig_ceremony::NodeDirectory;
 use nestsig_config::Name;
 
+use anyhow::Context;
+
 use crate::commands::{print_line, print_warning};
 
 #[derive(clap::Subcommand)]
@@ -41,7 +43,13 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
 
 fn check_files(paths: Vec<PathBuf>) -> anyhow::Result<()> {
     for path in paths {
-        let report = nestsig_ceremony::check_file(&path)?;
+        let mut report = nestsig_ceremony::check_file(&path)?;
+        if let Some(config) = &report.coordinator {
+            report.warnings.extend(
+                crate::roles::check_coordinator(config)
+                    .with_context(|| path.display().to_string())?,
+            );
+        }
         report.warnings.iter().for_each(print_warning);
         print_line(format!("valid: {}", report.summary))?;
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nestsig_api::{Api, ApiEvent, AuditSink};
-use nestsig_config::{ConfigFields, CoordinatorConfig, HedgingPolicy};
+use nestsig_config::{ConfigFields, CoordinatorConfig, HedgingPolicy, StoreConfig};
 use nestsig_node::coordinator::{self, Coordinator, DEFAULT_MAX_BATCH_DELAY, TreeConfig};
 use nestsig_node::report::AuditSecretKey;
 use nestsig_runtime::process::{Signals, disable_core_dumps};
@@ -40,9 +40,8 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
         access_policy: AccessPolicy::default(),
         workers: configure_arithmetic(&initial.node)?,
     };
-    let mut coordinator = build_machine_config(&initial)
-        .and_then(|machine_config| Ok(Coordinator::new(machine_config, *generate_seed()?)?))
-        .with_context(|| config_path.display().to_string())?;
+    let mut coordinator =
+        create_machine(&initial).with_context(|| config_path.display().to_string())?;
     let call_log = initial.audit_log.as_ref().map(CallLog::open).transpose()?;
     let store = StoreAdapter::open(&initial, &credentials).await?;
     let bookmarks = BookmarkExchange::new(store.get_gate(), &config_path, &mut coordinator);
@@ -63,6 +62,7 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
         Listener::bind(initial.http_listen, &credentials)?,
     );
     let (restricted_api, measured_api) = (api.clone(), api.clone());
+    let reloaded_store = store.clone();
     let node = RunningNode {
         handle,
         config: initial.node.clone(),
@@ -71,6 +71,7 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
             read_restrictions(fields, restricted_api.clone())
         }),
         read_reconfiguration: Arc::new(move || {
+            reloaded_store.reload_secrets(&initial.store)?;
             read_reconfiguration(&config_path, &initial, api.clone())
         }),
     };
@@ -84,6 +85,18 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
     store_tasks.shutdown().await;
     store.shut_down().await;
     result
+}
+
+/// Does what start-up does before it opens a socket or the store, and returns warnings.
+pub(crate) fn check_coordinator(config: &CoordinatorConfig) -> Result<Vec<String>> {
+    create_machine(config)?;
+    let StoreConfig::Postgres { url_file, .. } = &config.store else { return Ok(Vec::new()) };
+    let postgres_config = crate::store_settings::build_postgres_config(&config.store)?;
+    postgres_config.check_settings().with_context(|| url_file.display().to_string())
+}
+
+fn create_machine(config: &CoordinatorConfig) -> Result<Coordinator> {
+    Ok(Coordinator::new(build_machine_config(config)?, *generate_seed()?)?)
 }
 
 fn create_api(

@@ -11,6 +11,8 @@ use std::path::PathBuf;
 
 use nestsig_host::process::Arguments;
 
+pub(crate) use coordinator::check_coordinator;
+
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     #[command(flatten)]

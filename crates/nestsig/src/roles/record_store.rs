@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use nestsig_config::{CoordinatorConfig, StoreConfig};
+use nestsig_host::reload::FixedFile;
 use nestsig_node::coordinator::{
     Coordinator, EXPIRED_VALUE, StoreEffect, StoreOperation, select_expired_keys,
 };
@@ -17,8 +18,8 @@ use nestsig_runtime::{Dependency, Handle};
 use nestsig_store::retention::Retention;
 use nestsig_store::rocks::measure_disk_usage;
 use nestsig_store::{
-    BookmarkKey, Consistency, DiskUsage, Entry, PostgresStore, RecordStore, RocksStore,
-    SYNC_DURATION_BOUNDS_SECONDS, StoreError, StoreGate,
+    BookmarkKey, Consistency, DiskUsage, Entry, PostgresConfig, PostgresStore, RecordStore,
+    RocksStore, SYNC_DURATION_BOUNDS_SECONDS, StoreError, StoreGate,
 };
 use nestsig_tls::Credentials;
 use tokio::sync::watch;
@@ -41,6 +42,9 @@ pub(super) struct StoreAdapter {
     retention: Retention,
     retention_period: Option<Duration>,
     location: StoreLocation,
+    credentials: Credentials,
+    /// The source of the bookmarks' key.
+    audit_key_file: FixedFile,
     disk_usage: watch::Sender<Option<DiskUsage>>,
 }
 
@@ -60,10 +64,18 @@ async fn open_store(
             (Arc::new(store), StoreLocation::Directory(directory.clone()))
         }
         StoreConfig::Postgres { .. } => {
-            let store = Arc::new(PostgresStore::connect(build_postgres_config(config)?).await?);
+            let store =
+                Arc::new(PostgresStore::connect(load_postgres_config(config, credentials)?).await?);
             (store.clone(), StoreLocation::Postgres(store))
         }
     })
+}
+
+/// Logs the warnings about the settings, and reports expiries in the metrics of `credentials`.
+fn load_postgres_config(config: &StoreConfig, credentials: &Credentials) -> Result<PostgresConfig> {
+    let config = build_postgres_config(config)?;
+    config.check_settings()?.iter().for_each(|warning| tracing::warn!("{warning}"));
+    Ok(PostgresConfig { expiries: credentials.get_peer_expiries().clone(), ..config })
 }
 
 impl StoreAdapter {
@@ -80,8 +92,19 @@ impl StoreAdapter {
             retention_period: config.store.get_retention_period(),
             store,
             location,
+            credentials: credentials.clone(),
+            audit_key_file: FixedFile::new(&config.audit_secret_key),
             disk_usage: watch::Sender::default(),
         }))
+    }
+
+    /// Reads the store's secrets again. It may block.
+    pub(super) fn reload_secrets(&self, config: &StoreConfig) -> Result<()> {
+        self.audit_key_file.warn_if_modified();
+        if let StoreLocation::Postgres(store) = &self.location {
+            store.reload_credentials(&load_postgres_config(config, &self.credentials)?)?;
+        }
+        Ok(())
     }
 
     pub(super) fn get_gate(&self) -> Arc<StoreGate> {

@@ -20,7 +20,10 @@ async fn services_of_the_compose_file_sign() {
         let parts = text.split(separator).map(|part| hosts.get(part).map_or(part, String::as_str));
         Vec::from_iter(parts).join(separator)
     };
-    let get_command = |name: &str| services[name]["command"].as_str().unwrap();
+    // Cargo builds only this package's binary for its tests. It has the same two commands.
+    let get_command = |name: &str| {
+        services[name]["command"].as_str().unwrap().replace("nestsig-signer", "nestsig")
+    };
     let get_directory = |name: &str| {
         let volume = services[name]["volumes"][0].as_str().unwrap();
         replace_hosts(volume.split_once(':').unwrap().0, "/")
@@ -41,6 +44,6 @@ async fn services_of_the_compose_file_sign() {
             .unwrap();
     }
     let has_signed =
-        || async { workspace.run_script(&get_directory("client"), get_command("client")).is_ok() };
+        || async { workspace.run_script(&get_directory("client"), &get_command("client")).is_ok() };
     nestsig_harness::wait_until("the client signs", has_signed).await.unwrap();
 }

@@ -16,6 +16,7 @@ mod deployment_guide;
 mod dev_up;
 mod enrollment;
 mod released_stores;
+mod secret_rotation;
 mod store_backup;
 mod store_rollback;
 

@@ -66,6 +66,13 @@ async fn rolling_restart_fails_no_session() {
 #[tokio::test]
 async fn dashboard_alerts_and_manual_name_only_exported_metrics() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &["--coordinators", "3"]).await;
+    crate::support::replace_text(
+        &get_config_path(&cluster),
+        "[tls]",
+        "[audit_log]\nfile = 'audit.jsonl'\n[tls]",
+    );
+    cluster.kill_process("alice", 0).await.unwrap();
+    cluster.restart_process("alice", 0).await.unwrap();
     sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
     let mut exposition = String::new();
     for process in &cluster.file().processes {

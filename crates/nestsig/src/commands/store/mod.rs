@@ -7,7 +7,6 @@ mod replication;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use nestsig_config::files::read_secret_text;
 use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_store::backup::{
     create_backup, create_incremental_backup, import_backup, restore_backup,
@@ -151,7 +150,7 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
         Some(directory) => restore_backup(&arguments.input, &directory)?,
         None => {
             let url_file = arguments.postgres_url_file.context("--postgres-url-file is missing")?;
-            let mut config = PostgresConfig::new(read_secret_text(&url_file)?.as_str());
+            let mut config = PostgresConfig::read_url_file(&url_file)?;
             config.ca_certificate = arguments.postgres_ca_certificate;
             let [backup_file] = &arguments.input[..] else {
                 bail!(

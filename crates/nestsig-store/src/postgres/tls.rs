@@ -1,0 +1,199 @@
+//! libpq's TLS options on rustls.
+
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use nestsig_tls::{Expiry, PeerExpiries};
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
+use rustls::version::{TLS12, TLS13};
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
+};
+use tokio_postgres::config::{Host, SslMode};
+
+use super::PostgresConfig;
+use super::url::Options;
+
+type Result<T, E = Box<dyn std::error::Error>> = std::result::Result<T, E>;
+
+pub(super) struct TlsSettings {
+    pub(super) mode: SslMode,
+    pub(super) client_config: ClientConfig,
+    /// The earliest expiry in each certificate file, with the name of its option.
+    pub(super) expiries: Vec<(&'static str, Option<Expiry>)>,
+    pub(super) is_server_verified: bool,
+}
+
+impl TlsSettings {
+    /// Reads the files that `config` and the connection string's `options` name.
+    pub(super) fn load(
+        config: &PostgresConfig,
+        server: &tokio_postgres::Config,
+        options: &Options,
+    ) -> Result<Self> {
+        let get_path = |name| options.get(name).map(|path| config.base_directory.join(path));
+        let modes = ["prefer", "allow", "disable", "require", "verify-ca", "verify-full"];
+        let mut ssl_mode = get_choice(options, "sslmode", &modes)?;
+        get_choice(options, "gssencmode", &["prefer", "disable"])?;
+        let uses_system_roots = options.get("sslrootcert").is_some_and(|value| value == "system");
+        if config.ca_certificate.is_some() || uses_system_roots {
+            ssl_mode = "verify-full";
+        }
+        let mut expiries = Vec::new();
+        let mut roots = RootCertStore::empty();
+        if uses_system_roots && config.ca_certificate.is_none() {
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        } else if let Some(path) = config.ca_certificate.clone().or_else(|| get_path("sslrootcert"))
+        {
+            roots = nestsig_tls::read_roots(&path)?;
+            expiries.push((
+                "sslrootcert",
+                Expiry::find_earliest(&nestsig_tls::read_certificates(&path)?),
+            ));
+        }
+        let is_server_verified = !roots.is_empty();
+        let mode = match (ssl_mode, is_server_verified) {
+            ("disable", _) => SslMode::Disable,
+            ("require", _) | (_, true) => SslMode::Require,
+            ("prefer" | "allow", _) if has_only_local_hosts(server) => SslMode::Disable,
+            _ => return Err(
+                "set ca_certificate or sslrootcert to use TLS, or sslmode=disable to use plaintext"
+                    .into(),
+            ),
+        };
+
+        #[allow(deprecated, reason = "ring is the only rustls provider that the workspace builds")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let chain_verifier =
+            WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).with_crls(
+                get_path("sslcrl").map(read_revocation_lists).transpose()?.unwrap_or_default(),
+            );
+        let verifier = Verifier {
+            chain_verifier: is_server_verified.then(|| chain_verifier.build()).transpose()?,
+            checks_host_name: !["require", "verify-ca"].contains(&ssl_mode),
+            algorithms: provider.signature_verification_algorithms,
+            expiries: config.expiries.clone(),
+        };
+        let versions = get_choice(
+            options,
+            "ssl_min_protocol_version",
+            &["TLSv1.2", "TLSv1.3", "TLSv1.1", "TLSv1"],
+        )?
+            ..=get_choice(options, "ssl_max_protocol_version", &["TLSv1.3", "TLSv1.2"])?;
+        let versions = [("TLSv1.2", &TLS12), ("TLSv1.3", &TLS13)]
+            .into_iter()
+            .filter_map(|(name, version)| versions.contains(&name).then_some(version));
+        let builder = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&Vec::from_iter(versions))?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(verifier));
+        let mut client_config = match (get_path("sslcert"), get_path("sslkey")) {
+            (None, None) => builder.with_no_client_auth(),
+            (Some(certificate_path), Some(key_path)) => {
+                nestsig_config::files::check_secret_mode(&key_path)?;
+                let chain = nestsig_tls::read_certificates(&certificate_path)?;
+                expiries.push(("sslcert", Expiry::find_earliest(&chain)));
+                let key = nestsig_tls::read_private_key(&key_path)?;
+                builder.with_client_auth_cert(chain, key).map_err(blame_file(&key_path))?
+            }
+            _ => return Err("expected both sslcert and sslkey, or neither".into()),
+        };
+        client_config.enable_sni = get_choice(options, "sslsni", &["1", "0"])? == "1";
+        // The server requires this with `sslnegotiation=direct`.
+        client_config.alpn_protocols = vec![b"postgresql".to_vec()];
+        Ok(Self { mode, client_config, expiries, is_server_verified })
+    }
+}
+
+/// Returns the value of the option `name`, which defaults to the first of `choices`.
+fn get_choice(options: &Options, name: &str, choices: &[&'static str]) -> Result<&'static str> {
+    let value = options.get(name).map_or(choices[0], String::as_str);
+    let choice = choices.iter().find(|choice| choice.eq_ignore_ascii_case(value));
+    Ok(choice.ok_or_else(|| format!("{name}: expected one of {choices:?}, got {value:?}"))?)
+}
+
+fn read_revocation_lists(path: PathBuf) -> Result<Vec<CertificateRevocationListDer<'static>>> {
+    let text = nestsig_config::files::read_text(&path)?;
+    let lists = CertificateRevocationListDer::pem_slice_iter(text.as_bytes());
+    let lists = lists.collect::<Result<Vec<_>, _>>().map_err(blame_file(&path))?;
+    if lists.is_empty() {
+        return Err(blame_file(&path)("expected a CRL in PEM format").into());
+    }
+    Ok(lists)
+}
+
+fn blame_file<E: std::fmt::Display>(path: &Path) -> impl Fn(E) -> String {
+    move |error| format!("{}: {error}", path.display())
+}
+
+fn has_only_local_hosts(server: &tokio_postgres::Config) -> bool {
+    let is_local_host = |host: &Host| match host {
+        Host::Unix(_) => true,
+        Host::Tcp(name) => {
+            name == "localhost" || name.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+        }
+    };
+    server.get_hosts().iter().all(is_local_host)
+        && server.get_hostaddrs().iter().all(IpAddr::is_loopback)
+}
+
+#[derive(Debug)]
+struct Verifier {
+    /// `None` for `sslmode=require` without a CA, which accepts any certificate, as in libpq.
+    chain_verifier: Option<Arc<WebPkiServerVerifier>>,
+    checks_host_name: bool,
+    algorithms: WebPkiSupportedAlgorithms,
+    expiries: PeerExpiries,
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        if let Some(verifier) = &self.chain_verifier {
+            match verifier.verify_server_cert(leaf, intermediates, name, ocsp_response, now) {
+                // rustls checks the name only after it has verified the chain.
+                Err(rustls::Error::InvalidCertificate(
+                    CertificateError::NotValidForName
+                    | CertificateError::NotValidForNameContext { .. },
+                )) if !self.checks_host_name => {}
+                result => _ = result?,
+            }
+        }
+        let expiry = Expiry::find_earliest([leaf].into_iter().chain(intermediates));
+        self.expiries.record_expiry(&format!("postgresql:{}", name.to_str()), expiry);
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls12_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
