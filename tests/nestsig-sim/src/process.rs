@@ -161,6 +161,7 @@ impl Simulation {
         time: Duration,
         input: Input,
     ) -> Vec<Output> {
+        self.record_received_nonces(id, &input);
         let process = &mut self.processes[id];
         let Some(driver) = &mut process.driver else { return Vec::new() };
         if process.role == Role::Signer {

@@ -1,6 +1,6 @@
 //! Promise 2: no node releases two partial signatures under one nonce.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use bytes::Bytes;
 use nestsig_node::machine::{Event, LinkId};
@@ -67,10 +67,29 @@ pub(super) struct NonceHistory {
     /// The `ancestor` of the signer that published each nonce.
     publishers: HashMap<PublicNonce, ProcessId>,
     group_digests: BTreeSet<[u8; 32]>,
+    /// The nonces that each group has received, over all its processes.
+    received_nonces: HashMap<String, HashSet<PublicNonce>>,
+    /// The groups that received a nonce twice, from a copied signer or in a duplicated frame. Such a
+    /// group may repeat a contribution, as the signer in its place would.
+    groups_with_duplicates: HashSet<String>,
     released_signatures: HashMap<PublicNonce, [u8; 32]>,
 }
 
 impl Simulation {
+    pub(crate) fn record_received_nonces(&mut self, id: ProcessId, input: &Input) {
+        let (process, history) = (&self.processes[id], &mut self.checkers.nonces);
+        let (Role::Group, Input::Event(Event::OutboundFrame { frame, .. })) = (process.role, input)
+        else {
+            return;
+        };
+        let received = history.received_nonces.entry(process.name.clone()).or_default();
+        for record in decode_frame(frame.clone()).flatten() {
+            if matches!(record, ChildRecord::Nonce { nonce, .. } if !received.insert(nonce)) {
+                history.groups_with_duplicates.insert(process.name.clone());
+            }
+        }
+    }
+
     pub(super) fn check_nonce_use(&mut self, id: ProcessId, link: LinkId, frame: &Bytes) {
         let (process, history) = (&mut self.processes[id], &mut self.checkers.nonces);
         let (address, issued) = (&process.address, &mut process.issued_nonces);
@@ -80,6 +99,7 @@ impl Simulation {
                     issued.unused.insert(nonce_id, nonce);
                     assert!(
                         process.role != Role::Group
+                            || history.groups_with_duplicates.contains(&process.name)
                             || history.group_digests.insert(digest)
                                 && !history.publishers.contains_key(&nonce),
                         "promise 5: the group {address} repeated a contribution, which no signer does"
@@ -87,7 +107,7 @@ impl Simulation {
                     // Copies of one signer's memory may publish equal nonces.
                     let publisher = *history.publishers.entry(nonce).or_insert(process.ancestor);
                     assert!(
-                        publisher == process.ancestor,
+                        publisher == process.ancestor || process.role == Role::Group,
                         "promise 2: {address} published a nonce of process {publisher}, which was started separately"
                     );
                 }

@@ -111,18 +111,22 @@ impl Simulation {
     }
 
     fn check_reserved_nonces(&self) {
-        let recorded_attempts: HashSet<_> = (self.calls.iter())
+        let histories: Vec<_> = (self.calls.iter())
             .filter_map(|entry| match &entry.call {
-                Call::ReserveNonce { nonce_id, .. } => self
-                    .store
-                    .list_versions::<ReservationRecord>(nonce_id, self.now)
-                    .into_iter()
-                    .next(),
+                Call::ReserveNonce { nonce_id, .. } => {
+                    Some(self.store.list_versions::<ReservationRecord>(nonce_id, self.now))
+                }
                 _ => None,
             })
-            .map(|record| record.attempt_id)
             .collect();
-        for process in &self.processes {
+        for (id, process) in self.processes.iter().enumerate() {
+            // The parents of a copied signer replay old requests, also for reservations that have
+            // finished. The record of such a one no longer has the attempt ID for a cancellation.
+            let is_copy = process.ancestor != id;
+            let recorded_attempts: HashSet<_> = (histories.iter())
+                .filter_map(|versions| if is_copy { versions.last() } else { versions.first() })
+                .map(|record| record.attempt_id)
+                .collect();
             let attempts = process.issued_nonces.reservation_attempts.iter();
             let unrecorded_count =
                 attempts.filter(|attempt_id| !recorded_attempts.contains(*attempt_id)).count();
