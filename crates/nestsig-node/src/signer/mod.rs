@@ -250,7 +250,10 @@ impl Signer {
                 WitnessOutcome::Erased(erasure) => self.erase_nonces(now, &erasure),
                 WitnessOutcome::Withdrawn(tasks) => {
                     for task in tasks {
-                        self.replies.fail_task(&mut self.parents, task, Reason::NonceLost);
+                        // A client takes `nonce_lost` as a sign that other reservations are lost too.
+                        let is_late = task.request.is_reserved() && task.request.deadline <= now;
+                        let reason = if is_late { Reason::Timeout } else { Reason::NonceLost };
+                        self.replies.fail_task(&mut self.parents, task, reason);
                     }
                 }
                 WitnessOutcome::Activated { token, witness_name } => {

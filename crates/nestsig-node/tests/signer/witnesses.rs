@@ -105,6 +105,16 @@ fn late_acknowledgement_keeps_the_nonces_and_raises_the_failover_timeout() {
 }
 
 #[test]
+fn reserved_request_that_outlasts_its_deadline_at_a_paused_witness_is_a_timeout() {
+    let mut network = Network::start();
+    let nonce = network.commit_nonce(true);
+    network.witnesses[0].is_paused = true;
+    let request_id = network.start_signing(nonce, create_counterparty_selector());
+    network.advance_clock(2 * REQUEST_TIMEOUT);
+    assert_eq!(network.get_reply(request_id), Some(Reply::Failed(Some(Reason::Timeout))));
+}
+
+#[test]
 fn long_pause_of_the_only_witness_fails_requests_and_keeps_reserved_nonces() {
     let (mut network, request_id, reserved) = start_with_paused_witness(true);
     network.disconnect_witness(1);
