@@ -189,8 +189,7 @@ def run_tail_approver() -> None:
                 text, count = re.subn(r"\[policy\][^\[]*", policy, path.read_text())
                 assert count == 1, f"expected one [policy] in {path}"
                 path.write_text(text)
-                cluster.stop_process(signer, signal.SIGKILL)
-                cluster.start_process(signer)
+                os.kill(signer["pid"], signal.SIGHUP)
 
         punctual_address, late_address = start_approver(0), start_approver(PROBABILITY)
 

@@ -29,13 +29,13 @@ pub(crate) struct Arguments {
 }
 
 #[derive(clap::Args)]
-struct Delay {
+pub(super) struct Delay {
     /// The probability of a delay, from 0 to 1.
     #[arg(long, value_name = "P")]
-    probability: f64,
+    pub probability: f64,
     /// The delay in milliseconds.
     #[arg(long, value_name = "D")]
-    delay_ms: u64,
+    pub delay_ms: u64,
 }
 
 #[derive(clap::Subcommand)]

@@ -1,5 +1,7 @@
 //! `nestsig dev`: test clusters whose keys are all created by one user.
 
+#[cfg(feature = "fault-injection")]
+mod approver;
 mod cluster;
 #[cfg(feature = "fault-injection")]
 mod fault;
@@ -23,6 +25,9 @@ pub(crate) enum Command {
     /// Make a signer or group slow or faulty, until `clear` or a restart.
     #[cfg(feature = "fault-injection")]
     Fault(fault::Arguments),
+    /// Run an approver on loopback that approves everything, sometimes late. Prints its address.
+    #[cfg(feature = "fault-injection")]
+    Approver(approver::Arguments),
 }
 
 pub(crate) fn run(command: Command) -> anyhow::Result<()> {
@@ -31,5 +36,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         Command::Layout(arguments) => layout::run(arguments),
         #[cfg(feature = "fault-injection")]
         Command::Fault(arguments) => fault::run(arguments),
+        #[cfg(feature = "fault-injection")]
+        Command::Approver(arguments) => approver::run(arguments),
     }
 }
