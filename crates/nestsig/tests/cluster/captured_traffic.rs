@@ -173,6 +173,13 @@ async fn capture_failures(leaf: &str, child: &str) -> BTreeSet<(u8, usize)> {
     wait_until("the leaf refuses a reservation", is_over_quota).await.unwrap();
 
     assert!(count_failures() >= 3);
+    let has_returned_bookmark = || async {
+        cluster.restart_process("coordinator", 0).await.unwrap();
+        // A new record makes the coordinator issue a bookmark.
+        client.sign(build_request("main")).await.unwrap_err();
+        check_captures(&cluster, &captures)[child].get_sent_count(ChildRecordType::Bookmark) > 0
+    };
+    wait_until("the child returns a bookmark", has_returned_bookmark).await.unwrap();
     read_record_formats(&captures, child)
 }
 
@@ -182,7 +189,11 @@ async fn leaf_and_depth_3_group_send_the_same_record_types_and_sizes() {
         tokio::join!(capture_failures("alice", "alice"), capture_failures("deep", "region"));
     assert_eq!(leaf_formats, group_formats);
     let type_bytes: Vec<_> = leaf_formats.iter().map(|(type_byte, _)| *type_byte).collect();
-    assert_eq!(type_bytes, [1, 2, 3, 4, 5, 6, 7], "expected every record type, with one size each");
+    assert_eq!(
+        type_bytes,
+        [1, 2, 3, 4, 5, 6, 7, 8],
+        "expected every record type, with one size each"
+    );
 }
 
 #[tokio::test]

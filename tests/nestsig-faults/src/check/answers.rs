@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use nestsig_client::Role;
 
 use super::Topology;
-use crate::history::{Call, Fault};
+use crate::history::{Call, Fault, FaultKind};
 
 /// How long a fault may have effects after its process is ready: a quarantine lasts up to 2 s.
 const RECOVERY_MS: f64 = 2000.0;
@@ -20,12 +20,17 @@ pub(super) struct Expectations<'a> {
 }
 
 impl Expectations<'_> {
-    /// Checks the culprits of a failure whose session began at `start_ms`.
-    pub(super) fn check_blame(&self, call: &Call, start_ms: f64) -> Result<()> {
+    /// Checks the culprits of a failure whose session began at `start_ms`, and whose nonce was
+    /// reserved at `reserved_ms`.
+    pub(super) fn check_blame(
+        &self,
+        call: &Call,
+        start_ms: f64,
+        reserved_ms: Option<f64>,
+    ) -> Result<()> {
         ensure!(!call.culprits.is_empty(), "the failure has no culprit");
         // A restart at any time after the reservation loses a reserved nonce.
-        let earliest_ms =
-            if call.nonce_id.is_some() { start_ms - 2.0 * self.timeout_ms } else { start_ms };
+        let earliest_ms = reserved_ms.unwrap_or(start_ms);
         for culprit in &call.culprits {
             let name = culprit.path.last().context("an honest counterparty is blamed")?;
             let path = self.topology.get_tree(&call.tree)?.paths.get(name);
@@ -33,8 +38,12 @@ impl Expectations<'_> {
             let is_cause = |fault: &Fault| match fault.role {
                 Role::Signer | Role::Group => fault.name == *name,
                 _ if call.nonce_id.is_none() => false,
-                // A reserved nonce depends on the witness of its incarnation.
-                Role::Witness => self.topology.signers.contains(name),
+                // A reserved nonce depends on the witness of its incarnation. A pause only delays it.
+                Role::Witness => {
+                    self.topology.signers.contains(name)
+                        && (culprit.reason == "timeout"
+                            || matches!(fault.kind, FaultKind::Kill | FaultKind::Restart))
+                }
                 // After a failover, the repeat finds the nonce used by the interrupted run.
                 Role::Coordinator => culprit.reason == "nonce_lost" && start_ms <= fault.end_ms,
             };

@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 
 use super::answers::Expectations;
+use super::retention::{Expiries, Retention};
 use super::sessions::Sessions;
 use super::signatures::verify_result;
 use super::{Check, Report, Topology};
@@ -12,6 +13,7 @@ use crate::history::{Call, CallKind, Fault};
 pub struct CallChecker<'a> {
     expectations: Expectations<'a>,
     sessions: Sessions,
+    expiries: Expiries,
     report: Report,
 }
 
@@ -20,7 +22,18 @@ impl<'a> CallChecker<'a> {
     pub fn new(topology: &'a Topology, timeout_ms: u32, is_redundant: bool) -> Self {
         let expectations =
             Expectations { topology, timeout_ms: timeout_ms.into(), is_redundant, faults: None };
-        Self { expectations, sessions: Sessions::default(), report: Report::default() }
+        Self {
+            expectations,
+            sessions: Sessions::default(),
+            expiries: Expiries::default(),
+            report: Report::default(),
+        }
+    }
+
+    /// Lets IDs expire after `retention`.
+    pub fn with_retention(mut self, retention: Option<Retention>) -> Self {
+        self.expiries.retention = retention;
+        self
     }
 
     /// Checks the next `calls`, given all `faults` so far if they are known. Returns the new violations.
@@ -50,6 +63,7 @@ impl<'a> CallChecker<'a> {
                 Check::Durability,
                 self.sessions.check_call(call).map(|start_ms| session_start_ms = start_ms),
             );
+            record_result(Check::Retention, self.expiries.check_call(call));
             self.count_call(call);
             if call.kind != CallKind::Sign {
                 continue;
@@ -60,7 +74,11 @@ impl<'a> CallChecker<'a> {
             );
             match (session_start_ms, &call.error_code) {
                 (Some(start_ms), Some(_)) => {
-                    record_result(Check::Blame, expectations.check_blame(call, start_ms));
+                    let reserved_ms = self.sessions.get_reservation_time_ms(call);
+                    record_result(
+                        Check::Blame,
+                        expectations.check_blame(call, start_ms, reserved_ms),
+                    );
                     record_result(Check::Deadline, expectations.check_deadline(call));
                     for culprit in &call.culprits {
                         *self.report.culprit_counts.entry(culprit.reason.clone()).or_default() += 1;
@@ -82,6 +100,9 @@ impl<'a> CallChecker<'a> {
     pub fn finish_checks(mut self) -> Report {
         for description in self.sessions.find_unexplained_answers() {
             self.report.add_violation(Check::Durability, description.into());
+        }
+        for description in self.expiries.find_unexplained_answers() {
+            self.report.add_violation(Check::Retention, description.into());
         }
         Report { session_count: self.sessions.count_sessions(), ..self.report }
     }

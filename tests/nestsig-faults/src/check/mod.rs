@@ -6,6 +6,7 @@ mod captures;
 pub(crate) mod keys;
 mod links;
 mod report;
+mod retention;
 mod sessions;
 pub(crate) mod signatures;
 mod topology;
@@ -18,6 +19,7 @@ pub use captures::CaptureChecker;
 pub use links::{ChildRecordType, Traffic};
 use nestsig_client::ClusterFile;
 pub use report::{Check, Report, Violations};
+pub use retention::Retention;
 pub use topology::Topology;
 
 use crate::history::read_records;

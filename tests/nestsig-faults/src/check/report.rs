@@ -18,6 +18,8 @@ pub enum Check {
     NonceReuse,
     /// Promise 3: the answers for one ID are those of one write-once record.
     Durability,
+    /// An ID expires only after the retention period, and is never recorded afterwards.
+    Retention,
     /// Promise 4: a failure arrives by its deadline.
     Deadline,
     /// Promise 4: a failure names the path of a node that had a fault.

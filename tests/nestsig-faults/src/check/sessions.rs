@@ -10,9 +10,9 @@ use anyhow::{Result, ensure};
 
 use crate::history::{Call, CallKind};
 
-type Fingerprint = NonZeroU64;
+pub(super) type Fingerprint = NonZeroU64;
 
-fn compute_fingerprint(value: impl Hash) -> Fingerprint {
+pub(super) fn compute_fingerprint(value: impl Hash) -> Fingerprint {
     let mut hasher = DefaultHasher::new();
     value.hash(&mut hasher);
     Fingerprint::new(hasher.finish()).unwrap_or(Fingerprint::MIN)
@@ -41,6 +41,8 @@ pub(super) struct Sessions {
     records: BTreeMap<Fingerprint, Record>,
     /// The public nonce of each nonce ID.
     reservations: BTreeMap<Fingerprint, Fingerprint>,
+    /// The start of the first call that reserved each nonce ID.
+    reservation_times_ms: BTreeMap<Fingerprint, f64>,
     /// The partial signature under each public nonce that a counterparty saw.
     partial_signatures: BTreeMap<Fingerprint, Fingerprint>,
 }
@@ -56,6 +58,9 @@ impl Sessions {
             );
         }
         if call.kind == CallKind::Reserve {
+            self.reservation_times_ms
+                .entry(compute_fingerprint(&call.nonce_id))
+                .or_insert(call.start_ms);
             return Ok(None);
         }
         let record = self.records.entry(compute_fingerprint(&call.session_id)).or_insert(Record {
@@ -79,6 +84,11 @@ impl Sessions {
             );
         }
         Ok(())
+    }
+
+    /// Returns when the nonce that `call` names was reserved.
+    pub(super) fn get_reservation_time_ms(&self, call: &Call) -> Option<f64> {
+        self.reservation_times_ms.get(&compute_fingerprint(&call.nonce_id)).copied()
     }
 
     pub(super) fn count_sessions(&self) -> usize {
@@ -136,7 +146,7 @@ impl Record {
         self.has_erase_call |= call.kind == CallKind::Erase;
 
         match (error_code, call.erased) {
-            (Some("outcome_unknown"), _) => return Ok(()),
+            (Some("outcome_unknown" | "expired"), _) => return Ok(()),
             // The conflict may concern the reservation, which says nothing about the session ID.
             (Some("conflict"), _)
                 if call.nonce_id.is_some() && self.recorded_request != request =>

@@ -22,7 +22,8 @@ const CHANNEL_COUNT: f64 = 120_000.0;
 const REVISIT_PROBABILITY: f64 = 0.04;
 /// Below the coordinator's lowest admission limit.
 const AUDIT_CONCURRENCY: usize = 250;
-const MAX_RESERVATION_AGE_MS: u64 = 1000;
+/// The longer bound lets a reservation span a whole fault or a short retention period.
+const MAX_RESERVATION_AGES_MS: [u64; 2] = [1000, 8000];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Scenario {
@@ -44,6 +45,7 @@ pub(super) async fn generate_load(transport: Arc<Transport>) -> u64 {
         if start_ms > run.get_elapsed_ms() {
             sleep_until((run.start_time + Duration::from_secs_f64(start_ms / 1000.0)).into()).await;
         }
+        run.session_ids.add_session(start_ms);
         let shared = transport.clone();
         tasks.spawn(async move { Session::new(&shared, index).run_scenario(start_ms).await });
         if random.random_bool(REVISIT_PROBABILITY) {
@@ -70,7 +72,7 @@ pub(super) async fn audit_sessions(transport: Arc<Transport>, session_count: u64
     let look_up_session = |index| async move {
         let call = Call {
             kind: CallKind::Lookup,
-            session_id: format_session_id(index),
+            session_id: run.session_ids.format_id(index),
             ..Call::default()
         };
         transport.send_call(&call, None).await;
@@ -84,11 +86,6 @@ pub(super) async fn audit_sessions(transport: Arc<Transport>, session_count: u64
             .send_call(&Call { session_id, tree: tree.clone(), message, ..Call::default() }, None)
             .await;
     }
-}
-
-/// The prefix scatters the IDs over the store's key space, as random IDs would.
-fn format_session_id(index: u64) -> String {
-    format!("{:04x}-{index}", (index as u16).reverse_bits())
 }
 
 struct Session<'a> {
@@ -156,16 +153,8 @@ impl<'a> Session<'a> {
                 );
             }
             Scenario::Erasure => {
-                let erasure = self.build_call(CallKind::Erase);
                 transport.send_call(&request, None).await;
-                tokio::join!(
-                    transport.send_call(&erasure, None),
-                    transport.send_call(&request, first)
-                );
-                tokio::join!(
-                    transport.send_call(&request, second),
-                    transport.send_call(&lookup, first)
-                );
+                self.erase_session(&request).await;
             }
             Scenario::FreshNonce | Scenario::ReservedNonce => self.sign_with_counterparty().await,
         }
@@ -194,7 +183,13 @@ impl<'a> Session<'a> {
             if transport.send_call(&reservation, None).await.error_code.is_some() {
                 return;
             }
-            sleep(Duration::from_millis(self.random.random_range(0..MAX_RESERVATION_AGE_MS))).await;
+            let max_age_ms = MAX_RESERVATION_AGES_MS[self.random.random_range(0..2)];
+            let age = Duration::from_millis(self.random.random_range(0..max_age_ms));
+            transport.run.stop.run_until_cancelled(sleep(age)).await;
+            // A live reservation outlasts the retention period, so it must serve an ID without a time.
+            if self.random.random() {
+                request.session_id += "-untimed";
+            }
             competitor = self.random.random_bool(0.25).then(|| Call {
                 session_id: format!("{}-competitor", request.session_id),
                 message: Some(Hex(self.random.random::<[u8; 32]>().into())),
@@ -214,6 +209,33 @@ impl<'a> Session<'a> {
         request.counterparty_partial_signature =
             signature.map(|scalar| Hex(scalar.to_bytes().to_vec()));
         transport.send_call(&request, None).await;
+        if self.random.random() {
+            self.erase_session(&request).await;
+            if request.nonce_id.is_some() && answer.error_code.is_none() {
+                // What remains of the reservation must still stop its reuse.
+                let session_id = format!("{}-reuse", request.session_id);
+                let reuse = Call {
+                    session_id,
+                    message: Some(Hex(vec![0; 32])),
+                    counterparty_partial_signature: None,
+                    ..request
+                };
+                transport.send_call(&reuse, coordinator).await;
+            }
+        }
+    }
+
+    /// Erases the result of `request` during a repeat, and then tries to read it.
+    async fn erase_session(&mut self, request: &Call) {
+        let transport = self.transport;
+        let [first, second] = [(); 2].map(|()| self.choose_coordinator());
+        let [erasure, lookup] = [CallKind::Erase, CallKind::Lookup].map(|kind| Call {
+            kind,
+            session_id: request.session_id.clone(),
+            ..Call::default()
+        });
+        tokio::join!(transport.send_call(&erasure, None), transport.send_call(request, first));
+        tokio::join!(transport.send_call(request, second), transport.send_call(&lookup, first));
     }
 
     async fn revisit_session(mut self, is_repeat: bool) {
@@ -243,7 +265,7 @@ fn generate_request(run: &Run, index: u64, random: &mut ChaCha8Rng) -> Call {
     let mut message = vec![0; message_size];
     random.fill(&mut message[..]);
     Call {
-        session_id: format_session_id(index),
+        session_id: run.session_ids.format_id(index),
         tree: tree.map(|(name, _)| name.clone()).unwrap_or_default(),
         // A log-uniform channel approximates a Zipf distribution with exponent 1.
         channel: random.random_bool(0.98).then(|| CHANNEL_COUNT.powf(random.random()) as u32 - 1),

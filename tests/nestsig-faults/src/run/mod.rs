@@ -5,11 +5,12 @@ mod load;
 mod monitor;
 mod options;
 mod recorder;
+mod session_ids;
 mod transport;
 
 use std::fs;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use nestsig_harness::Cluster;
@@ -17,7 +18,7 @@ pub use options::RunOptions;
 use tokio_util::sync::CancellationToken;
 pub(crate) use transport::{build_request, record_answer};
 
-use crate::check::{Check, Report, Topology};
+use crate::check::{Check, Report, Retention, Topology};
 use crate::history::Fault;
 
 /// The state that the parts of a run share.
@@ -25,6 +26,8 @@ struct Run {
     options: RunOptions,
     topology: Topology,
     start_time: Instant,
+    retention: Option<Retention>,
+    session_ids: session_ids::SessionIds,
     /// Ends the load and the faults.
     stop: CancellationToken,
     faults: Mutex<Vec<Fault>>,
@@ -59,6 +62,9 @@ pub async fn run_cluster(options: RunOptions, stop: CancellationToken) -> Result
             .with_context(|| format!("cannot create {}", directory.display()))?;
     }
     let mut arguments = vec!["--allow-counterparty", "--reserved-nonces", "20000"];
+    let purge_delay = format!("--erasure-purge-delay-s={}", options.erasure_purge_delay_s);
+    let retention = options.retention_s.map(|seconds| format!("--retention-s={seconds}"));
+    arguments.extend(retention.iter().chain([&purge_delay]).map(String::as_str));
     if options.replicas {
         arguments.extend([
             "--signer-replicas",
@@ -75,10 +81,17 @@ pub async fn run_cluster(options: RunOptions, stop: CancellationToken) -> Result
             .await?;
     fs::copy(cluster.get_cluster_path(), output_directory.join("cluster.json"))?;
 
+    let (start_time, start_unix_ms) =
+        (Instant::now(), UNIX_EPOCH.elapsed()?.as_secs_f64() * 1000.0);
+    let retention = options
+        .retention_s
+        .map(|seconds| Retention { period_ms: f64::from(seconds) * 1000.0, start_unix_ms });
     let run = Arc::new(Run {
         topology: Topology::new(&topology_text, cluster.file())?,
         options,
-        start_time: Instant::now(),
+        start_time,
+        retention,
+        session_ids: session_ids::SessionIds::new(retention),
         stop,
         faults: Mutex::default(),
         latencies_ms: Mutex::default(),

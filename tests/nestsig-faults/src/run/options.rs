@@ -50,6 +50,12 @@ pub struct RunOptions {
     /// The longest fault. The default exceeds the timeouts of calls and of silent links.
     #[arg(long, default_value_t = 4000)]
     pub max_fault_ms: u64,
+    /// The store's retention period. Most IDs then carry their time, and expire during the run.
+    #[arg(long)]
+    pub retention_s: Option<u32>,
+    /// The time from an erasure to its purge. The default makes purges overlap with the faults.
+    #[arg(long, default_value_t = 2)]
+    pub erasure_purge_delay_s: u32,
     /// The time between two lines of latency and memory.
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..))]
     pub report_interval_s: u64,

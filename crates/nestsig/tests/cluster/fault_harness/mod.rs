@@ -62,6 +62,33 @@ async fn run_with_outages_beyond_the_deadline_names_each_culprit_in_time() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_with_paused_witnesses_loses_no_reservation() {
+    let faults =
+        "--fault-roles witness --fault-kinds pause --min-fault-ms 1000 --fault-interval-ms 300";
+    let report = check_run_with_faults(&format!("--rate 200 --duration-s 10 {faults}")).await;
+    assert!(report.call_counts["sign_reserved ok"] > 10, "{report:#?}");
+    assert_eq!(report.culprit_counts.get("nonce_lost"), None);
+}
+
+async fn check_run_with_retention(arguments: &str) {
+    let faults = "--fault-roles coordinator --max-fault-ms 1000";
+    let report = check_run_with_faults(&format!("{arguments} --retention-s 2 {faults}")).await;
+    for name in ["lookup expired", "lookup ok", "sign expired", "erase ok"] {
+        assert!(report.call_counts.contains_key(name), "no {name} in {report:#?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_with_retention_violates_no_promise() {
+    check_run_with_retention(SHORT_RUN).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_with_retention_and_replicas_violates_no_promise() {
+    check_run_with_retention(&format!("{SHORT_RUN} --replicas")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn crash_outside_the_schedule_is_a_violation() {
     let (directory, stop) = (TempDir::new().unwrap(), CancellationToken::new());
     let kill_witness = async {

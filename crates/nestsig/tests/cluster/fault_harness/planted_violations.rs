@@ -5,7 +5,7 @@ use std::path::Path;
 
 use bytes::BytesMut;
 use nestsig_client::{ClusterFile, Culprit, Role};
-use nestsig_faults::check::{CallChecker, Check, CheckOptions, Topology, check_files};
+use nestsig_faults::check::{CallChecker, Check, CheckOptions, Retention, Topology, check_files};
 use nestsig_faults::history::{Call, CallKind, Fault, FaultKind, Hex, read_records};
 use nestsig_node::wire::{ChildRecord, Record, decode_frame, encode_frame};
 use nestsig_runtime::fault::{CaptureEntry, CaptureKind, CaptureReader};
@@ -14,6 +14,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::{DEFAULT_TIMEOUT_MS, WITHOUT_FAULTS, get_violated_checks, run_harness};
 use crate::support::SMALL_TOPOLOGY;
+
+const RETENTION: Retention = Retention { period_ms: 1000.0, start_unix_ms: 4096.0 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_check_catches_a_planted_violation() {
@@ -38,6 +40,8 @@ async fn each_check_catches_a_planted_violation() {
     plant_invalid_results(&history);
     plant_inconsistent_answers(&history);
     plant_unexplained_failures(&history);
+    plant_lost_reservation(&history);
+    plant_retention_violations(&history);
     plant_capture_violations(&options);
 }
 
@@ -63,7 +67,8 @@ impl History {
 
     /// Checks `calls` as a history in which each call starts after the previous one has ended.
     fn check_sequence(&self, calls: &[&Call], is_redundant: bool, faults: &[Fault]) -> Vec<Check> {
-        let mut checker = CallChecker::new(&self.topology, DEFAULT_TIMEOUT_MS, is_redundant);
+        let mut checker = CallChecker::new(&self.topology, DEFAULT_TIMEOUT_MS, is_redundant)
+            .with_retention(Some(RETENTION));
         for (index, &call) in calls.iter().enumerate() {
             checker.check_calls(
                 &[Call { start_ms: 2.0 * index as f64, ..call.clone() }],
@@ -186,6 +191,51 @@ fn plant_unexplained_failures(history: &History) {
             [expected],
             "{call:?}"
         );
+    }
+}
+
+fn plant_lost_reservation(history: &History) {
+    let [signed, _] = history.find_signed_calls(false);
+    let [bob_fault] = build_bob_fault();
+    for (kind, reason, expected) in [
+        (FaultKind::Kill, "nonce_lost", &[][..]),
+        (FaultKind::Pause, "timeout", &[]),
+        (FaultKind::Pause, "nonce_lost", &[Check::Blame]),
+    ] {
+        let mut failure =
+            Call { nonce_id: Some("nonce".into()), ..build_failure(&signed, "pair/bob") };
+        failure.culprits[0].reason = reason.into();
+        let fault =
+            Fault { kind, role: Role::Witness, name: "witness".into(), ..bob_fault.clone() };
+        assert_eq!(history.check_sequence(&[&failure], false, &[fault]), expected);
+    }
+}
+
+fn plant_retention_violations(history: &History) {
+    let [signed, other] = history.find_signed_calls(false);
+    let is_complete = |call: &&Call| call.counterparty_key.is_some() && call.signature.is_some();
+    let complete = history.calls.iter().find(is_complete).unwrap().clone();
+    let untimed = replace_answer(&signed, "expired");
+    // These IDs are 4,096 ms and 256 ms old.
+    let [old_id, recent_id] =
+        ["0000", "0f00"].map(|time| format!("00000000-{time}-7000-8000-000000000000"));
+    let [signed, other, complete] =
+        [signed, other, complete].map(|call| Call { session_id: old_id.clone(), ..call });
+    let [expired, not_found] = ["expired", "not_found"]
+        .map(|code| Call { kind: CallKind::Lookup, ..replace_answer(&signed, code) });
+    let check_sequence = |calls: &[&Call]| history.check_sequence(calls, true, &[]);
+
+    assert_eq!(check_sequence(&[&signed, &expired]), []);
+    assert_eq!(check_sequence(&[&signed, &expired, &other]), [Check::Durability]);
+    let sequences: [(&str, &[&Call]); 5] = [
+        ("an ID without a time", &[&untimed]),
+        ("an early expiry", &[&Call { session_id: recent_id, ..expired.clone() }]),
+        ("a horizon that moves back", &[&expired, &not_found]),
+        ("a signature after the expiry", &[&expired, &signed]),
+        ("an expired commitment", &[&complete, &expired]),
+    ];
+    for (description, calls) in sequences {
+        assert_eq!(check_sequence(calls), [Check::Retention], "{description}");
     }
 }
 

@@ -135,8 +135,14 @@ impl ConfigBuilder<'_> {
             Some(parent) => std::path::absolute(parent.join(self.node.replica.to_string()))?,
             None => defaults::STORE_DIRECTORY.into(),
         };
+        let ClusterOptions { erasure_purge_delay_s, retention_s, .. } = *self.options;
         if self.options.coordinators == 1 {
-            return Ok(StoreConfig::new_embedded(directory));
+            return Ok(StoreConfig::Embedded {
+                directory,
+                cache_mib: None,
+                erasure_purge_delay_s,
+                retention_s,
+            });
         }
         let members = self.plan.get_replicas(&self.node.name).map(|member| StoreMember {
             id: member.replica as u64,
@@ -150,8 +156,8 @@ impl ConfigBuilder<'_> {
             election_timeout_ms: None,
             log_retention_s: None,
             cache_mib: None,
-            erasure_purge_delay_s: None,
-            retention_s: None,
+            erasure_purge_delay_s,
+            retention_s,
         })
     }
 }

@@ -1,5 +1,6 @@
 //! The options that `dev up` and `dev layout` share.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use clap::builder::RangedU64ValueParser;
@@ -53,6 +54,12 @@ pub(crate) struct ClusterOptions {
     /// Keep coordinator I's records in DIR/I instead of in its node directory.
     #[arg(long, value_name = "DIR")]
     pub store_dir: Option<PathBuf>,
+    /// The age after which a UUIDv7 ID expires [default: records are kept forever]
+    #[arg(long, value_name = "SECONDS")]
+    pub retention_s: Option<NonZeroU32>,
+    /// The time from an erasure to the purge of its bytes from disk [default: 3600]
+    #[arg(long, value_name = "SECONDS")]
+    pub erasure_purge_delay_s: Option<u32>,
 }
 
 fn build_count_parser(min: usize, max: usize) -> RangedU64ValueParser<usize> {
