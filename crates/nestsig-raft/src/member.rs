@@ -224,8 +224,8 @@ impl Member {
         let floor = self.rejoin_store(storage, &status).await?;
         // A disk that is too full for the backlog needs a floor too, to serve reads.
         *self.storage.lock() = Some((storage.clone(), Some(floor)));
-        backlog_result?;
         self.check_free_space().await?;
+        backlog_result?;
 
         let replica = Arc::new(Replica::build(self, storage, &status.state, floor).await?);
         if replica.update_guard() && status.state.membership.voter_ids().eq([self.config.member_id])

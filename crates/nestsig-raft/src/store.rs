@@ -125,12 +125,17 @@ impl ReplicatedStore {
     ) -> Result<Values, StoreError> {
         self.member.check_not_diverged()?;
         let mut is_ready = self.member.is_ready.subscribe();
+        let member_id = self.member.config.member_id;
+        let relay_timeout = tokio::time::sleep(self.member.config.get_leader_lease());
         let was_ready = *is_ready.borrow();
         tokio::select! {
             biased;
             result = batcher.submit_entries(entries) => result,
+            // If the other disks are full too, no leader will appear.
+            () = relay_timeout, if self.member.has_storage_failed() => {
+                Err(StoreError::Unavailable(format!("member {member_id} has no storage or leader")))
+            }
             _ = is_ready.wait_for(|is_ready| !is_ready), if was_ready => {
-                let member_id = self.member.config.member_id;
                 Err(StoreError::Unavailable(format!("member {member_id} is no longer in a quorum")))
             }
         }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::PlantedBug;
 use super::disk::MemoryDisk;
-use super::network::{Endpoint, Network, create_addresses};
+use super::network::{CLIENT_ID, Endpoint, Network, create_addresses};
 use super::runtime::Process;
 use super::workload::is_tombstone_of;
 use crate::member::Member;
@@ -17,7 +17,7 @@ use crate::runtime::spawn_task;
 use crate::server::create_handler;
 use crate::storage::initialize::initialize_disk;
 use crate::store::run_member;
-use crate::{MemberId, Phase, ReplicatedStore, ReplicationConfig};
+use crate::{AdminClient, MemberId, Phase, ReplicatedStore, ReplicationConfig};
 
 /// The virtual time within which a store without faults must reach an expected state.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -37,7 +37,7 @@ pub(super) struct Cluster {
     /// The members that every configuration lists, including one that is being added or removed.
     pub(super) disks: BTreeMap<MemberId, MemoryDisk>,
     pub(super) config: ReplicationConfig,
-    pub(super) planted_bug: Option<PlantedBug>,
+    planted_bug: Option<PlantedBug>,
     start_count: u64,
 }
 
@@ -101,6 +101,16 @@ impl Cluster {
         }
     }
 
+    pub(super) async fn start_new_member(&mut self, member_id: MemberId) {
+        self.disks.insert(member_id, MemoryDisk::new(self.planted_bug));
+        self.start_members(&[member_id]).await;
+    }
+
+    pub(super) fn create_admin_client(&self) -> AdminClient {
+        let endpoint = Endpoint::new(self.network.clone(), CLIENT_ID);
+        AdminClient::with_transport(create_addresses(self.get_member_ids()), endpoint)
+    }
+
     pub(super) fn cut_power(&self, member_ids: &[MemberId]) {
         self.kill_members(member_ids);
         member_ids.iter().for_each(|member_id| self.disks[member_id].image.lock().lose_power());
@@ -142,6 +152,11 @@ impl Cluster {
         })
     }
 
+    pub(super) async fn wait_for_leader(&self) -> MemberId {
+        wait_until("a member leads", || self.find_leader().is_some()).await;
+        self.find_leader().unwrap()
+    }
+
     pub(super) async fn wait_until_ready(&self, member_ids: &[MemberId]) {
         let are_ready = || member_ids.iter().all(|id| self.get_ready_ids().contains(id));
         wait_until(&format!("members {member_ids:?} are ready"), are_ready).await;
@@ -162,6 +177,6 @@ pub(super) async fn wait_until(description: &str, mut condition: impl FnMut() ->
             start_time.elapsed() < RECOVERY_TIMEOUT,
             "timeout while waiting until {description}"
         );
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        tokio::time::sleep(Duration::from_millis(1)).await;
     }
 }

@@ -21,7 +21,7 @@ use crate::types::{Command, LogEntry, Values};
 #[derive(Clone, Default)]
 pub(super) struct DiskImage {
     pub(super) log: BTreeMap<u64, LogEntry>,
-    summary: LogSummary,
+    pub(super) summary: LogSummary,
     pub(super) records: BTreeMap<Bytes, Bytes>,
     metadata: BTreeMap<&'static str, Bytes>,
     unsynced_writes: Vec<Undo>,

@@ -9,11 +9,10 @@ use nestsig_store::{Entry, RecordStore};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::cluster::{Cluster, RunningMember, wait_until};
-use super::disk::{DiskImage, MemoryDisk};
-use super::network::{CLIENT_ID, Endpoint, create_addresses};
+use super::disk::DiskImage;
 use super::runtime::{Process, draw_number, sleep_randomly, with_random};
 use super::workload::{Workload, encode_key};
-use crate::{AdminClient, MemberId};
+use crate::MemberId;
 
 /// An addition or removal that runs while other faults occur.
 struct MembershipChange {
@@ -203,12 +202,9 @@ impl FaultInjector {
         tracing::info!(member_id, is_addition, "changing the membership");
         if is_addition {
             self.next_member_id += 1;
-            self.cluster.disks.insert(member_id, MemoryDisk::new(self.cluster.planted_bug));
-            self.cluster.start_members(&[member_id]).await;
+            self.cluster.start_new_member(member_id).await;
         }
-        let endpoint = Endpoint::new(self.cluster.network.clone(), CLIENT_ID);
-        let admin =
-            AdminClient::with_transport(create_addresses(self.cluster.get_member_ids()), endpoint);
+        let admin = self.cluster.create_admin_client();
         // Like an operator, it repeats an interrupted command.
         let completion = Process::default().spawn_task(async move {
             loop {

@@ -8,13 +8,13 @@ mod disk;
 mod faults;
 pub(crate) mod network;
 pub(crate) mod runtime;
+mod scenarios;
 pub(crate) mod workload;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestsig_store::Consistency;
 use openraft::EntryPayload;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::format::Writer;
@@ -24,7 +24,8 @@ use self::cluster::{Cluster, wait_until};
 use self::faults::FaultInjector;
 use self::network::Network;
 use self::runtime::{Process, describe_context, draw_number, run_simulation, sleep_randomly};
-use self::workload::{Call, Workload};
+use self::workload::Workload;
+use crate::types::LogEntry;
 
 const QUICK_SEEDS: Range<u64> = 0..100;
 const FAULT_COUNT: usize = 16;
@@ -74,7 +75,6 @@ async fn run_scenario(planted_bug: Option<PlantedBug>) {
     CLIENT_PROCESS.kill_tasks();
 
     let images: Vec<_> = injector.cluster.disks.values().map(|disk| disk.image.clone()).collect();
-    // The checker may know of a result that only one member has applied.
     let mut records = Default::default();
     wait_until("all members hold the same records", || {
         records = images[0].lock().records.clone();
@@ -83,8 +83,7 @@ async fn run_scenario(planted_bug: Option<PlantedBug>) {
     .await;
     workload.checker.lock().check_records(&records);
     if is_log_purged {
-        let has_no_values =
-            |entry: &crate::types::LogEntry| !matches!(entry.payload, EntryPayload::Normal(_));
+        let has_no_values = |entry: &LogEntry| !matches!(entry.payload, EntryPayload::Normal(_));
         wait_until("no log holds a value", || {
             images.iter().all(|image| image.lock().log.values().all(has_no_values))
         })
@@ -133,35 +132,4 @@ fn planted_bugs_cause_wrong_results() {
             .filter_map(|seed| run_simulation(seed, run_scenario(Some(planted_bug))).err());
         assert!(messages.any(|message| message.contains("wrong result")));
     }
-}
-
-#[test]
-fn calls_take_one_round_trip_through_each_of_three_members() {
-    const ROUND_TRIP: Duration = Duration::from_millis(60);
-    let measure_calls = async {
-        let mut network = Network::new(0);
-        network.latency = ROUND_TRIP / 2;
-        let mut cluster = Cluster::new(3, network, None);
-        let workload = start_cluster(&mut cluster).await;
-        // An idle leader's read may wait for an earlier heartbeat before it sends its own.
-        (0..32).for_each(|_| drop(CLIENT_PROCESS.spawn_task(workload.clone().run_client())));
-        for member_id in 0..3 {
-            for call in [Call::Insert, Call::Get(Consistency::Linearizable)] {
-                let mut durations = Vec::new();
-                for key_index in 0..21 {
-                    let (member, start_time) =
-                        (cluster.get_running(member_id).unwrap(), tokio::time::Instant::now());
-                    workload.check_call(member, 1000 * (member_id + 1) + key_index, call).await;
-                    durations.push(start_time.elapsed());
-                }
-                durations.sort();
-                let round_trips = durations[10].div_duration_f64(ROUND_TRIP);
-                assert!(
-                    (1.0..1.3).contains(&round_trips),
-                    "{call:?} on {member_id}: {round_trips}"
-                );
-            }
-        }
-    };
-    run_simulation(0, measure_calls).unwrap();
 }

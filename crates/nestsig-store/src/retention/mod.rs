@@ -55,13 +55,14 @@ impl Retention {
         keys: &[Bytes],
         consistency: Consistency,
     ) -> Result<(Vec<Option<Bytes>>, Horizon), StoreError> {
-        let mut horizon = self.get_known_horizon();
-        let mut values = self.store.get(keys.to_vec(), consistency).await?;
-        if consistency == Consistency::Linearizable
-            && list_absent_keys(keys, &values).any(|key| get_expiry_time_ms(key).is_some())
-        {
-            horizon = self.read_horizon().await?;
-        }
+        // The horizon shares the round trip of the keys, and is looked up after them.
+        let needs_horizon = consistency == Consistency::Linearizable
+            && keys.iter().any(|key| get_expiry_time_ms(key).is_some());
+        let horizon_key = needs_horizon.then(|| Bytes::from_static(HORIZON_KEY));
+        let mut values =
+            self.store.get(keys.iter().cloned().chain(horizon_key).collect(), consistency).await?;
+        let stored_horizon = Horizon::decode(values.pop_if(|_| needs_horizon).flatten().as_deref());
+        let horizon = self.get_known_horizon().merge(stored_horizon);
         if list_absent_keys(keys, &values).any(|key| horizon.refuses_key(key)) {
             // The first read may have missed an insert that preceded the horizon's advance.
             values = self.store.get(keys.to_vec(), Consistency::Linearizable).await?;

@@ -265,3 +265,15 @@ async fn dev_up_grows_the_store_with_its_records() {
     let error = cluster.restart_cluster(SMALL_TOPOLOGY, &[]).await.unwrap_err();
     assert!(error.to_string().contains("--coordinators is 1, expected at least 5"), "{error}");
 }
+
+#[tokio::test]
+async fn dev_up_does_not_replace_a_lost_store() {
+    let mut cluster = start_coordinators(3).await;
+    for replica in 0..3 {
+        cluster.kill_process(COORDINATOR, replica).await.unwrap();
+        fs::remove_dir_all(get_path(&cluster, replica, "store")).unwrap();
+    }
+    let error =
+        cluster.restart_cluster(SMALL_TOPOLOGY, &["--coordinators", "3"]).await.unwrap_err();
+    assert!(error.to_string().contains("an earlier run created it"), "{error}");
+}

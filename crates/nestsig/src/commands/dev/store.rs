@@ -33,13 +33,20 @@ pub(super) fn check_coordinator_count(directory: &Path, count: usize) -> Result<
 }
 
 /// Before the coordinators start: turns the first one's store into a replicated one, if needed.
-pub(super) fn initialize_replicated_store(plan: &Plan) -> Result<()> {
+pub(super) fn initialize_replicated_store(plan: &Plan, is_first_run: bool) -> Result<()> {
     let configs = load_member_configs(plan)?;
     let configs = configs.iter().map(|config| build_replication_config(&config.store));
     let configs = configs.collect::<Result<Vec<_>>>()?;
     if let Some(first_config) = configs.first()
         && !configs.iter().any(|config| is_replicated_store(&config.database.directory))
     {
+        let directory = &first_config.database.directory;
+        ensure!(
+            is_first_run || directory.read_dir().is_ok_and(|mut entries| entries.next().is_some()),
+            "record store {} is missing or empty, but an earlier run created it; restore it, or accept \
+             the loss with `nestsig store init`",
+            directory.display()
+        );
         initialize_store(first_config)?;
     }
     Ok(())

@@ -43,6 +43,7 @@ pub(crate) fn run(Arguments { data_dir, options }: Arguments) -> Result<()> {
     // Scripts wait for this file, so one left by a killed `dev up` must not be visible.
     let cluster_path = directory.join(file_names::CLUSTER);
     remove_cluster_file(&cluster_path)?;
+    let is_first_run = super::cluster::is_first_run(&directory);
     store::check_coordinator_count(&directory, options.coordinators)?;
 
     // A parent has a socket per child replica, which can exceed the usual soft limit of 1,024.
@@ -63,7 +64,7 @@ pub(crate) fn run(Arguments { data_dir, options }: Arguments) -> Result<()> {
         let (plan, _ports) = plan_cluster(&topology, &options, &directory)?;
         let cluster =
             write_cluster(&topology, &options, &plan, &directory, &std::env::current_exe()?)?;
-        store::initialize_replicated_store(&plan)?;
+        store::initialize_replicated_store(&plan, is_first_run)?;
 
         let mut supervisor = Supervisor::default();
         let result = tokio::select! {

@@ -22,6 +22,13 @@ use crate::commands::store::create_embedded_store;
 
 /// The directory of the client's credentials, below the cluster's directory.
 pub(super) const CLIENT_DIRECTORY: &str = "client";
+/// Outlasts an interrupted first run.
+const CREATION_MARKER: &str = "store-not-created";
+
+/// Returns whether the cluster in `directory` has never had a store. Otherwise a missing one is lost.
+pub(super) fn is_first_run(directory: &Path) -> bool {
+    !directory.join(CLIENT_DIRECTORY).exists() || directory.join(CREATION_MARKER).exists()
+}
 
 /// Key generation waits for syncs, which the file system commits together if they are concurrent.
 const WRITER_THREAD_COUNT: usize = 32;
@@ -37,11 +44,10 @@ pub(super) fn write_cluster(
     directory: &Path,
     program: &Path,
 ) -> Result<ClusterFile> {
-    // The marker outlasts an interrupted first run. Without it, a missing store is a lost one.
-    let creation_marker = directory.join("store-not-created");
+    let creation_marker = directory.join(CREATION_MARKER);
     let first_coordinator =
         plan.get_replicas(&plan.coordinator_name).next().context("no coordinator")?;
-    if !directory.join(CLIENT_DIRECTORY).exists() {
+    if is_first_run(directory) {
         files::create_private_directory(directory)?;
         files::replace_public_file(&creation_marker, "")?;
     }

@@ -1,0 +1,155 @@
+//! Fixed sequences of faults that random seeds reach only rarely.
+
+use std::time::Duration;
+
+use nestsig_store::Consistency;
+
+use super::cluster::{Cluster, wait_until};
+use super::network::Network;
+use super::runtime::{run_simulation, sleep_randomly};
+use super::workload::{Call, Workload};
+use super::{CLIENT_PROCESS, start_cluster};
+use crate::MemberId;
+use crate::network::message::Operation;
+
+const READ: Call = Call::Get(Consistency::Linearizable);
+
+/// Runs `scenario` under several schedules.
+fn check_scenario<F: Future<Output = ()> + Send + 'static>(scenario: impl Fn() -> F) {
+    for seed in 0..20 {
+        run_simulation(seed, scenario()).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
+    }
+}
+
+async fn create_running(member_count: u64) -> (Cluster, Workload) {
+    let mut cluster = Cluster::new(member_count, Network::new(0), None);
+    let workload = start_cluster(&mut cluster).await;
+    (cluster, workload)
+}
+
+/// Repeats a call until it succeeds. The workload checks its result.
+async fn complete_call(
+    cluster: &Cluster,
+    workload: &Workload,
+    member_id: MemberId,
+    key_index: u64,
+    call: Call,
+) {
+    for _ in 0..100 {
+        if workload.check_call(cluster.get_running(member_id).unwrap(), key_index, call).await {
+            return;
+        }
+        sleep_randomly(100).await;
+    }
+    panic!("{call:?} of key {key_index} does not succeed on member {member_id}");
+}
+
+#[test]
+fn old_disks_and_a_member_that_missed_the_growth_do_not_form_a_quorum() {
+    check_scenario(async || {
+        let (mut cluster, workload) = create_running(3).await;
+        let images = [0, 1].map(|member_id| cluster.disks[&member_id].image.lock().clone());
+        cluster.cut_power(&[2]);
+        for member_id in [3, 4] {
+            cluster.start_new_member(member_id).await;
+            cluster
+                .create_admin_client()
+                .add_member(member_id, &member_id.to_string())
+                .await
+                .unwrap();
+        }
+        complete_call(&cluster, &workload, 3, 1, Call::Insert).await;
+        cluster.cut_power(&[0, 1, 3, 4]);
+        for (member_id, image) in (0..).zip(images) {
+            *cluster.disks[&member_id].image.lock() = image;
+        }
+        cluster.start_members(&[0, 1, 2]).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert_eq!(cluster.get_ready_ids(), [].into());
+        cluster.start_members(&[3, 4]).await;
+        complete_call(&cluster, &workload, 0, 1, READ).await;
+    });
+}
+
+#[test]
+fn entry_that_only_a_learner_holds_does_not_prevent_an_election() {
+    check_scenario(async || {
+        let (mut cluster, workload) = create_running(2).await;
+        cluster.start_new_member(2).await;
+        let router = cluster.get_running(0).unwrap().store.member.router.clone();
+        let operation = Operation::AddLearner { member_id: 2, address: "2".to_owned() };
+        router.execute_operation(operation, Duration::from_secs(10)).await.unwrap();
+        cluster.wait_until_ready(&[0, 1, 2]).await;
+        let leader_id = cluster.wait_for_leader().await;
+
+        cluster.block_links(&[leader_id], &[1 - leader_id]);
+        assert!(
+            !workload.check_call(cluster.get_running(leader_id).unwrap(), 1, Call::Insert).await
+        );
+        cluster.cut_power(&[0, 1]);
+        *cluster.disks[&leader_id].image.lock() = Default::default();
+        cluster.block_links(&[], &[]);
+        cluster.start_members(&[0, 1]).await;
+        complete_call(&cluster, &workload, 0, 2, Call::Insert).await;
+    });
+}
+
+#[test]
+fn leader_that_restarts_with_an_old_disk_answers_no_read_of_its_followers() {
+    check_scenario(async || {
+        let (mut cluster, workload) = create_running(3).await;
+        let leader_id = cluster.wait_for_leader().await;
+        let image = cluster.disks[&leader_id].image.lock().clone();
+        complete_call(&cluster, &workload, leader_id, 1, Call::Insert).await;
+        cluster.cut_power(&[leader_id]);
+        *cluster.disks[&leader_id].image.lock() = image;
+        cluster.start_members(&[leader_id]).await;
+        complete_call(&cluster, &workload, (leader_id + 1) % 3, 1, READ).await;
+    });
+}
+
+#[test]
+fn power_loss_while_a_snapshot_is_installed_leaves_a_usable_disk() {
+    check_scenario(async || {
+        let (mut cluster, _) = create_running(3).await;
+        cluster.cut_power(&[2]);
+        let image = cluster.disks[&2].image.clone();
+        *image.lock() = Default::default();
+        cluster.start_members(&[2]).await;
+        wait_until("the log is purged", || image.lock().summary.purged.is_some()).await;
+        cluster.cut_power(&[2]);
+        cluster.start_members(&[2]).await;
+        cluster.wait_until_ready(&[2]).await;
+    });
+}
+
+#[test]
+fn calls_take_one_round_trip_through_each_of_three_members() {
+    const ROUND_TRIP: Duration = Duration::from_millis(60);
+    let measure_calls = async {
+        let mut network = Network::new(0);
+        network.latency = ROUND_TRIP / 2;
+        let mut cluster = Cluster::new(3, network, None);
+        let workload = start_cluster(&mut cluster).await;
+        // An idle leader's read may wait for an earlier heartbeat before it sends its own.
+        (0..32).for_each(|_| drop(CLIENT_PROCESS.spawn_task(workload.clone().run_client())));
+        for member_id in 0..3 {
+            for call in [Call::Insert, READ] {
+                let mut durations = Vec::new();
+                for key_index in 0..21 {
+                    let (member, start_time) =
+                        (cluster.get_running(member_id).unwrap(), tokio::time::Instant::now());
+                    workload.check_call(member, 1000 * (member_id + 1) + key_index, call).await;
+                    durations.push(start_time.elapsed());
+                }
+                durations.sort();
+                let round_trips = durations[10].div_duration_f64(ROUND_TRIP);
+                assert!(
+                    (1.0..1.3).contains(&round_trips),
+                    "{call:?} on {member_id}: {round_trips}"
+                );
+            }
+        }
+    };
+    run_simulation(0, measure_calls).unwrap();
+}

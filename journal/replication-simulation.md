@@ -1,0 +1,46 @@
+# Simulating the replicated store
+
+## Problem
+
+Real runs kept finding faults that the randomized test missed. It used real time and clean shutdowns, made no
+membership changes, could not replay a seed, and its negative control was ignored.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| tokio's paused clock alone | `select!` and watch channels draw from a generator that only the `tokio_unstable` flag can seed, and tasks cannot be killed by process. |
+| RocksDB on a memory file system | Its background threads are outside any seed, and it cannot drop unsynced writes. |
+| An executor of our own on the paused clock, and a `Disk` trait | Chosen. It picks among the *set* of woken tasks, so tokio's wake-up order does not matter. The log writer became a task instead of a thread. |
+
+## What it found
+
+The first 100 seeds passed. Seeds 0 to 3,199 had 56 failures, some of them mistakes in the scenario.
+
+| Fault | In 9d3e81e | Fix |
+|---|---|---|
+| Two old disks and a member that had missed an addition formed the old membership's quorum, and a record changed. | Yes | The poll requires every configured member, not only for an only voter. |
+| A floor named an entry that only a learner held, and no leader was ever elected. | Yes | Only voters' logs and applied entries count. |
+| openraft purges the log while a snapshot is still being installed. A power loss then left a gap, and the member never started again. | Yes | The purge waits for the snapshot's sync. |
+| A restarted leader with an old disk answered a follower's read, because its saved vote still named it. | No | The shortcut asks openraft whether it leads. |
+| A full disk without a leader was never noticed, so it served no reads. | No | The member checks its free space each second. |
+
+The column is from reading that commit's code, which the simulation cannot run. The first four have fixed scenarios in
+CI, since the quick seeds do not reach them.
+
+The model check's first counterexample was a mistake in the model, but an instructive one. With one-step
+membership changes, a leader commits an addition with only the new member, loses its disk, and polls only the old
+membership. Joint consensus prevents that.
+
+## Snapshots under retention
+
+| Horizon that a snapshot carries | Failure |
+|---|---|
+| The one at its position, while expiry continues | The replay of a losing insertion gives a deleted key a second value. |
+| The one at its end | The replay refuses an insertion that the others accepted, and such a record may never expire. |
+| The one at its position, with expiry suspended | Chosen. |
+
+## The backlog
+
+Streaming from `entries_stream` was the first guess, but openraft collects that stream before it applies any
+entry. The member now saves the commit index with the next append, and applies up to it before Raft starts.
