@@ -16,6 +16,8 @@ The nodes are sans-IO, so one thread can own every ordering.
 | Lost and reordered frames | Inject them, but reopen the link before requiring progress | Links are TCP streams, so retransmission would be dead code. |
 | Fault mix | A random subset of the kinds per seed | With all kinds in every run, a crash would excuse nearly every leaked reservation. |
 | Leaks | Exact equality of a child's nonces with its parents' pools | An upper bound would have missed bugs 8 and 9. |
+| The cost of a job | Charge the records that it leads to, and queue later jobs behind them | Measured CPU time would not replay. A cost per input would make dropping an expired request gain nothing. |
+| Timeouts under overlapping faults | Compare each with the history of faults in its subtree and on its links | Exact expectations exist only for single faults. |
 | Fuzzing the machines | Edit valid frames inside the simulator | Random frames do not get past the 16-byte nonce ID. The cost is speed: 41 runs/s. |
 
 ## Bugs found
