@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -110,6 +111,7 @@ pub(super) struct Connection {
     select_records: Statement,
     insert_records: Statement,
     erase_records: Statement,
+    had_standbys: AtomicBool,
 }
 
 impl Connection {
@@ -153,6 +155,7 @@ impl Connection {
             select_records: client.prepare(SELECT_RECORDS).await?,
             insert_records: client.prepare(INSERT_RECORDS).await?,
             erase_records: client.prepare(ERASE_RECORDS).await?,
+            had_standbys: AtomicBool::new(false),
             slot: slot.clone(),
             client,
             io_task,
@@ -174,7 +177,9 @@ impl Connection {
 
     /// Follows every commit, because a configuration reload changes the settings of open sessions.
     pub(super) async fn check_durability(&self) -> Result<CommitScope, ConnectError> {
-        self.check_settings(0).await
+        let scope = self.check_settings(0).await?;
+        self.had_standbys.store(scope == CommitScope::PrimaryAndStandbys, Ordering::Relaxed);
+        Ok(scope)
     }
 
     /// Checks the settings of a primary that is known to have `standby_count` standbys.
@@ -192,15 +197,28 @@ impl Connection {
         consistency: Consistency,
     ) -> Result<Vec<Option<Bytes>>, ConnectError> {
         let key_slices: Vec<&[u8]> = keys.iter().map(AsRef::as_ref).collect();
-        let rows = self.client.query(&self.select_records, &[&key_slices]).await?;
-        // A restart or a cancelled wait makes a commit visible before a standby has it. The log is
-        // replicated in order, so a later commit proves that the standby has these rows. It also
-        // proves that the acknowledging standby was not promoted, and thus has no newer rows.
-        let needs_barrier = !rows.is_empty() || consistency == Consistency::Linearizable;
-        if needs_barrier && self.check_durability().await? == CommitScope::PrimaryAndStandbys {
-            self.client.batch_execute(COMMIT_BARRIER).await?;
+        let select = async { Ok(self.client.query(&self.select_records, &[&key_slices]).await?) };
+        let rows = match consistency {
+            Consistency::Linearizable => futures::try_join!(select, self.confirm_read())?.0,
+            Consistency::Local => select.await?,
+        };
+        if consistency == Consistency::Local && !rows.is_empty() {
+            self.confirm_read().await?;
         }
         match_rows_to_keys(&rows, keys)
+    }
+
+    /// A restart or a cancelled wait makes a commit visible before a standby has it. The log is
+    /// replicated in order, so a later commit proves that the standby has these rows. It also
+    /// proves that the acknowledging standby was not promoted, and thus has no newer rows.
+    async fn confirm_read(&self) -> Result<(), ConnectError> {
+        // The last known settings decide whether the barrier is pipelined with their check.
+        if self.had_standbys.load(Ordering::Relaxed) {
+            futures::try_join!(self.check_durability(), self.execute_batch(COMMIT_BARRIER))?;
+        } else if self.check_durability().await? == CommitScope::PrimaryAndStandbys {
+            self.execute_batch(COMMIT_BARRIER).await?;
+        }
+        Ok(())
     }
 
     /// Returns the stored values and the number of inserted rows.
