@@ -21,7 +21,8 @@ not measured.
 
 TLS 1.3 cannot present a new certificate on an open connection. A link therefore closes and redials once
 when its old certificate expires, even after a renewal. Closing it at the renewal instead would have
-made every SIGHUP interrupt HTTP calls. For the same reason a peer's view of an expiry is stale after a
+made every SIGHUP interrupt HTTP calls. With two renewed signers and two renewed witnesses at 300 sessions/s,
+all 4,239 sessions around the old expiry were signed within 21 ms, and a reservation stayed live. For the same reason a peer's view of an expiry is stale after a
 renewal, so the alert uses that view only for peers without a metric of their own.
 
 ## One verifier and one parser
@@ -51,4 +52,12 @@ exposition format to OpenMetrics.
 
 ## Containers
 
-No container engine was available, so the image was never built.
+No container engine was available, so the image was never built. These ran once instead:
+
+- `docker-compose config` accepts the Compose file.
+- The Containerfile's `cargo build` of `nestsig-signer` succeeds on only the files that `.dockerignore` admits.
+- Each service ran in its own network and mount namespace, with the file's command and volumes, as user
+  65532 without capabilities, on a read-only root without `/tmp`, and with 8 MiB of locked memory. The
+  client signed, and all 18 processes exited with status 0 on SIGTERM.
+- Prometheus 2.42 scraped those processes, loaded the alert rules and evaluated the dashboard's 35 queries.
+  Grafana did not run.

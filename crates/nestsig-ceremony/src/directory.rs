@@ -29,6 +29,8 @@ pub mod file_names {
     pub const TLS_CERTIFICATE: &str = "tls.crt";
     /// The private key of the node's certificate.
     pub const TLS_KEY: &str = "tls.key";
+    /// The pins of the keys that an approver rejects, one per line.
+    pub(crate) const REVOKED_KEYS: &str = "revoked-keys.txt";
     /// A client's cluster file.
     pub const CLUSTER: &str = "cluster.json";
     /// The latest certificate signing request.

@@ -2,14 +2,14 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use nestsig_config::{HexBytes, Name, NodeConfig, TlsFiles, files};
 use nestsig_tls::Side;
 use serde::Deserialize;
 
 use crate::edit::encode_item;
 use crate::file_kind::FileKind;
-use crate::file_names::{CLUSTER, CONFIG};
+use crate::file_names::{CLUSTER, CONFIG, REVOKED_KEYS};
 use crate::{NodeDirectory, defaults};
 
 pub(crate) struct TlsSettings {
@@ -54,11 +54,24 @@ impl NodeDirectory {
         if cluster_path.exists() {
             return TlsSettings::read_cluster_file(&cluster_path);
         }
-        let files = defaults::build_tls_files().resolve_paths(&config_path);
+        let mut files = defaults::build_tls_files().resolve_paths(&config_path);
+        ensure!(
+            files.key.exists(),
+            "{}: expected {CONFIG}, {CLUSTER} or a TLS key",
+            self.path().display()
+        );
+        if self.join(REVOKED_KEYS).exists() {
+            let text = files::read_text(&self.join(REVOKED_KEYS))?;
+            files.revoked_keys = text
+                .split_whitespace()
+                .map(str::parse)
+                .collect::<Result<_, _>>()
+                .context(REVOKED_KEYS)?;
+        }
         Ok(TlsSettings { name: None, files, sides: &[Side::Server] })
     }
 
-    /// Adds `pin` to the `revoked_keys` of this node or client.
+    /// Adds `pin` to the revoked keys of this node, client or approver.
     pub fn revoke_key(&self, pin: HexBytes<32>) -> Result<()> {
         let _lock = self.lock_directory()?;
         let TlsFiles { certificate, mut revoked_keys, .. } = self.read_tls_settings()?.files;
@@ -81,7 +94,8 @@ impl NodeDirectory {
             cluster["client_tls"]["revoked_keys"] = serde_json::to_value(revoked_keys)?;
             Ok(files::replace_public_file(&cluster_path, serde_json::to_vec_pretty(&cluster)?)?)
         } else {
-            bail!("{}: expected {CONFIG} or {CLUSTER}", self.path().display())
+            let lines = String::from_iter(revoked_keys.iter().map(|pin| format!("{pin}\n")));
+            Ok(files::replace_public_file(&self.join(REVOKED_KEYS), lines)?)
         }
     }
 }

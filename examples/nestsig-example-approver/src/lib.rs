@@ -5,6 +5,7 @@ mod limit;
 mod own_script;
 mod spend;
 mod summary;
+mod tls;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -14,7 +15,7 @@ use std::time::Instant;
 use bitcoin::Amount;
 use nestsig_proto::v1::approver_server::{Approver, ApproverServer};
 use nestsig_proto::v1::{ApproveRequest, ApproveResponse};
-use nestsig_tls::{CredentialFiles, Credentials, Identity, Listener};
+use nestsig_tls::{Identity, Listener};
 use tonic::transport::{Error, Server};
 use tonic::{Request, Response, Status};
 
@@ -76,9 +77,7 @@ impl Approver for SpendingApprover {
 pub fn bind_server(
     arguments: Arguments,
 ) -> anyhow::Result<(SocketAddr, impl Future<Output = Result<(), Error>>)> {
-    let [ca, certificate, key] =
-        ["ca.crt", "tls.crt", "tls.key"].map(|name| arguments.tls_dir.join(name));
-    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
+    let credentials = tls::watch_credentials(arguments.tls_dir)?;
     let listener = Listener::bind(arguments.listen, &credentials)?;
     let limit = Mutex::new(DailyLimit::new(Amount::from_sat(arguments.daily_limit_sat)));
     let service = ApproverServer::new(SpendingApprover { signer_name: arguments.signer, limit });

@@ -62,6 +62,10 @@ fn certificates_that_peers_reject_are_refused() {
     let script = format!(
         "{install} leaf.crt --peer-ca issuer.crt
         nestsig config check a/config.toml 2>&1 | grep 'warning: .*unknown issuer'
+        nestsig init approver --dir p --name a; cp a/tls.key p
+        nestsig certificate install --dir p --certificate server.crt --ca ca/ca.crt
+        for name in b c; do nestsig certificate revoke --dir p --certificate $name.crt; done > pins
+        cmp pins p/revoked-keys.txt
         cat leaf.crt issuer.crt > chain.crt; {install} chain.crt"
     );
     workspace.run_script(".", &script).unwrap();

@@ -70,6 +70,8 @@ pub(crate) enum Command {
         #[arg(long = "client", value_name = "NAME")]
         clients: Vec<Name>,
     },
+    /// An approver's TLS key.
+    Approver(IdentityOptions),
     /// A client's TLS key and cluster file.
     Client {
         #[command(flatten)]
@@ -206,6 +208,12 @@ pub(crate) fn run(command: Command) -> Result<()> {
             node.identity.directory.initialize_coordinator(&config, &hosts)?;
             crate::commands::store::create_embedded_store(&node.identity.directory)?;
             node.identity
+        }
+        Command::Approver(identity) => {
+            identity.directory.create_atomically(|directory| {
+                directory.create_request_file(&identity.name, &[])
+            })?;
+            identity
         }
         Command::Client { identity, grpc_addresses, http_addresses } => {
             initialize_client(&identity, &grpc_addresses, &http_addresses)?;

@@ -1,0 +1,38 @@
+//! Loads the TLS files again on SIGHUP, because a restart would reset the spending limit.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use hex::FromHex;
+use nestsig_tls::{CredentialFiles, Credentials, PublicKeyPin};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Returns credentials that follow the files in `directory`.
+pub(crate) fn watch_credentials(directory: PathBuf) -> Result<Credentials> {
+    let [ca, certificate, key, revoked_keys_path] =
+        ["ca.crt", "tls.crt", "tls.key", "revoked-keys.txt"].map(|name| directory.join(name));
+    let files = CredentialFiles { ca, certificate, key };
+    let revoke_keys = move |credentials: Credentials| {
+        if revoked_keys_path.exists() {
+            for pin in std::fs::read_to_string(&revoked_keys_path)?.split_whitespace() {
+                let describe_pin = || format!("{}: {pin:?}", revoked_keys_path.display());
+                credentials.revoke_keys([PublicKeyPin::from_hex(pin).with_context(describe_pin)?]);
+            }
+        }
+        anyhow::Ok(credentials)
+    };
+    let credentials = revoke_keys(Credentials::load(&files)?)?;
+    let (current, mut hangups) = (credentials.clone(), signal(SignalKind::hangup())?);
+    let reload_files = move || {
+        // A revocation applies even if another file is invalid.
+        revoke_keys(current.clone())?;
+        current.replace(&revoke_keys(Credentials::load(&files)?)?);
+        anyhow::Ok(())
+    };
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            reload_files().unwrap_or_else(|error| eprintln!("reload failed: {error:#}"));
+        }
+    });
+    Ok(credentials)
+}
