@@ -35,11 +35,11 @@ nonce and digest for it raises the core's state per nonce from 56 to about 190 b
 
 ## The key in freed memory
 
-`age::decrypt` grows its output buffer, which left 24 of the key's 32 bytes on the heap. Decrypting in a child process
-was considered. It would also keep the age identity out of the signer, but needs a command that prints a secret key.
-The key is instead decrypted into a buffer that never grows, on a thread whose stack is then overwritten and whose
-registers end with it. age still shrinks one internal buffer from 48 to 32 bytes, so the result depends on the
-allocator; a test scans a running signer.
+`age::decrypt` grows its output buffer, which left 24 of the key's 32 bytes on the heap. The first fix
+decrypted into a buffer that never grows. Its test passed, but a scan of release builds still found the 24 bytes in 5
+of 10 starts: age also shrinks an internal buffer from 48 to 32 bytes, and in the test, later allocations had reused that
+block. An allocator that zeroizes on release would cost every session. The key is now decrypted in a child process, which
+also keeps the passphrase out of the signer, and the test scans before the first request.
 
 ## Stopping all replicas
 

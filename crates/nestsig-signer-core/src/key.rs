@@ -5,10 +5,7 @@ use std::sync::Arc;
 
 use nestsig_musig::{PublicKey, SecretKey};
 
-use crate::locked_memory::{Locked, MemoryLockError, run_in_own_frame};
-
-/// Covers the stack that decrypting a key file uses, ML-KEM included.
-const LOADING_STACK_BYTES: usize = 512 * 1024;
+use crate::locked_memory::{Locked, MemoryLockError, run_and_zeroize_stack};
 
 /// A reference to the only copy of a secret key, which is in locked memory.
 #[derive(Clone)]
@@ -24,9 +21,7 @@ impl SigningKey {
     pub fn load<E: From<MemoryLockError>>(
         read_key: impl FnOnce() -> Result<SecretKey, E>,
     ) -> Result<Self, E> {
-        let result = run_in_own_frame(|| Ok(Self::new(read_key()?)?));
-        zeroize::zeroize_stack::<LOADING_STACK_BYTES>();
-        result
+        run_and_zeroize_stack(|| Ok(Self::new(read_key()?)?))
     }
 
     /// The corresponding public key.

@@ -133,7 +133,7 @@ pub(crate) fn run_and_zeroize_stack<R>(compute: impl FnOnce() -> R) -> R {
 }
 
 #[inline(never)]
-pub(crate) fn run_in_own_frame<R>(compute: impl FnOnce() -> R) -> R {
+fn run_in_own_frame<R>(compute: impl FnOnce() -> R) -> R {
     compute()
 }
 

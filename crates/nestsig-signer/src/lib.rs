@@ -3,6 +3,7 @@
 mod approver;
 mod audit;
 mod freeze;
+mod key;
 mod self_test;
 mod signer;
 mod witness;
@@ -20,6 +21,9 @@ pub enum Command {
     SelfTest(self_test::Arguments),
     /// Make every replica of a signer refuse all requests, even after a restart.
     Freeze(freeze::Arguments),
+    /// Decrypt the key for the signer that started this process.
+    #[command(hide = true)]
+    SendKey(Arguments),
 }
 
 impl Command {
@@ -29,6 +33,7 @@ impl Command {
             Self::Signer(arguments) => signer::run(arguments.config_path),
             Self::Freeze(arguments) => freeze::run(arguments),
             Self::SelfTest(arguments) => self_test::run(&arguments),
+            Self::SendKey(arguments) => key::send_key(&arguments.config_path),
             Self::Witness(arguments) => witness::run(arguments.config_path),
         }
     }

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
-use nestsig_config::{ConfigFields, KeyFile, Name, PolicyConfig, SignerConfig, WitnessPeer};
+use anyhow::Result;
+use nestsig_config::{ConfigFields, Name, PolicyConfig, SignerConfig, WitnessPeer};
 use nestsig_host::audit_log::AuditLog;
 use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
 use nestsig_host::reload::{
@@ -13,7 +13,7 @@ use nestsig_host::reload::{
 };
 use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
 use nestsig_host::{load_enrollments, load_valid_enrollments};
-use nestsig_musig::{PublicKey, SecretKey};
+use nestsig_musig::PublicKey;
 use nestsig_node::enrollment::Enrollments;
 use nestsig_node::parents::ParentLimits;
 use nestsig_node::signer::{
@@ -25,6 +25,7 @@ use nestsig_runtime::{AccessPolicy, Dependency, Handle, IoThread, NodeOptions};
 use crate::approver::Approver;
 use crate::audit::AuditLine;
 use crate::freeze::FreezeFile;
+use crate::key::load_key;
 
 pub(crate) fn run(config_path: PathBuf) -> Result<()> {
     disable_core_dumps()?;
@@ -50,7 +51,7 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     nestsig_curve::set_vector_nonce_generation(config.vector_nonce_generation);
     let credentials = load_credentials(&config.node, &config.tls)?;
     let workers = configure_arithmetic(&config.node)?;
-    let key = load_key(&config.key)?;
+    let key = load_key(&config_path)?;
     let enrollments = load_enrollments(&config.enrollments, key.public_key(), &config.parents)?;
     let host = Arc::new(SignerHost {
         public_key: key.public_key(),
@@ -96,16 +97,6 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     let mut dependencies: Vec<Arc<dyn Dependency>> = vec![host.approver.clone()];
     dependencies.extend(host.audit_log.clone().map(|log| log as Arc<dyn Dependency>));
     serve_nodes(signals, &[node], dependencies, async {}).await
-}
-
-/// Decrypts the key on a thread of its own, whose registers end with it.
-fn load_key(key_file: &KeyFile) -> Result<SigningKey> {
-    let read_key = || {
-        SecretKey::from_bytes(&*key_file.read_secret_key()?)
-            .with_context(|| key_file.file.display().to_string())
-    };
-    std::thread::scope(|scope| scope.spawn(|| SigningKey::load(read_key)).join())
-        .expect("a panic aborts the process")
 }
 
 impl SignerHost {

@@ -55,21 +55,28 @@ fn find_key_fragments(pid: u32, key: [u8; 32]) -> Vec<String> {
 async fn secret_key_exists_only_in_locked_memory() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     cluster.kill_process("alice", 0).await.unwrap();
+    // Requests would overwrite freed memory before the first scan.
+    cluster.pause_process("coordinator", 0).await.unwrap();
     // Only root, or the owner of its user namespace, can read a signer's memory.
     let prefix = if nix::unistd::geteuid().is_root() { ["env", "--"] } else { ["unshare", "-r"] };
     let mut command = tokio::process::Command::new(prefix[0]);
     command.arg(prefix[1]).args(&cluster.get_process("alice", 0).unwrap().command);
     let signer = command.kill_on_drop(true).spawn().unwrap();
-    wait_until_signing(&cluster.connect_client().await.unwrap(), "main").await;
+    let metrics_url = &cluster.get_process("alice", 0).unwrap().metrics_url;
+    let has_started = || async { nestsig_harness::fetch_text(metrics_url).await.is_ok() };
+    wait_until("the signer has loaded its key", has_started).await.unwrap();
 
     let config = SignerConfig::load(&get_path(&cluster, "alice", 0, "config.toml")).unwrap();
     let key = *config.key.read_secret_key().unwrap();
-    // A running job has the key on its stack.
     let has_one_copy = || async {
         let found = find_key_fragments(signer.id().unwrap(), key);
         eprintln!("fragments: {found:?}");
         found.len() == 17 && found.iter().all(|flags| flags.contains(" lo"))
     };
+    assert!(has_one_copy().await);
+    cluster.resume_process("coordinator", 0).unwrap();
+    wait_until_signing(&cluster.connect_client().await.unwrap(), "main").await;
+    // A running job has the key on its stack.
     wait_until("the only copy of the key is locked", has_one_copy).await.unwrap();
 }
 
