@@ -31,3 +31,12 @@ Two details were wrong in the first draft:
 The package calls the Rust client through PyO3. Rust threads never take the GIL: a finished task leaves JSON in a slot, and wakes a
 blocked thread or, through a socket, an asyncio loop. Callbacks into Python would make failover wait for the GIL, and can run during the
 interpreter's exit. The blocking client drives the same coroutines without an event loop, so each method is written once.
+
+`clients/python/benchmark.py` for 3 s against one two-signer cluster, three alternating runs on a shared 32-core AMD EPYC with a load
+average near 50. Only the new package verifies each signature within this time.
+
+| Load | Measure | `9d3e81e` | On the Rust client |
+|---|---|---|---|
+| `Client` in a loop | Client CPU time per session | 2.5 to 2.9 ms | 0.73 to 0.91 ms |
+| `AsyncClient` at 4,000/s | Client CPU time per session | 0.33 to 0.35 ms | 0.19 to 0.21 ms |
+| | p99 | 655 to 1,181 ms | 32 to 37 ms |

@@ -155,19 +155,22 @@ impl Dispatcher {
     pub(crate) fn handle_batch(&mut self, index: usize, batch: ReplyBatch, now: Instant) {
         let previous_mask = self.router.coordinators.get_available_mask();
         self.router.coordinators.record_batch(index, &batch);
-        self.handle_replies(index, batch.replies, now);
+        batch.replies.into_iter().for_each(|reply| self.handle_reply(index, reply, now));
         if self.router.coordinators.get_available_mask() != previous_mask {
             self.reconcile_calls(now);
         }
     }
 
-    pub(crate) fn handle_replies(&mut self, index: usize, replies: Vec<Reply>, now: Instant) {
-        for Reply { tag, response } in replies {
-            match response {
-                Some(Response::Error(error)) => self.handle_error(index, tag, error, now),
-                Some(response) => self.finish_call(tag, Ok(response)),
-                None => self.finish_call(tag, Err(crate::client::create_reply_type_error())),
-            }
+    pub(crate) fn handle_reply(
+        &mut self,
+        index: usize,
+        Reply { tag, response }: Reply,
+        now: Instant,
+    ) {
+        match response {
+            Some(Response::Error(error)) => self.handle_error(index, tag, error, now),
+            Some(response) => self.finish_call(tag, Ok(response)),
+            None => self.finish_call(tag, Err(crate::client::create_reply_type_error())),
         }
     }
 

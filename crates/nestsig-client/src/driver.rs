@@ -1,5 +1,6 @@
 //! Connects the [`Dispatcher`] to the streams and the clock.
 
+use std::collections::VecDeque;
 use std::time::Instant;
 
 use futures::channel::mpsc::UnboundedSender;
@@ -24,8 +25,9 @@ pub(crate) struct Driver {
     dispatcher: Dispatcher,
     senders: Vec<Option<UnboundedSender<Vec<Call>>>>,
     events: mpsc::UnboundedReceiver<(usize, Event)>,
-    /// Each job returns the replies of the coordinator at an index.
-    verifications: JoinSet<(usize, Vec<Reply>)>,
+    /// The replies that wait for verification, each with its coordinator's index.
+    unverified: VecDeque<(usize, UnverifiedReply)>,
+    verifications: JoinSet<Vec<(usize, Reply)>>,
     /// Dropping the set closes the streams.
     _tasks: JoinSet<()>,
 }
@@ -42,6 +44,7 @@ impl Driver {
             dispatcher: Dispatcher::new(coordinator_count, options, rand::random()),
             senders: vec![None; coordinator_count],
             events,
+            unverified: VecDeque::new(),
             verifications: JoinSet::new(),
             _tasks: tasks.collect(),
         }
@@ -79,9 +82,7 @@ impl Driver {
         while has_clients || !self.dispatcher.is_idle() {
             tokio::select! {
                 Some((index, event)) = self.events.recv() => self.handle_event(index, event),
-                Some(Ok((index, replies))) = self.verifications.join_next() => {
-                    self.dispatcher.handle_replies(index, replies, Instant::now());
-                }
+                Some(Ok(replies)) = self.verifications.join_next() => self.deliver_replies(replies),
                 count = submissions.recv_many(&mut batch, MAX_FLUSH_SIZE), if has_clients => {
                     has_clients = count > 0;
                     let now = Instant::now();
@@ -93,6 +94,7 @@ impl Driver {
                     self.dispatcher.handle_tick(Instant::now());
                 }
             }
+            self.start_verifications();
             self.dispatcher.flush_outboxes(|index, calls| {
                 // If the stream has failed, its `Closed` event reassigns these calls.
                 if let Some(sender) = &self.senders[index] {
@@ -103,24 +105,40 @@ impl Driver {
     }
 
     fn handle_batch(&mut self, index: usize, mut batch: ReplyBatch) {
-        let mut unverified = Vec::new();
         for Reply { tag, response } in std::mem::take(&mut batch.replies) {
             match (response, self.dispatcher.get_expectation(tag)) {
                 (Some(response), Some(expectation)) if !matches!(response, Response::Error(_)) => {
-                    unverified.push(UnverifiedReply { tag, response, expectation });
+                    self.unverified
+                        .push_back((index, UnverifiedReply { tag, response, expectation }));
                 }
                 (response, _) => batch.replies.push(Reply { tag, response }),
             }
         }
-        while unverified.len() > MAX_INLINE_VERIFICATION_COUNT {
-            let replies =
-                unverified.split_off(unverified.len().saturating_sub(MAX_VERIFICATION_BATCH_SIZE));
-            self.verifications.spawn_blocking(move || (index, verify_replies(replies)));
-        }
-        if !unverified.is_empty() {
-            batch.replies.extend(verify_replies(unverified));
-        }
         self.dispatcher.handle_batch(index, batch, Instant::now());
+    }
+
+    /// Replies that arrive during a job share the next one, so batches grow with the load. Only a
+    /// full batch gets a further thread.
+    fn start_verifications(&mut self) {
+        while self.unverified.len() >= MAX_VERIFICATION_BATCH_SIZE
+            || !self.unverified.is_empty() && self.verifications.is_empty()
+        {
+            let count = self.unverified.len().min(MAX_VERIFICATION_BATCH_SIZE);
+            let (indexes, replies): (Vec<_>, Vec<_>) = self.unverified.drain(..count).unzip();
+            let verify_batch = || indexes.into_iter().zip(verify_replies(replies)).collect();
+            if count <= MAX_INLINE_VERIFICATION_COUNT {
+                self.deliver_replies(verify_batch());
+            } else {
+                self.verifications.spawn_blocking(verify_batch);
+            }
+        }
+    }
+
+    fn deliver_replies(&mut self, replies: Vec<(usize, Reply)>) {
+        let now = Instant::now();
+        for (index, reply) in replies {
+            self.dispatcher.handle_reply(index, reply, now);
+        }
     }
 
     fn handle_event(&mut self, index: usize, event: Event) {
