@@ -35,7 +35,7 @@ The first randomized test ran real members in real time, with clean shutdowns an
 | Guard disabled (`-- --ignored`), seeds 0..20 | 14 seeds lose or change an acknowledged record |
 
 Its seed did not fix thread scheduling. A [deterministic simulation](replication-simulation.md) replaced it, and
-found three faults that those 500 seeds had missed.
+found two faults that those 500 seeds had missed.
 
 ## Mistakes in the first version
 

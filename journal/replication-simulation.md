@@ -21,12 +21,15 @@ The first 100 seeds passed. Seeds 0 to 3,199 had 56 failures, some of them mista
 |---|---|---|
 | Two old disks and a member that had missed an addition formed the old membership's quorum, and a record changed. | Yes | The poll requires every configured member, not only for an only voter. |
 | A floor named an entry that only a learner held, and no leader was ever elected. | Yes | Only voters' logs and applied entries count. |
-| openraft purges the log while a snapshot is still being installed. A power loss then left a gap, and the member never started again. | Yes | The purge waits for the snapshot's sync. |
+| The backlog that a start applied was not synced, openraft purged the log up to it, and a power loss left a gap. | No | The start syncs the records. |
 | A restarted leader with an old disk answered a follower's read, because its saved vote still named it. | No | The shortcut asks openraft whether it leads. |
 | A full disk without a leader was never noticed, so it served no reads. | No | The member checks its free space each second. |
 
 The column is from reading that commit's code, which the simulation cannot run. The first four have fixed scenarios in
-CI, since the quick seeds do not reach them.
+CI, since the quick seeds do not reach them. Each scenario fails without its fix.
+
+The gap was first blamed on a purge that overtakes a snapshot's installation, and commit df9d836 says so. The
+scenario for that guess passed without its fix: openraft does wait for the snapshot. The extra wait was removed.
 
 The model check's first counterexample was a mistake in the model, but an instructive one. With one-step
 membership changes, a leader commits an addition with only the new member, loses its disk, and polls only the old

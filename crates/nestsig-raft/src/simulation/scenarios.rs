@@ -109,14 +109,15 @@ fn leader_that_restarts_with_an_old_disk_answers_no_read_of_its_followers() {
 }
 
 #[test]
-fn power_loss_while_a_snapshot_is_installed_leaves_a_usable_disk() {
+fn power_loss_soon_after_a_restart_leaves_a_usable_disk() {
     check_scenario(async || {
         let (mut cluster, _) = create_running(3).await;
-        cluster.cut_power(&[2]);
+        cluster.kill_members(&[2]);
+        // The last entry was applied before its own sync, so the restart purges the log up to it.
         let image = cluster.disks[&2].image.clone();
-        *image.lock() = Default::default();
+        let last_log_id = image.lock().log.pop_last().map(|(_, entry)| entry.log_id);
         cluster.start_members(&[2]).await;
-        wait_until("the log is purged", || image.lock().summary.purged.is_some()).await;
+        wait_until("the log is purged", || image.lock().summary.purged >= last_log_id).await;
         cluster.cut_power(&[2]);
         cluster.start_members(&[2]).await;
         cluster.wait_until_ready(&[2]).await;

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use super::Storage;
 use super::disk::{LogDatabase, LogSummary, Mutation};
-use super::state_machine::StateMachine;
+use super::prefetch::Prefetcher;
 use crate::error::Result;
 use crate::network::message::PAGE_BYTES;
 use crate::runtime::{run_blocking, spawn_task};
@@ -188,7 +188,7 @@ fn convert_bounds(range: &impl RangeBounds<u64>) -> Range<u64> {
 
 pub(crate) struct LogStore {
     pub(crate) reader: LogReader,
-    state_machine: StateMachine,
+    prefetcher: Prefetcher,
     queue_bytes: Arc<Semaphore>,
     requests: mpsc::UnboundedSender<WriteRequest>,
     /// Saved with the next entry, so that it costs no sync.
@@ -209,7 +209,7 @@ impl LogStore {
         spawn_task(run_writer(storage.log.clone(), receiver, metrics));
         Ok(Self {
             reader: LogReader { database: storage.log.clone(), cache: Arc::new(Mutex::new(cache)) },
-            state_machine: storage.state_machine.clone(),
+            prefetcher: storage.state_machine.prefetcher.clone(),
             queue_bytes: Arc::new(Semaphore::new(CACHE_BYTES)),
             requests,
             unsaved_committed: None,
@@ -225,7 +225,7 @@ impl LogStore {
         let byte_count = entry.map_or(0, get_log_entry_bytes).min(CACHE_BYTES) as u32;
         let permit = self.queue_bytes.clone().acquire_many_owned(byte_count).await;
         if let Some(entry) = entry {
-            self.state_machine.prefetcher.start_lookups(entry);
+            self.prefetcher.start_lookups(entry);
             self.reader.cache.lock().push_entry(entry.clone());
         }
         let request =
@@ -324,9 +324,6 @@ impl RaftLogStorage<Types> for LogStore {
 
     /// Does not wait for its own write: openraft sends no heartbeat while this call runs.
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        // openraft purges as soon as it has queued a received snapshot. A crash before that is installed
-        // would leave a gap between the records and the log.
-        self.state_machine.wait_for_snapshot(log_id).await?;
         self.submit_mutation(Mutation::Purge(log_id), None).await?;
         let mut cache = self.reader.cache.lock();
         cache.retain_indexes(log_id.index.saturating_add(1)..u64::MAX);

@@ -63,7 +63,8 @@ impl Storage {
         })
     }
 
-    /// Durably applies the entries before `end_index`, one page at a time.
+    /// Durably applies the entries before `end_index`, one page at a time. At start-up,
+    /// openraft takes the applied position for a durable snapshot.
     pub(crate) fn apply_log(&self, end_index: u64) -> Result<()> {
         loop {
             let start_index = self.state_machine.get_applied_log_id().next_index();

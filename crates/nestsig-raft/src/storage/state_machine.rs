@@ -12,7 +12,6 @@ use openraft::type_config::alias::SnapshotMetaOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder, SnapshotMeta};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 
 use super::StoreId;
 use super::disk::{Change, Disk, RecordDatabase};
@@ -68,8 +67,6 @@ pub(crate) struct StateMachine {
     required_position: Arc<Mutex<Option<LogId>>>,
     /// The last expiry that this process has started to apply.
     pub(super) last_expiry: Arc<Mutex<Option<LogId>>>,
-    /// Changes when a snapshot is installed, and when openraft's worker fails.
-    worker_result: watch::Sender<Result<()>>,
     /// Serializes writes, and counts changes of the writer. Without the count, a page of an older
     /// snapshot could undo a later write.
     pub(super) write_generation: Arc<Mutex<u64>>,
@@ -104,7 +101,6 @@ impl StateMachine {
                 database.decode_metadata(REQUIRED_POSITION_KEY)?.flatten(),
             )),
             last_expiry: Arc::default(),
-            worker_result: watch::Sender::new(Ok(())),
             write_generation: Arc::default(),
             database,
         })
@@ -237,35 +233,6 @@ impl StateMachine {
         Ok(values.collect())
     }
 
-    async fn apply_stream(
-        &self,
-        entries: impl Stream<Item = io::Result<EntryResponder<Types>>> + Unpin,
-    ) -> io::Result<()> {
-        let mut chunks = entries.ready_chunks(MAX_ENTRIES_PER_WRITE);
-        while let Some(chunk) = chunks.next().await {
-            let (entries, responders): (Vec<_>, Vec<_>) =
-                chunk.into_iter().collect::<io::Result<_>>()?;
-            self.prefetcher.finish_lookups(&entries).await;
-            let state_machine = self.clone();
-            let results = run_blocking(move || state_machine.apply_entries(&entries)).await?;
-            for (responder, values) in responders.into_iter().zip(results) {
-                if let Some(responder) = responder {
-                    responder.send(values);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Waits until the snapshot at `log_id`, which openraft has started to install, is durable.
-    pub(super) async fn wait_for_snapshot(&self, log_id: LogId) -> Result<()> {
-        let mut results = self.worker_result.subscribe();
-        let result = results
-            .wait_for(|result| result.is_err() || self.get_applied_log_id() >= Some(log_id))
-            .await;
-        result.map_err(ReplicationError::from_storage)?.clone()
-    }
-
     pub(super) fn sync_records(&self) -> Result<()> {
         self.database.write_changes(&[], Durability::Synced).map(drop)
     }
@@ -284,10 +251,20 @@ impl RaftStateMachine<Types> for StateMachine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let result = self.apply_stream(entries).await;
-        result.inspect_err(|error| {
-            drop(self.worker_result.send_replace(Err(ReplicationError::from_storage(error))))
-        })
+        let mut chunks = entries.ready_chunks(MAX_ENTRIES_PER_WRITE);
+        while let Some(chunk) = chunks.next().await {
+            let (entries, responders): (Vec<_>, Vec<_>) =
+                chunk.into_iter().collect::<io::Result<_>>()?;
+            self.prefetcher.finish_lookups(&entries).await;
+            let state_machine = self.clone();
+            let results = run_blocking(move || state_machine.apply_entries(&entries)).await?;
+            for (responder, values) in responders.into_iter().zip(results) {
+                if let Some(responder) = responder {
+                    responder.send(values);
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn get_snapshot_builder(&mut self) -> Self {
@@ -300,9 +277,7 @@ impl RaftStateMachine<Types> for StateMachine {
         merge: Option<SnapshotMerge>,
     ) -> io::Result<()> {
         let merge = merge.ok_or_else(|| io::Error::other("the snapshot was not received"))?;
-        let result = run_blocking(move || merge.install_position()).await;
-        drop(self.worker_result.send_replace(result.clone()));
-        Ok(result?)
+        Ok(run_blocking(move || merge.install_position()).await?)
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
