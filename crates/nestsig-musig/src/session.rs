@@ -176,13 +176,15 @@ pub fn derive_sessions(inputs: &[SessionInput<'_>]) -> Vec<Result<SessionValues>
     derive_values(inputs, &check_nonce_paths(inputs), &[]).0
 }
 
-/// Returns each hint that is a finite point.
+/// Returns each hint that is a finite point other than `G`. BIP-327 uses `G` where `R1 + b_0*R2` is
+/// infinity, so that hint can be right although its [`HintClaim`] is false.
 pub(crate) fn parse_hints<'a>(
     hints: impl Iterator<Item = Option<&'a [u8; 64]>>,
 ) -> Vec<Option<Point>> {
     let encodings: Vec<_> = hints.map(|hint| hint.unwrap_or(&[0; 64])).collect();
     let points = parse_raw_points(&encodings).into_iter();
-    points.map(|point| point.ok().filter(|point| !point.is_infinity())).collect()
+    let is_verifiable = |point: &Point| !point.is_infinity() && *point != Point::GENERATOR;
+    points.map(|point| point.ok().filter(is_verifiable)).collect()
 }
 
 /// Derives the values of each input, taking `R` from `hints` where it has a point for that index.

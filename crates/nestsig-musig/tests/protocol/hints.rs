@@ -210,3 +210,26 @@ fn group_rejects_exactly_the_wrong_sums() {
     sums.swap(1, 2);
     assert_eq!(batch.verify_sums(&sums), [true, false, false, true, true]);
 }
+
+/// BIP-327 then replaces `R` with `G`, so an honest parent's hint differs from `R1 + b_0*R2`.
+#[test]
+fn counterparty_that_cancels_the_nonce_does_not_affect_its_batch() {
+    let rng = &mut create_rng(35);
+    let mut batch = Batch::generate(rng, 3);
+    let tree = Group { key: batch.group_path.top().clone(), children: Vec::new() };
+    let session = &mut batch.sessions[1];
+    let contributions = [session.group_nonce.contribution(); 2];
+    let (_, own_nonce) = compute_funding_nonces(&[(&tree.key, 5, &contributions)])[0].unwrap();
+    let nonce = negate_points(own_nonce, [true, true]);
+    session.selector =
+        create_counterparty_selector(5, Counterparty { nonce, ..generate_counterparty(rng) });
+    session.top = tree.begin_session(&contributions, &session.selector, b"hint").unwrap();
+    session.signer_path = session.top.nonce_path().to_vec();
+    session.group_nonce.encode_level(&[session.contribution], &mut session.signer_path);
+    session.hint = Some(session.top.final_nonce());
+    assert_eq!(session.hint, Some(nestsig_curve::Point::GENERATOR.to_raw()));
+
+    let expected = batch.compute_expected_signatures();
+    assert_eq!(batch.verify_sums(&expected), [true; 3]);
+    assert_eq!(batch.sign_sessions(), Ok(expected));
+}
