@@ -1,5 +1,6 @@
 //! The gRPC interfaces of nestsig, generated from `proto/nestsig/v1`.
 
+mod approval;
 mod error;
 mod json;
 pub mod limits;

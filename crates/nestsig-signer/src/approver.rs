@@ -106,10 +106,12 @@ impl Approver {
     async fn call_approver(&self, request: &ApprovalRequest) -> Result<v1::ApproveResponse> {
         let channel = self.get_channel().context("the policy names no approver")?;
         let mut client = ApproverClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
-        let call = client.approve(encode_request(request));
+        let message = encode_request(request);
+        let request_id = message.compute_request_id();
+        let call = client.approve(ApproveRequest { request_id: request_id.clone(), ..message });
         let response = tokio::time::timeout(request.timeout, call).await??.into_inner();
         ensure!(
-            !response.is_approved || response.request_id == request.id.request_id[..],
+            !response.is_approved || response.request_id == request_id,
             "request_id: expected the approver to echo it, got {}",
             if response.request_id.is_empty() { "none" } else { "that of another request" }
         );
@@ -181,6 +183,7 @@ fn encode_request(request: &ApprovalRequest) -> ApproveRequest {
             .map(|other| Bytes::from_owner(other.key.to_bytes())),
         message: message.clone(),
         policy_data: policy_data.clone(),
-        request_id: Bytes::from_owner(request.id.request_id),
+        request_id: Bytes::new(),
+        salt: Bytes::from_owner(request.id.salt),
     }
 }

@@ -68,7 +68,7 @@ impl Approver for SpendingApprover {
         Ok(Response::new(ApproveResponse {
             is_approved: reason.is_none(),
             reason: reason.unwrap_or_default(),
-            request_id: request.into_inner().request_id,
+            request_id: request.get_ref().compute_request_id(),
         }))
     }
 }
@@ -83,4 +83,25 @@ pub fn bind_server(
     let service = ApproverServer::new(SpendingApprover { signer_name: arguments.signer, limit });
     let router = Server::builder().add_service(service);
     Ok((listener.get_local_address(), router.serve_with_incoming(listener.into_stream())))
+}
+
+#[cfg(test)]
+mod tests {
+    use nestsig_tls::testing::TestAuthority;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn response_does_not_echo_the_id_of_another_request() {
+        let [received, other] = ["allowed", "forbidden"]
+            .map(|message| ApproveRequest { message: message.into(), ..Default::default() });
+        let (expected, request_id) = (received.compute_request_id(), other.compute_request_id());
+        assert_ne!(request_id, expected);
+        let mut request = Request::new(ApproveRequest { request_id, ..received });
+        let identity = TestAuthority::generate().issue_credentials("a").get_identity();
+        request.extensions_mut().insert(identity);
+        let limit = Mutex::new(DailyLimit::new(Amount::ZERO));
+        let approver = SpendingApprover { signer_name: "a".into(), limit };
+        assert_eq!(approver.approve(request).await.unwrap().get_ref().request_id, expected);
+    }
 }

@@ -21,9 +21,9 @@ pub const MAX_APPROVER_CALLS: u8 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ApprovalId {
     deadline: Instant,
-    /// What an approval must echo. It is a hash of the incarnation and the whole request, because a
+    /// A hash of the incarnation and the whole request. An approval must cover it, because a
     /// restored process accepts the recorded TLS traffic that answered another request.
-    pub request_id: [u8; 32],
+    pub salt: [u8; 32],
 }
 
 /// Asks the driver to consult the approver and call
@@ -48,7 +48,7 @@ pub struct ApprovalRequest {
 /// The result of consulting the approver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Approval {
-    /// The approver allows the request, and has echoed its [`ApprovalId::request_id`].
+    /// The approver allows the request, and its response covers [`ApprovalId::salt`].
     Approved,
     /// The approver refuses the request.
     Denied,
@@ -88,7 +88,7 @@ impl PendingApprovals {
         context.selector.encode(&mut self.encoding_buffer);
         put_bytes(&mut self.encoding_buffer, &context.message);
         put_bytes(&mut self.encoding_buffer, &context.policy_data);
-        let request_id = hash_parts(
+        let salt = hash_parts(
             "nestsig/approval-request",
             &[
                 token,
@@ -98,7 +98,7 @@ impl PendingApprovals {
                 request.enrollment.tree_name.as_bytes(),
             ],
         );
-        let (id, key) = (ApprovalId { deadline, request_id }, request.key());
+        let (id, key) = (ApprovalId { deadline, salt }, request.key());
         self.ids.insert(key, id);
         self.approvals
             .insert(id, Box::new(PendingApproval { task, call_count: 0, failure_count: 0 }));
