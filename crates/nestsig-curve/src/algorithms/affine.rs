@@ -18,7 +18,8 @@ pub(crate) struct Affine<F: Field<N>, const N: usize> {
 /// The slopes of the lines through two vectors of points, relative to the sign of the left one.
 pub(super) struct Slope<F> {
     value: F,
-    denominator: F,
+    /// First the denominator of `value`, and in the end the x coordinate of the sum.
+    scratch: F,
     /// The lanes in which both points and their sum are finite. The others have no slope.
     regular: Mask,
 }
@@ -30,7 +31,7 @@ impl<F: Field<N>, const N: usize> Affine<F, N> {
     fn compute_fraction(&self, other: &Self, handles_equal_x: bool) -> Slope<F> {
         let mut slope = Slope {
             value: other.y.subtract_for_product(Some(self.negative ^ other.negative), self.y),
-            denominator: other.x.subtract_for_product(None, self.x),
+            scratch: other.x.subtract_for_product(None, self.x),
             regular: self.finite & other.finite,
         };
         if handles_equal_x {
@@ -40,11 +41,11 @@ impl<F: Field<N>, const N: usize> Affine<F, N> {
                 slope.regular &= !equal_x | (slope.value * F::ONE).carry().find_zeros();
                 slope.value = slope.value.blend(equal_x, ((x_squared << 1) + x_squared).carry());
                 let doubled_y = (F::Loose::from(self.y) << 1).carry();
-                slope.denominator = slope.denominator.blend(equal_x, doubled_y);
+                slope.scratch = slope.scratch.blend(equal_x, doubled_y);
             }
         }
         if slope.regular != F::ALL_LANES {
-            slope.denominator = F::ONE.blend(slope.regular, slope.denominator);
+            slope.scratch = F::ONE.blend(slope.regular, slope.scratch);
         }
         slope
     }
@@ -52,7 +53,7 @@ impl<F: Field<N>, const N: usize> Affine<F, N> {
     /// Returns `self + other`, given their result of [`compute_slopes`].
     #[inline(always)]
     pub(super) fn add_along(&self, other: &Self, slope: &Slope<F>) -> Self {
-        let mut x = (slope.value.square() - self.x - other.x).carry();
+        let mut x = slope.scratch;
         let mut y = (self.x.subtract_for_product(None, x) * slope.value - self.y).carry();
         if slope.regular != F::ALL_LANES {
             x = self.x.blend(!self.finite, other.x).blend(slope.regular, x);
@@ -86,9 +87,14 @@ pub(super) fn compute_slopes<F: Field<N>, const N: usize>(
         || {
             let mut inverse = invert_lanes(product, invert_public);
             for slope in slopes.iter_mut().rev() {
-                let next_inverse = (slope.denominator * inverse).carry();
+                let next_inverse = (slope.scratch * inverse).carry();
                 slope.value = (slope.value * inverse).carry();
                 inverse = next_inverse;
+            }
+            // In a loop of its own, because the processor overlaps only short dependency chains.
+            for (slope, &index) in slopes.iter_mut().zip(left_indices) {
+                slope.scratch =
+                    (slope.value.square() - vectors[index].x - vectors[index + 1].x).carry();
             }
         },
     )
@@ -109,7 +115,7 @@ fn collect_fractions<F: Field<N>, const N: usize, const HANDLES_EQUAL_X: bool>(
             for &index in left_indices {
                 let slope = vectors[index].compute_fraction(&vectors[index + 1], HANDLES_EQUAL_X);
                 let slope = slopes.push_mut(slope);
-                let next_product = (slope.denominator * product).carry();
+                let next_product = (slope.scratch * product).carry();
                 slope.value = (slope.value * product).carry();
                 product = next_product;
             }

@@ -1,7 +1,5 @@
 //! Variable-time recoding of public scalars: signed digits and the GLV decomposition.
 
-use std::hint::select_unpredictable;
-
 use k256::U256;
 
 use crate::Scalar;
@@ -18,47 +16,40 @@ const GROUP_ORDER: Words = [0xBFD25E8CD0364141, 0xBAAEDCE6AF48A03B, u64::MAX - 1
 /// Both parts of a decomposed scalar have a magnitude below `2^HALF_SCALAR_BITS`.
 pub(super) const HALF_SCALAR_BITS: usize = 128;
 
-/// A signed integer of up to 256 bits, from which Booth digits are read in any order.
+/// Returns the magnitudes of `[k1, k2]` with `scalar = k1 + k2*lambda (mod n)`, and whether each is
+/// negative. If `scalar` or its negation has at most [`HALF_SCALAR_BITS`] bits, `k2` is zero.
+#[inline(always)]
+pub(super) fn decompose_scalar(scalar: &Scalar) -> [(u128, bool); 2] {
+    let join_words = |low: u64, high: u64| u128::from(low) | (u128::from(high) << 64);
+    let convert_half = |[low, high, _, sign]: Words| {
+        let ones = join_words(sign, sign);
+        ((join_words(low, high) ^ ones).wrapping_sub(ones), sign != 0)
+    };
+    let value = U256::from(scalar).to_words();
+    match (value, subtract_words(GROUP_ORDER, value).0) {
+        ([low, high, 0, 0], _) => [(join_words(low, high), false), (0, false)],
+        (_, [low, high, 0, 0]) => [(join_words(low, high), true), (0, false)],
+        _ => {
+            let [k1, k2] = split_scalar(value);
+            [convert_half(k1), convert_half(k2)]
+        }
+    }
+}
+
+/// A scalar from which Booth digits are read in any order.
 #[derive(Clone, Copy)]
 pub(super) struct Digits {
-    /// The little-endian magnitude, with one zero byte before it and padding after it.
+    /// The little-endian value, with one zero byte before it and padding after it.
     bytes: [u8; 36],
-    /// -1, 0 or 1.
-    sign: i32,
 }
 
 impl Digits {
-    pub(super) const ZERO: Self = Self { bytes: [0; 36], sign: 0 };
-
-    #[inline(always)]
-    fn new(magnitude: Words, sign: i32) -> Self {
-        let mut bytes = [0; 36];
-        bytes[1..33].copy_from_slice(magnitude.map(u64::to_le_bytes).as_flattened());
-        Self { bytes, sign: if magnitude == [0; 4] { 0 } else { sign } }
-    }
+    pub(super) const ZERO: Self = Self { bytes: [0; 36] };
 
     pub(super) fn from_scalar(scalar: &Scalar) -> Self {
-        Self::new(U256::from(scalar).to_words(), 1)
-    }
-
-    /// Returns `[k1, k2]` with `scalar = k1 + k2*lambda (mod n)`. If `scalar` or its negation has
-    /// at most [`HALF_SCALAR_BITS`] bits, `k2` is zero.
-    #[inline(always)]
-    pub(super) fn decompose_scalar(scalar: &Scalar) -> [Self; 2] {
-        let value = U256::from(scalar).to_words();
-        match (value, subtract_words(GROUP_ORDER, value).0) {
-            ([_, _, 0, 0], _) => [Self::new(value, 1), Self::ZERO],
-            (_, negation @ [_, _, 0, 0]) => [Self::new(negation, -1), Self::ZERO],
-            _ => split_scalar(value).map(|part| {
-                let negation = (subtract_words([0; 4], part).0, -1);
-                let (magnitude, sign) = select_unpredictable(part[3] == 0, (part, 1), negation);
-                Self::new(magnitude, sign)
-            }),
-        }
-    }
-
-    pub(super) fn is_zero(&self) -> bool {
-        self.sign == 0
+        let (mut bytes, words) = ([0; 36], U256::from(scalar).to_words());
+        bytes[1..33].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        Self { bytes }
     }
 
     /// Returns the digit of weight `2^bit_offset`, whose magnitude is at most `2^(bit_count - 1)`.
@@ -71,6 +62,6 @@ impl Digits {
         let chunk = self.bytes[start / 8..].first_chunk().copied().unwrap_or_default();
         let bits = i32::from_le_bytes(chunk) >> (start % 8);
         let sign_extended = (bits << (31 - bit_count)) >> (31 - bit_count);
-        ((sign_extended + 1) >> 1) * self.sign
+        (sign_extended + 1) >> 1
     }
 }

@@ -4,8 +4,8 @@ use super::digits::Digits;
 use super::field::Field;
 use super::group::{Jacobian, Selection};
 use super::inverse::invert_public;
+use super::list_sums::{PointLists, compute_sums};
 use super::normalize::normalize_points;
-use super::sum::{MIN_ROUND_ADDITIONS, PointLists};
 use crate::tables::{PUBLIC_TABLE, PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_COUNT};
 use crate::{Point, Scalar};
 
@@ -19,9 +19,9 @@ const PREFETCH_COUNT: usize = 40;
 pub(crate) fn add_generator_multiples<F: Field<N>, const N: usize>(
     items: &[(Point, Scalar)],
 ) -> Vec<Point> {
-    // Lists pay off from two rounds of affine additions.
-    if items.len() / N * PUBLIC_WINDOW_COUNT / 4 >= MIN_ROUND_ADDITIONS {
-        return list_entries(items).compute_sums::<F, N>();
+    // The measured crossover. Wider vectors need more items per round, and save less per addition.
+    if items.len() >= (2 * N * N).max(8) {
+        return compute_sums::<F, N>(&items);
     }
     let mut sums = vec![Jacobian::<F, N>::INFINITY; items.len().div_ceil(N)];
     for (sum, chunk) in sums.iter_mut().zip(items.chunks(N)) {
@@ -35,24 +35,29 @@ pub(crate) fn add_generator_multiples<F: Field<N>, const N: usize>(
     normalize_points(&mut sums, items.len(), invert_public)
 }
 
-#[inline(always)]
-fn list_entries(items: &[(Point, Scalar)]) -> PointLists<'_> {
-    let mut lists = PointLists::new(items.len(), items.len() * (PUBLIC_WINDOW_COUNT + 1));
-    for (index, (addend, scalar)) in items.iter().enumerate() {
-        if !addend.is_infinity() {
-            lists.push_point(index, addend, false);
-        }
-        let digits = Digits::from_scalar(scalar);
-        for (window, multiples) in PUBLIC_TABLE.iter().enumerate() {
-            let digit = digits.get_digit(window * PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_BITS);
-            if digit != 0 {
-                let entry = &multiples[digit.unsigned_abs() as usize - 1];
-                prefetch_point(entry);
-                lists.push_point(index, entry, digit < 0);
+/// Each item's list has its addend and its table entries.
+impl<'a> PointLists<'a> for &'a [(Point, Scalar)] {
+    fn count_lists(&self) -> usize {
+        self.len()
+    }
+
+    #[inline(always)]
+    fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
+        for (index, (addend, scalar)) in self.iter().enumerate() {
+            if !addend.is_infinity() {
+                visit(index, addend, false);
+            }
+            let digits = Digits::from_scalar(scalar);
+            for (window, multiples) in PUBLIC_TABLE.iter().enumerate() {
+                let digit = digits.get_digit(window * PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_BITS);
+                if digit != 0 {
+                    let entry = &multiples[digit.unsigned_abs() as usize - 1];
+                    prefetch_point(entry);
+                    visit(index, entry, digit < 0);
+                }
             }
         }
     }
-    lists
 }
 
 /// Spreads the windows of item `i` over the lanes `i`, `i + STRIDE`, ..., so that a short chunk

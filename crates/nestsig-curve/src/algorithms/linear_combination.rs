@@ -9,12 +9,12 @@
 //!
 //! That leaves one point per power of two, for Horner's rule.
 
-use super::digits::{BETA, Digits, HALF_SCALAR_BITS};
+use super::digits::{BETA, HALF_SCALAR_BITS, decompose_scalar};
 use super::field::{Field, Loose};
 use super::group::{Jacobian, Selection};
 use super::inverse::invert_public;
+use super::list_sums::{PointLists, compute_sums};
 use super::normalize::normalize_points;
-use super::sum::PointLists;
 use crate::portable::PortableField;
 use crate::{Point, Scalar};
 
@@ -42,6 +42,11 @@ impl Window {
         1 << (self.bit_count - 1)
     }
 
+    /// Excludes column 0 and row 0, whose weight is zero.
+    fn count_columns_and_rows(&self) -> (usize, usize) {
+        ((1 << (self.bit_count / 2)) - 1, self.count_buckets() >> (self.bit_count / 2))
+    }
+
     /// Returns the weights of the magnitudes `step`, `2 * step`, ..., `count * step`.
     fn iterate_weights(self, step: usize, count: usize) -> impl Iterator<Item = Weight> {
         let bit_offset = self.bit_offset;
@@ -55,33 +60,75 @@ pub(crate) fn compute_linear_combination<F: Field<N>, const N: usize>(
 ) -> Point {
     let (scalars, points) = decompose_terms::<F, N>(terms);
     let windows = choose_windows(points.len());
-    let buckets = fill_buckets(&scalars, &points, &windows).compute_sums::<F, N>();
+    let buckets = compute_sums::<F, N>(&Buckets::new(&scalars, &points, &windows));
     let (sums, weights) = if windows[0].bit_count <= MAX_DIRECT_WINDOW_BITS {
         let weights =
             windows.iter().flat_map(|window| window.iterate_weights(1, window.count_buckets()));
         (buckets, weights.collect())
     } else {
-        let (lists, weights) = list_rows_and_columns(&buckets, &windows);
-        (lists.compute_sums::<F, N>(), weights)
+        let weights = windows.iter().flat_map(|window| {
+            let (column_count, row_count) = window.count_columns_and_rows();
+            window
+                .iterate_weights(1, column_count)
+                .chain(window.iterate_weights(column_count + 1, row_count))
+        });
+        (
+            compute_sums::<F, N>(&ColumnsAndRows { buckets: &buckets, windows: &windows }),
+            weights.collect::<Vec<_>>(),
+        )
     };
-    evaluate_powers::<F, N>(&list_by_bit(&sums, &weights).compute_sums::<F, N>())
+    evaluate_powers::<F, N>(&compute_sums::<F, N>(&Powers { points: &sums, weights: &weights }))
+}
+
+/// The halves of the scalars, in arrays from which the compiler extracts digits in vectors.
+struct Halves {
+    /// Element `[i][j]` has the 64 bits of half `j` from bit `48 * i - 1`, and so every window that
+    /// starts within 48 bits from there, with the bit below it.
+    chunks: [Vec<u64>; 3],
+    signs: Vec<u16>,
+}
+
+impl Halves {
+    #[inline(always)]
+    fn set_half(&mut self, index: usize, magnitude: u128, is_negative: bool) {
+        for (chunks, bits) in
+            self.chunks.iter_mut().zip([magnitude << 1, magnitude >> 47, magnitude >> 95])
+        {
+            chunks[index] = bits as u64;
+        }
+        self.signs[index] = is_negative.into();
+    }
+
+    /// Writes the Booth digit of each half as `2 * magnitude + is_negative`.
+    #[inline(always)]
+    fn extract_digits(&self, Window { bit_offset, bit_count }: Window, digits: &mut [u16]) {
+        for ((digit, chunk), sign) in
+            digits.iter_mut().zip(&self.chunks[bit_offset / 48]).zip(&self.signs)
+        {
+            let bits = (chunk >> (bit_offset % 48)) as i16;
+            let value = (((bits << (15 - bit_count)) >> (15 - bit_count)) + 1) >> 1;
+            *digit = 2 * value.unsigned_abs() + (u16::from(value < 0) ^ sign);
+        }
+    }
 }
 
 /// Returns equivalent terms with finite points and nonzero scalars of half the size.
 #[inline(always)]
-fn decompose_terms<F: Field<N>, const N: usize>(
-    terms: &[(Scalar, Point)],
-) -> (Vec<Digits>, Vec<Point>) {
-    let mut scalars = Vec::with_capacity(2 * terms.len());
+fn decompose_terms<F: Field<N>, const N: usize>(terms: &[(Scalar, Point)]) -> (Halves, Vec<Point>) {
+    let mut scalars = Halves {
+        chunks: std::array::from_fn(|_| vec![0; 2 * terms.len()]),
+        signs: vec![0; 2 * terms.len()],
+    };
     let mut points = Vec::with_capacity(2 * terms.len());
     for chunk in terms.chunks(N) {
         let bases = Selection::from_points(chunk.iter().map(|(_, base)| base)).load_affine::<F>();
         let lambda_bases = F::store_points(&(bases.x * F::splat(BETA)).carry(), &bases.y);
         for ((scalar, base), lambda_base) in chunk.iter().zip(&lambda_bases) {
-            for (digits, point) in Digits::decompose_scalar(scalar).iter().zip([base, lambda_base])
+            for (&(magnitude, is_negative), point) in
+                decompose_scalar(scalar).iter().zip([base, lambda_base])
             {
-                if !digits.is_zero() && !base.is_infinity() {
-                    scalars.push(*digits);
+                if magnitude != 0 && !base.is_infinity() {
+                    scalars.set_half(points.len(), magnitude, is_negative);
                     points.push(*point);
                 }
             }
@@ -110,63 +157,101 @@ fn choose_windows(half_count: usize) -> Vec<Window> {
     (0..window_count).map(build_window).collect()
 }
 
-#[inline(always)]
-fn fill_buckets<'a>(scalars: &[Digits], points: &'a [Point], windows: &[Window]) -> PointLists<'a> {
-    let bucket_count = windows.iter().map(Window::count_buckets).sum();
-    let mut buckets = PointLists::new(bucket_count, windows.len() * points.len());
-    let mut first_index = 0;
-    for window in windows {
-        for (scalar, point) in scalars.iter().zip(points) {
-            let digit = scalar.get_digit(window.bit_offset, window.bit_count);
-            if digit != 0 {
-                let bucket_index = first_index + digit.unsigned_abs() as usize - 1;
-                buckets.push_point(bucket_index, point, digit < 0);
-            }
-        }
-        first_index += window.count_buckets();
-    }
-    buckets
+/// Step 1.
+struct Buckets<'a> {
+    points: &'a [Point],
+    windows: &'a [Window],
+    /// The results of [`Halves::extract_digits`] for each window.
+    digits: Vec<u16>,
 }
 
-fn list_rows_and_columns<'a>(
-    buckets: &'a [Point],
-    windows: &[Window],
-) -> (PointLists<'a>, Vec<Weight>) {
-    let (mut weights, mut first_indices) = (Vec::new(), Vec::with_capacity(windows.len()));
-    for window in windows {
-        let row_size = 1 << (window.bit_count / 2);
-        first_indices.push((weights.len(), weights.len() + row_size - 1));
-        weights.extend(window.iterate_weights(1, row_size - 1));
-        weights.extend(window.iterate_weights(row_size, window.count_buckets() / row_size));
+impl<'a> Buckets<'a> {
+    #[inline(always)]
+    fn new(scalars: &Halves, points: &'a [Point], windows: &'a [Window]) -> Self {
+        let mut digits = vec![0; windows.len() * points.len()];
+        for (index, &window) in windows.iter().enumerate() {
+            scalars.extract_digits(window, &mut digits[index * points.len()..][..points.len()]);
+        }
+        Self { points, windows, digits }
     }
-    let mut lists = PointLists::new(weights.len(), 2 * buckets.len());
-    let mut buckets = buckets.iter();
-    for (window, (first_column, first_row)) in windows.iter().zip(first_indices) {
-        let column_bits = window.bit_count / 2;
-        for (magnitude, bucket) in (1..window.count_buckets() + 1).zip(&mut buckets) {
-            let (row, column) = (magnitude >> column_bits, magnitude % (1 << column_bits));
-            for (first_index, coordinate) in [(first_row, row), (first_column, column)] {
-                if coordinate != 0 && !bucket.is_infinity() {
-                    lists.push_point(first_index + coordinate - 1, bucket, false);
+}
+
+impl<'a> PointLists<'a> for Buckets<'a> {
+    fn count_lists(&self) -> usize {
+        self.windows.iter().map(Window::count_buckets).sum()
+    }
+
+    #[inline(always)]
+    fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
+        let mut first_index = 0;
+        for (index, window) in self.windows.iter().enumerate() {
+            for (&digit, point) in self.digits[index * self.points.len()..].iter().zip(self.points)
+            {
+                if digit >= 2 {
+                    visit(first_index + usize::from(digit / 2) - 1, point, digit % 2 == 1);
                 }
             }
+            first_index += window.count_buckets();
         }
     }
-    (lists, weights)
 }
 
-/// Returns, for each power of two, the `points` whose weight has that bit.
-fn list_by_bit<'a>(points: &'a [Point], weights: &[Weight]) -> PointLists<'a> {
-    let point_count = weights.iter().map(|weight| weight.magnitude.count_ones() as usize).sum();
-    let mut lists = PointLists::new(DIGIT_BITS, point_count);
-    for (point, weight) in points.iter().zip(weights).filter(|(point, _)| !point.is_infinity()) {
-        let mut bits = weight.magnitude;
-        while bits != 0 {
-            lists.push_point(weight.bit_offset + bits.trailing_zeros() as usize, point, false);
-            bits &= bits - 1;
+/// Step 2.
+struct ColumnsAndRows<'a> {
+    buckets: &'a [Point],
+    windows: &'a [Window],
+}
+
+impl<'a> PointLists<'a> for ColumnsAndRows<'a> {
+    fn count_lists(&self) -> usize {
+        self.windows
+            .iter()
+            .map(Window::count_columns_and_rows)
+            .map(|(columns, rows)| columns + rows)
+            .sum()
+    }
+
+    #[inline(always)]
+    fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
+        let (mut buckets, mut first_index) = (self.buckets.iter(), 0);
+        for window in self.windows {
+            let (column_count, row_count) = window.count_columns_and_rows();
+            let buckets = (1..window.count_buckets() + 1).zip(&mut buckets);
+            for (magnitude, bucket) in buckets.filter(|(_, bucket)| !bucket.is_infinity()) {
+                let (column, row) = (magnitude & column_count, magnitude >> (window.bit_count / 2));
+                if column != 0 {
+                    visit(first_index + column - 1, bucket, false);
+                }
+                if row != 0 {
+                    visit(first_index + column_count + row - 1, bucket, false);
+                }
+            }
+            first_index += column_count + row_count;
         }
     }
-    lists
+}
+
+/// Step 3.
+struct Powers<'a> {
+    points: &'a [Point],
+    weights: &'a [Weight],
+}
+
+impl<'a> PointLists<'a> for Powers<'a> {
+    fn count_lists(&self) -> usize {
+        DIGIT_BITS
+    }
+
+    #[inline(always)]
+    fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
+        for (point, weight) in self.points.iter().zip(self.weights) {
+            let mut bits = if point.is_infinity() { 0 } else { weight.magnitude };
+            while bits != 0 {
+                visit(weight.bit_offset + bits.trailing_zeros() as usize, point, false);
+                bits &= bits - 1;
+            }
+        }
+    }
 }
 
 /// Returns the sum of `2^i * points[i]`. Each lane evaluates one slice of `points`. The doublings
