@@ -101,6 +101,7 @@ impl SecretKey {
     }
 
     /// Parses a big-endian integer from 1 to `n - 1`.
+    #[inline(never)]
     pub fn from_bytes(bytes: &[u8; 32]) -> Result<Self> {
         let mut bytes = Zeroizing::new(*bytes);
         mark_secret(&mut *bytes);

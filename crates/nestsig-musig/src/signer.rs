@@ -51,13 +51,13 @@ impl SecretNonce {
     pub fn generate() -> Result<Self> {
         let mut secret_nonce = Self::EMPTY;
         getrandom::fill(&mut secret_nonce.0).map_err(Error::Randomness)?;
-        Ok(Self::from_random_bytes(&mut secret_nonce.0))
+        mark_secret(&mut secret_nonce);
+        Ok(secret_nonce)
     }
 
     /// Takes `bytes` and zeroizes them. They must be fresh output of a cryptographic random number
     /// generator, with no other copy.
     pub fn from_random_bytes(bytes: &mut [u8; 32]) -> Self {
-        mark_secret(bytes);
         let secret_nonce = Self(*bytes);
         bytes.zeroize();
         secret_nonce

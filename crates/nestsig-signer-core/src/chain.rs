@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::iter::zip;
 
+use nestsig_curve::declassify_value;
 use zeroize::Zeroize;
 
 use crate::UnreleasedBatch;
@@ -125,7 +126,7 @@ impl<T> Chain<T> {
         for PendingBatch { batch, .. } in self.pending.drain(..batch_count) {
             for (request, signature) in zip(batch.requests, batch.signatures.iter()) {
                 if let Some(request) = request {
-                    release(request, ReleasedSignature(*signature));
+                    release(request, ReleasedSignature(declassify_value(*signature)));
                 }
             }
         }

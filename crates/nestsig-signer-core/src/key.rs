@@ -3,9 +3,10 @@
 use std::fmt;
 use std::sync::Arc;
 
+use nestsig_curve::run_and_erase;
 use nestsig_musig::{PublicKey, SecretKey};
 
-use crate::locked_memory::{Locked, MemoryLockError, run_and_zeroize_stack};
+use crate::locked_memory::{Locked, MemoryLockError};
 
 /// A reference to the only copy of a secret key, which is in locked memory.
 #[derive(Clone)]
@@ -21,7 +22,7 @@ impl SigningKey {
     pub fn load<E: From<MemoryLockError>>(
         read_key: impl FnOnce() -> Result<SecretKey, E>,
     ) -> Result<Self, E> {
-        run_and_zeroize_stack(|| Ok(Self::new(read_key()?)?))
+        run_and_erase(|| Ok(Self::new(read_key()?)?))
     }
 
     /// The corresponding public key.

@@ -124,19 +124,6 @@ impl<T> Drop for Locked<T> {
     }
 }
 
-/// Runs `compute`, then overwrites the stack below the caller, where moves and register spills left
-/// copies of secrets.
-pub(crate) fn run_and_zeroize_stack<R>(compute: impl FnOnce() -> R) -> R {
-    let result = run_in_own_frame(compute);
-    zeroize::zeroize_stack::<{ 32 * 1024 }>();
-    result
-}
-
-#[inline(never)]
-fn run_in_own_frame<R>(compute: impl FnOnce() -> R) -> R {
-    compute()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -2,10 +2,11 @@
 
 use std::iter::zip;
 
+use nestsig_curve::{mark_secret, run_and_erase};
 use nestsig_musig::{Contribution, NonceInput, SecretNonce, generate_nonces};
 
 use crate::hash::hash_parts;
-use crate::locked_memory::{Locked, LockedSlab, MemoryLockError, run_and_zeroize_stack};
+use crate::locked_memory::{Locked, LockedSlab, MemoryLockError};
 use crate::{Chain, Incarnation, IncarnationId, SigningKey, Token};
 
 /// A secret nonce and its position in the sequence that this process drew.
@@ -68,9 +69,13 @@ pub struct NonceSource {
 
 impl NonceSource {
     /// Locks memory for `capacity` nonces. `seed` must be secret and differ at every start.
+    #[inline(never)]
     pub fn new(capacity: usize, seed: &[u8; 32]) -> Result<Self, MemoryLockError> {
-        let ratchet_key =
-            run_and_zeroize_stack(|| Locked::new(hash_parts("nestsig/nonce-seed", &[seed])))?;
+        let ratchet_key = run_and_erase(|| {
+            let mut seed = *seed;
+            mark_secret(&mut seed);
+            Locked::new(hash_parts("nestsig/nonce-seed", &[&seed]))
+        })?;
         let slab = LockedSlab::new(capacity)?;
         Ok(Self { slab, ratchet_key, nonce_count: 0, incarnation_count: 0 })
     }
@@ -84,10 +89,12 @@ impl NonceSource {
     /// Draws `count` secret nonces, or fewer if `capacity` nonces exist.
     pub fn draw_nonces(&mut self, incarnation: Incarnation, count: usize) -> DrawnNonces {
         let mut secrets = Vec::with_capacity(count);
-        run_and_zeroize_stack(|| secrets.extend((0..count).map_while(|_| self.draw_secret())));
+        run_and_erase(|| secrets.extend((0..count).map_while(|_| self.draw_secret())));
         DrawnNonces { incarnation, secrets }
     }
 
+    // Not inlined, so that every caller runs the code that the taint check covers.
+    #[inline(never)]
     fn draw_secret(&mut self) -> Option<NumberedSecret> {
         let mut random_bytes = hash_parts("nestsig/nonce-output", &[&*self.ratchet_key]);
         *self.ratchet_key = hash_parts("nestsig/nonce-ratchet", &[&*self.ratchet_key]);
@@ -106,7 +113,7 @@ impl SigningKey {
         let inputs: Vec<_> = zip(&secrets, &extra_inputs)
             .map(|(numbered, extra_in)| NonceInput { secret_nonce: &numbered.secret, extra_in })
             .collect();
-        let contributions = run_and_zeroize_stack(|| generate_nonces(&self.0, &inputs));
+        let contributions = generate_nonces(&self.0, &inputs);
         let mut nonces = Vec::with_capacity(secrets.len());
         nonces.extend(zip(secrets, contributions).filter_map(|(numbered, contribution)| {
             Some(Nonce { numbered, contribution: contribution.ok()?, incarnation_id })

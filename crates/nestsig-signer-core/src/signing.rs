@@ -7,7 +7,6 @@ use sha2::Digest;
 use zeroize::Zeroizing;
 
 use crate::hash::create_hasher;
-use crate::locked_memory::run_and_zeroize_stack;
 use crate::{Incarnation, Nonce, SigningKey};
 
 /// What the caller keeps per signing request. It comes back with the request's result.
@@ -87,8 +86,7 @@ impl SigningKey {
         let secrets = secrets.into_iter().map(|mut numbered| {
             (numbered.secret.take(), numbered.create_extra_input(&incarnation.token))
         });
-        let Ok(SignedSessions { values, signatures }) =
-            run_and_zeroize_stack(|| sign_sessions(&self.0, &inputs, secrets))
+        let Ok(SignedSessions { values, signatures }) = sign_sessions(&self.0, &inputs, secrets)
         else {
             let requests = published.into_iter().map(|(request, _)| request);
             failures.extend(requests.map(|request| (request, SigningFailure::SelfVerification)));

@@ -4,18 +4,20 @@
 
 use std::iter::zip;
 
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow, ensure};
 use nestsig_config::Arithmetic;
+use nestsig_host::settings::generate_seed;
 use nestsig_musig::{
-    Contribution, GroupKey, KeyPath, KeySelector, NonceInput, PartialSignature, SecretKey,
-    SecretNonce, SessionInput, SigningInput, TopInput, TopSession, begin_top_sessions,
-    complete_signatures, derive_keys, generate_nonces, sign_sessions,
+    Contribution, GroupKey, KeyPath, KeySelector, PartialSignature, SecretKey, SessionInput,
+    SigningInput, TopInput, TopSession, begin_top_sessions, complete_signatures, derive_keys,
+};
+use nestsig_signer_core::{
+    Chain, Nonce, NonceSource, SigningKey, SigningRequest, compute_next_head,
 };
 
 /// Their ten nonce points fill one vector of the widest back end, and part of another.
 const SESSION_COUNT: usize = 5;
 const MESSAGE: &[u8] = b"nestsig self-test";
-const EXTRA_IN: &[u8] = &[0; 24];
 const SELECTOR: KeySelector = KeySelector { channel: None, taproot: None, counterparty: None };
 
 /// The arguments of `self-test`.
@@ -29,14 +31,16 @@ pub struct Arguments {
 pub(crate) fn run(arguments: &Arguments) -> Result<()> {
     nestsig_host::process::select_backend(arguments.arithmetic)?;
     nestsig_curve::set_vector_nonce_generation(true);
-    let mut keys = [&SecretKey::generate()?, &SecretKey::generate()?];
-    keys.sort_by_key(|key| key.public_key());
-    let group_key = &GroupKey::new(keys.map(SecretKey::public_key))?;
+    let generate_key = || SigningKey::load(|| anyhow::Ok(SecretKey::generate()?));
+    let mut keys = [generate_key()?, generate_key()?];
+    keys.sort_by_key(SigningKey::public_key);
+    let group_key = &GroupKey::new(keys.each_ref().map(SigningKey::public_key))?;
     let key = &derive_keys(&[(group_key, &SELECTOR)]).remove(0)?;
 
-    let [first, second] = [Signer::new(keys[0])?, Signer::new(keys[1])?];
-    let pairs: Vec<_> =
-        zip(&first.contributions, &second.contributions).map(|pair| [*pair.0, *pair.1]).collect();
+    let [first, second] = [Signer::new(&keys[0])?, Signer::new(&keys[1])?];
+    let pairs: Vec<_> = zip(&first.nonces, &second.nonces)
+        .map(|(first, second)| [*first.contribution(), *second.contribution()])
+        .collect();
     let inputs = pairs.iter().map(|contributions| TopInput {
         group_key,
         key,
@@ -60,47 +64,63 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
+struct Request {
+    key_path: KeyPath,
+    nonce_path: Vec<u8>,
+    hint: [u8; 64],
+}
+
+impl SigningRequest for Request {
+    fn create_input<'a>(&'a self, contribution: &'a Contribution) -> SigningInput<'a> {
+        let (Self { key_path, nonce_path, hint }, digest) = (self, &contribution.digest);
+        let session =
+            SessionInput { key_path, selector: &SELECTOR, message: MESSAGE, nonce_path, digest };
+        SigningInput { session, public_nonce: &contribution.nonce, final_nonce_hint: Some(hint) }
+    }
+}
+
 /// A signer after round 1.
 struct Signer<'a> {
-    key: &'a SecretKey,
-    secret_nonces: Vec<SecretNonce>,
-    contributions: Vec<Contribution>,
+    key: &'a SigningKey,
+    chain: Chain<Request>,
+    nonces: Vec<Nonce>,
 }
 
 impl<'a> Signer<'a> {
-    fn new(key: &'a SecretKey) -> Result<Self> {
-        let secret_nonces: Vec<_> =
-            (0..SESSION_COUNT).map(|_| SecretNonce::generate()).collect::<Result<_, _>>()?;
-        let inputs = secret_nonces
-            .iter()
-            .map(|secret_nonce| NonceInput { secret_nonce, extra_in: EXTRA_IN });
-        let contributions =
-            generate_nonces(key, &Vec::from_iter(inputs)).into_iter().collect::<Result<_, _>>()?;
-        Ok(Self { key, secret_nonces, contributions })
+    fn new(key: &'a SigningKey) -> Result<Self> {
+        let mut source = NonceSource::new(SESSION_COUNT, &*generate_seed()?)?;
+        let chain = source.start_incarnation([0; 32]);
+        let nonces = key.compute_nonces(source.draw_nonces(chain.incarnation(), SESSION_COUNT));
+        let count = nonces.len();
+        ensure!(count == SESSION_COUNT, "generated {count} nonces, expected {SESSION_COUNT}");
+        Ok(Self { key, chain, nonces })
     }
 
+    /// Signs, and releases the signatures as if a witness had acknowledged them.
     fn sign_batch(
-        self,
+        mut self,
         group_key: &GroupKey,
         sessions: &[TopSession],
         hints: &[[u8; 64]],
     ) -> Result<Vec<PartialSignature>> {
-        let key_path = &KeyPath::from_groups(&[group_key], self.key.public_key())?;
-        let inputs =
-            zip(sessions, zip(&self.contributions, hints)).map(|(session, (own, hint))| {
-                let (nonce_path, digest) = (session.nonce_path(), &own.digest);
-                let session = SessionInput {
-                    key_path,
-                    selector: &SELECTOR,
-                    message: MESSAGE,
-                    nonce_path,
-                    digest,
-                };
-                SigningInput { session, public_nonce: &own.nonce, final_nonce_hint: Some(hint) }
-            });
-        let secrets = self.secret_nonces.into_iter().map(|secret_nonce| (secret_nonce, EXTRA_IN));
-        let signed = sign_sessions(self.key, &Vec::from_iter(inputs), secrets)?;
-        signed.values.into_iter().collect::<Result<Vec<_>, _>>()?;
-        Ok(signed.signatures.iter().map(PartialSignature::from_bytes).collect::<Result<_, _>>()?)
+        let key_path = KeyPath::from_groups(&[group_key], self.key.public_key())?;
+        let requests = zip(sessions, hints).map(|(session, &hint)| Request {
+            key_path: key_path.clone(),
+            nonce_path: session.nonce_path().to_vec(),
+            hint,
+        });
+        let tasks = zip(requests, self.nonces).collect();
+        let output = self.key.sign_batch(self.chain.incarnation(), tasks);
+        let failures: Vec<_> = output.failures.iter().map(|(_, failure)| failure).collect();
+        let batch = output.batch.filter(|_| failures.is_empty());
+        let batch = batch.with_context(|| format!("signing failed: {failures:?}"))?;
+        let extension =
+            self.chain.append_batch(batch).map_err(|_| anyhow!("the chain refused the batch"))?;
+        let head = compute_next_head(&extension.previous_head, &extension.batch_digest);
+        let mut signatures = Vec::new();
+        self.chain.acknowledge_head(&head, |_, signature| signatures.push(signature.to_bytes()));
+        let count = signatures.len();
+        ensure!(count == SESSION_COUNT, "released {count} signatures, expected {SESSION_COUNT}");
+        Ok(signatures.iter().map(PartialSignature::from_bytes).collect::<Result<_, _>>()?)
     }
 }

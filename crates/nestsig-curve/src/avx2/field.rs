@@ -99,7 +99,7 @@ impl Field<LANE_COUNT> for Avx2Field {
     /// Compares limb 0 with that of 0 and of `p`.
     #[inline(always)]
     fn find_possible_zeros(self) -> Mask {
-        self.0[0].find_zeros() | (self.0[0] ^ shift_prime(0)[0]).find_zeros()
+        self.0[0].find_zeros() | (self.0[0] - shift_prime(0)[0]).find_zeros()
     }
 
     #[inline(always)]
@@ -120,16 +120,17 @@ impl Field<LANE_COUNT> for Avx2Field {
         reduce_columns(add_product(add_product([None; 18], left, right), self, factor))
     }
 
-    /// Adds a multiple of `p` instead of propagating carries, which leaves limbs below 2^31.
+    /// Adds a multiple of `p` instead of propagating carries, which leaves limbs up to `3.001 * 2^29`.
     #[inline(always)]
     fn subtract_for_product(self, negative: Option<Mask>, other: Self) -> Self {
         let mut limbs = self.0;
         for index in 0..9 {
-            let bias = Lanes::splat(2 * const { shift_prime(0) }[index]);
+            let prime_limb = const { shift_prime(0) }[index];
             if let Some(negative) = negative {
-                limbs[index] = limbs[index].blend(negative, bias - limbs[index]);
+                limbs[index] =
+                    limbs[index].blend(negative, Lanes::splat(prime_limb) - limbs[index]);
             }
-            limbs[index] = limbs[index] + bias - other.0[index];
+            limbs[index] = limbs[index] + 2 * prime_limb - other.0[index];
         }
         Self(limbs)
     }

@@ -5,15 +5,15 @@ use super::word::{Word, to_word};
 use crate::algorithms::field::Words;
 
 // (A1, B1) and (A2, B2) are a reduced basis of the lattice `a + b*lambda = 0 (mod n)`.
-const A1: Words = [0xE86C90E49284EB15, 0x3086D221A7D46BCD, 0, 0];
-const MINUS_B1: Words = [0x6F547FA90ABFE4C3, 0xE4437ED6010E8828, 0, 0];
-const A2: Words = [0x57C1108D9D44CFD8, 0x14CA50F7A8E2F3F6, 1, 0];
-const B2: Words = A1;
+pub(super) const A1: Words = [0xE86C90E49284EB15, 0x3086D221A7D46BCD, 0, 0];
+pub(super) const MINUS_B1: Words = [0x6F547FA90ABFE4C3, 0xE4437ED6010E8828, 0, 0];
+pub(super) const A2: Words = [0x57C1108D9D44CFD8, 0x14CA50F7A8E2F3F6, 1, 0];
+pub(super) const B2: Words = A1;
 /// `round(2^384 * B2 / n)`.
-const B2_QUOTIENT: Words =
+pub(super) const B2_QUOTIENT: Words =
     [0xE893209A45DBB031, 0x3DAA8A1471E8CA7F, 0xE86C90E49284EB15, 0x3086D221A7D46BCD];
 /// `round(2^384 * -B1 / n)`.
-const MINUS_B1_QUOTIENT: Words =
+pub(super) const MINUS_B1_QUOTIENT: Words =
     [0x1571B4AE8AC47F71, 0x221208AC9DF506C6, 0x6F547FA90ABFE4C4, 0xE4437ED6010E8828];
 
 /// Returns `[k1, k2]` with `value = k1 + k2*lambda (mod n)` and magnitudes below 2^128. Each is in
@@ -30,7 +30,7 @@ pub(crate) fn split_scalar(value: [Word; 4]) -> [[Word; 4]; 2] {
 
 /// Returns `round(value * factor / 2^384)`.
 #[inline(always)]
-fn round_product(value: [Word; 4], factor: Words) -> [Word; 4] {
+pub(super) fn round_product(value: [Word; 4], factor: Words) -> [Word; 4] {
     let [.., w5, w6, w7] = multiply_words(value, factor.map(to_word));
     let ([low, high], _) = add_words([w6, w7], [w5 >> 63, to_word(0)]);
     [low, high, to_word(0), to_word(0)]

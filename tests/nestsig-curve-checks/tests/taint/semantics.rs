@@ -48,6 +48,22 @@ fn is_input(access: OpAccess) -> bool {
     !matches!(access, OpAccess::None | OpAccess::Write | OpAccess::NoMemAccess)
 }
 
+/// Recognizes the idioms for all ones, and for a mask from the carry flag. iced-x86 knows those for
+/// zero, except in a mask register.
+fn ignores_operands(instruction: &Instruction) -> bool {
+    let has_equal_registers = |index| {
+        instruction.op_kind(index) == OpKind::Register
+            && instruction.op_register(index) == instruction.op_register(index + 1)
+    };
+    instruction.op_mask() == Register::None
+        && match instruction.mnemonic() {
+            Mnemonic::Sbb | Mnemonic::Pcmpeqd => has_equal_registers(0),
+            Mnemonic::Kxorw | Mnemonic::Vpcmpeqd => has_equal_registers(1),
+            Mnemonic::Vpternlogd => instruction.immediate8() == 0xFF,
+            _ => false,
+        }
+}
+
 impl Semantics {
     pub(crate) fn new(instruction: Instruction) -> Self {
         let name = format!("{:?}", instruction.mnemonic()).to_lowercase();
@@ -87,7 +103,8 @@ impl Semantics {
         let operands = registers.chain(memory.iter().copied().zip(accesses));
         let mut inputs = operands.clone().filter(|&(_, access)| is_input(access));
         let reads_secret = shadow.flags & instruction.rflags_read() != 0
-            || inputs.any(|(location, _)| shadow.read_taint(location) != 0);
+            || !ignores_operands(instruction)
+                && inputs.any(|(location, _)| shadow.read_taint(location) != 0);
 
         let taint = match instruction.op1_kind() {
             OpKind::Register if self.is_plain_move => {

@@ -34,6 +34,8 @@ impl Tracee {
     pub(crate) fn spawn(mut command: Command) -> Result<Self> {
         // SAFETY: the closure makes one system call, which is async-signal-safe.
         unsafe { command.pre_exec(|| Ok(ptrace::traceme()?)) };
+        // glibc's AVX-512 `memset` uses masked stores, after which the old taint would remain.
+        command.env("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-AVX512VL");
         // Lazy symbol binding would execute `xsave`, which the tracker cannot follow.
         let child = command.env("LD_BIND_NOW", "1").stdout(Stdio::null()).spawn();
         let child = child.with_context(|| format!("cannot trace {command:?}"))?;

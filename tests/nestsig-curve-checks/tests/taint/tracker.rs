@@ -79,18 +79,41 @@ impl KnownRegisters {
         operands.collect()
     }
 
-    fn forget_outputs(&mut self, semantics: &Semantics) {
-        let stack_pointer = self.get_value(Register::RSP);
+    /// Forgets the registers that an instruction writes, except after simple pointer arithmetic.
+    fn apply_instruction(&mut self, semantics: &Semantics) {
+        let result = self.predict_result(&semantics.instruction);
         for used in semantics.info.used_registers() {
             if used.register().is_gpr() && is_written(used.access()) {
                 self.values[used.register().full_register().number()] = None;
             }
         }
-        if matches!(semantics.instruction.mnemonic(), Mnemonic::Push | Mnemonic::Pop) {
-            let increment = semantics.instruction.stack_pointer_increment().into();
-            self.values[Register::RSP.number()] =
-                stack_pointer.map(|value| value.wrapping_add_signed(increment));
+        if let Some((register, value)) = result.filter(|(register, _)| register.is_gpr64()) {
+            self.values[register.number()] = Some(value);
         }
+    }
+
+    fn predict_result(&self, instruction: &Instruction) -> Option<(Register, u64)> {
+        let target = instruction.op0_register();
+        let get_source = || {
+            instruction.try_immediate(1).ok().or_else(|| self.get_value(instruction.op1_register()))
+        };
+        let value = match instruction.mnemonic() {
+            Mnemonic::Push | Mnemonic::Pop => {
+                let increment = instruction.stack_pointer_increment().into();
+                return Some((
+                    Register::RSP,
+                    self.get_value(Register::RSP)?.wrapping_add_signed(increment),
+                ));
+            }
+            Mnemonic::Mov => get_source()?,
+            Mnemonic::Add => self.get_value(target)?.wrapping_add(get_source()?),
+            Mnemonic::Sub => self.get_value(target)?.wrapping_sub(get_source()?),
+            Mnemonic::Lea => {
+                instruction.virtual_address(1, 0, |register, _, _| self.get_value(register))?
+            }
+            _ => return None,
+        };
+        Some((target, value))
     }
 }
 
@@ -141,10 +164,15 @@ impl Tracker {
                 }
             };
             let (instruction, is_first) = (&semantics.instruction, address == registers.rip);
-            let is_branch = instruction.flow_control() != FlowControl::Next;
+            // A breakpoint within the block would stop the process too early.
+            let target = Some(instruction.near_branch_target()).filter(|target| {
+                *target != 0 && !(registers.rip..=instruction.next_ip()).contains(target)
+            });
+            let needs_step = instruction.flow_control() != FlowControl::Next && target.is_none();
             let marker = parse_marker(instruction);
             let memory = known.locate_memory(semantics);
-            let Some(memory) = memory.filter(|_| is_first || !is_branch && marker.is_none()) else {
+            let Some(memory) = memory.filter(|_| is_first || !needs_step && marker.is_none())
+            else {
                 ensure!(!is_first, "cannot compute the addresses of `{instruction}`");
                 return self.tracee.run_until(&[address]);
             };
@@ -155,10 +183,13 @@ impl Tracker {
                 self.record_leak(leak, address, instruction.to_string())?;
             }
             self.report.instruction_count += 1;
-            if is_branch {
+            if needs_step {
                 return self.tracee.execute_instruction();
             }
-            known.forget_outputs(semantics);
+            if let Some(target) = target {
+                return self.tracee.run_until(&[target, instruction.next_ip()]);
+            }
+            known.apply_instruction(semantics);
             address = instruction.next_ip();
         }
     }

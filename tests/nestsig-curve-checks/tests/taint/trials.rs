@@ -14,9 +14,8 @@ use super::tracker::{Mode, track_taint};
 
 /// Makes this executable run the named planted program instead of the tests.
 const PROGRAM_VARIABLE: &str = "NESTSIG_PLANTED_PROGRAM";
-/// The secrets of `self-test`.
-const KEY_COUNT: usize = 2;
-const NONCE_COUNT: usize = 10;
+/// Each signer of `self-test` has one key, and one seed for its nonces.
+const SIGNER_COUNT: usize = 2;
 
 pub(crate) fn list_trials() -> Vec<Trial> {
     if let Ok(name) = env::var(PROGRAM_VARIABLE) {
@@ -72,17 +71,17 @@ fn check_binary(path: &Path, backend: Backend) -> Result<()> {
     let report = run_self_test(Mode::Complete)?;
     println!("{} instructions, {} erasures", report.instruction_count, report.erasure_count);
     ensure!(report.leaks.is_empty(), "found leaks: {:#?}", report.leaks.values());
-    let (actual, expected) = (report.secret_count, KEY_COUNT + NONCE_COUNT + blinding_count);
+    let (actual, expected) = (report.secret_count, 2 * SIGNER_COUNT + blinding_count);
     ensure!(actual == expected, "secret_count is {actual}, expected {expected}");
     // Each signer erases after each round.
-    let (actual, expected) = (report.erasure_count, 2 * KEY_COUNT);
+    let (actual, expected) = (report.erasure_count, 2 * SIGNER_COUNT);
     ensure!(actual >= expected, "erasure_count is {actual}, expected at least {expected}");
 
     // A leak planted in the binary itself: taint must reach the public nonces, on which the
     // program then branches. The keys and libsecp256k1's seed are marked before any nonce.
-    let mode = Mode::KeepSecret { size: size_of::<Point>(), after_secret_count: KEY_COUNT + 1 };
+    let mode = Mode::KeepSecret { size: size_of::<Point>(), after_secret_count: SIGNER_COUNT + 1 };
     let report = run_self_test(mode)?;
-    let is_in_first_batch = report.secret_count == KEY_COUNT + NONCE_COUNT / 2 + blinding_count;
+    let is_in_first_batch = report.secret_count == SIGNER_COUNT + 1 + blinding_count;
     ensure!(!report.leaks.is_empty() && is_in_first_batch, "taint did not reach the public nonces");
     Ok(())
 }
