@@ -46,7 +46,7 @@ pub fn build_signer_config(
         listen,
         parents: Vec::new(),
         enrollments: file_names::ENROLLMENTS.into(),
-        vector_nonce_generation: false,
+        vector_nonce_generation: None,
         node,
         tls: build_tls_files(),
         key: KeyFile { file: file_names::SIGNER_KEY.into(), protection },

@@ -43,7 +43,7 @@ struct Arguments {
     /// Reserved nonces that the signer holds during the run. Each locks 32 bytes.
     #[arg(long, default_value_t = 0)]
     reservations: usize,
-    #[arg(long)]
+    #[arg(long, default_value_t = true, action = clap::ArgAction::Set)]
     vector_nonce_generation: bool,
 }
 

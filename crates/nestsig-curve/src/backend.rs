@@ -11,7 +11,7 @@ use crate::library;
 /// architectures than x86-64 because the taint check cannot read their machine code. Turn it on
 /// there if CPU limits throughput and the signer shares no core with untrusted code. See
 /// `journal/vector-nonce-generation.md`.
-pub const DEFAULT_VECTOR_NONCE_GENERATION: bool = cfg!(target_arch = "x86_64");
+const DEFAULT_VECTOR_NONCE_GENERATION: bool = cfg!(target_arch = "x86_64");
 
 static BACKEND: AtomicU8 = AtomicU8::new(Backend::Auto as u8);
 static VECTOR_NONCE_GENERATION: AtomicBool = AtomicBool::new(DEFAULT_VECTOR_NONCE_GENERATION);

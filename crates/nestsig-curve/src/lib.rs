@@ -27,8 +27,8 @@ mod tables;
 mod words;
 
 pub use backend::{
-    Backend, DEFAULT_VECTOR_NONCE_GENERATION, get_active_backend,
-    is_vector_nonce_generation_active, set_backend, set_vector_nonce_generation,
+    Backend, get_active_backend, is_vector_nonce_generation_active, set_backend,
+    set_vector_nonce_generation,
 };
 pub use batch::{
     add_generator_multiples, add_point_multiples, compute_linear_combination,

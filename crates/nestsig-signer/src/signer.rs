@@ -48,7 +48,9 @@ struct SignerHost {
 
 async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     let config = SignerConfig::load(&config_path)?;
-    nestsig_curve::set_vector_nonce_generation(config.vector_nonce_generation);
+    if let Some(enabled) = config.vector_nonce_generation {
+        nestsig_curve::set_vector_nonce_generation(enabled);
+    }
     let credentials = load_credentials(&config.node, &config.tls)?;
     let workers = configure_arithmetic(&config.node)?;
     let key = load_key(&config_path)?;

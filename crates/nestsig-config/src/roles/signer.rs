@@ -22,12 +22,12 @@ pub struct SignerConfig {
     pub parents: Vec<Name>,
     /// The file for [`read_enrollments`](crate::read_enrollments).
     pub enrollments: PathBuf,
-    /// Computes public nonces with the AVX-512 IFMA back end, which removes most of a signer's
-    /// arithmetic. Off by default because secret nonces then pass through code with far less review
-    /// than libsecp256k1. Turn it on when signers limit throughput and their machines run no
-    /// untrusted code. See `journal/vector-nonce-generation.md`.
-    #[serde(default)]
-    pub vector_nonce_generation: bool,
+    /// Whether public nonces are computed by the curve back end instead of libsecp256k1. If absent,
+    /// it is on where the taint check covers the back end, which is on x86-64. On other processors
+    /// it roughly halves the cost of a nonce; turn it on there when signers limit throughput and
+    /// their machines run no untrusted code. See `journal/vector-nonce-generation.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vector_nonce_generation: Option<bool>,
     /// Stops this replica from issuing reserved nonces.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cordoned: bool,

@@ -14,7 +14,7 @@ use crate::wire::KeyBytes;
 
 /// About 0.6 ms on libsecp256k1, which is how long an urgent job can delay a signing request.
 const NONCES_PER_JOB: usize = 16;
-/// Vector nonce generation takes less time than that for this many, and shares one inversion.
+/// Vector nonce generation takes 0.2 ms for this many with IFMA, and 1 ms with AVX2.
 const VECTOR_NONCES_PER_JOB: usize = 128;
 /// Signing jobs queue behind urgent ones, so more than this many start only for a long backlog.
 const MIN_URGENT_JOBS: usize = 2;

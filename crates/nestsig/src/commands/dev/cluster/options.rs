@@ -35,9 +35,9 @@ pub(crate) struct ClusterOptions {
     #[arg(long, value_name = "N", requires = "allow_counterparty")]
     #[arg(value_parser = build_count_parser(0, NonceQuotas::MAX_QUOTA))]
     pub reserved_nonces: Option<usize>,
-    /// Set `vector_nonce_generation` on every signer.
-    #[arg(long)]
-    pub vector_nonce_generation: bool,
+    /// Set `vector_nonce_generation` on every signer [default: true on x86-64]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub vector_nonce_generation: Option<bool>,
     /// The curve back end of every process: auto, avx2, portable or library.
     #[arg(long, default_value = "auto")]
     pub arithmetic: Arithmetic,
