@@ -62,11 +62,23 @@ pub fn run_and_erase<Output>(operation: impl FnOnce() -> Output) -> Output {
     fn run_operation<Output>(operation: impl FnOnce() -> Output) -> Output {
         operation()
     }
+    configure_multiplier();
     let output = run_operation(operation);
     erase_registers();
     zeroize::zeroize_stack::<ERASED_STACK_BYTES>();
     emit_marker::<{ TaintMarker::Erased as u32 }, _>(&mut ());
     output
+}
+
+/// Sets all sticky exception flags. Otherwise some Intel processors delay a vector multiplication
+/// for certain operands; see Intel's "MXCSR Configuration Dependent Timing".
+#[inline(always)]
+fn configure_multiplier() {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: the control bits are the defaults, which Rust requires, and the flags are clobbered.
+    unsafe {
+        asm!("ldmxcsr [{}]", "lfence", in(reg) &0x1FBF_u32, options(nostack));
+    }
 }
 
 /// Executes `$instruction` with each of `$registers` in place of `\r`.

@@ -173,7 +173,11 @@ impl<const IS_CONSTANT_TIME: bool> Field<1> for WordField<IS_CONSTANT_TIME> {
 
     #[inline(always)]
     fn run_with_features<Output>(operation: impl FnOnce() -> Output) -> Output {
-        word::run_with_features(operation)
+        if IS_CONSTANT_TIME {
+            word::run_in_own_frame::<false, _>(operation)
+        } else {
+            word::run_in_own_frame::<true, _>(operation)
+        }
     }
 
     #[inline(always)]

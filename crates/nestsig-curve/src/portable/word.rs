@@ -24,10 +24,13 @@ pub(super) fn is_set(carry: Carry) -> bool {
     carry
 }
 
+/// Code for secrets must not set `ALLOWS_BMI2`: the taint check would run only one of its copies.
 #[inline(never)]
-pub(super) fn run_with_features<Output>(operation: impl FnOnce() -> Output) -> Output {
+pub(super) fn run_in_own_frame<const ALLOWS_BMI2: bool, Output>(
+    operation: impl FnOnce() -> Output,
+) -> Output {
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("bmi2") {
+    if ALLOWS_BMI2 && is_x86_feature_detected!("bmi2") {
         #[target_feature(enable = "bmi2")]
         fn run_with_bmi2<Output>(operation: impl FnOnce() -> Output) -> Output {
             operation()

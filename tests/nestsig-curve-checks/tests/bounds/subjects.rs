@@ -139,6 +139,12 @@ pub(crate) mod portable {
 
         pub(super) type Carry = Word;
 
+        pub(super) fn run_in_own_frame<const ALLOWS_BMI2: bool, Output>(
+            operation: impl FnOnce() -> Output,
+        ) -> Output {
+            operation()
+        }
+
         pub(super) const fn to_word(value: u64) -> Word {
             Word::Constant(value)
         }

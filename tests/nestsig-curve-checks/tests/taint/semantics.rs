@@ -16,8 +16,11 @@ use super::shadow::{Location, Shadow, Taint};
 const CONSTANT_TIME_PREFIXES: &str = "adc adox align and blend broadcast bswap cdq cmov cqo cwde \
     dec extract imul inc insert kand kmov knot kor kshift ktest kunpck kxnor kxor lea mov mulx neg \
     not or pack padd palignr pand pblend pbroadcast pcmpeq pcmpgt pcmpq pcmpuq perm pextr pinsr \
-    pmadd52 pmov pmuldq pmullq pmuludq pop por prol pror pshuf psll psra psrl psub pternlog ptest \
+    pmov pop por prol pror pshuf psll psra psrl psub pternlog ptest \
     punpck push pxor rol ror sar sbb set sha256 shl shr shuf stos test unpck xchg xor zeroupper";
+/// On some Intel processors, these are constant time only with [`CONSTANT_TIME_MXCSR`].
+const VECTOR_MULTIPLICATION_PREFIXES: &str = "pmadd52 pmuldq pmullq pmuludq";
+const CONSTANT_TIME_MXCSR: u32 = 0x1FBF;
 /// These are also prefixes of floating-point instructions, and must match in full.
 const CONSTANT_TIME_MNEMONICS: [Mnemonic; 4] =
     [Mnemonic::Add, Mnemonic::Cmp, Mnemonic::Mul, Mnemonic::Sub];
@@ -35,6 +38,7 @@ pub(crate) struct Semantics {
     pub(crate) instruction: Instruction,
     pub(crate) info: InstructionInfo,
     is_constant_time: bool,
+    is_vector_multiplication: bool,
     is_plain_move: bool,
 }
 
@@ -78,6 +82,7 @@ impl Semantics {
             is_constant_time: has_prefix(CONSTANT_TIME_PREFIXES)
                 || CONSTANT_TIME_MNEMONICS.contains(&instruction.mnemonic())
                 || is_register_bit_test,
+            is_vector_multiplication: has_prefix(VECTOR_MULTIPLICATION_PREFIXES),
             is_plain_move: (name == "mov" || has_prefix("movzx movap movup movdqa movdqu"))
                 && instruction.op_mask() == Register::None,
         }
@@ -90,7 +95,12 @@ impl Semantics {
     }
 
     /// Updates `shadow`. `memory` has the location of each of `info.used_memory()`.
-    pub(crate) fn propagate_taint(&self, shadow: &mut Shadow, memory: &[Location]) -> Option<Leak> {
+    pub(crate) fn propagate_taint(
+        &self,
+        shadow: &mut Shadow,
+        memory: &[Location],
+        mxcsr: u32,
+    ) -> Option<Leak> {
         let instruction = &self.instruction;
         let has_secret_address = self.has_secret_address(shadow);
         let registers = self.info.used_registers().iter();
@@ -128,7 +138,9 @@ impl Semantics {
         } else if reads_secret && instruction.flow_control() != FlowControl::Next {
             Some(Leak::Branch)
         } else {
-            (reads_secret && !self.is_constant_time).then_some(Leak::VariableTimeInstruction)
+            let is_constant_time = self.is_constant_time
+                || self.is_vector_multiplication && mxcsr == CONSTANT_TIME_MXCSR;
+            (reads_secret && !is_constant_time).then_some(Leak::VariableTimeInstruction)
         }
     }
 

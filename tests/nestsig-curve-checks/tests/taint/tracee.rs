@@ -54,6 +54,10 @@ impl Tracee {
         Ok(ptrace::getregs(self.pid)?)
     }
 
+    pub(crate) fn read_mxcsr(&self) -> Result<u32> {
+        Ok(ptrace::getregset::<ptrace::regset::NT_PRFPREG>(self.pid)?.mxcsr)
+    }
+
     pub(crate) fn decode_instruction(&self, address: u64) -> Result<Instruction> {
         let mut code = [0; 15];
         let size = self.memory.read_at(&mut code, address)?;

@@ -154,7 +154,7 @@ fn parse_marker(instruction: &Instruction) -> Option<TaintMarker> {
 
 impl Tracker {
     fn run_block(&mut self, cache: &mut HashMap<u64, Semantics>) -> Result<()> {
-        let registers = self.tracee.read_registers()?;
+        let (registers, mxcsr) = (self.tracee.read_registers()?, self.tracee.read_mxcsr()?);
         let (mut known, mut address) = (KnownRegisters::new(&registers), registers.rip);
         loop {
             let semantics = match cache.entry(address) {
@@ -179,7 +179,7 @@ impl Tracker {
             ensure!(!instruction.is_save_restore_instruction(), "cannot follow `{instruction}`");
             if let Some(marker) = marker {
                 self.apply_marker(marker, &registers)?;
-            } else if let Some(leak) = semantics.propagate_taint(&mut self.shadow, &memory) {
+            } else if let Some(leak) = semantics.propagate_taint(&mut self.shadow, &memory, mxcsr) {
                 self.record_leak(leak, address, instruction.to_string())?;
             }
             self.report.instruction_count += 1;
