@@ -31,9 +31,16 @@ CI, since the quick seeds do not reach them. Each scenario fails without its fix
 The gap was first blamed on a purge that overtakes a snapshot's installation, and commit df9d836 says so. The
 scenario for that guess passed without its fix: openraft does wait for the snapshot. The extra wait was removed.
 
-The model check's first counterexample was a mistake in the model, but an instructive one. With one-step
-membership changes, a leader commits an addition with only the new member, loses its disk, and polls only the old
-membership. Joint consensus prevents that.
+Seeds 0 to 9,999 then passed. A change of one polling interval gave the same seeds other schedules, and two failed:
+
+| Fault | Fix |
+|---|---|
+| The fix for the learner's entry lost a record. openraft skips the joint consensus when one voter changes, so a leader committed with a member that every other log called a learner, and then lost its disk. | Promotion and demotion append the joint membership explicitly. |
+| openraft repeats a failed snapshot with its first position. After an expiry, every repeat was abandoned. | Each transfer starts from the current position. |
+
+The model check had shown the first one before. Its first version changed voters in one step and had a counterexample,
+which was dismissed because openraft was assumed to use joint consensus. One pass of 10,000 seeds does not
+exclude faults that are this rare.
 
 ## Snapshots under retention
 

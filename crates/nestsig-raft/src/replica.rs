@@ -1,15 +1,21 @@
 //! A running Raft node, under the floor that the rejoin guard gave it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
+use openraft::raft::{
+    ClientWriteResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
 use openraft::storage::RaftLogStorage;
 use openraft::type_config::alias::InstantOf;
-use openraft::{BasicNode, ChangeMembers, Instant as _, Raft, RaftMetrics, ReadPolicy};
+use openraft::{
+    BasicNode, ChangeMembers, EntryPayload, Instant as _, Precondition, Raft, RaftMetrics,
+    ReadPolicy,
+};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -26,7 +32,7 @@ use crate::retention::{ExpiryLock, check_expiry_allowed};
 use crate::storage::Storage;
 use crate::storage::log::{LogReader, LogStore};
 use crate::storage::state_machine::StateMachine;
-use crate::types::{Command, LogId, Types, Values, Vote};
+use crate::types::{Command, LogId, Membership, Types, Values, Vote};
 
 pub(crate) struct Replica {
     pub(crate) raft: Raft<Types, StateMachine>,
@@ -245,23 +251,44 @@ impl Replica {
                 let nodes = [(member_id, BasicNode::new(address))];
                 change_membership(ChangeMembers::AddNodes(nodes.into())).await
             }
-            Operation::PromoteLearner(id) => {
-                change_membership(ChangeMembers::AddVoterIds([id].into())).await
-            }
+            Operation::PromoteLearner(id) => Ok(Box::pin(self.set_voter(id, true)).await?),
             // openraft would keep a demoted leader in its role.
             Operation::DemoteVoter(id) if id == *self.raft.node_id() => {
                 self.transfer_leadership().await;
                 return Err(ReplicationError::from_unavailable("leadership is in transfer"));
             }
-            Operation::DemoteVoter(id) => {
-                change_membership(ChangeMembers::RemoveVoters([id].into())).await
-            }
+            Operation::DemoteVoter(id) => Ok(Box::pin(self.set_voter(id, false)).await?),
             Operation::RemoveLearner(id) => {
                 change_membership(ChangeMembers::RemoveNodes([id].into())).await
             }
         };
         let response = result.map_err(ReplicationError::from_unavailable)?;
         Ok(Outcome { store_id, log_id: Some(response.log_id), values: response.data })
+    }
+
+    /// Promotes or demotes a member through a joint consensus, which openraft would skip. After a
+    /// direct change, a member that every surviving log calls a learner could hold the only copy of a
+    /// committed entry, and the rejoin guard would not count it.
+    async fn set_voter(
+        &self,
+        member_id: MemberId,
+        is_voter: bool,
+    ) -> Result<ClientWriteResponse<Types>> {
+        let current = self.get_metrics().membership_config;
+        let old_ids = current.membership().get_joint_config().last().cloned().unwrap_or_default();
+        let member_ids = BTreeSet::from([member_id]);
+        let new_ids = if is_voter { &old_ids | &member_ids } else { &old_ids - &member_ids };
+        let nodes: BTreeMap<_, _> = current.nodes().map(|(id, node)| (*id, node.clone())).collect();
+        let append_membership = async |voter_sets, last_membership_log_id| {
+            let membership = Membership::new(voter_sets, nodes.clone())
+                .map_err(ReplicationError::from_unavailable)?;
+            let precondition = Precondition::LastMembershipLogId { last_membership_log_id };
+            let result =
+                self.raft.append_membership(membership, EntryPayload::Blank, [precondition]).await;
+            result.map_err(ReplicationError::from_unavailable)
+        };
+        let joint = append_membership(vec![old_ids, new_ids.clone()], *current.log_id()).await?;
+        append_membership(vec![new_ids], Some(joint.log_id)).await
     }
 
     /// If this member leads, starts a transfer to the most current other voter and returns its ID.

@@ -25,7 +25,7 @@ use crate::error::{ReplicationError, Result};
 use crate::retention::{ExpiryGuard, ExpiryLock, check_support};
 use crate::runtime::run_blocking;
 use crate::storage::snapshot::{SnapshotMerge, SnapshotReader};
-use crate::storage::state_machine::{Applied, StateMachine};
+use crate::storage::state_machine::StateMachine;
 use crate::types::{Snapshot, Types, Vote};
 
 /// Delays only a follower's local reads, because results come from the leader.
@@ -78,7 +78,7 @@ impl RaftClient {
         }
     }
 
-    async fn send_snapshot(&self, vote: Vote, applied: Applied) -> Result<SnapshotResponse<Types>> {
+    async fn send_snapshot(&self, vote: Vote) -> Result<SnapshotResponse<Types>> {
         // openraft retries every 100 ms, so no page is read for a member that is down.
         if self.shared.peers.get_status(self.target_id).await?.phase == Phase::Rejoining {
             return Err(ReplicationError::from_unavailable("the snapshot's receiver is rejoining"));
@@ -87,6 +87,9 @@ impl RaftClient {
             check_support(&self.shared.peers, self.target_id).await?;
         }
         let _expiry_guard = ExpiryGuard::new(self.shared.expiry_lock.clone());
+        // openraft repeats a failed transfer with its first position, which an expiry may have
+        // passed. The receiver skips the entries up to the later one.
+        let applied = self.shared.state_machine.get_applied();
         let reader = SnapshotReader::new(self.shared.state_machine.clone(), applied.log_id);
         let (sender, receiver) = mpsc::channel(1);
         let first_request = Request::BeginSnapshot { vote, applied };
@@ -199,14 +202,14 @@ impl RaftNetworkV2<Types> for RaftClient {
     async fn full_snapshot(
         &mut self,
         vote: Vote,
-        snapshot: Snapshot,
+        _: Snapshot,
         cancellation: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
             biased;
             closed = cancellation => Err(closed.into()),
-            result = self.send_snapshot(vote, snapshot.meta.into()) => {
+            result = self.send_snapshot(vote) => {
                 result.map_err(|error| Unreachable::new(&error).into())
             }
         }

@@ -27,6 +27,26 @@ async fn create_running(member_count: u64) -> (Cluster, Workload) {
     (cluster, workload)
 }
 
+/// Starts the voters 0 and 1, and the learner 2.
+async fn create_with_learner() -> (Cluster, Workload) {
+    let (mut cluster, workload) = create_running(2).await;
+    cluster.start_new_member(2).await;
+    let operation = Operation::AddLearner { member_id: 2, address: "2".to_owned() };
+    assert!(execute_operation(&cluster, 0, operation, Duration::from_secs(10)).await);
+    cluster.wait_until_ready(&[0, 1, 2]).await;
+    (cluster, workload)
+}
+
+async fn execute_operation(
+    cluster: &Cluster,
+    member_id: MemberId,
+    operation: Operation,
+    timeout: Duration,
+) -> bool {
+    let router = cluster.get_running(member_id).unwrap().store.member.router.clone();
+    router.execute_operation(operation, timeout).await.is_ok()
+}
+
 /// Repeats a call until it succeeds. The workload checks its result.
 async fn complete_call(
     cluster: &Cluster,
@@ -71,27 +91,35 @@ fn old_disks_and_a_member_that_missed_the_growth_do_not_form_a_quorum() {
     });
 }
 
+/// The leader reaches only the learner, and then loses its disk.
 #[test]
-fn entry_that_only_a_learner_holds_does_not_prevent_an_election() {
-    check_scenario(async || {
-        let (mut cluster, workload) = create_running(2).await;
-        cluster.start_new_member(2).await;
-        let router = cluster.get_running(0).unwrap().store.member.router.clone();
-        let operation = Operation::AddLearner { member_id: 2, address: "2".to_owned() };
-        router.execute_operation(operation, Duration::from_secs(10)).await.unwrap();
-        cluster.wait_until_ready(&[0, 1, 2]).await;
-        let leader_id = cluster.wait_for_leader().await;
-
-        cluster.block_links(&[leader_id], &[1 - leader_id]);
-        assert!(
-            !workload.check_call(cluster.get_running(leader_id).unwrap(), 1, Call::Insert).await
-        );
-        cluster.cut_power(&[0, 1]);
-        *cluster.disks[&leader_id].image.lock() = Default::default();
-        cluster.block_links(&[], &[]);
-        cluster.start_members(&[0, 1]).await;
-        complete_call(&cluster, &workload, 0, 2, Call::Insert).await;
-    });
+fn entry_that_only_a_learner_holds_is_not_acknowledged_and_prevents_no_election() {
+    for is_promoted in [false, true] {
+        check_scenario(move || async move {
+            let (mut cluster, workload) = create_with_learner().await;
+            let leader_id = cluster.wait_for_leader().await;
+            cluster.block_links(&[leader_id], &[1 - leader_id]);
+            if is_promoted {
+                execute_operation(
+                    &cluster,
+                    leader_id,
+                    Operation::PromoteLearner(2),
+                    Duration::from_millis(50),
+                )
+                .await;
+            }
+            assert!(
+                !workload
+                    .check_call(cluster.get_running(leader_id).unwrap(), 1, Call::Insert)
+                    .await
+            );
+            cluster.cut_power(&[0, 1]);
+            *cluster.disks[&leader_id].image.lock() = Default::default();
+            cluster.block_links(&[], &[]);
+            cluster.start_members(&[0, 1]).await;
+            complete_call(&cluster, &workload, 0, 2, Call::Insert).await;
+        });
+    }
 }
 
 #[test]
