@@ -31,7 +31,7 @@ RETENTION_SETTINGS = "retention_s = 120\nerasure_purge_delay_s = 30"
 def fill_store(directory: Path, record_count: int) -> None:
     """Creates the store `directory`, whose name selects the kind of ID."""
     for arguments in ("create", f"fill-sessions {record_count} {ID_OPTIONS[directory.name]}"):
-        command = [STORE_BENCHMARK, "--cache-mib=4096", f"--directory={directory}"]
+        command = [str(STORE_BENCHMARK), "--cache-mib=4096", f"--directory={directory}"]
         subprocess.run([*command, *arguments.split()], check=True)
 
 

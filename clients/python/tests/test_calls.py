@@ -1,6 +1,7 @@
 """Each call against a running cluster."""
 
 import asyncio
+import contextlib
 import functools
 import queue
 import threading
@@ -121,8 +122,9 @@ def test_call_that_races_with_close_raises_an_error(cluster: DevCluster) -> None
 
 
 def test_failure_names_the_paused_signer(cluster: DevCluster, client: nestsig.Client) -> None:
-    # A slow disk can turn the failure into an unknown outcome, which has the same culprits.
-    expected_errors = (nestsig.FailedError, nestsig.OutcomeUnknownError)
-    with cluster.pause_process("alice"), pytest.raises(expected_errors) as failure:
-        client.sign("paused", tree="main", message=b"", timeout_ms=4000)
+    with cluster.pause_process("alice"), pytest.raises(nestsig.FailedError) as failure:
+        # A repeat settles the outcome if a slow disk left it unknown.
+        for _ in range(10):
+            with contextlib.suppress(nestsig.OutcomeUnknownError):
+                client.sign("paused", tree="main", message=b"", timeout_ms=4000)
     assert failure.value.culprits == (nestsig.Culprit(("alice",), "timeout"),)
