@@ -4,9 +4,9 @@
 //! and in the seeded simulator. [`machine::StateMachine`] is the interface to both.
 
 mod config_error;
+mod control;
 pub mod coordinator;
 pub mod enrollment;
-mod estimators;
 mod fanout;
 pub mod group;
 pub mod machine;

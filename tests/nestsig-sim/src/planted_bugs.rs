@@ -35,6 +35,8 @@ pub enum PlantedBug {
     NoGroupVerification,
     /// A coordinator's timers fire 300 ms late.
     LateTimers,
+    /// A parent does not send its signing requests, and blames a child for the timeout.
+    LostRequests,
     /// A signer omits the dummy slots of its failure reports.
     VariableSizeReport,
     /// A group reports a timeout that has already passed.
@@ -136,6 +138,7 @@ impl Simulation {
                 *frame = rewrite_frame(frame, |record| match (bug, &record) {
                     (PlantedBug::NoRelease, ParentRecord::Release { .. })
                     | (PlantedBug::NoCancellation, ParentRecord::Cancel { .. }) => Vec::new(),
+                    (PlantedBug::LostRequests, ParentRecord::Sign(_)) => Vec::new(),
                     _ => vec![record],
                 });
             }

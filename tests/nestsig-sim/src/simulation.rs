@@ -123,6 +123,8 @@ impl Simulation {
                 );
             } else {
                 self.kill_process(id);
+                self.checkers.faults.record_start(&name, replica, crate::Fault::Crash);
+                self.checkers.faults.record_end(self.now, &name, replica);
             }
         }
         for (name, replica) in replicas {

@@ -36,12 +36,13 @@ pub enum StoreFault {
 }
 
 impl StoreFault {
-    pub(crate) const ALL: [Self; 5] = [
+    pub(crate) const ALL: [Self; 6] = [
         Self::LeaderChange,
         Self::FullDisk,
         Self::FailedSyncs,
         Self::LostAcknowledgements,
         Self::SlowDisk,
+        Self::Outage,
     ];
 }
 

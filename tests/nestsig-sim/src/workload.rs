@@ -86,7 +86,7 @@ impl Simulation {
         }
     }
 
-    fn create_new_session(&mut self) -> Call {
+    pub(crate) fn create_new_session(&mut self) -> Call {
         let (tree, channel) = (self.choose_tree(), self.rng.random_range(0..8));
         Call::Sign(match self.rng.random_ratio(1, 4) {
             true => self.create_counterparty_call(&tree, channel, None),

@@ -56,8 +56,10 @@ pub struct CoordinatorConfig {
 pub enum HedgingPolicy {
     /// None.
     Off,
-    /// One.
+    /// One, or at first up to three while the tree has spare capacity.
     #[default]
+    Adaptive,
+    /// One.
     Sequential,
     /// As many as are already running.
     Doubling,

@@ -1,7 +1,7 @@
 //! One attempt of a session: fresh nonces from every child, one signing round, verification.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use nestsig_musig::{
@@ -18,9 +18,6 @@ use crate::fanout::{ChildNonce, Fanout, RoundHeader, Signed, collect_contributio
 use crate::machine::{Action, Metric, PeerId, start_batch_jobs};
 use crate::wire::SigningContext;
 
-/// With less time than this, the deepest level could not blame a silent child.
-pub(super) const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(50);
-
 /// An attempt whose session values are yet to be computed.
 pub(super) struct NewAttempt {
     pub(super) request: Arc<SessionRequest>,
@@ -33,7 +30,6 @@ pub(super) struct Attempt {
     pub(super) header: RoundHeader,
     /// 1 for the first attempt of its session.
     pub(super) number: usize,
-    pub(super) is_overtaken: bool,
     pub(super) top: TopSession,
     pub(super) started_at: Instant,
 }
@@ -115,6 +111,7 @@ impl AttemptQueue {
             actions,
             compute_top_sessions,
             |coordinator, now, new, top| {
+                coordinator.context.calls.admission.finish_preparation(&new.request.tree.child_ids);
                 coordinator.route_to_session(
                     now,
                     new.request.index,
@@ -128,11 +125,7 @@ impl AttemptQueue {
             verify_completions,
             |coordinator, now, Completion { attempt, .. }, result| {
                 if result.is_ok() {
-                    coordinator
-                        .context
-                        .intake
-                        .attempt_latency
-                        .record_sample(now - attempt.started_at);
+                    coordinator.context.batching.record_attempt_latency(now - attempt.started_at);
                 }
                 coordinator.route_to_session(
                     now,

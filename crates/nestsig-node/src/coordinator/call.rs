@@ -64,6 +64,12 @@ pub struct SignCall {
     pub counterparty_partial_signature: Option<PartialSignature>,
 }
 
+impl SignCall {
+    pub(crate) fn count_payload_bytes(&self) -> usize {
+        self.message.len() + self.policy_data.len()
+    }
+}
+
 /// The authenticated client behind a call.
 #[derive(Debug, Default)]
 pub struct Caller {

@@ -1,10 +1,11 @@
 //! How a session obtains the reserved nonce that it names, which allows one attempt.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use super::attempt::{MIN_ATTEMPT_TIMEOUT, UnsentAttempt};
-use super::call::{CallError, ErrorCode};
+use super::attempt::UnsentAttempt;
+use super::blame::Suspicion;
+use super::call::{CallError, Culprit, ErrorCode};
 use super::context::{Context, Owner};
 use super::lookup::check_owner;
 use super::records::{
@@ -14,14 +15,10 @@ use super::reservation::{authorize_reservation, restore_nonces};
 use super::session::SessionRequest;
 use super::store_queue::StoreReply;
 use super::validation::require_valid;
+use crate::control::parameters::{MIN_ATTEMPT_TIMEOUT, RECOVERY_TIME};
 use crate::fanout::ChildNonce;
+use crate::report::Reason;
 use crate::wire::AttemptId;
-
-/// How long a repeat waits for the run that consumed its nonce, at most.
-const MAX_EARLIER_RUN_DELAY: Duration = Duration::from_millis(250);
-/// The least time with which a reserved nonce is used during the coordinator's warm-up. A held call
-/// with less would lose the nonce, whereas its repeat can still use it.
-const MIN_WARM_UP_TIMEOUT: Duration = Duration::from_millis(500);
 
 enum State {
     Reading,
@@ -41,8 +38,8 @@ enum State {
 pub(super) enum ClaimStep {
     Wait,
     Prepare(Vec<ChildNonce>),
-    Send { attempt: UnsentAttempt, has_earlier_run: bool },
-    Fail { subtree: Arc<str>, has_earlier_run: bool },
+    Send(UnsentAttempt),
+    Fail,
     Answer(Box<SessionRecord>),
 }
 
@@ -50,6 +47,9 @@ pub(super) struct Claim {
     request: Arc<SessionRequest>,
     nonce_id: String,
     reservation: Option<ReservationRecord>,
+    /// The subtree that was found to have lost the nonce before any attempt.
+    lost_subtree: Option<Arc<str>>,
+    has_earlier_run: bool,
     state: State,
 }
 
@@ -64,7 +64,14 @@ impl Claim {
             &nonce_id,
             true,
         );
-        Self { request, nonce_id, reservation: None, state: State::Reading }
+        Self {
+            request,
+            nonce_id,
+            reservation: None,
+            lost_subtree: None,
+            has_earlier_run: false,
+            state: State::Reading,
+        }
     }
 
     /// Asks the store to assign the reservation to the session of `unsent`.
@@ -90,6 +97,31 @@ impl Claim {
             record.attempt_id = AttemptId::default();
         }
         context.store.finish_reservation(&self.nonce_id, &record);
+    }
+
+    pub(super) fn has_earlier_run(&self) -> bool {
+        self.has_earlier_run
+    }
+
+    /// Returns the culprits if the session's failure is the loss of its nonce. The nonce allows one
+    /// attempt, so a fault that `is_retryable` loses it too.
+    pub(super) fn explain_loss(
+        &self,
+        suspicion: Option<&Suspicion>,
+        is_retryable: bool,
+    ) -> Option<Vec<Culprit>> {
+        if let Some(subtree) = &self.lost_subtree {
+            let reason = Reason::NonceLost.as_str().into();
+            return Some(vec![Culprit {
+                path: vec![subtree.to_string()],
+                reason,
+                sealed_report: None,
+            }]);
+        }
+        // A node that signed for the earlier run no longer has its part, through no fault of its own.
+        let culprit =
+            suspicion.filter(|_| !self.has_earlier_run).map(|suspicion| suspicion.culprit.clone());
+        is_retryable.then(|| Vec::from_iter(culprit))
     }
 
     /// Checks whether the earlier run has recorded the session.
@@ -127,26 +159,24 @@ impl Claim {
             }
             State::RecordingLoss(subtree) => {
                 let recorded_subtree = self.check_consumption(&reply.decode_write()?)?;
-                let has_earlier_run = recorded_subtree.is_none();
-                Ok(ClaimStep::Fail {
-                    subtree: recorded_subtree.unwrap_or(subtree),
-                    has_earlier_run,
-                })
+                self.has_earlier_run = recorded_subtree.is_none();
+                self.lost_subtree = recorded_subtree.or(Some(subtree));
+                Ok(ClaimStep::Fail)
             }
             State::Consuming(unsent) => {
                 let stored = reply.decode_write()?;
                 if let Some(subtree) = self.check_consumption(&stored)? {
-                    return Ok(ClaimStep::Fail { subtree, has_earlier_run: false });
+                    self.lost_subtree = Some(subtree);
+                    return Ok(ClaimStep::Fail);
                 }
-                let is_warming_up = context.warm_up.is_in_progress(now);
-                call.check_remaining_time(
-                    now + if is_warming_up { MIN_WARM_UP_TIMEOUT } else { MIN_ATTEMPT_TIMEOUT },
-                )?;
+                // A call that was held during an outage would lose the nonce, whereas its repeat can use it.
+                let pause = context.fanout.get_recent_pause(now).min(RECOVERY_TIME);
+                call.check_remaining_time(now + MIN_ATTEMPT_TIMEOUT.max(2 * pause))?;
                 if stored.attempt_id == unsent.attempt.header.attempt_id {
-                    return Ok(ClaimStep::Send { attempt: unsent, has_earlier_run: false });
+                    return Ok(ClaimStep::Send(unsent));
                 }
-                let delay = ((call.round_deadline - now) / 4).min(MAX_EARLIER_RUN_DELAY);
-                context.set_timer(now + delay, Owner::Session(self.request.index));
+                let delay = ((call.round_deadline - now) / 4).min(RECOVERY_TIME);
+                context.timers.insert(now + delay, Owner::Session(self.request.index));
                 self.state = State::AwaitingEarlierRun(unsent);
                 Ok(ClaimStep::Wait)
             }
@@ -155,7 +185,8 @@ impl Claim {
                     return Ok(ClaimStep::Answer(Box::new(record)));
                 }
                 call.check_remaining_time(now)?;
-                Ok(ClaimStep::Send { attempt, has_earlier_run: true })
+                self.has_earlier_run = true;
+                Ok(ClaimStep::Send(attempt))
             }
             State::Preparing | State::Finished => {
                 unreachable!("the claim has no store operation in progress")

@@ -5,20 +5,20 @@ use std::time::Instant;
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
-use super::admission::Admission;
 use super::attempt::{Attempt, AttemptQueue};
-use super::blame::Blame;
-use super::hedging::Hedging;
-use super::intake::Intake;
+use super::blame::Evidence;
+use super::call::Call;
 use super::operation::Operations;
-use super::pending_calls::{CallId, PendingCalls};
+use super::pending_calls::{CallContext, CallId, PendingCalls};
 use super::reservation::Commitment;
 use super::session::SessionIndex;
-use super::starvation::Starvation;
 use super::store_queue::StoreQueue;
 use super::trees::{Tree, Trees};
-use super::warm_up::WarmUp;
+use super::waiting::{Probe, WaitingSessions};
+use crate::control::batching::Batching;
+use crate::control::hedging::Hedging;
 use crate::fanout::{ChildId, Fanout, RoundHeader};
+use crate::machine::Metric;
 use crate::timers::Timers;
 
 /// The state machine that receives the result of a store operation, a timer or a job.
@@ -33,7 +33,7 @@ pub(super) enum Owner {
 pub(super) enum Round {
     Attempt(Box<Attempt>),
     Operation(CallId),
-    Probe(ChildId),
+    Probe(Box<Probe>),
 }
 
 /// The facilities that all operations share. None calls back: each result arrives as an event.
@@ -43,31 +43,55 @@ pub(super) struct Context {
     pub(super) store: StoreQueue,
     pub(super) calls: PendingCalls,
     pub(super) operations: Operations,
-    pub(super) intake: Intake,
-    pub(super) starvation: Starvation,
-    pub(super) admission: Admission,
+    pub(super) batching: Batching<(Call, CallContext)>,
+    pub(super) waiting: WaitingSessions,
     pub(super) hedging: Hedging,
-    pub(super) warm_up: WarmUp,
-    pub(super) timers: Timers<(u64, Owner)>,
-    pub(super) timer_count: u64,
+    pub(super) timers: Timers<Owner>,
     pub(super) session_deadlines: Timers<SessionIndex>,
     pub(super) attempts: AttemptQueue,
     pub(super) commitments: Vec<Commitment>,
     /// Opening a report takes a key exchange per level, so it runs as a job.
-    pub(super) blame_requests: Vec<(Owner, Blame)>,
+    pub(super) blame_requests: Vec<(Owner, Evidence)>,
     pub(super) rng: ChaCha20Rng,
+    pub(super) is_sole_coordinator: bool,
     pub(super) signed_count: u64,
     pub(super) failed_count: u64,
 }
 
 impl Context {
+    /// Passes the stages' progress to the admission controller, and its need for nonces to the pools.
+    pub(super) fn record_progress(&mut self, now: Instant) {
+        let admission = &mut self.calls.admission;
+        admission.record_stage_progress(now);
+        for child_id in (0..self.fanout.replicas().count_children()).map(ChildId) {
+            admission.record_child_progress(now, child_id, self.fanout.take_progress(child_id));
+            *self.fanout.get_backlog_mut(child_id) = admission.count_needed_nonces(now, child_id);
+        }
+    }
+
+    pub(super) fn collect_admission_metrics(&self, now: Instant, metrics: &mut Vec<Metric>) {
+        for load in self.calls.admission.list_loads(now, self.trees.get_child_ids()) {
+            let child = load
+                .child_id
+                .map_or("", |child_id| self.fanout.replicas().get_child_name(child_id));
+            let samples = [
+                Metric::new("admitted_calls", "Calls in progress in a stage.", load.backlog as f64),
+                Metric::new(
+                    "admission_limit",
+                    "Calls that a saturated stage admits with the default timeout.",
+                    load.limit,
+                ),
+            ];
+            metrics.extend(
+                samples.map(|metric| {
+                    metric.with_label("stage", load.stage).with_label("child", child)
+                }),
+            );
+        }
+    }
+
     pub(super) fn create_round_header(&mut self, tree: &Tree, deadline: Instant) -> RoundHeader {
         let attempt_id = self.rng.random::<u128>().to_le_bytes();
         RoundHeader { attempt_id, tree_key: tree.key_bytes, deadline }
-    }
-
-    pub(super) fn set_timer(&mut self, due_at: Instant, owner: Owner) {
-        self.timer_count += 1;
-        self.timers.insert(due_at, (self.timer_count, owner));
     }
 }

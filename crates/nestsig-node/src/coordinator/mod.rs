@@ -3,7 +3,6 @@
 //! Every call in progress is a state machine: a `session`, or an `operation`. It acts on the shared
 //! `context`, and [`Coordinator`] routes each result back to it as an event.
 
-mod admission;
 mod attempt;
 mod blame;
 mod bookmarks;
@@ -12,8 +11,6 @@ mod claim;
 mod context;
 mod erasure;
 mod expiry;
-mod hedging;
-mod intake;
 mod lookup;
 mod operation;
 mod pending_calls;
@@ -22,36 +19,36 @@ mod reservation;
 mod reservation_state;
 mod session;
 mod session_table;
-mod short_calls;
-mod starvation;
 mod status;
 mod store_queue;
 mod trees;
 mod validation;
-mod warm_up;
+mod waiting;
 
 use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-use self::admission::Permit;
+use self::blame::Suspicion;
 pub use self::bookmarks::{BookmarkEvent, BookmarkRelay};
-use self::call::{Answer, Call, CallError, Culprit, ErrorCode, Request};
+use self::call::{Answer, Call, CallError, ErrorCode, Request};
 use self::context::{Context, Owner, Round};
 pub use self::expiry::select_expired_keys;
-pub use self::hedging::HedgingPolicy;
-pub use self::intake::DEFAULT_MAX_BATCH_DELAY;
-use self::intake::QueuedCall;
 use self::operation::{OperationEvent, Progress};
 use self::reservation_state::{Intent, start_reservation_call};
 use self::session::{SessionEvent, SessionIndex};
 use self::session_table::{NewSession, SessionTable, derive_session_keys};
-use self::short_calls::SHORT_TIMEOUT_BOUND;
 use self::store_queue::StoreReply;
 pub use self::store_queue::{EXPIRED_VALUE, StoreEffect, StoreOperation, StoreResult};
 pub use self::trees::TreeConfig;
 use crate::ConfigError;
+use crate::control::admission::{Permit, Stage};
+use crate::control::batching::Batching;
+use crate::control::hedging::Hedging;
+pub use crate::control::hedging::HedgingPolicy;
+use crate::control::margins::compute_tree_timeout;
+pub use crate::control::parameters::DEFAULT_MAX_BATCH_DELAY;
 use crate::fanout::{ChildConfig, Fanout, Outcome};
 use crate::machine::{Action, Event, Metric, StateMachine, start_batch_jobs};
 use crate::report::AuditSecretKey;
@@ -59,7 +56,6 @@ use crate::report::AuditSecretKey;
 /// How long after start-up a child that supplies no nonces keeps the coordinator unready. Later the
 /// coordinator is ready regardless, since other trees and all recorded sessions still work.
 const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(10);
-const MAX_PENDING_CALLS: usize = 131_072;
 
 /// The configuration of a coordinator.
 #[derive(Clone, Debug)]
@@ -83,7 +79,10 @@ pub struct Coordinator {
     bookmarks: BookmarkRelay,
     audit_key: AuditSecretKey,
     advanced_at: Option<Instant>,
+    started_at: Option<Instant>,
     has_started_up: bool,
+    /// Whether the store became ready since the last `advance`.
+    has_store_returned: bool,
     is_store_ready: bool,
     is_draining: bool,
 }
@@ -93,35 +92,36 @@ impl Coordinator {
     pub fn new(config: CoordinatorConfig, seed: [u8; 32]) -> Result<Self, ConfigError> {
         let mut fanout = Fanout::new();
         fanout.enable_overtaking_detection();
-        let context = Context {
+        let mut context = Context {
             trees: trees::Trees::default().rebuild(&config, &mut fanout)?,
             fanout,
-            intake: intake::Intake::new(config.max_batch_delay),
-            hedging: hedging::Hedging::new(config.hedging),
+            batching: Batching::new(config.max_batch_delay),
+            hedging: Hedging::new(config.hedging),
             rng: ChaCha20Rng::from_seed(seed),
             store: Default::default(),
             calls: Default::default(),
             operations: Default::default(),
-            starvation: Default::default(),
-            admission: Default::default(),
-            warm_up: Default::default(),
+            waiting: Default::default(),
             timers: Default::default(),
             session_deadlines: Default::default(),
             attempts: Default::default(),
 
             commitments: Vec::new(),
             blame_requests: Vec::new(),
-            timer_count: 0,
+            is_sole_coordinator: false,
             signed_count: 0,
             failed_count: 0,
         };
+        context.calls.admission.set_child_count(context.fanout.replicas().count_children());
         Ok(Self {
             context,
             sessions: SessionTable::default(),
             bookmarks: BookmarkRelay::default(),
             audit_key: config.audit_key,
             advanced_at: None,
+            started_at: None,
             has_started_up: false,
+            has_store_returned: false,
             is_store_ready: true,
             is_draining: false,
         })
@@ -130,18 +130,26 @@ impl Coordinator {
     /// Applies `config` to later calls. On an error nothing changes.
     pub fn reconfigure(&mut self, config: CoordinatorConfig) -> Result<(), ConfigError> {
         self.context.trees = self.context.trees.rebuild(&config, &mut self.context.fanout)?;
+        self.context
+            .calls
+            .admission
+            .set_child_count(self.context.fanout.replicas().count_children());
         self.audit_key = config.audit_key;
         self.context.hedging.policy = config.hedging;
-        self.context.intake.max_batch_delay = config.max_batch_delay;
+        self.context.batching.max_delay = config.max_batch_delay;
         Ok(())
+    }
+
+    /// Declares that no other coordinator shares the store. If all children of a sole coordinator are
+    /// silent, it blames them. One of several assumes that it is cut off, and records nothing.
+    pub fn set_sole_coordinator(&mut self, is_sole: bool) {
+        self.context.is_sole_coordinator = is_sole;
     }
 
     /// Sets whether the store expects operations to succeed. While it does not, calls are rejected
     /// at once, so that clients turn to another coordinator.
     pub fn set_store_ready(&mut self, is_ready: bool) {
-        if is_ready && !self.is_store_ready {
-            self.context.warm_up = warm_up::WarmUp::default();
-        }
+        self.has_store_returned |= is_ready && !self.is_store_ready;
         self.is_store_ready = is_ready;
     }
 
@@ -158,21 +166,20 @@ impl Coordinator {
     /// Accepts or rejects a client's call. `request.respond` is called once, by the timeout,
     /// which counts from `received_at`.
     pub fn submit(&mut self, received_at: Instant, request: Request) {
-        let Request { call, caller, connection_id, timeout, respond } = request;
-        match validation::validate_call(&call, timeout)
-            .and_then(|()| self.admit_call(received_at, timeout))
-        {
+        match self.admit_call(received_at, &request) {
             Ok(permit) => {
-                let context = self.context.calls.insert_call(
+                let Request { call, caller, connection_id, timeout, respond } = request;
+                let origin = self.context.calls.insert_call(
                     received_at,
                     caller,
                     connection_id,
                     timeout,
                     respond,
+                    permit,
                 );
-                self.context.intake.push_call(QueuedCall { call, context, permit });
+                self.context.batching.push_call((call, origin));
             }
-            Err(error) => self.context.calls.send_answer(respond, Err(error), &[]),
+            Err(error) => self.context.calls.send_answer(request.respond, Err(error), &[]),
         }
     }
 
@@ -182,7 +189,8 @@ impl Coordinator {
         self.context.calls.cancel_repeats(connection_id);
     }
 
-    fn admit_call(&mut self, now: Instant, timeout: Duration) -> Result<Permit, CallError> {
+    fn admit_call(&mut self, received_at: Instant, request: &Request) -> Result<Permit, CallError> {
+        validation::validate_call(&request.call, request.timeout)?;
         if self.is_draining {
             return Err(CallError::new(ErrorCode::Overloaded, "the coordinator is shutting down"));
         }
@@ -192,27 +200,22 @@ impl Coordinator {
                 "this coordinator's record store is unavailable",
             ));
         }
-        if self.context.calls.count_calls() >= MAX_PENDING_CALLS {
-            let message = format!("{MAX_PENDING_CALLS} calls are pending, which is the limit");
-            return Err(CallError::new(ErrorCode::Overloaded, message));
-        }
-        if timeout < SHORT_TIMEOUT_BOUND {
-            self.context
-                .calls
-                .short_call_limit
-                .admit_call(now, self.context.admission.signing.count_permits())?;
-        }
-        self.context.admission.admit_call(now)
+        let demand = self.context.trees.describe_demand(&request.caller, &request.call);
+        let now = self.advanced_at.unwrap_or(received_at).max(received_at);
+        let remaining = received_at + compute_tree_timeout(request.timeout) - now;
+        let permit = self.context.calls.admission.admit_call(now, remaining, demand);
+        permit.map_err(|rejection| CallError::new(ErrorCode::Overloaded, rejection.to_string()))
     }
 
     fn release_batch(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
-        let batch = self.context.intake.take_batch(now);
-        self.context.warm_up.record_batch(now, batch.len());
+        let batch = self.context.batching.take_batch(now);
         let mut new_sessions = Vec::with_capacity(batch.len());
-        for queued in batch {
-            let call_id = queued.context.id;
-            if let Some(result) = self.route_call(now, queued, &mut new_sessions).transpose() {
-                self.context.calls.answer_call(call_id, result);
+        for (call, origin) in batch {
+            let (call_id, is_signing) = (origin.id, matches!(call, Call::Sign(_)));
+            match self.route_call(now, call, origin, &mut new_sessions).transpose() {
+                Some(result) => self.context.calls.answer_call(call_id, result),
+                None if is_signing => {}
+                None => self.context.calls.change_stage(call_id, Some(Stage::Store)),
             }
         }
         start_batch_jobs(
@@ -229,10 +232,11 @@ impl Coordinator {
     fn route_call(
         &mut self,
         now: Instant,
-        queued: QueuedCall,
+        call: Call,
+        origin: pending_calls::CallContext,
         new_sessions: &mut Vec<NewSession>,
     ) -> Result<Option<Answer>, CallError> {
-        let (QueuedCall { call, context: origin, permit }, context) = (queued, &mut self.context);
+        let context = &mut self.context;
         let find_tree = |name: &str| context.trees.find_tree(&origin.caller, name);
         match call {
             Call::GetKey { tree, selector } => {
@@ -258,7 +262,6 @@ impl Coordinator {
                 tree: find_tree(&call.tree)?,
                 call,
                 context: origin,
-                permit,
             }),
             Call::GetSession { session_id } => lookup::start_lookup(origin, session_id, context),
             Call::EraseSession { session_id } => {
@@ -266,13 +269,13 @@ impl Coordinator {
             }
             Call::ReserveNonce { nonce_id, tree, channel } => {
                 let tree = find_tree(&tree)?;
-                reservation::start_reservation(origin, permit, nonce_id, tree, channel, context);
+                reservation::start_reservation(now, origin, nonce_id, tree, channel, context);
             }
             Call::GetNonce { nonce_id } => {
-                start_reservation_call(origin, permit, nonce_id, Intent::Query, context)
+                start_reservation_call(origin, nonce_id, Intent::Query, context)
             }
             Call::ReleaseNonce { nonce_id } => {
-                start_reservation_call(origin, permit, nonce_id, Intent::Release, context)
+                start_reservation_call(origin, nonce_id, Intent::Release, context)
             }
         }
         Ok(None)
@@ -307,26 +310,37 @@ impl Coordinator {
         }
     }
 
-    fn route_culprits(&mut self, now: Instant, owner: Owner, culprits: Vec<Culprit>) {
+    fn route_suspicion(&mut self, now: Instant, owner: Owner, suspicion: Option<Suspicion>) {
         match owner {
             Owner::Session(index) => {
-                self.route_to_session(now, index, SessionEvent::CulpritsFound(culprits))
+                self.route_to_session(now, index, SessionEvent::ReportOpened(suspicion))
             }
-            Owner::Operation(id) => {
-                self.route_to_operation(now, id, OperationEvent::CulpritsFound(culprits))
-            }
+            Owner::Operation(id) => self.route_to_operation(
+                now,
+                id,
+                OperationEvent::ReportOpened(suspicion.map(Box::new)),
+            ),
             Owner::Probe(child_id) => {
-                let refused =
-                    self.context.starvation.record_diagnosis(now, child_id, culprits.first());
-                for (index, culprit) in refused.into_iter().zip(culprits.iter().cycle()) {
-                    self.route_to_session(now, index, SessionEvent::ChildRefused(culprit.clone()));
+                let Context { waiting, calls, .. } = &mut self.context;
+                let refused = waiting.record_probe_result(
+                    now,
+                    child_id,
+                    suspicion.as_ref(),
+                    &calls.admission,
+                );
+                for (index, suspicion) in refused.into_iter().zip(suspicion.iter().cycle()) {
+                    self.route_to_session(
+                        now,
+                        index,
+                        SessionEvent::ChildRefused(suspicion.culprit.clone()),
+                    );
                 }
             }
         }
     }
 
     fn route_timers(&mut self, now: Instant) {
-        while let Some((_, owner)) = self.context.timers.pop_expired(now) {
+        while let Some(owner) = self.context.timers.pop_expired(now) {
             match owner {
                 Owner::Session(index) => {
                     self.route_to_session(now, index, SessionEvent::TimerFired)
@@ -354,8 +368,8 @@ impl Coordinator {
                 Round::Operation(id) => {
                     self.route_to_operation(now, id, OperationEvent::RoundFinished(outcome))
                 }
-                Round::Probe(child_id) => {
-                    starvation::finish_probe(now, child_id, outcome, &mut self.context)
+                Round::Probe(probe) => {
+                    waiting::finish_probe(now, *probe, outcome, &mut self.context)
                 }
             }
         }
@@ -363,28 +377,29 @@ impl Coordinator {
 
     fn route_overtaken_attempts(&mut self, now: Instant) {
         let Context { fanout, hedging, .. } = &mut self.context;
-        hedging.overtaking_check_at =
-            fanout.visit_overtaken_rounds(now, hedging.reordering_window, |round| {
-                if let Round::Attempt(attempt) = round
-                    && let Some(session) = self.sessions.get_session_mut(attempt.request.index)
-                {
-                    session.record_overtaking(now, attempt, hedging);
-                }
-            });
+        fanout.visit_overtaken_rounds(now, |round| {
+            if let Round::Attempt(attempt) = round
+                && let Some(session) = self.sessions.get_session_mut(attempt.request.index)
+            {
+                session.record_overtaking(now, attempt, hedging);
+            }
+        });
+    }
+
+    fn route_ready_sessions(&mut self, now: Instant) {
+        while let Context { waiting, fanout, calls, .. } = &mut self.context
+            && let Some(index) = waiting.find_ready_session(now, fanout, &mut calls.admission)
+        {
+            self.route_to_session(now, index, SessionEvent::ChildrenReady);
+        }
     }
 
     fn route_hedge_timers(&mut self, now: Instant) {
-        if !self.context.attempts.is_batch_forming()
-            && self.context.hedging.get_next_timeout().is_none_or(|due_at| now < due_at)
+        let Context { hedging, attempts, batching, .. } = &mut self.context;
+        for index in hedging
+            .take_due_sessions(now, attempts.is_batch_forming(), || batching.compute_interval(now))
         {
-            return;
-        }
-        self.context.hedging.held_until =
-            Some(now + self.context.intake.compute_batch_interval(now) * 2);
-        let has_capacity =
-            self.context.admission.signing.get_utilization() < hedging::MAX_UTILIZATION;
-        while let Some(index) = self.context.hedging.timers.pop_expired(now) {
-            self.route_to_session(now, index, SessionEvent::HedgeDue { has_capacity });
+            self.route_to_session(now, index, SessionEvent::HedgeDue);
         }
     }
 
@@ -404,9 +419,11 @@ impl Coordinator {
         start_batch_jobs(
             &mut context.blame_requests,
             actions,
-            move |batch| batch.iter().map(|(_, blame)| blame.open_evidence(&audit_key)).collect(),
-            |coordinator, now, (owner, _), culprits| {
-                coordinator.route_culprits(now, owner, culprits)
+            move |batch| {
+                batch.iter().map(|(_, evidence)| evidence.open_report(&audit_key)).collect()
+            },
+            |coordinator, now, (owner, _), suspicion| {
+                coordinator.route_suspicion(now, owner, suspicion)
             },
         );
     }
@@ -422,8 +439,12 @@ impl StateMachine for Coordinator {
     fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
         self.advanced_at = Some(now);
         self.has_started_up = self.has_started_up
-            || self.context.warm_up.measure_uptime(now) >= STARTUP_GRACE_PERIOD
+            || now - *self.started_at.get_or_insert(now) >= STARTUP_GRACE_PERIOD
             || self.context.fanout.is_supplied(now, self.context.trees.get_child_ids());
+
+        if std::mem::take(&mut self.has_store_returned) {
+            self.context.fanout.record_outage(now);
+        }
 
         self.route_timers(now);
         // Rounds expire before their sessions, and sessions before their calls, so that each
@@ -436,16 +457,17 @@ impl StateMachine for Coordinator {
         self.context.calls.expire_calls(now);
 
         self.route_overtaken_attempts(now);
+        self.context.record_progress(now);
         self.release_batch(now, actions);
-        while let Some(index) = self.context.starvation.pop_ready_session(now, &self.context.fanout)
-        {
-            self.route_to_session(now, index, SessionEvent::ChildReady);
-        }
+        self.route_ready_sessions(now);
         self.route_hedge_timers(now);
-        for index in starvation::start_probes(now, &mut self.context) {
-            self.route_to_session(now, index, SessionEvent::OutageDetected);
-        }
+        // A hedge that has to wait may be next in its queue.
+        self.route_ready_sessions(now);
+        waiting::start_probes(now, &mut self.context);
         self.route_finished_rounds(now);
+        self.context.record_progress(now);
+
+        self.context.fanout.check_connectivity(now, self.context.calls.count_calls() > 0);
 
         let Context { trees, fanout, .. } = &mut self.context;
         self.bookmarks.exchange_bookmarks(now, trees.get_child_ids(), fanout, actions);
@@ -459,9 +481,9 @@ impl StateMachine for Coordinator {
             self.context.fanout.get_next_timeout(),
             self.context.session_deadlines.get_next_timeout(),
             self.context.calls.get_next_timeout(),
-            self.context.intake.get_next_timeout(),
+            self.context.batching.get_next_timeout(),
             self.context.hedging.get_next_timeout(),
-            self.context.starvation.get_next_timeout(),
+            self.context.waiting.get_next_timeout(),
             self.context.timers.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
@@ -481,7 +503,6 @@ impl StateMachine for Coordinator {
 
     fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         self.context.calls.collect_metrics(metrics);
-        self.context.admission.collect_metrics(metrics);
         for (outcome, count) in
             [("signed", self.context.signed_count), ("failed", self.context.failed_count)]
         {
@@ -493,6 +514,7 @@ impl StateMachine for Coordinator {
         self.context.attempts.collect_metrics(metrics);
         if let Some(now) = self.advanced_at {
             self.context.fanout.collect_metrics(now, metrics);
+            self.context.collect_admission_metrics(now, metrics);
         }
     }
 }

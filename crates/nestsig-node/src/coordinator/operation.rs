@@ -5,7 +5,8 @@ use std::time::Instant;
 use nestsig_musig::{PublicKey, PublicNonce};
 use rustc_hash::FxHashMap;
 
-use super::call::{Answer, CallError, Culprit};
+use super::blame::Suspicion;
+use super::call::{Answer, CallError};
 use super::context::Context;
 use super::pending_calls::CallId;
 use super::store_queue::StoreReply;
@@ -17,7 +18,7 @@ pub(super) enum OperationEvent {
     Stored(StoreReply),
     RoundFinished(Outcome),
     NonceAggregated(Vec<ChildNonce>, Option<Box<(PublicKey, PublicNonce)>>),
-    CulpritsFound(Vec<Culprit>),
+    ReportOpened(Option<Box<Suspicion>>),
     TimerFired,
 }
 

@@ -8,8 +8,9 @@ use rustc_hash::FxHashMap;
 
 use super::call::{Answer, CallError, Caller, Culprit, ErrorCode, Responder};
 use super::lookup::Waiter;
-use super::short_calls::{SHORT_TIMEOUT_BOUND, ShortCallLimit};
-use crate::fanout::{MIN_BLAME_TIMEOUT, RECORDING_MARGIN, scale_margin};
+use crate::control::admission::{Admission, Permit, Stage};
+use crate::control::margins::compute_tree_timeout;
+use crate::control::parameters::MIN_BLAME_TIMEOUT;
 use crate::machine::Metric;
 use crate::timers::Timers;
 use crate::wire::AttemptId;
@@ -52,7 +53,7 @@ pub(super) fn create_unconfirmed_error() -> CallError {
 struct PendingCall {
     respond: Responder,
     deadline: Instant,
-    is_short: bool,
+    permit: Permit,
     culprits: Vec<Culprit>,
     connection_id: u64,
     attempt_ids: Vec<AttemptId>,
@@ -67,7 +68,7 @@ pub(super) struct PendingCalls {
     deadlines: Timers<CallId>,
     last_id: u64,
     answer_counts: BTreeMap<&'static str, u64>,
-    pub(super) short_call_limit: ShortCallLimit,
+    pub(super) admission: Admission,
 }
 
 impl PendingCalls {
@@ -78,16 +79,16 @@ impl PendingCalls {
         connection_id: u64,
         timeout: Duration,
         respond: Responder,
+        permit: Permit,
     ) -> CallContext {
         self.last_id += 1;
         let (id, deadline) = (CallId(self.last_id), now + timeout);
-        let is_short = timeout < SHORT_TIMEOUT_BOUND;
         self.calls.insert(
             id,
             PendingCall {
                 respond,
                 deadline,
-                is_short,
+                permit,
                 culprits: Vec::new(),
                 connection_id,
                 attempt_ids: Vec::new(),
@@ -95,11 +96,7 @@ impl PendingCalls {
             },
         );
         self.deadlines.insert(deadline, id);
-        CallContext {
-            id,
-            caller,
-            round_deadline: deadline - (timeout / 5).min(scale_margin(RECORDING_MARGIN, timeout)),
-        }
+        CallContext { id, caller, round_deadline: now + compute_tree_timeout(timeout) }
     }
 
     pub(super) fn answer_call(&mut self, id: CallId, result: Result<Answer, CallError>) {
@@ -109,10 +106,17 @@ impl PendingCalls {
                 ErrorCode::OutcomeUnknown => CallError { culprits: call.culprits, ..error },
                 _ => error,
             });
-            if call.is_short {
-                self.short_call_limit.record_answer(result.as_ref().err());
-            }
+            let has_expired =
+                result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown);
+            self.admission.release_permit(call.permit, has_expired);
             self.send_answer(call.respond, result, &call.attempt_ids);
+        }
+    }
+
+    /// Moves the call `id` to `stage`, or with `None` to its session's tree.
+    pub(super) fn change_stage(&mut self, id: CallId, stage: Option<Stage>) {
+        if let Some(call) = self.calls.get_mut(&id) {
+            self.admission.change_stage(&mut call.permit, stage);
         }
     }
 

@@ -4,13 +4,11 @@
 //! failover. The signers, not these records, are what prevents a second signature.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use nestsig_musig::{PublicKey, PublicNonce, compute_funding_nonces};
 
-use super::admission::Permit;
-use super::attempt::MIN_ATTEMPT_TIMEOUT;
-use super::blame::Blame;
+use super::blame::{Evidence, choose_culprit};
 use super::call::{Answer, CallError, Caller, ErrorCode, Reservation};
 use super::context::{Context, Owner, Round};
 use super::lookup::{check_read_access, create_failure};
@@ -19,14 +17,10 @@ use super::pending_calls::{CallContext, CallId, create_lateness_error};
 use super::records::{ReservationRecord, ReservedPart};
 use super::store_queue::StoreReply;
 use super::trees::{Tree, Trees};
-use crate::fanout::{ChildNonce, Fault, Outcome, ReplicaSet, collect_contributions};
+use crate::control::admission::Stage;
+use crate::control::parameters::{MAX_ATTEMPTS, MIN_ATTEMPT_TIMEOUT, RECOVERY_TIME, SETTLING_TIME};
+use crate::fanout::{ChildNonce, Fault, Outcome, ReplicaSet, RoundHeader, collect_contributions};
 use crate::report::Reason;
-use crate::wire::AttemptId;
-
-/// Each retry makes the healthy signers generate a nonce, so retries are sparse.
-const COMMIT_RETRY_DELAY: Duration = Duration::from_millis(300);
-const INSERT_RETRY_DELAY: Duration = Duration::from_secs(2);
-const MAX_INSERT_RETRIES: u32 = 30;
 
 #[derive(Debug)]
 enum State {
@@ -39,18 +33,20 @@ enum State {
     /// signers must keep the nonce or discard it.
     Recording {
         record: Box<ReservationRecord>,
-        retry_count: u32,
+        retry_count: usize,
     },
 }
 
 /// A call that reserves a nonce.
 struct Reserving {
     call: CallContext,
-    permit: Option<Permit>,
     nonce_id: String,
     tree: Arc<Tree>,
     channel: u32,
-    attempt_id: AttemptId,
+    /// When its first round started.
+    started_at: Instant,
+    /// The latest round.
+    header: RoundHeader,
     state: State,
 }
 
@@ -75,8 +71,8 @@ pub(super) fn aggregate_commitments(
 }
 
 pub(super) fn start_reservation(
+    now: Instant,
     call: CallContext,
-    permit: Permit,
     nonce_id: String,
     tree: Arc<Tree>,
     channel: u32,
@@ -84,15 +80,13 @@ pub(super) fn start_reservation(
 ) {
     let call_id = call.id;
     context.store.get_record::<ReservationRecord>(Owner::Operation(call_id), &nonce_id, false);
-    let reserving = Reserving {
-        call,
-        permit: Some(permit),
-        nonce_id,
-        tree,
-        channel,
-        attempt_id: AttemptId::default(),
-        state: State::Reading,
+    let header = RoundHeader {
+        attempt_id: [0; 16],
+        tree_key: tree.key_bytes,
+        deadline: call.round_deadline,
     };
+    let reserving =
+        Reserving { call, nonce_id, tree, channel, started_at: now, header, state: State::Reading };
     context.operations.insert(call_id, Box::new(reserving));
 }
 
@@ -103,7 +97,7 @@ impl Operation for Reserving {
         event: OperationEvent,
         context: &mut Context,
     ) -> StepResult {
-        use OperationEvent::{CulpritsFound, NonceAggregated, RoundFinished, Stored, TimerFired};
+        use OperationEvent::{NonceAggregated, ReportOpened, RoundFinished, Stored, TimerFired};
 
         let owner = Owner::Operation(self.call.id);
         match (&mut self.state, event) {
@@ -113,6 +107,7 @@ impl Operation for Reserving {
                 }
                 context.store.check_writable()?;
                 self.call.check_remaining_time(now)?;
+                self.started_at = now;
                 self.start_commit(now, context);
             }
             (State::AwaitingRetry, TimerFired) => self.start_commit(now, context),
@@ -129,11 +124,7 @@ impl Operation for Reserving {
                     self.create_record(&nonces, *funding, context.fanout.replicas())
                 }) {
                     Some(record) => {
-                        if let Some(permit) =
-                            self.permit.replace(context.admission.recording.acquire_permit(now))
-                        {
-                            context.admission.signing.record_completion(now, &permit);
-                        }
+                        context.calls.change_stage(self.call.id, Some(Stage::Store));
                         context.store.insert_record(owner, &self.nonce_id, &record);
                         self.state = State::Recording { record: Box::new(record), retry_count: 0 };
                     }
@@ -143,16 +134,13 @@ impl Operation for Reserving {
                 }
             }
             (State::Recording { retry_count, .. }, Stored(reply)) => {
-                if let Some(permit) = self.permit.take() {
-                    context.admission.recording.record_completion(now, &permit);
-                }
                 match reply.decode_write::<ReservationRecord>() {
                     Ok(stored) => {
-                        if stored.attempt_id != self.attempt_id {
+                        if stored.attempt_id != self.header.attempt_id {
                             context.fanout.cancel_reservation(
                                 now,
                                 &self.tree.child_ids,
-                                self.attempt_id,
+                                self.header.attempt_id,
                             );
                         }
                         return Ok(self.match_record(&stored)?.into());
@@ -161,14 +149,14 @@ impl Operation for Reserving {
                         context.fanout.cancel_reservation(
                             now,
                             &self.tree.child_ids,
-                            self.attempt_id,
+                            self.header.attempt_id,
                         );
                         return Err(error);
                     }
-                    Err(error) if *retry_count == MAX_INSERT_RETRIES => return Err(error),
+                    Err(error) if *retry_count == MAX_ATTEMPTS => return Err(error),
                     Err(error) => {
                         context.calls.answer_call(self.call.id, Err(error));
-                        context.set_timer(now + INSERT_RETRY_DELAY, owner);
+                        context.timers.insert(now + 2 * SETTLING_TIME, owner);
                     }
                 }
             }
@@ -176,10 +164,15 @@ impl Operation for Reserving {
                 *retry_count += 1;
                 context.store.insert_record(owner, &self.nonce_id, &**record);
             }
-            (State::Blaming, CulpritsFound(culprits)) if culprits.is_empty() => {
-                return Err(create_lateness_error());
-            }
-            (State::Blaming, CulpritsFound(culprits)) => {
+            (State::Blaming, ReportOpened(suspicion)) => {
+                let culprit = choose_culprit(
+                    now,
+                    self.started_at..self.call.round_deadline,
+                    suspicion.map(|suspicion| *suspicion),
+                    &self.tree,
+                    context,
+                );
+                let culprits = vec![culprit.ok_or_else(create_lateness_error)?];
                 let summary = "no nonce was reserved, and the ID may be repeated";
                 return Err(create_failure(ErrorCode::Failed, summary, culprits));
             }
@@ -192,7 +185,8 @@ impl Operation for Reserving {
 impl Reserving {
     fn start_commit(&mut self, now: Instant, context: &mut Context) {
         let header = context.create_round_header(&self.tree, self.call.round_deadline);
-        (self.attempt_id, self.state) = (header.attempt_id, State::Committing);
+        (self.header, self.state) = (header, State::Committing);
+        context.calls.change_stage(self.call.id, Some(Stage::Reservations));
         context.fanout.start_commit(
             now,
             header,
@@ -203,16 +197,19 @@ impl Reserving {
     }
 
     fn fail_commit(&mut self, now: Instant, fault: Fault, context: &mut Context) {
-        context.fanout.cancel_reservation(now, &self.tree.child_ids, self.attempt_id);
-        let (owner, retry_at) = (Owner::Operation(self.call.id), now + COMMIT_RETRY_DELAY);
+        context.fanout.cancel_reservation(now, &self.tree.child_ids, self.header.attempt_id);
+        // Each retry makes the healthy signers generate a nonce, so retries are sparse.
+        let (owner, retry_at) = (Owner::Operation(self.call.id), now + RECOVERY_TIME);
         if fault.is_retryable && retry_at + MIN_ATTEMPT_TIMEOUT < self.call.round_deadline {
-            context.set_timer(retry_at, owner);
+            context.timers.insert(retry_at, owner);
             self.state = State::AwaitingRetry;
         } else {
-            context.blame_requests.push((owner, Blame::from_fault(self.attempt_id, fault)));
+            let evidence =
+                Evidence::new(self.started_at..now, self.header, fault, &self.tree, context);
+            context.blame_requests.push((owner, evidence));
             self.state = State::Blaming;
         }
-        self.permit = None;
+        context.calls.change_stage(self.call.id, None);
     }
 
     /// Returns `None` if the replica behind one of `nonces` was removed.
@@ -235,7 +232,7 @@ impl Reserving {
             tree_key: self.tree.key_bytes,
             owner: self.call.caller.name.clone(),
             channel: self.channel,
-            attempt_id: self.attempt_id,
+            attempt_id: self.header.attempt_id,
             reservation: Reservation {
                 funding_key: funding_key.to_bytes(),
                 public_nonce: public_nonce.to_bytes(),

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::admission::Permit;
 use super::call::{Answer, ReservationState};
 use super::context::{Context, Owner, Round};
 use super::lookup::check_owner;
@@ -12,6 +11,7 @@ use super::pending_calls::CallContext;
 use super::records::{Consumption, ConsumptionRecord, ReservationRecord, SessionRecord};
 use super::reservation::{authorize_reservation, restore_nonces};
 use super::trees::Tree;
+use crate::control::admission::Stage;
 use crate::fanout::Outcome;
 use crate::wire::NonceState;
 
@@ -37,7 +37,6 @@ enum State {
 /// A call that waits for the reservation's record.
 struct Reading {
     call: CallContext,
-    permit: Option<Permit>,
     nonce_id: String,
     intent: Intent,
 }
@@ -45,7 +44,6 @@ struct Reading {
 /// A call that has the reservation's record.
 struct Resolving {
     call: CallContext,
-    permit: Option<Permit>,
     nonce_id: String,
     tree: Arc<Tree>,
     record: ReservationRecord,
@@ -54,14 +52,12 @@ struct Resolving {
 
 pub(super) fn start_reservation_call(
     call: CallContext,
-    permit: Permit,
     nonce_id: String,
     intent: Intent,
     context: &mut Context,
 ) {
     context.store.get_record::<ReservationRecord>(Owner::Operation(call.id), &nonce_id, true);
-    let permit = Some(permit).filter(|_| intent == Intent::Query);
-    context.operations.insert(call.id, Box::new(Reading { call, permit, nonce_id, intent }));
+    context.operations.insert(call.id, Box::new(Reading { call, nonce_id, intent }));
 }
 
 impl Operation for Reading {
@@ -84,11 +80,11 @@ impl Operation for Reading {
         } else {
             Err(Consumption::Lost(tree.name.clone()))
         };
-        let (call_id, deadline, permit) = (call.id, call.round_deadline, self.permit.take());
-        let mut resolving =
-            Resolving { call, permit, nonce_id, tree, record, state: State::Querying };
+        let (call_id, deadline) = (call.id, call.round_deadline);
+        let mut resolving = Resolving { call, nonce_id, tree, record, state: State::Querying };
         match nonces {
             Ok(nonces) => {
+                context.calls.change_stage(call_id, Some(Stage::Reservations));
                 context.fanout.start_query(now, deadline, &nonces, Round::Operation(call_id))
             }
             Err(consumption) => resolving.end_reservation(consumption, context),
@@ -131,9 +127,7 @@ impl Operation for Resolving {
         let owner = Owner::Operation(self.call.id);
         match (self.state, event) {
             (State::Querying, RoundFinished(Outcome::Queried(nonce_state, lost_subtree))) => {
-                if let Some(permit) = self.permit.take() {
-                    context.admission.signing.record_completion(now, &permit);
-                }
+                context.calls.change_stage(self.call.id, Some(Stage::Store));
                 if let Some(subtree) = lost_subtree {
                     self.end_reservation(Consumption::Lost(subtree), context);
                 } else {

@@ -7,29 +7,24 @@ use std::time::Instant;
 
 use nestsig_musig::{SessionKey, TopSession};
 
-use super::admission::Permit;
-use super::attempt::{Attempt, MIN_ATTEMPT_TIMEOUT, NewAttempt, UnsentAttempt, VerificationResult};
-use super::blame::{Blame, Evidence, Weight};
+use super::attempt::{Attempt, NewAttempt, UnsentAttempt, VerificationResult};
+use super::blame::{Evidence, Suspicion, choose_culprit};
 use super::call::{CallError, Culprit, SignCall};
 use super::claim::{Claim, ClaimStep};
 use super::context::{Context, Owner};
-use super::hedging::{HedgeState, Hedging};
 use super::lookup::Waiter;
 use super::pending_calls::{CallContext, CallId, create_lateness_error, create_unconfirmed_error};
 use super::records::{SessionOutcome, SessionRecord};
-use super::starvation::Starved;
 use super::store_queue::StoreReply;
 use super::trees::Tree;
 use super::validation::require_valid;
-use crate::fanout::{ChildNonce, Fault, Signed};
-use crate::report::Reason;
-use crate::wire::AttemptId;
-
-/// Hedges and retries together.
-const MAX_ATTEMPTS: usize = 32;
-/// Later attempts run one at a time. One lost nonce fails every attempt in flight, so hedges would
-/// otherwise use up the attempts that the retries need.
-const MAX_HEDGED_ATTEMPTS: usize = 16;
+use super::waiting::find_blocker;
+use crate::control::admission::Stage;
+use crate::control::hedging::{HedgeState, Hedging, Load};
+use crate::control::parameters::{
+    MAX_ATTEMPTS, MIN_ATTEMPT_TIMEOUT, MIN_BLAME_TIMEOUT, RECOVERY_TIME,
+};
+use crate::fanout::{ChildId, ChildNonce, Fault, Signed};
 
 /// Identifies a session in memory. Never reused.
 pub(super) type SessionIndex = u64;
@@ -53,13 +48,12 @@ enum State {
     /// Further attempts may start.
     Signing,
     /// The next attempt waits in a child's queue.
-    Waiting(Starved),
+    Waiting,
     /// The session fails unless an attempt in flight succeeds.
     Closing,
     /// A job opens the report of the fault that ended the session.
     Blaming {
-        is_nonce_lost: bool,
-        ignores_timeouts: bool,
+        is_retryable: bool,
     },
     Recording,
     Closed,
@@ -74,16 +68,12 @@ pub(super) enum SessionEvent {
     Answered(Box<Attempt>, Signed),
     Verified(Box<Attempt>, VerificationResult),
     AttemptFailed(Box<Attempt>, Fault),
-    HedgeDue {
-        has_capacity: bool,
-    },
-    /// The child that the session waits for has a nonce.
-    ChildReady,
-    /// That child is unavailable rather than busy.
-    OutageDetected,
-    /// That child will not serve the session.
+    HedgeDue,
+    /// Every child can take the attempt that the session waits to start.
+    ChildrenReady,
+    /// The child that it waits for will not serve it.
     ChildRefused(Culprit),
-    CulpritsFound(Vec<Culprit>),
+    ReportOpened(Option<Suspicion>),
     TimerFired,
     DeadlineReached,
 }
@@ -101,35 +91,36 @@ pub(super) struct Session {
     request: Arc<SessionRequest>,
     state: State,
     claim: Option<Box<Claim>>,
-    permit: Permit,
     started_attempt_count: usize,
     active_attempt_count: usize,
     hedge: HedgeState,
-    blame: Blame,
+    /// The earliest fault that is not retryable, or else the earliest of all.
+    evidence: Option<Box<Evidence>>,
     /// `None` once the session is closed.
     first_waiter: Option<Waiter>,
     repeat_ids: Vec<CallId>,
 }
 
 impl Session {
-    pub(super) fn open(
-        request: SessionRequest,
-        waiter: Waiter,
-        permit: Permit,
-        context: &mut Context,
-    ) -> Self {
+    pub(super) fn open(request: SessionRequest, waiter: Waiter, context: &mut Context) -> Self {
         let (owner, is_linearizable) =
             (Owner::Session(request.index), needs_linearizable_lookup(&request));
         context.store.get_record::<SessionRecord>(owner, &request.call.session_id, is_linearizable);
+        if is_linearizable {
+            context.calls.change_stage(request.context.id, Some(Stage::Store));
+        }
         Self {
-            hedge: HedgeState::new(request.index),
+            hedge: HedgeState::new(
+                request.index,
+                request.opened_at,
+                request.context.round_deadline,
+            ),
             request: Arc::new(request),
             state: State::LookingUp,
             claim: None,
-            permit,
             started_attempt_count: 0,
             active_attempt_count: 0,
-            blame: Blame::default(),
+            evidence: None,
             first_waiter: Some(waiter),
             repeat_ids: Vec::new(),
         }
@@ -148,16 +139,13 @@ impl Session {
         matches!(self.state, State::Closed)
     }
 
-    /// Moves the hedge timer forward if the overtaken `attempt` is the latest one.
     pub(super) fn record_overtaking(
         &mut self,
         now: Instant,
-        attempt: &mut Attempt,
+        attempt: &Attempt,
         hedging: &mut Hedging,
     ) {
-        if attempt.number == self.started_attempt_count {
-            hedging.record_overtaking(now, &mut self.hedge, attempt, self.active_attempt_count);
-        }
+        hedging.record_overtaking(now, &mut self.hedge, attempt.number);
     }
 
     pub(super) fn handle_event(
@@ -196,23 +184,10 @@ impl Session {
                 let attempt = create_attempt(now, new, top?, context);
                 self.get_claim().consume_nonce(attempt, context);
             }
-            (
-                State::Blaming { is_nonce_lost, ignores_timeouts },
-                Event::CulpritsFound(mut culprits),
-            ) => {
-                culprits.retain(|culprit| {
-                    !ignores_timeouts || culprit.reason != Reason::Timeout.as_str()
-                });
-                // A recorded failure is final, so it must name the responsible subtree.
-                if culprits.is_empty() {
-                    return Err(create_lateness_error());
-                }
-                let create_outcome =
-                    if is_nonce_lost { SessionOutcome::NonceLost } else { SessionOutcome::Failed };
-                self.record_outcome(create_outcome(culprits), context);
+            (State::Blaming { is_retryable }, Event::ReportOpened(suspicion)) => {
+                self.record_failure(now, suspicion, is_retryable, context)
             }
             (State::Recording, Event::Stored(reply)) => {
-                context.admission.recording.record_completion(now, &self.permit);
                 let stored = reply.decode_write();
                 if let (Some(claim), Ok(record)) = (&mut self.claim, &stored) {
                     claim.finish_reservation(record, context);
@@ -222,26 +197,28 @@ impl Session {
             // The replies of a decided session's other attempts are never combined.
             (State::Blaming { .. } | State::Recording, event) => event.discard(now, context),
             (State::LookingUp | State::Claiming | State::Closed, _)
-            | (_, Event::Stored(_) | Event::CulpritsFound(_)) => {
+            | (_, Event::Stored(_) | Event::ReportOpened(_)) => {
                 unreachable!(
                     "a session in state {:?} received an event that it did not request",
                     self.state
                 )
             }
             (_, Event::Prepared(new, top)) => {
-                let top = top.inspect_err(|_| self.decide_outcome(now, context))?;
+                let top = top.inspect_err(|_| self.decide_outcome(context))?;
                 create_attempt(now, new, top, context).send_requests(now, &mut context.fanout);
             }
             (_, Event::Answered(attempt, signed)) => {
-                let was_hedged =
-                    attempt.is_overtaken && attempt.number < self.started_attempt_count;
-                let median_latency = context.intake.attempt_latency.get_median();
-                context.hedging.record_completion(&mut self.hedge, was_hedged, median_latency);
+                context.calls.admission.record_signature(
+                    now,
+                    &self.request.tree.child_ids,
+                    now - attempt.started_at,
+                );
+                // If its verification fails, the attempt is retried.
+                context.hedging.cancel_hedge(&mut self.hedge);
                 context.attempts.queue_verification(attempt, signed);
             }
             (_, Event::Verified(_, Ok(outcome))) => {
-                context.admission.signing.record_completion(now, &self.permit);
-                self.decide_outcome(now, context);
+                self.decide_outcome(context);
                 self.record_outcome(outcome, context);
             }
             (_, Event::Verified(attempt, Err(peers))) => {
@@ -251,27 +228,20 @@ impl Session {
             (_, Event::AttemptFailed(attempt, fault)) => {
                 self.fail_attempt(now, &attempt, fault, context)
             }
-            (_, Event::HedgeDue { has_capacity }) => {
-                let (hedge, active_count) = (&mut self.hedge, self.active_attempt_count);
-                for _ in 0..context.hedging.admit_hedges(
-                    now,
-                    hedge,
-                    &self.request,
-                    active_count,
-                    has_capacity,
-                ) {
-                    self.start_attempt(now, context);
-                }
+            (_, Event::HedgeDue) => self.start_hedges(now, context),
+            (_, Event::ChildrenReady) if self.is_too_late_for_backlog(now, context) => {
+                self.stop_attempts(now, context)
             }
-            (_, Event::ChildReady) => {
-                self.leave_queue(now, context);
-                self.start_attempt(now, context);
+            (_, Event::ChildrenReady) => {
+                self.leave_queue(context);
+                self.start_attempts(now, 1, context);
             }
-            (_, Event::OutageDetected) => self.permit.release_unit(),
-            (_, Event::ChildRefused(culprit)) => {
-                self.blame.add_evidence(Weight::Decisive, Evidence::Opened(vec![culprit]));
-                self.stop_attempts(now, context);
+            (_, Event::ChildRefused(culprit)) if self.active_attempt_count == 0 => {
+                self.decide_outcome(context);
+                self.record_outcome(SessionOutcome::Failed(vec![culprit]), context);
             }
+            // An attempt in flight may still succeed.
+            (_, Event::ChildRefused(_)) => {}
             (_, Event::TimerFired) => {
                 self.active_attempt_count -= 1;
                 self.stop_attempts(now, context);
@@ -284,17 +254,11 @@ impl Session {
     fn begin_signing(&mut self, now: Instant, context: &mut Context) -> Result<(), CallError> {
         context.store.check_writable()?;
         check_start(now, &self.request)?;
-        if let Some(nonce_id) = self.request.call.nonce_id.clone() {
-            self.claim = Some(Box::new(Claim::start(self.request.clone(), nonce_id, context)));
-            self.state = State::Claiming;
-        } else {
-            context
-                .session_deadlines
-                .insert(self.request.context.round_deadline, self.request.index);
-            context.hedging.record_session();
-            self.state = State::Signing;
-            self.start_attempt(now, context);
-        }
+        context.calls.change_stage(self.request.context.id, None);
+        context.session_deadlines.insert(self.request.context.round_deadline, self.request.index);
+        context.hedging.record_session(self.request.tree.id);
+        self.state = State::Signing;
+        self.start_or_wait(now, context);
         Ok(())
     }
 
@@ -306,14 +270,12 @@ impl Session {
         match step {
             ClaimStep::Wait => {}
             ClaimStep::Prepare(nonces) => self.queue_attempt(nonces, context),
-            ClaimStep::Send { attempt, has_earlier_run } => {
-                self.finish_claim(1, has_earlier_run, context);
+            ClaimStep::Send(attempt) => {
+                self.finish_claim(1, context);
                 attempt.send_requests(now, &mut context.fanout);
             }
-            ClaimStep::Fail { subtree, has_earlier_run } => {
-                self.finish_claim(0, has_earlier_run, context);
-                let fault = Fault::new(Some(&subtree), Reason::NonceLost, true);
-                self.blame = Blame::from_fault(AttemptId::default(), fault);
+            ClaimStep::Fail => {
+                self.finish_claim(0, context);
                 self.stop_attempts(now, context);
             }
             ClaimStep::Answer(record) => self.close(Ok(*record), true, context),
@@ -322,60 +284,97 @@ impl Session {
 
     /// Counts another coordinator's run of this session as an attempt until the deadline, so that
     /// its signature reaches the store before our failure to find the nonce does.
-    fn finish_claim(&mut self, attempt_count: usize, has_earlier_run: bool, context: &mut Context) {
+    fn finish_claim(&mut self, attempt_count: usize, context: &mut Context) {
+        let has_earlier_run = self.get_claim().has_earlier_run();
         self.state = State::Closing;
         self.active_attempt_count = attempt_count + usize::from(has_earlier_run);
         if has_earlier_run {
             context
-                .set_timer(self.request.context.round_deadline, Owner::Session(self.request.index));
+                .timers
+                .insert(self.request.context.round_deadline, Owner::Session(self.request.index));
         }
     }
 
-    /// Starts an attempt with pooled nonces, or queues the session until there are some.
-    fn start_attempt(&mut self, now: Instant, context: &mut Context) {
-        if !matches!(self.state, State::Signing) {
-            return;
+    /// Starts an attempt, or waits behind earlier sessions until every child can take it.
+    fn start_or_wait(&mut self, now: Instant, context: &mut Context) {
+        // A stale nonce may lead to the replica that stalled an earlier attempt.
+        let accepts_stale = self.started_attempt_count == 0;
+        let blocker = context.waiting.get_blocker(&self.request).or_else(|| {
+            find_blocker(
+                now,
+                &self.request,
+                accepts_stale,
+                &context.fanout,
+                &context.calls.admission,
+            )
+        });
+        match blocker {
+            Some(child_id) => self.enter_queue(now, child_id, context),
+            None => self.start_attempts(now, 1, context),
         }
-        let (is_first, deadline) =
-            (self.started_attempt_count == 0, self.request.context.round_deadline);
-        if self.started_attempt_count >= MAX_ATTEMPTS
-            || now + MIN_ATTEMPT_TIMEOUT > deadline && !is_first
-        {
+    }
+
+    /// Starts up to `count` attempts, or waits if there are no nonces for the first.
+    fn start_attempts(&mut self, now: Instant, count: usize, context: &mut Context) {
+        let (first_number, deadline) =
+            (self.started_attempt_count + 1, self.request.context.round_deadline);
+        let min_timeout = if first_number == 1 { MIN_BLAME_TIMEOUT } else { MIN_ATTEMPT_TIMEOUT };
+        if first_number > MAX_ATTEMPTS || now + min_timeout > deadline {
             return self.stop_attempts(now, context);
         }
-        if self.started_attempt_count >= MAX_HEDGED_ATTEMPTS && self.active_attempt_count > 0 {
+        if let Some(nonce_id) = self.request.call.nonce_id.clone() {
+            // From here on, the claim's store operations and its one attempt end the session.
+            context.session_deadlines.remove(deadline, self.request.index);
+            self.claim = Some(Box::new(Claim::start(self.request.clone(), nonce_id, context)));
+            self.state = State::Claiming;
             return;
         }
-        // A stale nonce may lead to the replica that stalled an earlier attempt.
-        match context.fanout.take_nonces(&self.request.tree.child_ids, is_first) {
-            Ok(nonces) => {
-                let latency = context.fanout.estimate_round_latency(&nonces);
-                context.hedging.schedule_hedge(
-                    now,
-                    &mut self.hedge,
-                    deadline,
-                    self.active_attempt_count,
-                    latency,
-                );
-                self.queue_attempt(nonces, context);
-            }
-            Err(child_id) => {
-                self.state = State::Waiting(context.starvation.enter_queue(
-                    now,
-                    child_id,
-                    &self.request,
-                    &mut context.fanout,
-                ));
-                if context.starvation.has_outage(child_id) {
-                    self.permit.release_unit();
+        for started_count in 1..=count {
+            match context.fanout.take_nonces(&self.request.tree.child_ids, first_number == 1) {
+                Ok(nonces) => {
+                    let latency = context.fanout.estimate_round_latency(&nonces);
+                    context.hedging.record_round(
+                        now,
+                        &mut self.hedge,
+                        first_number,
+                        started_count,
+                        latency,
+                    );
+                    self.queue_attempt(nonces, context);
                 }
+                Err(child_id) if started_count == 1 => {
+                    return self.enter_queue(now, child_id, context);
+                }
+                Err(_) => return,
             }
+        }
+    }
+
+    fn start_hedges(&mut self, now: Instant, context: &mut Context) {
+        // One lost nonce fails every attempt in flight, so hedges leave half of the attempts to retries.
+        if !matches!(self.state, State::Signing) || self.started_attempt_count >= MAX_ATTEMPTS / 2 {
+            return context.hedging.cancel_hedge(&mut self.hedge);
+        }
+        let Tree { id, child_ids, .. } = &*self.request.tree;
+        let load = if context.calls.admission.has_long_queue(now, child_ids) {
+            Load::Overload
+        } else if context.fanout.has_spare_capacity(child_ids) {
+            Load::Light
+        } else {
+            Load::Moderate
+        };
+        let silences = child_ids.iter().map(|id| context.calls.admission.measure_silence(now, *id));
+        let silence = silences.max().unwrap_or_default();
+        match context.hedging.admit_hedges(now, &mut self.hedge, *id, child_ids, load, silence) {
+            0 => {}
+            count => self.start_attempts(now, count, context),
         }
     }
 
     fn queue_attempt(&mut self, nonces: Vec<ChildNonce>, context: &mut Context) {
         self.started_attempt_count += 1;
         self.active_attempt_count += 1;
+        context.calls.admission.begin_preparation(&self.request.tree.child_ids);
         let new = NewAttempt {
             request: self.request.clone(),
             number: self.started_attempt_count,
@@ -392,45 +391,57 @@ impl Session {
         context: &mut Context,
     ) {
         self.active_attempt_count -= 1;
-        let can_retry = fault.is_retryable && !matches!(self.state, State::Closing);
-        let timeout = attempt.header.deadline - attempt.started_at;
-        let had_ample_time = timeout * 4 >= attempt.header.deadline - self.request.opened_at;
-        let weight = if had_ample_time && !fault.is_retryable {
-            Weight::Decisive
-        } else {
-            Weight::Transient
-        };
-        let is_rushed = timeout < MIN_ATTEMPT_TIMEOUT && !fault.is_retryable;
-        if !is_rushed {
-            self.blame.add_evidence(
-                weight,
-                Evidence::Sealed { attempt_id: attempt.header.attempt_id, fault },
+        let is_retryable = fault.is_retryable;
+        if self.evidence.as_ref().is_none_or(|earlier| earlier.fault.is_retryable && !is_retryable)
+        {
+            let evidence = Evidence::new(
+                attempt.started_at..now,
+                attempt.header,
+                fault,
+                &self.request.tree,
+                context,
             );
+            self.evidence = Some(Box::new(evidence));
         }
-
-        if !can_retry {
-            self.stop_attempts(now, context);
-        } else if self.active_attempt_count == 0 || !self.hedge.is_scheduled() {
-            self.start_attempt(now, context);
+        match self.state {
+            State::Signing if is_retryable => {
+                if self.active_attempt_count == 0
+                    || !self.hedge.is_scheduled() && self.started_attempt_count < MAX_ATTEMPTS / 2
+                {
+                    self.start_or_wait(now, context);
+                }
+            }
+            State::Waiting if is_retryable => {}
+            _ => self.stop_attempts(now, context),
         }
     }
 
-    fn leave_queue(&mut self, now: Instant, context: &mut Context) {
-        if let State::Waiting(starved) = self.state {
+    /// Under overload, an attempt with less than two thirds of its time would probably waste capacity.
+    fn is_too_late_for_backlog(&self, now: Instant, context: &Context) -> bool {
+        let SessionRequest { tree, context: call, opened_at, .. } = &*self.request;
+        2 * (now - *opened_at) > call.round_deadline - now
+            && call.round_deadline - now < RECOVERY_TIME
+            && tree
+                .child_ids
+                .iter()
+                .any(|child_id| context.calls.admission.is_rejecting(now, *child_id))
+    }
+
+    fn enter_queue(&mut self, now: Instant, blocker: ChildId, context: &mut Context) {
+        context.waiting.insert_session(now, &self.request, blocker, &mut context.calls.admission);
+        self.state = State::Waiting;
+    }
+
+    fn leave_queue(&mut self, context: &mut Context) {
+        if let State::Waiting = self.state {
+            context.waiting.remove_session(&self.request, &mut context.calls.admission);
             self.state = State::Signing;
-            context.starvation.leave_queue(
-                now,
-                starved,
-                &self.request,
-                &mut context.fanout,
-                &mut self.blame,
-            );
         }
     }
 
     /// Starts no more attempts, and fails the session once none is in flight.
     fn stop_attempts(&mut self, now: Instant, context: &mut Context) {
-        self.leave_queue(now, context);
+        self.leave_queue(context);
         self.state = State::Closing;
         if self.active_attempt_count > 0 {
             return;
@@ -438,23 +449,49 @@ impl Session {
         if let Some(claim) = &self.claim {
             claim.cancel_nonce(now, context);
         }
-        self.decide_outcome(now, context);
-        self.state = State::Blaming {
-            // A reserved nonce allows one attempt, so a fault that another attempt could fix loses it.
-            is_nonce_lost: self.claim.is_some() && self.blame.is_retryable(),
-            // A repeat cannot save a session whose reserved nonce is cancelled.
-            ignores_timeouts: self.claim.is_none() && context.warm_up.is_in_progress(now),
-        };
-        context
-            .blame_requests
-            .push((Owner::Session(self.request.index), std::mem::take(&mut self.blame)));
+        self.decide_outcome(context);
+        match self.evidence.take() {
+            Some(evidence) => {
+                self.state = State::Blaming { is_retryable: evidence.fault.is_retryable };
+                context.blame_requests.push((Owner::Session(self.request.index), *evidence));
+            }
+            None => self.record_failure(now, None, false, context),
+        }
+    }
+
+    /// Records the failure if it has a culprit. Otherwise a repeat may still succeed.
+    fn record_failure(
+        &mut self,
+        now: Instant,
+        mut suspicion: Option<Suspicion>,
+        is_retryable: bool,
+        context: &mut Context,
+    ) {
+        if let Some(culprits) = self
+            .claim
+            .as_ref()
+            .and_then(|claim| claim.explain_loss(suspicion.as_ref(), is_retryable))
+        {
+            return self.record_outcome(SessionOutcome::NonceLost(culprits), context);
+        }
+        if let Some(suspicion) = &mut suspicion {
+            suspicion.is_proven |= self.started_attempt_count >= MAX_ATTEMPTS;
+        }
+        let period = self.request.opened_at..self.request.context.round_deadline;
+        let culprit = choose_culprit(now, period, suspicion.clone(), &self.request.tree, context);
+        if let Some(suspicion) = suspicion.filter(|suspicion| !suspicion.is_proven) {
+            context.waiting.record_diagnosis(now, suspicion, &context.calls.admission);
+        }
+        match culprit {
+            Some(culprit) => self.record_outcome(SessionOutcome::Failed(vec![culprit]), context),
+            None => self.close(Err(create_lateness_error()), true, context),
+        }
     }
 
     /// Stops everything that could still change the session's outcome.
-    fn decide_outcome(&mut self, now: Instant, context: &mut Context) {
-        self.leave_queue(now, context);
-        self.permit = context.admission.recording.acquire_permit(now);
-        context.hedging.set_timer(&mut self.hedge, None);
+    fn decide_outcome(&mut self, context: &mut Context) {
+        self.leave_queue(context);
+        context.hedging.cancel_hedge(&mut self.hedge);
         context.session_deadlines.remove(self.request.context.round_deadline, self.request.index);
     }
 
@@ -481,6 +518,7 @@ impl Session {
             &request.call.session_id,
             &record,
         );
+        context.calls.change_stage(request.context.id, Some(Stage::Store));
         self.state = State::Recording;
     }
 
@@ -530,7 +568,7 @@ fn create_attempt(
     let NewAttempt { request, number, nonces } = new;
     let header = context.create_round_header(&request.tree, request.context.round_deadline);
     context.calls.record_attempt(request.context.id, header.attempt_id);
-    let attempt = Attempt { request, header, number, is_overtaken: false, top, started_at: now };
+    let attempt = Attempt { request, header, number, top, started_at: now };
     UnsentAttempt { attempt: Box::new(attempt), nonces }
 }
 

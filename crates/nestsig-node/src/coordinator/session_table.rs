@@ -7,7 +7,6 @@ use std::time::Instant;
 use nestsig_musig::{SessionKey, derive_keys};
 use rustc_hash::FxHashMap;
 
-use super::admission::Permit;
 use super::call::{CallError, SignCall};
 use super::context::Context;
 use super::lookup::Waiter;
@@ -22,7 +21,6 @@ pub(super) struct NewSession {
     pub(super) call: SignCall,
     pub(super) tree: Arc<Tree>,
     pub(super) context: CallContext,
-    pub(super) permit: Permit,
 }
 
 pub(super) fn derive_session_keys(batch: &[NewSession]) -> Vec<nestsig_musig::Result<SessionKey>> {
@@ -46,7 +44,7 @@ impl SessionTable {
         key: nestsig_musig::Result<SessionKey>,
         context: &mut Context,
     ) {
-        let NewSession { call, tree, context: call_context, permit } = new;
+        let NewSession { call, tree, context: call_context } = new;
         let key = match check_expected_key(&call, key) {
             Ok(key) => key,
             Err(error) => return context.calls.answer_call(call_context.id, Err(error)),
@@ -61,6 +59,7 @@ impl SessionTable {
         if let Some(session) =
             self.by_id.get(&call.session_id).and_then(|index| self.by_index.get_mut(index))
         {
+            context.calls.change_stage(call_context.id, None);
             return session.add_repeat(waiter, context);
         }
         self.last_index += 1;
@@ -75,7 +74,7 @@ impl SessionTable {
             opened_at: now,
             digest,
         };
-        self.by_index.insert(index, Session::open(request, waiter, permit, context));
+        self.by_index.insert(index, Session::open(request, waiter, context));
     }
 
     /// Passes `event` to the session `index`, and removes the session once it is closed.

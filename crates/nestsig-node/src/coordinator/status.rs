@@ -24,7 +24,9 @@ fn describe_child(now: Instant, context: &Context, child_id: ChildId) -> ChildSt
     ChildStatus {
         name: context.fanout.replicas().get_child_name(child_id).to_string(),
         pooled_nonce_count: context.fanout.count_nonces(child_id, true),
-        fault: context.starvation.get_diagnosis(child_id).cloned(),
+        fault: (context.waiting.get_diagnosis(child_id))
+            .filter(|diagnosis| diagnosis.is_current(now, &context.calls.admission))
+            .map(|diagnosis| diagnosis.culprit.clone()),
         replicas: replicas
             .map(|(health, latency)| ReplicaStatus { state: health.as_str(), latency })
             .collect(),

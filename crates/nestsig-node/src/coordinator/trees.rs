@@ -1,13 +1,16 @@
 //! The coordinator's trees, and callers' access to them.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use nestsig_musig::GroupKey;
 
 use super::CoordinatorConfig;
-use super::call::{CallError, Caller, ErrorCode};
+use super::call::{Call, CallError, Caller, ErrorCode};
 use crate::ConfigError;
+use crate::control::TreeId;
+use crate::control::admission::Demand;
 use crate::fanout::{ChildId, Fanout, aggregate_child_keys};
 use crate::wire::KeyBytes;
 
@@ -26,7 +29,8 @@ pub(super) struct Tree {
     pub(super) key: GroupKey,
     pub(super) key_bytes: KeyBytes,
     /// In key order.
-    pub(super) child_ids: Vec<ChildId>,
+    pub(super) child_ids: Arc<[ChildId]>,
+    pub(super) id: TreeId,
 }
 
 #[derive(Debug, Default)]
@@ -88,11 +92,16 @@ impl Trees {
             .configure_children(parent_keys.into_iter().map(|(name, keys)| (children[name], keys)));
         let ids_by_name: BTreeMap<_, _> =
             names.into_iter().zip(child_ids.iter().copied()).collect();
-        let trees = top_nodes.into_iter().map(|(name, key, members)| Tree {
-            name: name.into(),
-            key_bytes: key.key().to_bytes(),
-            key,
-            child_ids: members.iter().map(|child| ids_by_name[child.name.as_str()]).collect(),
+        let trees = top_nodes.into_iter().map(|(name, key, members)| {
+            let child_ids: Arc<[_]> =
+                members.iter().map(|child| ids_by_name[child.name.as_str()]).collect();
+            Tree {
+                name: name.into(),
+                key_bytes: key.key().to_bytes(),
+                key,
+                id: BuildHasherDefault::<DefaultHasher>::new().hash_one(&child_ids),
+                child_ids,
+            }
         });
         let mut rebuilt = Self { child_ids, ..Self::default() };
         for tree in trees {
@@ -117,6 +126,22 @@ impl Trees {
             names.iter().try_for_each(|alias| check_tree_access(caller, alias))?;
         }
         Ok(tree.clone())
+    }
+
+    /// Returns what `call` needs from the coordinator. An unknown tree is reported later.
+    pub(super) fn describe_demand(&self, caller: &Caller, call: &Call) -> Demand {
+        let (tree, signing) = match call {
+            Call::Sign(call) => (self.by_name.get(call.tree.as_str()), Some(call)),
+            Call::ReserveNonce { tree, .. } => (self.by_name.get(tree.as_str()), None),
+            _ => (None, None),
+        };
+        Demand {
+            client: caller.name.clone(),
+            tree_id: tree.map_or(0, |tree| tree.id),
+            child_ids: signing.and(tree).map(|tree| tree.child_ids.clone()),
+            uses_reservations: matches!(call, Call::ReserveNonce { .. } | Call::GetNonce { .. }),
+            payload_bytes: signing.map_or(0, |call| call.count_payload_bytes()),
+        }
     }
 
     /// Returns the trees that `caller` may use.

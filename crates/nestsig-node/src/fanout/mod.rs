@@ -2,8 +2,6 @@
 //! nonce pools, and rounds of requests with their deadlines and blame.
 
 mod handshake;
-mod margins;
-mod overtaking;
 mod pool;
 mod repeat;
 mod replica;
@@ -12,19 +10,23 @@ mod round;
 mod round_table;
 
 use std::borrow::Borrow;
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use nestsig_musig::{Contribution, GroupKey, PartialSignature, PublicKey, PublicNonce};
 
-pub(crate) use self::margins::{MIN_BLAME_TIMEOUT, RECORDING_MARGIN, scale_margin, was_stalled};
-pub(crate) use self::pool::MIN_POOL_SIZE;
 use self::pool::Pools;
-use self::replica::{Health, LinkState};
+use self::replica::LinkState;
 use self::replica_set::LinkCommand;
 pub(crate) use self::replica_set::ReplicaSet;
 pub(crate) use self::round::{Fault, Outcome, RoundHeader, Signed};
 use self::round_table::{Reply, RoundTable, UnsentSigning};
 use crate::ConfigError;
+pub(crate) use crate::control::ChildId;
+use crate::control::detector::Health;
+use crate::control::estimators::RecentPeak;
+use crate::control::overtaking::Progress;
+use crate::control::parameters::PROBE_INTERVAL;
 use crate::machine::{Action, Event, Metric, PeerId, StateMachine};
 use crate::report::Reason;
 use crate::wire::{
@@ -42,10 +44,6 @@ pub struct ChildConfig {
     /// The address of each replica. Reservations refer to a replica by its index here.
     pub addresses: Vec<String>,
 }
-
-/// The index of a child. Never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ChildId(usize);
 
 /// A child's round 1 contribution, and the replica that can sign with it.
 #[derive(Debug)]
@@ -77,6 +75,12 @@ pub(crate) struct Withdrawal {
     pub(crate) has_new_epoch: bool,
 }
 
+/// A time in which the owner waits, and no child sends anything.
+struct Silence {
+    started_at: Instant,
+    ping_at: Instant,
+}
+
 /// What rounds draw on.
 #[derive(Default)]
 struct Children {
@@ -89,11 +93,21 @@ pub(crate) struct Fanout<T> {
     children: Children,
     rounds: RoundTable<T>,
     next_link_timeout: Option<Instant>,
+    overtaking_check_at: Option<Instant>,
+    silence: Option<Silence>,
+    isolation: RecentPeak,
 }
 
 impl<T> Fanout<T> {
     pub(crate) fn new() -> Self {
-        Self { children: Children::default(), rounds: RoundTable::new(), next_link_timeout: None }
+        Self {
+            children: Children::default(),
+            rounds: RoundTable::new(),
+            next_link_timeout: None,
+            overtaking_check_at: None,
+            silence: None,
+            isolation: RecentPeak::default(),
+        }
     }
 
     /// Obliges the owner to call [`Self::visit_overtaken_rounds`] in every `advance`.
@@ -114,6 +128,7 @@ impl<T> Fanout<T> {
 
     /// Consumes an outbound link's event, and ignores any other.
     pub(crate) fn handle_event(&mut self, now: Instant, event: Event) {
+        self.children.replicas.clock.record_step(now);
         match event {
             Event::OutboundOpened { peer } => {
                 let mut parent_keys = self.children.replicas.get_parent_keys(peer).to_vec();
@@ -125,6 +140,7 @@ impl<T> Fanout<T> {
             Event::OutboundFrame { peer, frame }
                 if self.children.replicas.get_replica(peer).link_state != LinkState::Closed =>
             {
+                self.end_silence(now);
                 let result = decode_frame(frame).try_for_each(|record| {
                     self.handle_record(now, peer, record.map_err(|error| error.to_string())?)
                 });
@@ -144,6 +160,7 @@ impl<T> Fanout<T> {
         now: Instant,
         actions: &mut Vec<Action<M>>,
     ) {
+        self.children.replicas.clock.record_step(now);
         for (peer, command) in self.children.replicas.take_link_commands() {
             actions.push(match command {
                 LinkCommand::Connect => Action::Connect {
@@ -182,11 +199,15 @@ impl<T> Fanout<T> {
         }
 
         self.next_link_timeout = self.children.replicas.flush_links(now, actions);
+        let next_timeout = self.get_next_timeout();
+        self.children.replicas.clock.expect_step(next_timeout);
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
         let timeouts = [
             self.next_link_timeout,
+            self.overtaking_check_at,
+            self.silence.as_ref().map(|silence| silence.ping_at),
             self.rounds.get_next_timeout(),
             self.children.pools.get_next_timeout(),
         ];
@@ -208,7 +229,8 @@ impl<T> Fanout<T> {
             let is_in_use = self.children.pools.is_in_use(now, *child_id);
             self.count_nonces(*child_id, true) > 0
                 || is_in_use
-                    && self.children.replicas.get_child_health(now, *child_id) <= Health::Slow
+                    && self.children.replicas.get_child_health(now, *child_id)
+                        <= Health::Quarantined
         })
     }
 
@@ -222,6 +244,16 @@ impl<T> Fanout<T> {
     /// Returns the usual duration of a signing round with `nonces`.
     pub(crate) fn estimate_round_latency(&self, nonces: &[ChildNonce]) -> Duration {
         self.children.replicas.estimate_latency(nonces.iter().map(|nonce| nonce.peer))
+    }
+
+    /// Returns whether the latency of `child_ids` is mostly distance, which further work leaves as it is.
+    pub(crate) fn has_spare_capacity(&self, child_ids: &[ChildId]) -> bool {
+        let replicas = &self.children.replicas;
+        let peers = child_ids.iter().flat_map(|child_id| replicas.get_peers(*child_id));
+        let latencies = peers.map(|peer| &replicas.get_replica(*peer).detector.latency);
+        latencies
+            .max_by_key(|latency| latency.get_median())
+            .is_some_and(|slowest| slowest.get_median() < slowest.get_minimum() * 3 / 2)
     }
 
     pub(crate) fn take_withdrawal(&mut self) -> Option<Withdrawal> {
@@ -330,19 +362,73 @@ impl<T> Fanout<T> {
         self.rounds.pop_finished_round()
     }
 
-    /// Visits each round that still waits for a child, `reordering_window` after that child answered
-    /// a request sent with or after it. Returns when to call again.
+    /// Visits, once, each round that still waits for a child which has answered a later request.
     pub(crate) fn visit_overtaken_rounds(
         &mut self,
         now: Instant,
-        reordering_window: Duration,
         mut visit_round: impl FnMut(&mut T),
-    ) -> Option<Instant> {
-        let timeouts = (0..self.children.replicas.count_children()).filter_map(|index| {
-            let order = self.children.replicas.get_request_order(ChildId(index));
-            self.rounds.visit_overtaken_rounds(now, order, reordering_window, &mut visit_round)
+    ) {
+        let replicas = &mut self.children.replicas;
+        let timeouts = (0..replicas.count_children()).map(ChildId).filter_map(|child_id| {
+            let median = replicas.estimate_latency(replicas.get_peers(child_id).iter().copied());
+            self.rounds.visit_overtaken_rounds(
+                now,
+                replicas.get_request_order(child_id),
+                median,
+                &mut visit_round,
+            )
         });
-        timeouts.min()
+        self.overtaking_check_at = timeouts.min();
+    }
+
+    /// Returns what `child_id` has done up to the last [`Self::visit_overtaken_rounds`].
+    pub(crate) fn take_progress(&mut self, child_id: ChildId) -> Progress {
+        self.children.replicas.get_request_order(child_id).take_progress()
+    }
+
+    /// Checks, while the owner `is_waiting` for children, that this node is not itself cut off. If no
+    /// child sends anything, the one most likely to answer is pinged.
+    pub(crate) fn check_connectivity(&mut self, now: Instant, is_waiting: bool) {
+        if !is_waiting {
+            return self.end_silence(now);
+        }
+        let silence =
+            self.silence.get_or_insert(Silence { started_at: now, ping_at: now + PROBE_INTERVAL });
+        if silence.ping_at <= now {
+            silence.ping_at = now + PROBE_INTERVAL;
+            let replicas = &mut self.children.replicas;
+            let connected =
+                replicas.list_peers().filter(|peer| replicas.get_replica(*peer).is_connected());
+            let best = connected.min_by_key(|peer| {
+                let detector = &replicas.get_replica(*peer).detector;
+                (detector.get_overdue_time().map(Reverse), detector.latency.get_median())
+            });
+            if let Some(peer) = best {
+                self.rounds.send_ping(now, replicas, peer);
+            }
+        }
+    }
+
+    /// Notes that the owner has just become able to serve again.
+    pub(crate) fn record_outage(&mut self, now: Instant) {
+        self.children.replicas.clock.record_outage(now);
+    }
+
+    /// Returns the longest recent time in which this node did not run.
+    pub(crate) fn get_recent_pause(&self, now: Instant) -> Duration {
+        self.children.replicas.clock.get_recent_interruption(now)
+    }
+
+    /// Returns the longest recent time in which this node waited and heard from no child.
+    pub(crate) fn get_recent_isolation(&self, now: Instant) -> Duration {
+        let ongoing = self.silence.as_ref().map(|silence| now - silence.started_at);
+        self.isolation.get_delay(now).max(ongoing.unwrap_or_default())
+    }
+
+    fn end_silence(&mut self, now: Instant) {
+        if let Some(silence) = self.silence.take() {
+            self.isolation.record_delay(now, now - silence.started_at);
+        }
     }
 
     /// Quarantines the senders of wrong partial signatures, and returns the fault of the first.
@@ -403,11 +489,10 @@ impl<T> Fanout<T> {
                 self.record_epoch(peer, epoch);
             }
             ChildRecord::Nonce { request_id, nonce_id: id, nonce, digest } => {
-                let replica = self.children.replicas.get_replica_mut(peer);
-                if request_id == 0 && !replica.consume_credit(now) {
+                if request_id == 0 && !self.children.replicas.consume_credit(now, peer) {
                     return Err("sent a nonce that was not requested".into());
                 }
-                let generation = Some(replica.generation);
+                let generation = Some(self.children.replicas.get_replica(peer).generation);
                 let nonce = PublicNonce::from_uncompressed(&nonce).map(|nonce| ChildNonce {
                     peer,
                     generation,

@@ -1,58 +1,26 @@
 //! The pool of each child's nonces, sized by recent demand and spread over its replicas.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use super::replica::Health;
 use super::{ChildId, ChildNonce, ReplicaSet, Withdrawal};
-use crate::estimators::RateEstimate;
+use crate::control::detector::Health;
+use crate::control::parameters::{MIN_POOL_SIZE, SETTLING_TIME};
+use crate::control::pool_size::{PoolSize, PoolTarget};
 use crate::machine::{Metric, PeerId};
 use crate::report::Reason;
 use crate::wire::{NoticeKind, ParentRecord};
-
-/// The size of an idle pool.
-pub(crate) const MIN_POOL_SIZE: usize = 16;
-const MAX_POOL_SIZE: usize = 8192;
-/// The most nonces that waiting work adds to a pool, even beyond [`MAX_POOL_SIZE`]. This keeps a
-/// child's return after an outage from causing a burst of refills.
-const MAX_BACKLOG: usize = 1024;
-/// A pool covers demand for this long, plus two round trips to the child. Queuing is left out of
-/// them: it would enlarge the pools exactly when the signers have no time to fill them.
-const POOL_HORIZON: Duration = Duration::from_millis(150);
-/// The horizon when a load starts, and right after a withdrawal. Replacing a whole pool at once, at
-/// every level, would delay other replicas enough to be withdrawn too.
-const INITIAL_POOL_HORIZON: Duration = Duration::from_millis(30);
-/// The horizon then grows by the elapsed time divided by this.
-const RAMP_DIVISOR: u32 = 8;
-/// Requests per second below which the horizon stays at its initial value.
-const MIN_SUSTAINED_RATE: f64 = 100.0;
-/// A signer holds the nonces of the pools at every level above it.
-const MAX_POOL_HORIZON: Duration = Duration::from_millis(400);
-/// Unused nonces count against quotas that other parents share, so idle pools shrink.
-const TRIM_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The parts of a pool's target size.
-struct PoolSize {
-    /// For an idle node, and for work that is waiting.
-    base: usize,
-    /// For the expected requests.
-    demand: usize,
-}
 
 #[derive(Debug, Default)]
 struct Pool {
     nonces: VecDeque<ChildNonce>,
     /// Withdrawn nonces that still sign. One is released for each replacement that arrives.
     stale_nonces: VecDeque<ChildNonce>,
-    /// Counts signing requests. Refills also replace withdrawn nonces, so pools that they sized
-    /// would grow with every withdrawal.
-    demand: RateEstimate,
-    /// The number of nonces that the owner is waiting for.
-    backlog: usize,
+    size: PoolSize,
     /// Whether the last refill was urgent.
     is_urgent: bool,
-    /// The latest withdrawal, or request at a low rate.
-    ramp_started_at: Option<Instant>,
+    /// Whether it is low because of a withdrawal. The pools above will be emptied too.
+    was_withdrawn: bool,
 }
 
 /// The pools of all children.
@@ -61,6 +29,7 @@ pub(super) struct Pools {
     /// Indexed by [`ChildId`].
     pools: Vec<Pool>,
     withdrawal: Option<Withdrawal>,
+    /// Unused nonces count against quotas that other parents share, so idle pools shrink.
     trim_at: Option<Instant>,
 }
 
@@ -71,15 +40,11 @@ impl Pools {
 
     /// Counts a signing request with a pooled nonce.
     pub(super) fn record_demand(&mut self, now: Instant, child_id: ChildId) {
-        let pool = &mut self.pools[child_id.0];
-        if pool.demand.get_rate(now) < MIN_SUSTAINED_RATE {
-            pool.ramp_started_at = Some(now);
-        }
-        pool.demand.record_events(now, 1);
+        self.pools[child_id.0].size.record_request(now);
     }
 
     pub(super) fn is_in_use(&self, now: Instant, child_id: ChildId) -> bool {
-        self.pools[child_id.0].demand.get_rate(now) >= 1.0
+        self.pools[child_id.0].size.is_in_use(now)
     }
 
     /// Returns the number of nonces that [`Self::take_nonces`] could take from `child_id`.
@@ -108,7 +73,7 @@ impl Pools {
 
     /// Returns the number of nonces of `child_id` that the owner is waiting for.
     pub(super) fn get_backlog_mut(&mut self, child_id: ChildId) -> &mut usize {
-        &mut self.pools[child_id.0].backlog
+        &mut self.pools[child_id.0].size.backlog
     }
 
     pub(super) fn take_withdrawal(&mut self) -> Option<Withdrawal> {
@@ -132,12 +97,9 @@ impl Pools {
         for nonce in nonces {
             let replica = replicas.get_replica(nonce.peer);
             let child_id = replica.child;
-            if nonce.generation == Some(replica.generation)
-                && replica.get_health(now) <= Health::Slow
-                && !replica.is_withdrawn
-            {
+            if nonce.generation == Some(replica.generation) && replicas.is_usable(now, nonce.peer) {
                 self.pools[child_id.0].nonces.push_back(nonce);
-                self.trim_at.get_or_insert_with(|| now + TRIM_INTERVAL);
+                self.trim_at.get_or_insert_with(|| now + SETTLING_TIME);
             } else {
                 release_nonce(now, replicas, nonce);
             }
@@ -166,13 +128,18 @@ impl Pools {
         kind: NoticeKind,
     ) {
         self.record_withdrawal(kind);
-        self.trim_at.get_or_insert_with(|| now + TRIM_INTERVAL);
+        self.trim_at.get_or_insert_with(|| now + SETTLING_TIME);
         let replica = replicas.get_replica_mut(peer);
         replica.generation += 1;
-        let (child_id, latency) = (replica.child, replica.latency.get_median());
-        replicas.get_request_order(child_id).expect_replies(now, now - latency);
+        let (child_id, latency) = (replica.child, replica.detector.latency.get_median());
+        replicas.get_request_order(child_id).record_withdrawal(
+            now,
+            latency,
+            kind == NoticeKind::Stale,
+        );
         let pool = &mut self.pools[child_id.0];
-        pool.ramp_started_at = Some(now);
+        pool.size.record_withdrawal();
+        pool.was_withdrawn = true;
         pool.stale_nonces.extend(extract_nonces(&mut pool.nonces, peer));
         if kind != NoticeKind::Stale {
             for nonce in extract_nonces(&mut pool.stale_nonces, peer) {
@@ -186,7 +153,10 @@ impl Pools {
     pub(super) fn withdraw_stalled_replicas(&mut self, now: Instant, replicas: &mut ReplicaSet) {
         for peer in replicas.list_peers() {
             let replica = replicas.get_replica(peer);
-            if replica.reply_due_at.is_some_and(|due_at| due_at <= now)
+            if replica
+                .detector
+                .get_overdue_time()
+                .is_some_and(|due_at| due_at <= replicas.clock.get_running_time(now))
                 && !replica.is_withdrawn
                 && replicas.get_child_health(now, replica.child) == Health::Healthy
             {
@@ -203,9 +173,11 @@ impl Pools {
         child_id: ChildId,
         allows_urgency: bool,
     ) {
-        let PoolSize { base, demand } = self.compute_pool_size(now, replicas, child_id);
+        let PoolTarget { base, demand } = self.compute_pool_size(now, replicas, child_id);
         let pool = &mut self.pools[child_id.0];
-        let is_urgent = allows_urgency && pool.nonces.len() <= (base + demand) / 4;
+        let is_urgent =
+            (pool.was_withdrawn || allows_urgency) && pool.nonces.len() <= (base + demand) / 4;
+        pool.was_withdrawn &= is_urgent;
         let became_urgent = !std::mem::replace(&mut pool.is_urgent, is_urgent) && is_urgent;
         // Urgent work competes with signing, so it fills only half of the pool.
         let target_size = base + if is_urgent { demand / 2 } else { demand };
@@ -216,21 +188,22 @@ impl Pools {
         // Credits at an overdue replica are not counted on while another replica is healthy.
         let best_health = replicas.get_child_health(now, child_id);
         let mut credit_count = 0;
-        replicas.visit_replicas(child_id, |replica| {
-            if replica.credit_count > 0 && replica.get_health(now) == best_health {
-                credit_count += replica.credit_count;
+        for index in 0..replicas.get_peers(child_id).len() {
+            let peer = replicas.get_peers(child_id)[index];
+            let due_count = replicas.get_replica(peer).credit_count;
+            if due_count > 0 && replicas.get_health(now, peer) == best_health {
+                credit_count += due_count;
                 if became_urgent {
-                    replica.request_nonces(now, 0, true);
+                    replicas.request_nonces(now, peer, 0, true);
                 }
             }
-        });
+        }
         let count = missing_count.saturating_sub(credit_count);
         if count > 0
             && let Some(peer) = replicas.select_replica(now, child_id, count)
         {
-            let replica = replicas.get_replica_mut(peer);
-            replica.is_withdrawn = false;
-            replica.request_nonces(now, count, is_urgent);
+            replicas.get_replica_mut(peer).is_withdrawn = false;
+            replicas.request_nonces(now, peer, count, is_urgent);
         }
     }
 
@@ -239,7 +212,7 @@ impl Pools {
             return;
         }
         for index in 0..self.pools.len() {
-            let PoolSize { base, demand } = self.compute_pool_size(now, replicas, ChildId(index));
+            let PoolTarget { base, demand } = self.compute_pool_size(now, replicas, ChildId(index));
             let max_size = 2 * (base + demand);
             let pool = &mut self.pools[index];
             let mut excess = Vec::new();
@@ -251,7 +224,7 @@ impl Pools {
                 excess.extend(pool.drain(..pool.len().saturating_sub(max_size)));
                 pool.shrink_to(2 * max_size);
                 if pool.len() > 2 * MIN_POOL_SIZE {
-                    self.trim_at = Some(now + TRIM_INTERVAL);
+                    self.trim_at = Some(now + SETTLING_TIME);
                 }
             }
             excess.into_iter().for_each(|nonce| release_nonce(now, replicas, nonce));
@@ -292,21 +265,12 @@ impl Pools {
         now: Instant,
         replicas: &ReplicaSet,
         child_id: ChildId,
-    ) -> PoolSize {
-        let pool = &self.pools[child_id.0];
-        let latency = replicas
+    ) -> PoolTarget {
+        let latencies = replicas
             .get_peers(child_id)
             .iter()
-            .map(|peer| replicas.get_replica(*peer).latency.get_minimum())
-            .min();
-        let ramp_time = pool.ramp_started_at.map_or(Duration::MAX, |at| now - at);
-        let horizon = POOL_HORIZON.min(INITIAL_POOL_HORIZON + ramp_time / RAMP_DIVISOR);
-        let horizon = (horizon + 2 * latency.unwrap_or_default()).min(MAX_POOL_HORIZON);
-        let demand = pool.demand.get_rate(now) * horizon.as_secs_f64();
-        PoolSize {
-            base: MIN_POOL_SIZE + pool.backlog.min(MAX_BACKLOG),
-            demand: (demand as usize).min(MAX_POOL_SIZE - MIN_POOL_SIZE),
-        }
+            .map(|peer| replicas.get_replica(*peer).detector.latency.get_minimum());
+        self.pools[child_id.0].size.compute_target(now, latencies.min().unwrap_or_default())
     }
 }
 

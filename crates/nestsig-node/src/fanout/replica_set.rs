@@ -7,16 +7,15 @@ use std::time::{Duration, Instant};
 use nestsig_musig::{Contribution, PublicKey};
 use sha2::{Digest, Sha256};
 
-use super::overtaking::RequestOrder;
-use super::replica::{Health, Replica};
+use super::replica::Replica;
 use super::{ChildConfig, ChildId, ChildNonce, Fault};
+use crate::control::clock::RunningClock;
+use crate::control::detector::{Health, Jitter};
+use crate::control::overtaking::RequestOrder;
+use crate::control::parameters::{MIN_TURN_LENGTH, RECOVERY_TIME};
 use crate::machine::{Action, Metric, PeerId, StateMachine};
 use crate::report::Reason;
-use crate::wire::{Capabilities, Epoch, KeyBytes, NonceId};
-
-/// A batch whose nonces come from two replicas splits in two, and again at each level below. Long
-/// runs of one replica's nonces keep most batches whole.
-const MIN_TURN_LENGTH: usize = 512;
+use crate::wire::{Capabilities, Epoch, KeyBytes, NonceId, ParentRecord};
 
 #[derive(Debug)]
 struct Child {
@@ -44,6 +43,8 @@ pub(crate) struct ReplicaSet {
     /// Indexed by [`PeerId`].
     replicas: Vec<Replica>,
     link_commands: Vec<(PeerId, LinkCommand)>,
+    jitter: Jitter,
+    pub(super) clock: RunningClock,
 }
 
 impl ReplicaSet {
@@ -89,23 +90,27 @@ impl ReplicaSet {
             let peer = PeerId(index as u32);
             replica.send_repeats(now);
             replica.outbox.flush(now, |frame| actions.push(Action::SendOutbound { peer, frame }));
-            // Slowness changes a decision only if there is another replica to choose.
+            // Health changes a decision only if there is another replica to choose.
             let has_siblings = self.children[replica.child.0].peers.len() > 1;
             let timeouts = [
                 next_timeout,
                 replica.outbox.get_next_timeout(),
-                replica.repeats.get_next_timeout(replica.latency.get_median()),
-                replica.quarantine.as_ref().map(|quarantine| quarantine.ends_at),
-                replica.reply_due_at.filter(|_| has_siblings),
-                replica.nonce_due_at.filter(|_| has_siblings),
+                replica.repeats.get_next_timeout(replica.detector.latency.get_median()),
+                replica.refills_resume_at,
             ];
-            next_timeout = timeouts.into_iter().flatten().filter(|at| *at > now).min();
+            let transitions = replica
+                .detector
+                .list_transition_times()
+                .filter(|_| has_siblings)
+                .map(|at| self.clock.get_real_time(at));
+            next_timeout =
+                timeouts.into_iter().flatten().chain(transitions).filter(|at| *at > now).min();
         }
         next_timeout
     }
 
     /// Counts removed children too.
-    pub(super) fn count_children(&self) -> usize {
+    pub(crate) fn count_children(&self) -> usize {
         self.children.len()
     }
 
@@ -164,8 +169,69 @@ impl ReplicaSet {
         now: Instant,
         child_id: ChildId,
     ) -> impl Iterator<Item = (Health, Duration)> {
-        let replicas = self.children[child_id.0].peers.iter().map(|peer| self.get_replica(*peer));
-        replicas.map(move |replica| (replica.get_health(now), replica.latency.get_median()))
+        let peers = self.children[child_id.0].peers.iter();
+        peers.map(move |peer| {
+            (self.get_health(now, *peer), self.get_replica(*peer).detector.latency.get_median())
+        })
+    }
+
+    pub(super) fn get_health(&self, now: Instant, peer: PeerId) -> Health {
+        self.get_replica(peer).get_health(self.clock.get_running_time(now))
+    }
+
+    /// Returns whether the pooled nonces of `peer` may be used.
+    pub(super) fn is_usable(&self, now: Instant, peer: PeerId) -> bool {
+        let replica = self.get_replica(peer);
+        match self.get_health(now, peer) {
+            Health::Healthy | Health::Slow => !replica.is_withdrawn,
+            Health::Quarantined => self.get_child_health(now, replica.child) == Health::Quarantined,
+            Health::Draining | Health::Disconnected => false,
+        }
+    }
+
+    /// Sends a record that has a reply.
+    pub(super) fn send_request(&mut self, now: Instant, peer: PeerId, request: &ParentRecord) {
+        let (replica, is_signing) =
+            (&mut self.replicas[peer.0 as usize], matches!(request, ParentRecord::Sign(_)));
+        replica.send_request(now, request);
+        replica.detector.record_request(self.clock.get_running_time(now), is_signing, &self.jitter);
+    }
+
+    pub(super) fn record_reply(&mut self, now: Instant, peer: PeerId, can_end_signing: bool) {
+        let replica = &mut self.replicas[peer.0 as usize];
+        replica.detector.record_reply(
+            self.clock.get_running_time(now),
+            can_end_signing,
+            &mut self.jitter,
+        );
+        replica.is_withdrawn &= replica.detector.get_overdue_time().is_some();
+    }
+
+    pub(super) fn request_nonces(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        count: usize,
+        is_urgent: bool,
+    ) {
+        let replica = &mut self.replicas[peer.0 as usize];
+        if replica.refills_resume_at.is_none_or(|resume_at| resume_at <= now) {
+            replica.request_nonces(now, count, is_urgent);
+            replica.detector.record_refill(
+                self.clock.get_running_time(now),
+                is_urgent,
+                &self.jitter,
+            );
+        }
+    }
+
+    /// Accounts for one pooled nonce. Returns false if none was requested.
+    pub(super) fn consume_credit(&mut self, now: Instant, peer: PeerId) -> bool {
+        let replica = &mut self.replicas[peer.0 as usize];
+        let Some(credit_count) = replica.credit_count.checked_sub(1) else { return false };
+        replica.credit_count = credit_count;
+        replica.detector.record_nonce(self.clock.get_running_time(now), credit_count > 0);
+        true
     }
 
     /// Returns the health of the best replica of `child_id`.
@@ -178,7 +244,10 @@ impl ReplicaSet {
 
     /// Returns the usual duration of a signing round with `peers`.
     pub(super) fn estimate_latency(&self, peers: impl Iterator<Item = PeerId>) -> Duration {
-        peers.map(|peer| self.get_replica(peer).latency.get_median()).max().unwrap_or_default()
+        peers
+            .map(|peer| self.get_replica(peer).detector.latency.get_median())
+            .max()
+            .unwrap_or_default()
     }
 
     /// Returns a digest of the last known epoch of every replica of `child_ids`.
@@ -226,7 +295,7 @@ impl ReplicaSet {
             peers.iter().cycle().skip_while(|peer| **peer != selected).take(peers.len());
         let healths = candidates
             .filter(|peer| accepts_request(**peer))
-            .map(|peer| (*peer, self.get_replica(*peer).get_health(now)));
+            .map(|peer| (*peer, self.get_health(now, *peer)));
         let best =
             healths.filter(|(_, health)| *health <= Health::Slow).min_by_key(|(_, health)| *health);
         Some(best.map_or(selected, |(peer, _)| peer))
@@ -243,13 +312,14 @@ impl ReplicaSet {
         /// A slow replica keeps a small share, so that its recovery is observed.
         const MAX_LATENCY_RATIO: f64 = 32.0;
 
-        let health =
-            Some(self.get_child_health(now, child_id)).filter(|health| *health <= Health::Slow)?;
+        let health = Some(self.get_child_health(now, child_id))
+            .filter(|health| *health <= Health::Quarantined)?;
+        let running_time = self.clock.get_running_time(now);
         let child = &mut self.children[child_id.0];
         let candidates = (child.peers.iter().map(|peer| (*peer, &self.replicas[peer.0 as usize])))
-            .filter(|(_, replica)| replica.get_health(now) == health);
+            .filter(|(_, replica)| replica.get_health(running_time) == health);
         let min_latency =
-            candidates.clone().map(|(_, replica)| replica.latency.get_median()).min()?;
+            candidates.clone().map(|(_, replica)| replica.detector.latency.get_median()).min()?;
         let ongoing_turn = child.turn.filter(|(current, length)| {
             *length < MIN_TURN_LENGTH && candidates.clone().any(|(peer, _)| peer == *current)
         });
@@ -259,51 +329,49 @@ impl ReplicaSet {
         let (peer, length) = ongoing_turn.unwrap_or((next_peer, 0));
         child.turn = Some((peer, length + count));
         let replica = &mut self.replicas[peer.0 as usize];
-        let stride =
-            replica.latency.get_median().div_duration_f64(min_latency).min(MAX_LATENCY_RATIO);
+        let stride = replica
+            .detector
+            .latency
+            .get_median()
+            .div_duration_f64(min_latency)
+            .min(MAX_LATENCY_RATIO);
         replica.virtual_time = replica.virtual_time.max(child.virtual_time) + stride * count as f64;
         Some(peer)
     }
 
-    /// Returns false if a quarantine is already in force.
+    /// Quarantines `peer`, and returns whether its child has a better replica. If it has none, the
+    /// others get another chance, since their faults may be over.
     pub(super) fn quarantine_replica(
         &mut self,
         now: Instant,
         peer: PeerId,
         reason: Reason,
     ) -> bool {
-        let is_failed_early_probe = self.get_replica(peer).is_in_early_probe(now);
-        let is_new = self.get_replica_mut(peer).begin_quarantine(now, reason);
-        if is_new {
-            let (child, address) = (self.get_peer_name(peer), &self.get_replica(peer).address);
+        let running_time = self.clock.get_running_time(now);
+        let replica = &mut self.replicas[peer.0 as usize];
+        let child_id = replica.child;
+        if replica.detector.record_invalid_reply(running_time) {
+            replica.quarantine_count += 1;
+            let (child, address) = (&self.children[child_id.0].name, &replica.address);
             tracing::warn!(%child, %address, reason = reason.as_str(), "quarantined a replica");
-            if !is_failed_early_probe {
-                self.probe_quarantined_siblings(now, peer);
-            }
         }
-        is_new
+        if reason == Reason::InvalidNonce {
+            replica.refills_resume_at = Some(now + RECOVERY_TIME);
+        }
+        if self.get_child_health(now, child_id) >= Health::Quarantined {
+            self.visit_replicas(child_id, |replica| {
+                replica.detector.end_quarantine_early(running_time)
+            });
+        }
+        self.get_child_health(now, child_id) < Health::Quarantined
     }
 
-    /// Returns the fault that keeps `peer` from being asked to sign, if any.
-    pub(super) fn check_replica(&self, now: Instant, peer: PeerId) -> Option<Fault> {
-        let replica = self.get_replica(peer);
-        match replica.get_health(now) {
-            Health::Healthy | Health::Slow | Health::Draining => None,
-            Health::Quarantined => {
-                Some(self.create_quarantine_fault(now, peer, replica.quarantine.as_ref()?.reason))
-            }
-            Health::Disconnected => {
-                Some(Fault::new(Some(self.get_peer_name(peer)), Reason::Timeout, true))
-            }
-        }
-    }
-
+    /// Returns the fault for a request that no link to `child_id` can carry.
     pub(super) fn explain_missing_child(&self, now: Instant, child_id: ChildId) -> Fault {
-        let child = &self.children[child_id.0];
-        let best_peer =
-            child.peers.iter().min_by_key(|peer| self.get_replica(**peer).get_health(now));
-        let fault = best_peer.and_then(|peer| self.check_replica(now, *peer));
-        fault.unwrap_or_else(|| Fault::new(Some(&child.name), Reason::Timeout, true))
+        if self.clock.is_recovering(now) {
+            return Fault::new(None, Reason::DeadlineTooShort, true);
+        }
+        Fault::new(Some(self.get_child_name(child_id)), Reason::Timeout, true)
     }
 
     /// A session fails at once only if every replica of the child is quarantined.
@@ -322,12 +390,12 @@ impl ReplicaSet {
         for child in &self.children {
             for (index, peer) in child.peers.iter().enumerate() {
                 let replica = self.get_replica(*peer);
-                let health = replica.get_health(now);
+                let health = self.get_health(now, *peer);
                 let samples = [
                     (
                         "child_latency_seconds",
                         "Median latency of a replica's partial signatures.",
-                        replica.latency.get_median().as_secs_f64(),
+                        replica.detector.latency.get_median().as_secs_f64(),
                     ),
                     (
                         "child_connected",
@@ -361,17 +429,6 @@ impl ReplicaSet {
                         .with_label("replica", index)
                         .with_label("address", &replica.address)
                 }));
-            }
-        }
-    }
-
-    /// Ends the quarantines of the siblings of `peer` if no replica is left. Their faults may be
-    /// over, and sessions would otherwise fail at once.
-    fn probe_quarantined_siblings(&mut self, now: Instant, peer: PeerId) {
-        let child_id = self.get_replica(peer).child;
-        if self.list_replicas(now, child_id).all(|(health, _)| health == Health::Quarantined) {
-            for sibling in self.children[child_id.0].peers.iter().filter(|other| **other != peer) {
-                self.replicas[sibling.0 as usize].end_quarantine_early(now);
             }
         }
     }

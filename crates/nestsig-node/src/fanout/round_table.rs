@@ -6,21 +6,17 @@ use std::time::{Duration, Instant};
 use nestsig_musig::PartialSignature;
 use rustc_hash::FxHashMap;
 
-use super::margins::{MIN_BLAME_TIMEOUT, compute_child_timeout, was_stalled};
-use super::overtaking::RequestOrder;
 use super::pool::release_nonce;
-use super::{ChildId, ChildNonce, Children, Fault, Outcome, RoundHeader, Signed};
+use super::{ChildId, ChildNonce, Children, Fault, Outcome, ReplicaSet, RoundHeader, Signed};
+use crate::control::margins::compute_child_timeout;
+use crate::control::overtaking::RequestOrder;
+use crate::control::parameters::{MIN_BLAME_TIMEOUT, RECOVERY_TIME};
 use crate::machine::PeerId;
 use crate::report::{Finding, Reason};
 use crate::timers::Timers;
 use crate::wire::{
     Capabilities, Failure, NonceState, ParentRecord, RequestHeader, SignRequest, SigningContext,
 };
-
-/// A child that serves no refill for this long is blamed even if it answers probes.
-const MAX_REFILL_DELAY: Duration = Duration::from_millis(500);
-/// Covers a redial. A longer wait would let the sessions of one outage fill the admission limit.
-const RECONNECTION_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A signing round that has not been sent.
 pub(super) struct UnsentSigning<T> {
@@ -51,9 +47,29 @@ struct Round<T> {
     started_at: Instant,
     deadline: Instant,
     replies: Vec<(PeerId, Option<Reply>)>,
+    /// `started_at` on the running clock.
+    running_since: Instant,
+    /// Whether a reply took more than half of the round's time, which is unusual for its sender.
+    has_late_reply: bool,
+    /// The replicas that were found to have skipped the request, and when.
+    overtakings: Vec<(PeerId, Instant)>,
 }
 
 impl<T> Round<T> {
+    /// Returns the missing replica that has been overdue longest, if it had ample time while this node
+    /// was running, and no backlog has delayed its siblings too.
+    fn find_timeout_culprit(&self, now: Instant, replicas: &ReplicaSet) -> Option<PeerId> {
+        let observed_time = (replicas.clock.get_running_time(now) - self.running_since)
+            .min(self.deadline - self.started_at);
+        let culprit = self.list_pending_peers().min_by_key(|peer| {
+            let overdue_at = replicas.get_replica(*peer).detector.get_overdue_time();
+            (overdue_at.is_none(), overdue_at)
+        })?;
+        let had_time = observed_time >= MIN_BLAME_TIMEOUT
+            && replicas.get_replica(culprit).detector.is_ample_time(observed_time);
+        (had_time && !self.has_late_reply).then_some(culprit)
+    }
+
     fn list_pending_peers(&self) -> impl Iterator<Item = PeerId> {
         self.replies.iter().filter(|(_, reply)| reply.is_none()).map(|(peer, _)| *peer)
     }
@@ -125,9 +141,16 @@ impl<T> RoundTable<T> {
         };
         let is_finished = fault.is_some() || replies.iter().all(|(_, reply)| reply.is_some());
         for (peer, _) in replies.iter().filter(|(_, reply)| reply.is_none() && !is_finished) {
-            children.replicas.get_replica_mut(*peer).send_request(now, &request);
+            children.replicas.send_request(now, *peer, &request);
         }
-        self.insert_round(now, header.deadline, replies, RoundKind::Commit { is_reserved }, state);
+        self.insert_round(
+            now,
+            children,
+            header.deadline,
+            replies,
+            RoundKind::Commit { is_reserved },
+            state,
+        );
         if is_finished {
             self.finish_round(now, children, self.last_request_id, fault);
         }
@@ -141,9 +164,9 @@ impl<T> RoundTable<T> {
         signing: UnsentSigning<T>,
     ) {
         if needs_reconnection(children, &signing)
-            && now + 2 * RECONNECTION_TIMEOUT < signing.header.deadline
+            && now + 2 * RECOVERY_TIME < signing.header.deadline
         {
-            self.postponed_signings.push_back((now + RECONNECTION_TIMEOUT, signing));
+            self.postponed_signings.push_back((now + RECOVERY_TIME, signing));
         } else {
             self.send_signing(now, children, signing);
         }
@@ -182,12 +205,12 @@ impl<T> RoundTable<T> {
         let (request_id, timeout) =
             (self.last_request_id, compute_child_timeout(deadline - now, latency));
         let replies = nonces.iter().map(|nonce| (nonce.peer, None)).collect();
-        self.insert_round(now, deadline, replies, RoundKind::Query, state);
+        self.insert_round(now, children, deadline, replies, RoundKind::Query, state);
         for nonce in nonces {
-            let replica = children.replicas.get_replica_mut(nonce.peer);
-            if replica.is_connected() {
-                replica.send_request(
+            if children.replicas.get_replica(nonce.peer).is_connected() {
+                children.replicas.send_request(
                     now,
+                    nonce.peer,
                     &ParentRecord::Query { request_id, timeout, nonce_id: nonce.id },
                 );
             } else {
@@ -213,11 +236,12 @@ impl<T> RoundTable<T> {
         if let Reply::Invalid(reason) = reply {
             children.pools.quarantine_replica(now, &mut children.replicas, peer, reason);
         }
+        children.replicas.record_reply(
+            now,
+            peer,
+            !matches!(reply, Reply::Nonce(_) | Reply::State(_)),
+        );
         let replica = children.replicas.get_replica_mut(peer);
-        // A signer that waits for its witness or approver still answers commits and queries.
-        if !(replica.is_signature_due && matches!(reply, Reply::Nonce(_) | Reply::State(_))) {
-            replica.record_reply();
-        }
         // A query gets a substitute reply for a disconnected replica, which confirms nothing.
         if replica.is_connected() {
             replica.confirm_cancellations(request_id);
@@ -235,11 +259,20 @@ impl<T> RoundTable<T> {
             }
             return;
         };
+        let (latency, median) = (now - round.started_at, replica.detector.latency.get_median());
+        round.has_late_reply |= latency > round.deadline - now && latency > 2 * median;
         match (&mut reply, &round.kind) {
             (Reply::Signature(_), RoundKind::Sign { .. }) => {
-                replica.latency.record_sample(now - round.started_at);
+                replica.detector.latency.record_sample(latency);
+                let overtaken_at =
+                    round.overtakings.iter().find(|(other, _)| *other == peer).map(|(_, at)| *at);
                 let child_id = replica.child;
-                children.replicas.get_request_order(child_id).expect_replies(now, round.started_at);
+                children.replicas.get_request_order(child_id).record_signature(
+                    now,
+                    round.started_at,
+                    overtaken_at,
+                    median,
+                );
             }
             (Reply::Nonce(nonce), RoundKind::Commit { is_reserved: true }) => {
                 nonce.generation = None
@@ -270,24 +303,18 @@ impl<T> RoundTable<T> {
         let mut request_ids: Vec<_> = waiting.map(|(request_id, _)| *request_id).collect();
         request_ids.sort_unstable();
         for request_id in request_ids {
-            let fault = children.replicas.check_replica(now, peer);
-            self.finish_round(now, children, request_id, fault);
+            let fault =
+                Fault::new(Some(children.replicas.get_peer_name(peer)), Reason::Timeout, true);
+            self.finish_round(now, children, request_id, Some(fault));
         }
     }
 
     pub(super) fn expire_rounds(&mut self, now: Instant, children: &mut Children) {
         while let Some(request_id) = self.round_deadlines.pop_expired(now) {
             let Some(round) = self.rounds.get(&request_id) else { continue };
-            // Of several missing replicas, the one that has been silent longest is responsible.
-            let culprit = round.list_pending_peers().min_by_key(|peer| {
-                let due_at = children.replicas.get_replica(*peer).reply_due_at;
-                (due_at.is_none(), due_at)
-            });
             // A signing round has the session's deadline, so no time is left for another attempt.
             let is_retryable = !matches!(round.kind, RoundKind::Sign { .. });
-            let can_blame = round.deadline >= round.started_at + MIN_BLAME_TIMEOUT
-                && !was_stalled(now, round.started_at, round.deadline);
-            let fault = match culprit.filter(|_| can_blame) {
+            let fault = match round.find_timeout_culprit(now, &children.replicas) {
                 Some(peer) => Fault::new(
                     Some(children.replicas.get_peer_name(peer)),
                     Reason::Timeout,
@@ -308,7 +335,7 @@ impl<T> RoundTable<T> {
         &mut self,
         now: Instant,
         order: &mut RequestOrder,
-        reordering_window: Duration,
+        median: Duration,
         mut visit_round: impl FnMut(&mut T),
     ) -> Option<Instant> {
         loop {
@@ -317,11 +344,27 @@ impl<T> RoundTable<T> {
                     .get(&request_id)
                     .is_some_and(|round| round.list_pending_peers().any(|other| other == peer))
             };
-            match order.pop_overtaken(now, reordering_window, is_pending) {
-                Ok(request_id) => visit_round(&mut self.rounds.get_mut(&request_id)?.state),
+            let (request_id, peer) = match order.pop_overtaken(now, median, is_pending) {
+                Ok(request) => request,
                 Err(due_at) => return due_at,
+            };
+            let round = self.rounds.get_mut(&request_id)?;
+            round.overtakings.push((peer, now));
+            if round.overtakings.len() == 1 {
+                visit_round(&mut round.state);
             }
         }
+    }
+
+    /// Sends `peer` a query that it answers at once, and that belongs to no round.
+    pub(super) fn send_ping(&mut self, now: Instant, replicas: &mut ReplicaSet, peer: PeerId) {
+        self.last_request_id += 1;
+        let query = ParentRecord::Query {
+            request_id: self.last_request_id,
+            timeout: RECOVERY_TIME,
+            nonce_id: [0; 16],
+        };
+        replicas.send_request(now, peer, &query);
     }
 
     pub(super) fn get_last_request_id(&self) -> u64 {
@@ -336,9 +379,9 @@ impl<T> RoundTable<T> {
     /// Starts a signing round, or fails it if a replica cannot be asked.
     fn send_signing(&mut self, now: Instant, children: &mut Children, signing: UnsentSigning<T>) {
         let UnsentSigning { header, nonces, context, state } = signing;
-        if let Some(fault) =
-            nonces.iter().find_map(|nonce| children.replicas.check_replica(now, nonce.peer))
-        {
+        let mut replicas = nonces.iter().map(|nonce| children.replicas.get_replica(nonce.peer));
+        if let Some(replica) = replicas.find(|replica| !replica.is_connected()) {
+            let fault = children.replicas.explain_missing_child(now, replica.child);
             children.pools.return_nonces(now, &mut children.replicas, nonces);
             return self.finished_rounds.push_back((state, Outcome::Failed(fault)));
         }
@@ -355,14 +398,14 @@ impl<T> RoundTable<T> {
         let hint = request.context.final_nonce_hint;
         let mut record = ParentRecord::Sign(request);
         for nonce in &nonces {
-            let replica = children.replicas.get_replica_mut(nonce.peer);
+            let replica = children.replicas.get_replica(nonce.peer);
             if let ParentRecord::Sign(request) = &mut record {
                 request.nonce_id = nonce.id;
                 request.context.final_nonce_hint =
                     hint.filter(|_| replica.handshake.supports(Capabilities::HINTS));
             }
-            replica.send_request(now, &record);
             let child_id = replica.child;
+            children.replicas.send_request(now, nonce.peer, &record);
             if self.detects_overtaking {
                 children.replicas.get_request_order(child_id).record_request(
                     now,
@@ -375,7 +418,14 @@ impl<T> RoundTable<T> {
             }
         }
         let replies = nonces.iter().map(|nonce| (nonce.peer, None)).collect();
-        self.insert_round(now, header.deadline, replies, RoundKind::Sign { nonces }, state);
+        self.insert_round(
+            now,
+            children,
+            header.deadline,
+            replies,
+            RoundKind::Sign { nonces },
+            state,
+        );
     }
 
     fn finish_round(
@@ -442,12 +492,22 @@ impl<T> RoundTable<T> {
     fn insert_round(
         &mut self,
         now: Instant,
+        children: &Children,
         deadline: Instant,
         replies: Vec<(PeerId, Option<Reply>)>,
         kind: RoundKind,
         state: T,
     ) {
-        let round = Round { state, kind, started_at: now, deadline, replies };
+        let round = Round {
+            state,
+            kind,
+            started_at: now,
+            deadline,
+            replies,
+            running_since: children.replicas.clock.get_running_time(now),
+            has_late_reply: false,
+            overtakings: Vec::new(),
+        };
         self.rounds.insert(self.last_request_id, Box::new(round));
         self.round_deadlines.insert(deadline, self.last_request_id);
     }
@@ -468,7 +528,7 @@ fn find_ignored_refills(
 ) -> Option<Fault> {
     let culprit = committed.iter().map(|nonce| children.replicas.get_replica(nonce.peer)).find(
         |replica| {
-            replica.nonce_due_at.is_some_and(|due_at| due_at + MAX_REFILL_DELAY < now)
+            replica.detector.is_ignoring_refills(children.replicas.clock.get_running_time(now))
                 && children.pools.count_nonces(replica.child, false) == 0
         },
     )?;

@@ -42,6 +42,8 @@ async fn serve_coordinator(signals: Signals, config_path: PathBuf) -> Result<()>
     };
     let mut coordinator =
         create_machine(&initial).with_context(|| config_path.display().to_string())?;
+    let is_sole = matches!(initial.store, nestsig_config::StoreConfig::Embedded { .. });
+    coordinator.set_sole_coordinator(is_sole);
     let call_log = initial.audit_log.as_ref().map(CallLog::open).transpose()?;
     let store = StoreAdapter::open(&initial, &credentials).await?;
     let bookmarks = BookmarkExchange::new(store.get_gate(), &config_path, &mut coordinator);
@@ -171,6 +173,7 @@ fn build_machine_config(config: &CoordinatorConfig) -> Result<coordinator::Coord
         audit_key: AuditSecretKey::from_bytes(&*config.read_audit_secret_key()?),
         hedging: match config.hedging {
             HedgingPolicy::Off => coordinator::HedgingPolicy::Off,
+            HedgingPolicy::Adaptive => coordinator::HedgingPolicy::Adaptive,
             HedgingPolicy::Sequential => coordinator::HedgingPolicy::Sequential,
             HedgingPolicy::Doubling => coordinator::HedgingPolicy::Doubling,
         },

@@ -28,7 +28,12 @@ impl Expectations<'_> {
         start_ms: f64,
         reserved_ms: Option<f64>,
     ) -> Result<()> {
-        ensure!(!call.culprits.is_empty(), "the failure has no culprit");
+        // After a failover, the repeat finds the nonce used by the interrupted run, and blames nobody.
+        let is_failover =
+            |fault: &Fault| fault.role == Role::Coordinator && start_ms <= fault.end_ms;
+        let may_be_interrupted =
+            call.nonce_id.is_some() && self.may_have_fault(start_ms, call, is_failover);
+        ensure!(!call.culprits.is_empty() || may_be_interrupted, "the failure has no culprit");
         // A restart at any time after the reservation loses a reserved nonce.
         let earliest_ms = reserved_ms.unwrap_or(start_ms);
         for culprit in &call.culprits {
@@ -44,8 +49,7 @@ impl Expectations<'_> {
                         && (culprit.reason == "timeout"
                             || matches!(fault.kind, FaultKind::Kill | FaultKind::Restart))
                 }
-                // After a failover, the repeat finds the nonce used by the interrupted run.
-                Role::Coordinator => culprit.reason == "nonce_lost" && start_ms <= fault.end_ms,
+                Role::Coordinator => false,
             };
             ensure!(self.may_have_fault(earliest_ms, call, is_cause), "{name} had no fault");
         }

@@ -25,8 +25,18 @@ impl Simulation {
         else {
             return;
         };
+        // A session that used its reserved nonce without recording a result has lost it by itself.
+        let is_repeated = |id: &str| {
+            self.calls
+                .iter()
+                .filter(|other| matches!(&other.call, Call::Sign(call) if call.session_id == id))
+                .count()
+                > 1
+        };
+        let is_lost_by_earlier_run = error.code == ErrorCode::NonceLost
+            && matches!(&self.calls[index].call, Call::Sign(call) if is_repeated(&call.session_id));
         assert!(
-            !error.culprits.is_empty(),
+            !error.culprits.is_empty() || is_lost_by_earlier_run,
             "promise 4: call {index} failed without a culprit: {error}"
         );
         let has_reservation =

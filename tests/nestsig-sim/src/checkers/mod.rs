@@ -6,6 +6,7 @@ mod durability;
 mod nonces;
 mod resources;
 mod signatures;
+mod timeouts;
 mod uniformity;
 
 use std::collections::BTreeSet;
@@ -26,6 +27,7 @@ pub(crate) struct Checkers {
     pub copied_signers: BTreeSet<String>,
     /// Whether a fault may have destroyed the only knowledge of an unrecorded reservation.
     pub may_lose_cancellations: bool,
+    pub faults: timeouts::FaultHistory,
     nonces: nonces::NonceHistory,
     sessions: durability::SessionHistory,
 }
@@ -44,7 +46,10 @@ impl Simulation {
         self.check_deadline(index);
         match result {
             Ok(answer) => self.check_signatures(index, answer),
-            Err(error) => self.check_culprits(index, error),
+            Err(error) => {
+                self.check_culprits(index, error);
+                self.check_timeout_culprits(index, error);
+            }
         }
         self.check_durability(index, result);
     }

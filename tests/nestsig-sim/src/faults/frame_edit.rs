@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 
-use crate::Simulation;
 use crate::cluster::format_address;
 use crate::driver::Socket;
 use crate::process::ProcessId;
+use crate::{Fault, Misbehavior, Simulation};
 
 /// A change to one frame. Starting from a valid frame gets past the checks on IDs and keys.
 #[derive(Clone, Debug)]
@@ -24,6 +24,11 @@ impl Simulation {
     /// Applies `edit` to a frame that one replica of `name` sends later.
     pub fn schedule_frame_edit(&mut self, name: &str, replica: usize, edit: FrameEdit) {
         self.checkers.dishonest_nodes.insert(name.into());
+        self.checkers.faults.record_start(
+            name,
+            replica,
+            Fault::Dishonest(Misbehavior::MalformedFrames),
+        );
         for id in self.find_processes(&format_address(name, replica)) {
             self.processes[id].faults.frame_edit = Some(edit.clone());
         }

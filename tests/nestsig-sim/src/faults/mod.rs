@@ -78,6 +78,8 @@ impl Fault {
             Self::UnreliableLinks,
             Self::SlowNetwork(delay),
             Self::SlowJobs(delay),
+            Self::DelayedReplies(RecordDelay { percent: 30, delay }),
+            Self::HeldRequests(RecordDelay { percent: 30, delay }),
             Self::AbandonedNonces,
             Self::Freeze,
             Self::MemoryRollback,
@@ -142,6 +144,7 @@ impl Simulation {
         };
         self.print_process_trace(id, || format!("fault {fault:?}"));
         self.increment_count(format!("fault {}", fault.format_name()));
+        self.checkers.faults.record_start(name, replica, fault);
         let socket = Vec::from_iter(self.processes[id].connections.keys())
             .choose(&mut self.rng)
             .map(|socket| **socket);
@@ -196,6 +199,7 @@ impl Simulation {
 
     /// Ends every fault of one replica of `name`, and leaves exactly one process of it running.
     pub fn clear_faults(&mut self, name: &str, replica: usize) {
+        self.checkers.faults.record_end(self.now, name, replica);
         let ids = self.find_processes(&format_address(name, replica));
         let Some(&id) = ids.choose(&mut self.rng) else {
             return self.start_process_if_absent(name, replica);

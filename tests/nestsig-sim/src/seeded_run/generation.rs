@@ -44,7 +44,8 @@ pub(super) fn generate_spec(rng: &mut impl Rng) -> ClusterSpec {
     spec.hedging = match rng.random_range(0..6) {
         0 => HedgingPolicy::Off,
         1 => HedgingPolicy::Doubling,
-        _ => HedgingPolicy::Sequential,
+        2 => HedgingPolicy::Sequential,
+        _ => HedgingPolicy::Adaptive,
     };
     spec
 }

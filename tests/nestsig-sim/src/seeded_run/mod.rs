@@ -1,6 +1,7 @@
-//! One randomized run: single faults with exact expectations, overlapping faults, then recovery.
+//! One randomized run: single faults with exact expectations, overload, overlapping faults, recovery.
 
 mod generation;
+mod overload;
 mod phases;
 
 use std::collections::BTreeMap;
@@ -79,6 +80,7 @@ fn run_phases(seed: u64, options: Options) -> RunSummary {
     for _ in 0..2 {
         simulation.run_single_fault();
     }
+    simulation.run_overload();
     simulation.run_overlapping_faults();
     simulation.run_recovery();
     let conflict_count = simulation.read_metric(crate::WITNESS, "witness_conflicts_total");

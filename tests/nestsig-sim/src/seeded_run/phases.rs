@@ -13,7 +13,7 @@ use crate::cluster::Role;
 use crate::{COORDINATOR, CallIndex, Fault, Misbehavior, Simulation, StoreFault};
 
 /// Exceeds the keepalive timeout, the longest quarantine and the longest drain.
-const DRAIN_DURATION: Duration = Duration::from_secs(6);
+pub(super) const DRAIN_DURATION: Duration = Duration::from_secs(6);
 
 /// What a fault of one process does to the sessions that depend on that process.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,6 +40,8 @@ fn predict_impact(fault: Fault) -> Option<Impact> {
         | Fault::LinkReset
         | Fault::SlowNetwork(_)
         | Fault::SlowJobs(_)
+        | Fault::DelayedReplies(_)
+        | Fault::HeldRequests(_)
         | Fault::Dishonest(SpuriousNotices | WrongHints) => Impact::None,
         Fault::Crash | Fault::Dishonest(WithheldRefills) => Impact::Failure("timeout"),
         Fault::Dishonest(CorruptSignatures | SubstitutedNonces | WrongReplyTypes) => {
@@ -150,6 +152,7 @@ impl Simulation {
     /// Checks that signing resumes, that every ID can be resolved, and that nothing is left over.
     pub(super) fn run_recovery(&mut self) {
         self.set_store_fault(None);
+        self.clear_capacities();
         for (name, replica) in self.list_replicas() {
             self.clear_faults(&name, replica);
         }

@@ -40,6 +40,11 @@ fn late_timers_violate_promise_4() {
 }
 
 #[test]
+fn timeout_of_a_healthy_child_violates_promise_4() {
+    assert_detected(PlantedBug::LostRequests, "promise 4", "blames the healthy subtree");
+}
+
+#[test]
 fn variable_size_report_violates_promise_5() {
     assert_detected(PlantedBug::VariableSizeReport, "promise 5", "of record type 5");
 }

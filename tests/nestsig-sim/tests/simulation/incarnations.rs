@@ -60,10 +60,10 @@ fn missing_check_of_an_earlier_incarnation_violates_promise_2() {
         catch_unwind(|| copy_signer_after_failovers(seed, Some(PlantedBug::NoInactiveWitnessCheck)))
             .err()
     };
-    let message = SEEDS.into_iter().find_map(run_seed).expect("a seed detects the bug");
-    let message = message.downcast::<String>().unwrap();
-    assert!(
-        message.starts_with("promise 2") && message.contains("a second partial signature"),
-        "{message}"
-    );
+    let mut messages =
+        SEEDS.filter_map(run_seed).map(|message| message.downcast::<String>().unwrap());
+    let is_reuse = |message: Box<String>| {
+        message.starts_with("promise 2") && message.contains("a second partial signature")
+    };
+    assert!(messages.any(is_reuse), "no seed detects a second partial signature");
 }

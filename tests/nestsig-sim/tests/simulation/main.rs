@@ -3,6 +3,7 @@
 mod blame;
 mod checkers;
 mod incarnations;
+mod overload;
 mod pools;
 mod records;
 mod repeats;

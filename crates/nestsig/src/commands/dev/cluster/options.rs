@@ -41,8 +41,8 @@ pub(crate) struct ClusterOptions {
     /// The curve back end of every process: auto, avx2, portable or library.
     #[arg(long, default_value = "auto")]
     pub arithmetic: Arithmetic,
-    /// The hedging policy: off, sequential or doubling.
-    #[arg(long, default_value = "sequential", value_parser = parse_variant::<HedgingPolicy>)]
+    /// The hedging policy: off, adaptive, sequential or doubling.
+    #[arg(long, default_value = "adaptive", value_parser = parse_variant::<HedgingPolicy>)]
     pub hedging: HedgingPolicy,
     /// The coordinators' longest wait for a fuller batch under load.
     #[arg(long, value_name = "MICROSECONDS")]

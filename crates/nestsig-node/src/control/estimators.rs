@@ -1,6 +1,28 @@
 //! Constant-memory estimates of rates and latencies.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
+
+use super::parameters::{MAX_JITTER, SCHEDULING_JITTER, SETTLING_TIME};
+
+/// The longest delay of the last [`SETTLING_TIME`]. It keeps each delay that no later one exceeds.
+#[derive(Debug, Default)]
+pub(crate) struct RecentPeak(VecDeque<(Instant, Duration)>);
+
+impl RecentPeak {
+    pub(crate) fn record_delay(&mut self, now: Instant, delay: Duration) {
+        while self.0.pop_back_if(|(_, earlier)| *earlier <= delay).is_some() {}
+        while self.0.pop_front_if(|(expires_at, _)| *expires_at <= now).is_some() {}
+        self.0.push_back((now + SETTLING_TIME, delay));
+    }
+
+    pub(crate) fn get_delay(&self, now: Instant) -> Duration {
+        self.0
+            .iter()
+            .find(|(expires_at, _)| now < *expires_at)
+            .map_or(Duration::ZERO, |(_, delay)| *delay)
+    }
+}
 
 /// Events per second, with exponential decay.
 #[derive(Debug, Default)]
@@ -10,7 +32,7 @@ pub(crate) struct RateEstimate {
 }
 
 impl RateEstimate {
-    const TIME_CONSTANT_S: f64 = 0.25;
+    pub(crate) const TIME_CONSTANT_S: f64 = 0.25;
 
     pub(crate) fn record_events(&mut self, now: Instant, count: usize) {
         self.rate = self.get_rate(now) + count as f64 / Self::TIME_CONSTANT_S;
@@ -33,38 +55,24 @@ impl RateEstimate {
 pub(crate) struct LatencyEstimate {
     median: Option<Duration>,
     minimum: Option<Duration>,
-    jitter: Duration,
 }
 
 impl LatencyEstimate {
-    const INITIAL: Duration = Duration::from_millis(10);
-    /// The first sample may be a stall, which would disable hedging for hundreds of samples.
-    const MAX_FIRST_MEDIAN: Duration = Duration::from_millis(100);
-    /// A sample further above the median is a stall rather than jitter.
-    const MAX_JITTER: Duration = Duration::from_millis(30);
     const FLOOR: Duration = Duration::from_micros(50);
     const STEP_DIVISOR: u32 = 64;
     const DRIFT_DIVISOR: u32 = 8192;
 
     pub(crate) fn record_sample(&mut self, sample: Duration) {
-        let median = self.median.unwrap_or(sample.min(Self::MAX_FIRST_MEDIAN));
+        // The first sample may be a stall, which would disable hedging for hundreds of samples.
+        let median = self.median.unwrap_or(sample.min(MAX_JITTER));
         let step = median / Self::STEP_DIVISOR;
         self.median = Some(sample.clamp(median - step, median + step).max(Self::FLOOR));
-        let excess =
-            Some(sample.saturating_sub(median)).filter(|excess| *excess < Self::MAX_JITTER);
-        self.jitter =
-            excess.unwrap_or_default().max(self.jitter - self.jitter / Self::DRIFT_DIVISOR);
         let drifted = self.minimum.map(|minimum| minimum + minimum / Self::DRIFT_DIVISOR);
         self.minimum = Some(sample.min(drifted.unwrap_or(sample)).max(Self::FLOOR));
     }
 
     pub(crate) fn get_median(&self) -> Duration {
-        self.median.unwrap_or(Self::INITIAL)
-    }
-
-    /// Returns the recent peak of samples above the median.
-    pub(crate) fn get_jitter(&self) -> Duration {
-        self.jitter
+        self.median.unwrap_or(2 * SCHEDULING_JITTER)
     }
 
     /// Returns the latency without queuing.

@@ -1,0 +1,22 @@
+//! The controllers that decide when work is admitted, sent, repeated and given up.
+//!
+//! Each is a plain type that receives measurements and never sees a node's state machine.
+
+pub(crate) mod admission;
+pub(crate) mod batching;
+mod capacity;
+pub(crate) mod clock;
+pub(crate) mod detector;
+pub(crate) mod estimators;
+pub(crate) mod hedging;
+pub(crate) mod margins;
+pub(crate) mod overtaking;
+pub(crate) mod parameters;
+pub(crate) mod pool_size;
+
+/// The index of a child. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct ChildId(pub(crate) usize);
+
+/// Identifies the children of a tree.
+pub(crate) type TreeId = u64;

@@ -1,0 +1,80 @@
+//! The timing parameters of the coordinator and the fan-out. `journal/control.md` has the
+//! measurements behind them.
+
+use std::time::Duration;
+
+/// The delay that scheduling alone causes on a healthy machine.
+pub(crate) const SCHEDULING_JITTER: Duration = Duration::from_millis(4);
+/// A longer delay is a stall rather than jitter.
+pub(crate) const MAX_JITTER: Duration = Duration::from_millis(100);
+/// How long a backlog or a pause can explain later timeouts. It is also the longest queue.
+pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(1);
+/// The time allowed for a link to reopen. It also spaces the retries of what is costly to repeat.
+pub(crate) const RECOVERY_TIME: Duration = Duration::from_millis(250);
+
+/// Margins grow in proportion to timeouts above this.
+pub(crate) const MARGIN_BASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time that the coordinator keeps for recording an outcome.
+pub(crate) const RECORDING_MARGIN: Duration = Duration::from_millis(200);
+/// The margin between a node's deadline and that of a child without latency.
+pub(crate) const LEVEL_MARGIN: Duration = Duration::from_millis(40);
+/// A child that had less time than this is not blamed for missing the deadline.
+pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
+/// The least time of a retry, a hedge or a probe.
+pub(crate) const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(50);
+/// The pause between probes of a child that is silent or supplies no nonces.
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(15);
+/// How long a replica is avoided after an invalid reply.
+pub(crate) const QUARANTINE_DURATION: Duration = Duration::from_secs(2);
+
+/// The part of a call's slack that it may spend in queues.
+pub(crate) const QUEUE_SHARE: f64 = 0.4;
+/// A stage whose latency exceeds its minimum by less than this has no queue.
+pub(crate) const MIN_QUEUE_DELAY: Duration = Duration::from_millis(25);
+/// The calls per second that any stage is assumed to complete.
+pub(crate) const MIN_CAPACITY: f64 = 25.0;
+/// The factor by which the attempts in flight may grow per round trip, and their initial number.
+pub(crate) const WINDOW_GROWTH: f64 = 4.0;
+
+/// Hedges and retries of one session together.
+pub(crate) const MAX_ATTEMPTS: usize = 32;
+/// The hedges that a tree can save up. It earns one per session.
+pub(crate) const MAX_HEDGE_BUDGET: usize = 1024;
+/// The share of sessions that may get a needless hedge, and the share that may need a further one.
+pub(crate) const TAIL_SHARE: f64 = 0.005;
+
+/// The size of an idle pool.
+pub(crate) const MIN_POOL_SIZE: usize = 16;
+/// The most nonces that a pool holds for expected requests.
+pub(crate) const MAX_POOL_SIZE: usize = 8192;
+/// A pool covers demand for this long, plus two round trips to the child.
+pub(crate) const POOL_HORIZON: Duration = Duration::from_millis(150);
+/// The nonces by which a pool may grow per request.
+pub(crate) const POOL_GROWTH: f64 = 0.125;
+/// A batch whose nonces come from two replicas splits in two, and again at each level below. Long
+/// runs of one replica's nonces keep most batches whole.
+pub(crate) const MIN_TURN_LENGTH: usize = 512;
+
+/// The shortest interval between batches. A call after a longer pause does not wait.
+pub(crate) const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// The default of [`CoordinatorConfig::max_batch_delay`](crate::coordinator::CoordinatorConfig).
+pub const DEFAULT_MAX_BATCH_DELAY: Duration = Duration::from_millis(12);
+/// The calls per second at which the interval reaches [`DEFAULT_MAX_BATCH_DELAY`].
+pub(crate) const FULL_BATCH_RATE: f64 = 3000.0;
+
+const _: () = {
+    // Each level keeps at most a tenth of the time, so the deepest one has more than two fifths.
+    assert!(MIN_ATTEMPT_TIMEOUT.as_millis() * 2 >= MIN_BLAME_TIMEOUT.as_millis() * 5);
+    assert!(QUEUE_SHARE <= 0.4);
+    // A backlog before an outage cannot excuse a session with the default timeout.
+    assert!(
+        SETTLING_TIME.as_millis()
+            + RECORDING_MARGIN.as_millis()
+            + nestsig_musig::MAX_DEPTH as u128 * LEVEL_MARGIN.as_millis()
+            < MARGIN_BASE_TIMEOUT.as_millis()
+    );
+    // The gaps between probes do not make the shortest session doubt the coordinator's own links.
+    assert!(PROBE_INTERVAL.as_millis() * 3 < MIN_ATTEMPT_TIMEOUT.as_millis());
+    // Batching alone is not mistaken for a queue.
+    assert!(DEFAULT_MAX_BATCH_DELAY.as_millis() * 2 < MIN_QUEUE_DELAY.as_millis());
+};
