@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use nestsig_config::{StoreConfig, files};
 use nestsig_tls::PeerExpiries;
@@ -13,6 +13,7 @@ use tokio_postgres::{Client, Connection, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::ConnectError;
+use super::failover::read_start_time;
 use super::hosts::{split_hosts, try_hosts};
 use super::tls::TlsSettings;
 use super::url::parse_url;
@@ -21,6 +22,8 @@ use super::url::parse_url;
 const DEFAULT_TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 type TlsStream = <MakeRustlsConnect as MakeTlsConnect<Socket>>::Stream;
+/// An unreachable former primary delays a failover by this long.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Settings of a PostgreSQL store. It has no `Debug` because `url` may contain a password.
 #[derive(Clone)]
@@ -140,6 +143,23 @@ impl ConnectionParameters {
 
     pub(super) fn count_hosts(&self) -> usize {
         self.0.lock().hosts.len()
+    }
+
+    /// Returns the start time of each host that is a primary and answers within [`PROBE_TIMEOUT`].
+    pub(super) async fn probe_primaries(&self) -> Vec<SystemTime> {
+        let settings = self.0.lock().clone();
+        let tls = &MakeRustlsConnect::new(settings.tls.client_config.clone());
+        let probe_host = async |host: &tokio_postgres::Config| {
+            let (client, connection) = host.connect(tls.clone()).await.ok()?;
+            tokio::select! {
+                start_time = read_start_time(&client) => start_time.ok(),
+                _ = connection => None,
+            }
+        };
+        let probes = Vec::from_iter(
+            settings.hosts.iter().map(|host| tokio::time::timeout(PROBE_TIMEOUT, probe_host(host))),
+        );
+        futures::future::join_all(probes).await.into_iter().flatten().flatten().collect()
     }
 
     /// Connects to the first host that is a primary. Each stage has a timeout of its own.

@@ -32,6 +32,8 @@ pub enum ConnectError {
          --accept-data-loss` and restart every coordinator"
     )]
     LostWrite { key: String },
+    #[error("two hosts in the PostgreSQL URL accept writes, expected one; stop the former primary")]
+    TwoPrimaries,
     #[error("the PostgreSQL database already holds a record store")]
     AlreadyExists,
     #[error("PostgreSQL table nestsig_schema has version {actual}, expected {expected}")]

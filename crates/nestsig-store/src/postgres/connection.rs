@@ -16,6 +16,7 @@ use super::ConnectError;
 use super::acknowledged::{AcknowledgedWrite, AcknowledgedWrites};
 use super::config::ConnectionParameters;
 use super::durability::{CommitScope, SELECT_SETTINGS, check_settings};
+use super::failover::read_start_time;
 use super::pool::apply_timeout;
 use super::schema::{check_schema_version, create_schema_if_missing, enable_retention};
 use crate::horizon::get_expiry_time_ms;
@@ -165,8 +166,15 @@ impl Connection {
             let stored_value = connection.read_value(write.get_key()).await?;
             write.check_value(stored_value.as_deref(), connection.read_horizon().await?)?;
         }
-        let row = connection.client.query_one("SELECT pg_postmaster_start_time()", &[]).await?;
-        slot.server_start_times.lock().insert(row.try_get(0)?);
+        let start_time = read_start_time(&connection.client).await?;
+        let is_new_server = !slot.server_start_times.lock().contains(&start_time);
+        if is_new_server
+            && slot.parameters.count_hosts() > 1
+            && slot.parameters.probe_primaries().await.iter().any(|time| *time != start_time)
+        {
+            return Err(ConnectError::TwoPrimaries);
+        }
+        slot.server_start_times.lock().insert(start_time);
         Ok(connection)
     }
 

@@ -3,7 +3,16 @@
 //! A promoted standby stops acknowledging the former primary's commits. That stops the former
 //! primary only if each of its commits waits for every standby that can be promoted.
 
+use std::time::SystemTime;
+
+use tokio_postgres::Client;
+
 use super::ConnectError;
+
+/// Returns the time at which the server started, which tells it from other servers.
+pub(super) async fn read_start_time(client: &Client) -> Result<SystemTime, ConnectError> {
+    Ok(client.query_one("SELECT pg_postmaster_start_time()", &[]).await?.try_get(0)?)
+}
 
 /// Fails unless the `synchronous_standby_names` value `setting` makes each commit wait for all the
 /// standbys that it lists, and for at least `standby_count`.

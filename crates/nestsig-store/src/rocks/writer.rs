@@ -138,7 +138,7 @@ impl Writer {
             Ok(database) => {
                 *self.state.database.write() = Ok(Arc::new(database));
                 self.state.is_writable.store(true, Ordering::Relaxed);
-                tracing::info!("reopened the record store");
+                tracing::info!("opened the record store for writing");
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot reopen the record store");

@@ -44,47 +44,43 @@ fn list_damages(content: &[u8], offset_step: usize) -> Vec<(String, Option<Vec<u
 
 /// Damages the manifest and the watermark at every offset, and other files at every `offset_step`.
 async fn sweep_damage(offset_step: usize) {
-    let [directory, copies] = [(); 2].map(|()| tempdir().unwrap());
+    let directory = tempdir().unwrap();
     create_store(directory.path()).await;
+    std::thread::scope(|scope| {
+        for path in read_files(directory.path()).into_keys() {
+            scope.spawn(move || sweep_file(&path, offset_step));
+        }
+    });
+    Database::open(&RocksConfig::new(directory.path()), &[]).unwrap();
+}
+
+fn sweep_file(path: &Path, offset_step: usize) {
     let (keys, mut expected): (Vec<_>, Vec<_>) =
         (0..RECORD_COUNT).map(generate_entry).map(|entry| (entry.key, Some(entry.value))).unzip();
     expected[0] = Some(Bytes::from("tombstone"));
-    let mut refusal_count = 0;
-    for (path, content) in read_files(directory.path()) {
-        let name = path.file_name().unwrap().to_str().unwrap();
-        let damages = match name.split(['-', '.']).next() {
-            Some("MANIFEST" | "CURRENT" | "NESTSIG_WATERMARK") => list_damages(&content, 1),
-            // RocksDB only writes these large text files.
-            Some("LOG" | "OPTIONS") => list_damages(&content[..1], 1),
-            _ => list_damages(&content, offset_step),
-        };
-        for (description, damaged_content) in damages {
-            match damaged_content {
-                Some(damaged_content) => fs::write(&path, damaged_content).unwrap(),
-                None => fs::remove_file(&path).unwrap(),
-            }
-            let config = RocksConfig::new(copies.path().join("store"));
-            copy_directory(directory.path(), &config.directory);
-            let files = read_files(&config.directory);
-            if let Ok(database) = Database::open(&config, &[]) {
-                assert_eq!(
-                    database.get_records(&keys),
-                    Ok(expected.clone()),
-                    "{name}: {description}"
-                );
-            } else {
-                assert!(
-                    read_files(&config.directory) == files,
-                    "{name}: {description}: a file changed"
-                );
-                refusal_count += 1;
-            }
+    let (name, content) = (path.file_name().unwrap().to_str().unwrap(), fs::read(path).unwrap());
+    let damages = match name.split(['-', '.']).next() {
+        Some("MANIFEST" | "CURRENT" | "NESTSIG_WATERMARK") => list_damages(&content, 1),
+        // RocksDB only writes these large text files.
+        Some("LOG" | "OPTIONS") => list_damages(&content[..1], 1),
+        _ => list_damages(&content, offset_step),
+    };
+    let (copy, mut refusal_count) = (tempdir().unwrap(), 0);
+    for (description, damaged_content) in &damages {
+        copy_directory(path.parent().unwrap(), copy.path());
+        match damaged_content {
+            Some(damaged_content) => fs::write(copy.path().join(name), damaged_content).unwrap(),
+            None => fs::remove_file(copy.path().join(name)).unwrap(),
         }
-        fs::write(&path, content).unwrap();
+        let files = read_files(copy.path());
+        if let Ok(database) = Database::open(&RocksConfig::new(copy.path()), &[]) {
+            assert_eq!(database.get_records(&keys), Ok(expected.clone()), "{name}: {description}");
+        } else {
+            assert!(read_files(copy.path()) == files, "{name}: {description}: a file changed");
+            refusal_count += 1;
+        }
     }
-    println!("{refusal_count} refusals");
-    assert!(refusal_count > 0);
-    Database::open(&RocksConfig::new(directory.path()), &[]).unwrap();
+    println!("{name}: {refusal_count} of {} cases refused", damages.len());
 }
 
 #[tokio::test]

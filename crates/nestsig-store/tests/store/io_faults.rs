@@ -145,6 +145,24 @@ async fn full_disk_serves_reads_and_recovers_when_freed() {
 }
 
 #[tokio::test]
+async fn store_that_starts_on_a_full_disk_serves_reads_and_recovers_when_freed() {
+    let Some(directory) = get_child_store_directory() else {
+        return assert_child_process_succeeds();
+    };
+    insert_records(&open_store(&directory), 0..10).await;
+
+    let fault = ActiveFault::new(&directory, "disk_full");
+    let store = RocksStore::open_for_inspection(RocksConfig::new(&directory)).unwrap();
+    store.insert_if_absent(vec![generate_entry(10)]).await.unwrap_err();
+    assert!(store.is_readable() && !store.is_ready());
+    assert_records_present(&store, 0..10).await;
+
+    drop(fault);
+    wait_until("the store is ready", async || store.is_ready()).await;
+    insert_records(&store, 10..20).await;
+}
+
+#[tokio::test]
 async fn crash_before_sync_loses_no_acknowledged_record() {
     if let Some(directory) = get_child_store_directory() {
         let store = open_store(&directory);

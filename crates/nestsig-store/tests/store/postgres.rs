@@ -223,6 +223,15 @@ async fn former_primary_does_not_report_a_recorded_key_as_absent() {
 
     standby.execute_sql("SELECT pg_promote()");
     insert_records(&connect_minimal_store(standby.get_config()).await, 0..1).await;
+    let mut config = standby.get_config();
+    config.url += &format!(" host={}", primary.get_socket_directory().display());
+    wait_until("a store that lists both servers is refused", async || {
+        let result =
+            PostgresStore::connect(PostgresConfig { is_failover_fenced: true, ..config.clone() })
+                .await;
+        result.is_err_and(|error| error.to_string().contains("two hosts"))
+    })
+    .await;
     get_record().await.unwrap_err();
 }
 

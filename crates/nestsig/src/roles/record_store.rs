@@ -28,7 +28,7 @@ use tokio::time::sleep;
 use crate::store_settings::{build_postgres_config, build_replication_config, build_rocks_config};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const DISK_USAGE_INTERVAL: Duration = Duration::from_secs(5);
+const DISK_USAGE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Where the size of the store is measured.
 enum StoreLocation {

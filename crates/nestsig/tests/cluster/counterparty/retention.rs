@@ -64,3 +64,8 @@ async fn check_retention(coordinator_count: usize) {
 async fn embedded_store_keeps_only_what_an_idle_channel_needs() {
     check_retention(1).await;
 }
+
+#[tokio::test]
+async fn replicated_store_keeps_only_what_an_idle_channel_needs() {
+    check_retention(3).await;
+}
