@@ -55,7 +55,7 @@ fn assert_stored_record<R: StoredRecord + Debug + PartialEq>(record: R, key: &st
     assert_eq!(hex::encode(encode_record(&record)), hex::encode(&expected));
     assert_eq!(decode_record(expected.clone()), Ok(record));
     let (other_version, overlong) =
-        ([&[2], &expected[1..]].concat(), [&expected[..], &[0]].concat());
+        ([&[expected[0] + 1], &expected[1..]].concat(), [&expected[..], &[0]].concat());
     let truncations = (0..expected.len()).map(|length| expected.slice(..length));
     assert!(
         truncations
@@ -234,7 +234,13 @@ fn reservation_records_match_format_1() {
         "01 00000001 74 11*33 00000001 6f 00000007 aa*16 22*33 33*66 \
          00000001 00000002 bb*16 {G}*2 44*32"
     );
+    let finished = ReservationRecord { parts: Vec::new(), ..record.clone() };
     assert_stored_record(record, "rID", &snapshot);
+    assert_stored_record(
+        finished,
+        "rID",
+        "02 00000001 74 11*33 00000001 6f 00000007 aa*16 22*33 33*66 00000000",
+    );
     for (consumption, snapshot) in [
         (Consumption::Released, "01 00 aa*16"),
         (Consumption::Session("s".into()), "01 01 00000001 73 aa*16"),

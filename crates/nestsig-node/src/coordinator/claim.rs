@@ -77,7 +77,7 @@ impl Claim {
     /// Asks the store to assign the reservation to the session of `unsent`.
     pub(super) fn consume_nonce(&mut self, unsent: UnsentAttempt, context: &mut Context) {
         let consumption = Consumption::Session(self.request.call.session_id.as_str().into());
-        self.insert_consumption(consumption, unsent.attempt.header.attempt_id, context);
+        self.insert_consumption(consumption, shorten_attempt_id(&unsent), context);
         self.state = State::Consuming(unsent);
     }
 
@@ -94,7 +94,7 @@ impl Claim {
         if let SessionOutcome::PartiallySigned(partial) = &session.outcome
             && partial.public_nonce == record.reservation.public_nonce
         {
-            record.attempt_id = AttemptId::default();
+            record = record.into_signed();
         }
         context.store.finish_reservation(&self.nonce_id, &record);
     }
@@ -172,7 +172,7 @@ impl Claim {
                 // A call that was held during an outage would lose the nonce, whereas its repeat can use it.
                 let pause = context.fanout.get_recent_pause(now).min(RECOVERY_TIME);
                 call.check_remaining_time(now + MIN_ATTEMPT_TIMEOUT.max(2 * pause))?;
-                if stored.attempt_id == unsent.attempt.header.attempt_id {
+                if stored.attempt_id == shorten_attempt_id(&unsent) {
                     return Ok(ClaimStep::Send(unsent));
                 }
                 let delay = ((call.round_deadline - now) / 4).min(RECOVERY_TIME);
@@ -238,4 +238,11 @@ impl Claim {
         )?;
         Ok(record)
     }
+}
+
+/// 64 random bits tell the runs of one session apart, and the store compresses the zeros.
+fn shorten_attempt_id(unsent: &UnsentAttempt) -> AttemptId {
+    let mut attempt_id = unsent.attempt.header.attempt_id;
+    attempt_id[size_of::<u64>()..].fill(0);
+    attempt_id
 }

@@ -11,6 +11,8 @@ use crate::wire::{
 };
 
 const FORMAT_VERSION: u8 = 1;
+/// A finished reservation. The layout is the same, but a reader must expect empty fields.
+const FINISHED_FORMAT_VERSION: u8 = 2;
 /// Above the longest name, ID and reason.
 const MAX_TEXT_BYTES: usize = 255;
 const MAX_SEALED_REPORT_BYTES: usize = size_of::<AttemptId>() + REPORT_BYTES;
@@ -19,6 +21,11 @@ const MAX_SEALED_REPORT_BYTES: usize = size_of::<AttemptId>() + REPORT_BYTES;
 pub trait StoredRecord: Record + Send + 'static {
     /// The first byte of its keys.
     const KEY_PREFIX: u8;
+
+    /// Returns the first byte of its value.
+    fn get_format_version(&self) -> u8 {
+        FORMAT_VERSION
+    }
 }
 
 /// Returns the store key of the record of type `R` for `id`.
@@ -29,7 +36,7 @@ pub fn encode_key<R: StoredRecord>(id: &str) -> Bytes {
 /// Returns the stored value of `record`.
 pub fn encode_record(record: &impl StoredRecord) -> Bytes {
     let mut buffer = BytesMut::with_capacity(192);
-    buffer.put_u8(FORMAT_VERSION);
+    buffer.put_u8(record.get_format_version());
     record.encode(&mut buffer);
     buffer.freeze()
 }
@@ -37,10 +44,11 @@ pub fn encode_record(record: &impl StoredRecord) -> Bytes {
 /// Parses a stored value.
 pub fn decode_record<R: StoredRecord>(value: Bytes) -> Result<R, DecodeError> {
     let mut reader = Reader::new(value);
-    let record = match reader.read_u8()? {
-        FORMAT_VERSION => R::decode(&mut reader)?,
-        value => return Err(DecodeError::UnknownTag { field: "record format version", value }),
-    };
+    let version = reader.read_u8()?;
+    let is_known = [FORMAT_VERSION, FINISHED_FORMAT_VERSION].contains(&version);
+    let record = (is_known.then(|| R::decode(&mut reader)).transpose()?)
+        .filter(|record| record.get_format_version() == version)
+        .ok_or(DecodeError::UnknownTag { field: "record format version", value: version })?;
     reader.is_empty().then_some(record).ok_or(DecodeError::InvalidValue { field: "record length" })
 }
 
@@ -63,10 +71,9 @@ pub fn is_tombstone_of(key: &[u8], tombstone: &Bytes, value: &Bytes) -> bool {
             }),
         Some(ReservationRecord::KEY_PREFIX) => decode_pair::<ReservationRecord>(tombstone, value)
             .is_some_and(|(tombstone, value)| {
-                let erase_fields = |record| ReservationRecord {
-                    attempt_id: AttemptId::default(),
+                let erase_fields = |record: ReservationRecord| ReservationRecord {
                     parts: Vec::new(),
-                    ..record
+                    ..record.into_signed()
                 };
                 tombstone.parts.is_empty() && erase_fields(tombstone) == erase_fields(value)
             }),
@@ -155,6 +162,17 @@ impl ReservationRecord {
     pub fn is_finished(&self) -> bool {
         self.parts.is_empty()
     }
+
+    /// Returns the funding key, unless it must be derived from `tree_key` and `channel`.
+    pub fn get_funding_key(&self) -> Option<KeyBytes> {
+        Some(self.reservation.funding_key).filter(|key| *key != [0; _])
+    }
+
+    /// Zeroes the fields that are redundant once every part has signed.
+    pub(super) fn into_signed(self) -> Self {
+        let reservation = Reservation { funding_key: [0; _], ..self.reservation };
+        Self { attempt_id: AttemptId::default(), reservation, ..self }
+    }
 }
 
 /// One child's share of a reservation.
@@ -173,7 +191,8 @@ pub struct ReservedPart {
 pub struct ConsumptionRecord {
     /// What ended the reservation.
     pub consumption: Consumption,
-    /// The attempt that wrote the record. It tells two coordinators that run one session apart.
+    /// The attempt that wrote the record, or the first half of its ID. It tells two coordinators that
+    /// run one session apart.
     pub attempt_id: AttemptId,
 }
 
@@ -199,6 +218,10 @@ impl StoredRecord for CompletionRecord {
 
 impl StoredRecord for ReservationRecord {
     const KEY_PREFIX: u8 = b'r';
+
+    fn get_format_version(&self) -> u8 {
+        if self.is_finished() { FINISHED_FORMAT_VERSION } else { FORMAT_VERSION }
+    }
 }
 
 impl StoredRecord for ConsumptionRecord {

@@ -246,7 +246,7 @@ impl Reserving {
             && record.channel == self.channel
             && record.owner == self.call.caller.name
         {
-            return Ok(Answer::Reservation(record.reservation));
+            return Ok(Answer::Reservation(restore_reservation(&self.tree, record)?));
         }
         let message =
             format!("nonce ID {:?} is recorded for another tree, channel or client", self.nonce_id);
@@ -266,6 +266,18 @@ pub(super) fn authorize_reservation(
     })?;
     check_read_access(caller, &record.owner, nonce_id)?;
     Ok((trees.find_tree(caller, &record.tree)?, record))
+}
+
+/// Returns what the client received for `record`, with the funding key of `tree` if it has none.
+pub(super) fn restore_reservation(
+    tree: &Tree,
+    record: &ReservationRecord,
+) -> Result<Reservation, CallError> {
+    let funding_key = match record.get_funding_key() {
+        Some(funding_key) => funding_key,
+        None => tree.key.derive_funding_key(record.channel)?.to_bytes(),
+    };
+    Ok(Reservation { funding_key, ..record.reservation })
 }
 
 /// Returns the nonces of `record`, or the child whose issuing replica is no longer configured.

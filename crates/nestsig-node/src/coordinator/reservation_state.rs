@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::call::{Answer, ReservationState};
+use super::call::{Answer, CallError, ReservationState};
 use super::context::{Context, Owner, Round};
 use super::lookup::check_owner;
 use super::operation::{Operation, OperationEvent, Progress, StepResult};
 use super::pending_calls::CallContext;
 use super::records::{Consumption, ConsumptionRecord, ReservationRecord, SessionRecord};
-use super::reservation::{authorize_reservation, restore_nonces};
+use super::reservation::{authorize_reservation, restore_nonces, restore_reservation};
 use super::trees::Tree;
 use crate::control::admission::Stage;
 use crate::fanout::Outcome;
@@ -106,12 +106,13 @@ impl Resolving {
         context.store.finish_reservation(&self.nonce_id, &self.record);
     }
 
-    fn create_answer(&self, state: ReservationState) -> Answer {
-        Answer::ReservationState(
-            self.record.reservation,
+    fn create_answer(&self, state: ReservationState) -> Result<Answer, CallError> {
+        let reservation = restore_reservation(&self.tree, &self.record)?;
+        Ok(Answer::ReservationState(
+            reservation,
             state,
             (self.record.tree.clone(), self.record.channel),
-        )
+        ))
     }
 }
 
@@ -142,11 +143,11 @@ impl Operation for Resolving {
                     (None, NonceState::Live) => ReservationState::Live,
                     (None, _) => ReservationState::Unknown,
                 };
-                Ok(self.create_answer(state).into())
+                Ok(self.create_answer(state)?.into())
             }
             (State::Ending, Stored(reply)) => {
                 let stored: ConsumptionRecord = reply.decode_write()?;
-                let answer = self.create_answer(describe_consumption(&stored));
+                let answer = self.create_answer(describe_consumption(&stored))?;
                 let Consumption::Session(session_id) = &stored.consumption else {
                     self.discard_nonce(now, context);
                     return Ok(answer.into());

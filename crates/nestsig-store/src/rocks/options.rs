@@ -69,6 +69,9 @@ impl DatabaseOptions {
                 table_options.set_bloom_filter(12.0, false);
                 options.set_memtable_whole_key_filtering(true);
                 options.set_memtable_prefix_bloom_ratio(0.02);
+                // Data blocks are rarely read, so they are tuned for size.
+                table_options.set_block_size(16 * 1024);
+                table_options.set_block_restart_interval(64);
                 // Retention deletes runs of keys, which its later scans would have to skip.
                 options.add_compact_on_deletion_collector_factory(16_384, 8_192, 0.0);
             }

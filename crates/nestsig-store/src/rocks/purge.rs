@@ -132,7 +132,8 @@ impl Engine {
             let [first, last] =
                 [run[0] * SEGMENT_BYTES, (run[run.len() - 1] + 1) * SEGMENT_BYTES - 1]
                     .map(u64::to_be_bytes);
-            self.compact_range(VALUES_COLUMN_FAMILY, Some((&first, &last)))?;
+            // A file that is only moved to the last level would keep its deletion markers.
+            self.run_compaction(VALUES_COLUMN_FAMILY, Some((&first, &last)), true)?;
         }
         self.merge_split_keys()?;
         let mut batch = WriteBatch::default();

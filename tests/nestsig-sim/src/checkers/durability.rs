@@ -166,8 +166,9 @@ impl Simulation {
         result: &CallResult,
     ) -> bool {
         let submitted_at = self.calls[index].submitted_at;
-        let read_reservation =
-            |time| Some(self.store.read_record::<ReservationRecord>(nonce_id, time)?.reservation);
+        let read_reservation = |time| {
+            Some(self.store.list_versions::<ReservationRecord>(nonce_id, time).first()?.reservation)
+        };
         let read_consumer =
             |time| Some(self.store.read_record::<ConsumptionRecord>(nonce_id, time)?.consumption);
         match result {

@@ -118,7 +118,7 @@ fn describe_reservation(record: &ReservationRecord) -> Value {
         "tree": *record.tree,
         "client": *record.owner,
         "channel": record.channel,
-        "funding_key": hex::encode(record.reservation.funding_key),
+        "funding_key": record.get_funding_key().map(hex::encode),
         "public_nonce": hex::encode(record.reservation.public_nonce),
     })
 }
