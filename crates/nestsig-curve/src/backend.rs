@@ -10,7 +10,7 @@ use crate::library;
 /// It makes nonce generation about twice as fast on the portable back end. It is off on other
 /// architectures than x86-64 because the taint check cannot read their machine code. Turn it on
 /// there if CPU limits throughput and the signer shares no core with untrusted code. See
-/// `journal/vector-nonce-generation.md`.
+/// `journal/secret-arithmetic-checks.md`.
 const DEFAULT_VECTOR_NONCE_GENERATION: bool = cfg!(target_arch = "x86_64");
 
 static BACKEND: AtomicU8 = AtomicU8::new(Backend::Auto as u8);

@@ -23,6 +23,8 @@ mod portable;
 mod scalar;
 mod secrets;
 mod sha256;
+#[cfg(target_arch = "x86_64")]
+mod sha256_rounds;
 mod tables;
 mod words;
 

@@ -25,7 +25,7 @@ pub struct SignerConfig {
     /// Whether public nonces are computed by the curve back end instead of libsecp256k1. If absent,
     /// it is on where the taint check covers the back end, which is on x86-64. On other processors
     /// it roughly halves the cost of a nonce; turn it on there when signers limit throughput and
-    /// their machines run no untrusted code. See `journal/vector-nonce-generation.md`.
+    /// their machines run no untrusted code. See `journal/secret-arithmetic-checks.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vector_nonce_generation: Option<bool>,
     /// Stops this replica from issuing reserved nonces.
