@@ -1,5 +1,8 @@
 # Secret `k*G`
 
+This entry describes the time when the comb was an opt-in for IFMA. It has since become the default on x86-64: see
+`secret-arithmetic-checks.md` for the checks, and `avx2-and-affine-sums.md` for the other back ends.
+
 A session of the 30-signer tree has 60 secret multiplications. At 14.7 µs each in libsecp256k1 they cost 0.88 ms, half of the peer's 1.77 ms in
 the same run. With the default settings, the peer's CPU divided by ours therefore cannot exceed 2, and a ratio of 1.5 leaves 0.30 ms for
 everything else, of which public curve arithmetic takes 0.24 ms.

@@ -19,8 +19,8 @@ const PREFETCH_COUNT: usize = 40;
 pub(crate) fn add_generator_multiples<F: Field<N>, const N: usize>(
     items: &[(Point, Scalar)],
 ) -> Vec<Point> {
-    // The measured crossover. Wider vectors need more items per round, and save less per addition.
-    if items.len() >= (2 * N * N).max(8) {
+    // The measured crossover. With eight lanes, the lists cost more than their additions save.
+    if N < 8 && items.len() >= 8 * N {
         return compute_sums::<F, N>(&items);
     }
     let mut sums = vec![Jacobian::<F, N>::INFINITY; items.len().div_ceil(N)];
