@@ -31,3 +31,8 @@ We assumed that `atomic_flush` ties the count to the other column families. The 
 its first run: recovery writes one manifest record per column family, and a truncation kept the count but lost
 the values. Start-up now ends with a counted write, an atomic flush and another counted write. A store of
 9d3e81e has no count, so it is checked for unlisted table files and for a gap between its tables and its log.
+
+## Cost
+
+Three alternating 8 s runs at 2,000 sessions/s on the 30-leaf tree, on a busy machine, gave these µs of coordinator
+CPU per session: 322, 255 and 363 at 9d3e81e, and 269, 261 and 354 at 42ce266, which has other changes too.
