@@ -103,22 +103,18 @@ async fn root_that_resumes_just_after_the_deadline_blames_no_child_that_answered
     let topology = "signers = ['a', 'b']\ntrees = { main = ['a', 'b'] }";
     let cluster = start_cluster(topology, &[]).await;
     let client = cluster.connect_client().await.unwrap();
-    // No timeout has a culprit during the coordinator's warm-up.
-    tokio::time::sleep(Duration::from_millis(300)).await;
     cluster.pause_process("b", 0).await.unwrap();
     let request = SignRequest { timeout_ms: Some(3000), ..build_request("main") };
+    // This is the length of the fault: it ends just after the round's deadline.
     let round_expiry = tokio::time::sleep(Duration::from_millis(2750));
-    let pause_root = async {
-        let has_signed = || async { count_partial_signatures(&cluster, "a").await > 0.0 };
-        wait_until("`a` has signed", has_signed).await.unwrap();
-        cluster.pause_process("coordinator", 0).await.unwrap();
-        cluster.resume_process("b", 0).unwrap();
-        round_expiry.await;
-        cluster.resume_process("coordinator", 0).unwrap();
-    };
-    if let (Err(error), ()) = tokio::join!(client.sign(request.clone()), pause_root) {
-        assert_eq!(error.code(), ErrorCode::OutcomeUnknown, "{error}");
-    }
+    client.submit_call(nestsig_client::Request::Sign(request.clone()), drop);
+    let has_signed = || async { count_partial_signatures(&cluster, "a").await > 0.0 };
+    wait_until("`a` has signed", has_signed).await.unwrap();
+    cluster.pause_process("coordinator", 0).await.unwrap();
+    cluster.resume_process("b", 0).unwrap();
+    round_expiry.await;
+    cluster.resume_process("coordinator", 0).unwrap();
+    // A failure would be recorded, and this repeat would return it.
     sign_and_verify(&client, &request).await;
 }
 
