@@ -34,6 +34,14 @@ The roofline of secret `k*G` on AVX2 is about 1.8 µs; 29% of a mixed addition's
 clearly there, and barely for `P + k*Q`. A single `P + k*Q` takes 44 µs against the portable 17. It is not handed to the portable field, because
 that field is the independent check of this one's results.
 
+| Rejected, as time relative to the shipped field | Linear combination | Secret `k*G` | `P + k*Q` |
+|---|---|---|---|
+| Letting the compiler reorder the assembly (`pure`) | 1.12 | 1.12 | 1.16 |
+| Forcing the carries before the next product | 1.09 | 1.71 | 1.50 |
+| A carry chain for the high columns again | 1.02 | 1.24 | 1.04 |
+| Three blocks of limbs instead of two | 1.03 | 1.10 | 1.06 |
+| The product as a function call | 1.48 | 1.05 | 0.87 |
+
 ## Linear combinations
 
 An affine addition with a shared inversion has 6 multiplications instead of 11. The guess was that this alone would almost halve the time. On IFMA
