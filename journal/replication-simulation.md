@@ -40,7 +40,8 @@ Seeds 0 to 9,999 then passed. A change of one polling interval gave the same see
 
 The model check had shown the first one before. Its first version changed voters in one step and had a counterexample,
 which was dismissed because openraft was assumed to use joint consensus. One pass of 10,000 seeds does not
-exclude faults that are this rare.
+exclude faults that are this rare: the next pass found one more. A former only voter answered a read without a
+leader before its fork was visible, as a quorum of its old membership. The reader now checks that log against its own history.
 
 ## Snapshots under retention
 

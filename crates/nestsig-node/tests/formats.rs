@@ -207,6 +207,12 @@ fn session_records_match_format_1() {
             public_key: [0x22; 32],
             outcome,
         };
+        let is_erased = record.outcome == SessionOutcome::Erased;
+        let erased = SessionRecord { outcome: SessionOutcome::Erased, ..record.clone() };
+        assert!(may_replace(&record, &erased));
+        assert!(may_replace(&record, &SessionRecord { public_key: [0; 32], ..erased.clone() }));
+        assert_eq!(may_replace(&erased, &record), is_erased);
+        assert!(!may_replace(&record, &SessionRecord { request_digest: [0; 32], ..erased }));
         assert_stored_record(
             record,
             "sID",
@@ -235,6 +241,9 @@ fn reservation_records_match_format_1() {
          00000001 00000002 bb*16 {G}*2 44*32"
     );
     let finished = ReservationRecord { parts: Vec::new(), ..record.clone() };
+    assert!(may_replace(&record, &finished) && !may_replace(&finished, &record));
+    assert!(may_replace(&finished, &ReservationRecord { attempt_id: [0; 16], ..finished.clone() }));
+    assert!(!may_replace(&record, &ReservationRecord { channel: 8, ..finished.clone() }));
     assert_stored_record(record, "rID", &snapshot);
     assert_stored_record(
         finished,
@@ -248,4 +257,8 @@ fn reservation_records_match_format_1() {
     ] {
         assert_stored_record(ConsumptionRecord { consumption, attempt_id }, "cID", snapshot);
     }
+}
+
+fn may_replace<R: StoredRecord>(record: &R, tombstone: &R) -> bool {
+    is_tombstone_of(&encode_key::<R>("ID"), &encode_record(tombstone), &encode_record(record))
 }

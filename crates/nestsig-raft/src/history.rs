@@ -58,6 +58,11 @@ impl History {
         self
     }
 
+    /// Returns whether a log that ends at `last_log_id` can contain this history.
+    pub(crate) fn is_prefix_of(&self, last_log_id: Option<LogId>) -> bool {
+        self.last_log_id <= last_log_id && !last_log_id.is_some_and(|id| self.contradicts(id))
+    }
+
     /// Returns whether no log contains both this history and `log_id`.
     fn contradicts(&self, log_id: LogId) -> bool {
         let preceding_count = self.term_starts.partition_point(|start| start.index <= log_id.index);

@@ -16,8 +16,10 @@ use tokio::time::Instant;
 use crate::batcher::CALL_TIMEOUT;
 use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
+use crate::history::History;
+use crate::member::Member;
 use crate::network::message::{MAX_OPERATION_ENTRIES, Request, Response};
-use crate::network::peers::{Peers, run_with_timeout};
+use crate::network::peers::run_with_timeout;
 use crate::runtime::run_blocking;
 use crate::storage::Storage;
 use crate::types::{Command, LogId, Membership, Values, is_quorum};
@@ -96,11 +98,11 @@ fn scan_log(storage: &Storage, keys: &[Bytes]) -> Result<LogView> {
 }
 
 /// Returns the current value of each key.
-pub(crate) async fn read_from_quorum(peers: &Peers, keys: &[Bytes]) -> Result<Values> {
+pub(crate) async fn read_from_quorum(member: &Member, keys: &[Bytes]) -> Result<Values> {
     let (start_time, mut values) = (Instant::now(), Values::new());
     for keys in keys.chunks(MAX_OPERATION_ENTRIES) {
         values.extend(loop {
-            match poll_views(peers, keys).await {
+            match poll_views(member, keys).await {
                 Err(_) if start_time.elapsed() < CALL_TIMEOUT => {}
                 result => break result?,
             }
@@ -110,7 +112,8 @@ pub(crate) async fn read_from_quorum(peers: &Peers, keys: &[Bytes]) -> Result<Va
     Ok(values)
 }
 
-async fn poll_views(peers: &Peers, keys: &[Bytes]) -> Result<Values> {
+async fn poll_views(member: &Member, keys: &[Bytes]) -> Result<Values> {
+    let (peers, history) = (&member.peers, member.fork_detector.history.lock().clone());
     let request_view = |member_id| async move {
         let call = peers.send_request(member_id, Request::ReadDisk(keys.to_vec()));
         (member_id, run_with_timeout(VIEW_TIMEOUT, call).await)
@@ -119,7 +122,7 @@ async fn poll_views(peers: &Peers, keys: &[Bytes]) -> Result<Values> {
         peers.get_addresses().into_keys().map(request_view).collect();
     let mut views = BTreeMap::new();
     loop {
-        let error = match resolve_values(&views) {
+        let error = match resolve_values(&views, &history) {
             Ok(values) => return Ok(values),
             Err(error) => error,
         };
@@ -131,8 +134,10 @@ async fn poll_views(peers: &Peers, keys: &[Bytes]) -> Result<Values> {
     }
 }
 
-fn resolve_values(views: &BTreeMap<MemberId, DiskView>) -> Result<Values> {
+fn resolve_values(views: &BTreeMap<MemberId, DiskView>, history: &History) -> Result<Values> {
     let log = views.values().map(|view| &view.log).max_by_key(|log| log.last_log_id);
+    // The old disk of a former only voter would be a quorum by itself.
+    let log = log.filter(|log| history.is_prefix_of(log.last_log_id));
     let log = log.filter(|log| {
         is_quorum(&log.membership, |member_id| {
             views.get(&member_id).is_some_and(|view| view.floor_log_id <= log.last_log_id)

@@ -169,7 +169,7 @@ impl RecordStore for ReplicatedStore {
         }
         // The other disks may be full too, and then there is no leader.
         if self.member.has_storage_failed() {
-            return Ok(read_from_quorum(&self.member.peers, &keys).await?);
+            return Ok(read_from_quorum(&self.member, &keys).await?);
         }
         let entries = keys.into_iter().map(|key| Entry::new(key, Bytes::new()));
         self.submit_entries(&self.reads, entries.collect()).await
