@@ -68,3 +68,15 @@ Dropping the hash of the public nonce would save another 16 MB, but the witness'
 
 A group keeps each child's uncompressed nonce, and remains the largest process. Trimming the spare capacity of that list,
 with the changes above, took it from 705 to 519 MB.
+
+## Replica identity, unrecorded attempts and client limits
+
+Three faults had one cause: a reservation's IDs said nothing about it.
+
+| Fault | Rejected | Chosen |
+|---|---|---|
+| Removing one address lost another replica's reservations. | A replica ID in a new record version, which older coordinators could not read during an upgrade. Asking every replica, which costs a round trip before each session. | The nonce ID ends with its issuer's replica ID. The stored format is unchanged, and its index is only a hint. |
+| A crash between the commit and the record leaked quota for good. | An intent record, which adds a synced write and storage to every reservation. A lease that the parent confirms, which needs another round trip or can lose a recorded reservation. | The attempt IDs of one nonce ID share a keyed hash, and ending the reservation cancels all of them. It costs one deferred 17-byte record per link and reservation. |
+| One client could take the whole quota. | A count at the coordinator, which a restart resets and other coordinators do not see. | The attempt ID has a client tag, and signers apply a threshold relative to what is still available. |
+
+An unrecorded nonce still occupies its quota until the client uses or releases the ID, as a recorded one does.

@@ -15,12 +15,20 @@ pub(crate) struct ClientTable(HashMap<Arc<str>, Arc<Client>>);
 
 impl ClientTable {
     pub(crate) fn new(configs: &[ClientConfig]) -> Self {
+        let shares_reservation_quota =
+            configs.iter().filter(|config| config.calls.contains(&CallKind::Counterparty)).count()
+                > 1;
         let clients = configs.iter().map(|config| {
             let name: Arc<str> = config.name.to_string().into();
             let trees =
                 config.trees.as_ref().map(|trees| trees.iter().map(ToString::to_string).collect());
             let readable_owners = config.read_records_of.iter().map(ToString::to_string).collect();
-            let caller = Arc::new(Caller { name: name.clone(), trees, readable_owners });
+            let caller = Arc::new(Caller {
+                name: name.clone(),
+                trees,
+                readable_owners,
+                shares_reservation_quota,
+            });
             let (config, queries) = (config.clone(), ClientQueries::default());
             (name, Arc::new(Client { caller, config, queries }))
         });

@@ -63,6 +63,11 @@ impl AuditSecretKey {
         Self(Zeroizing::new(*bytes))
     }
 
+    /// Derives a secret that all coordinators of a deployment share.
+    pub(crate) fn derive_secret(&self, domain: &str) -> [u8; 32] {
+        crate::hash::hash_parts(domain, &[&*self.0])
+    }
+
     /// Derives the key that nodes enroll.
     pub fn public_key(&self) -> AuditPublicKey {
         AuditPublicKey(MontgomeryPoint::mul_base_clamped(*self.0).to_bytes())

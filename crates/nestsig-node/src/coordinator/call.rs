@@ -80,6 +80,8 @@ pub struct Caller {
     pub trees: Option<std::collections::HashSet<String>>,
     /// The other clients whose records it may read.
     pub readable_owners: Vec<String>,
+    /// Whether another client may reserve nonces too, so that this one must leave some quota.
+    pub shares_reservation_quota: bool,
 }
 
 impl Caller {

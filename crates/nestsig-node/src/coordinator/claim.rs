@@ -88,14 +88,23 @@ impl Claim {
         }
     }
 
-    /// Shrinks the reservation's record, now that the store holds `session`.
-    pub(super) fn finish_reservation(&mut self, session: &SessionRecord, context: &mut Context) {
+    /// Shrinks the reservation's record and cancels its other attempts, now that the store holds `session`.
+    pub(super) fn finish_reservation(
+        &mut self,
+        now: Instant,
+        session: &SessionRecord,
+        context: &mut Context,
+    ) {
         let Some(mut record) = self.reservation.take() else { return };
         if let SessionOutcome::PartiallySigned(partial) = &session.outcome
             && partial.public_nonce == record.reservation.public_nonce
         {
             record = record.into_signed();
         }
+        let is_new_loss =
+            matches!(session.outcome, SessionOutcome::NonceLost(_)) && !record.is_finished();
+        context.lost_reservation_count += u64::from(is_new_loss);
+        context.cancel_attempt_family(now, Some(&self.request.tree), &record.owner, &self.nonce_id);
         context.store.finish_reservation(&self.nonce_id, &record);
     }
 

@@ -11,6 +11,7 @@ use super::call::Call;
 use super::operation::Operations;
 use super::pending_calls::{CallContext, CallId, PendingCalls};
 use super::reservation::Commitment;
+use super::reservation_attempts::AttemptKey;
 use super::session::SessionIndex;
 use super::store_queue::StoreQueue;
 use super::trees::{Tree, Trees};
@@ -56,6 +57,8 @@ pub(super) struct Context {
     pub(super) is_sole_coordinator: bool,
     pub(super) signed_count: u64,
     pub(super) failed_count: u64,
+    pub(super) lost_reservation_count: u64,
+    pub(super) attempt_key: AttemptKey,
 }
 
 impl Context {
@@ -88,6 +91,22 @@ impl Context {
                 }),
             );
         }
+    }
+
+    /// Cancels every attempt of `owner` to reserve `nonce_id`, recorded or not, in `tree` or else anywhere.
+    pub(super) fn cancel_attempt_family(
+        &mut self,
+        now: Instant,
+        tree: Option<&Tree>,
+        owner: &str,
+        nonce_id: &str,
+    ) {
+        let child_ids = tree.map_or(self.trees.get_child_ids(), |tree| &tree.child_ids);
+        self.fanout.cancel_reservation(
+            now,
+            child_ids,
+            self.attempt_key.derive_family(owner, nonce_id),
+        );
     }
 
     pub(super) fn create_round_header(&mut self, tree: &Tree, deadline: Instant) -> RoundHeader {

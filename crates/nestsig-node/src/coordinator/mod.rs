@@ -16,6 +16,7 @@ mod operation;
 mod pending_calls;
 pub mod records;
 mod reservation;
+mod reservation_attempts;
 mod reservation_state;
 mod session;
 mod session_table;
@@ -36,6 +37,7 @@ use self::call::{Answer, Call, CallError, ErrorCode, Request};
 use self::context::{Context, Owner, Round};
 pub use self::expiry::select_expired_keys;
 use self::operation::{OperationEvent, Progress};
+use self::reservation_attempts::AttemptKey;
 use self::reservation_state::{Intent, start_reservation_call};
 use self::session::{SessionEvent, SessionIndex};
 use self::session_table::{NewSession, SessionTable, derive_session_keys};
@@ -111,6 +113,8 @@ impl Coordinator {
             is_sole_coordinator: false,
             signed_count: 0,
             failed_count: 0,
+            lost_reservation_count: 0,
+            attempt_key: AttemptKey::new(&config.audit_key),
         };
         context.calls.admission.set_child_count(context.fanout.replicas().count_children());
         Ok(Self {
@@ -134,6 +138,7 @@ impl Coordinator {
             .calls
             .admission
             .set_child_count(self.context.fanout.replicas().count_children());
+        self.context.attempt_key = AttemptKey::new(&config.audit_key);
         self.audit_key = config.audit_key;
         self.context.hedging.policy = config.hedging;
         self.context.batching.max_delay = config.max_batch_delay;
@@ -511,6 +516,11 @@ impl StateMachine for Coordinator {
                 Metric::new("sessions_total", help, count as f64).with_label("outcome", outcome),
             );
         }
+        metrics.push(Metric::new(
+            "lost_reservations_total",
+            "Reservations that a query or a session found lost.",
+            self.context.lost_reservation_count as f64,
+        ));
         self.context.attempts.collect_metrics(metrics);
         if let Some(now) = self.advanced_at {
             self.context.fanout.collect_metrics(now, metrics);

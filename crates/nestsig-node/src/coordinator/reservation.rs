@@ -184,7 +184,9 @@ impl Operation for Reserving {
 
 impl Reserving {
     fn start_commit(&mut self, now: Instant, context: &mut Context) {
-        let header = context.create_round_header(&self.tree, self.call.round_deadline);
+        let attempt_id =
+            context.attempt_key.draw_attempt(&self.call.caller, &self.nonce_id, &mut context.rng);
+        let header = RoundHeader { attempt_id, ..self.header };
         (self.header, self.state) = (header, State::Committing);
         context.calls.change_stage(self.call.id, Some(Stage::Reservations));
         context.fanout.start_commit(
@@ -280,7 +282,7 @@ pub(super) fn restore_reservation(
     Ok(Reservation { funding_key, ..record.reservation })
 }
 
-/// Returns the nonces of `record`, or the child whose issuing replica is no longer configured.
+/// Returns the nonces of `record`, or the child that is no longer configured.
 pub(super) fn restore_nonces(
     replicas: &ReplicaSet,
     tree: &Tree,

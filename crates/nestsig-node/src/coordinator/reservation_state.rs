@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::call::{Answer, CallError, ReservationState};
+use super::call::{Answer, CallError, ErrorCode, ReservationState};
 use super::context::{Context, Owner, Round};
 use super::lookup::check_owner;
 use super::operation::{Operation, OperationEvent, Progress, StepResult};
@@ -71,7 +71,15 @@ impl Operation for Reading {
             unreachable!("a read of a reservation received {event:?}")
         };
         let (call, nonce_id) = (self.call.clone(), std::mem::take(&mut self.nonce_id));
-        let (tree, record) = authorize_reservation(&context.trees, &call.caller, &nonce_id, reply)?;
+        let result = authorize_reservation(&context.trees, &call.caller, &nonce_id, reply);
+        if self.intent == Intent::Release
+            && result
+                .as_ref()
+                .is_err_and(|error| matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired))
+        {
+            context.cancel_attempt_family(now, None, &call.caller.name, &nonce_id);
+        }
+        let (tree, record) = result?;
         let nonces = if self.intent == Intent::Release {
             check_owner(&call.caller, &record.owner, &nonce_id)?;
             Err(Consumption::Released)
@@ -103,6 +111,7 @@ impl Resolving {
 
     fn discard_nonce(&self, now: Instant, context: &mut Context) {
         context.fanout.cancel_reservation(now, &self.tree.child_ids, self.record.attempt_id);
+        context.cancel_attempt_family(now, Some(&self.tree), &self.record.owner, &self.nonce_id);
         context.store.finish_reservation(&self.nonce_id, &self.record);
     }
 
@@ -147,6 +156,9 @@ impl Operation for Resolving {
             }
             (State::Ending, Stored(reply)) => {
                 let stored: ConsumptionRecord = reply.decode_write()?;
+                let is_new_loss = matches!(stored.consumption, Consumption::Lost(_))
+                    && !self.record.is_finished();
+                context.lost_reservation_count += u64::from(is_new_loss);
                 let answer = self.create_answer(describe_consumption(&stored))?;
                 let Consumption::Session(session_id) = &stored.consumption else {
                     self.discard_nonce(now, context);

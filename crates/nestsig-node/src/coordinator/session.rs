@@ -190,7 +190,7 @@ impl Session {
             (State::Recording, Event::Stored(reply)) => {
                 let stored = reply.decode_write();
                 if let (Some(claim), Ok(record)) = (&mut self.claim, &stored) {
-                    claim.finish_reservation(record, context);
+                    claim.finish_reservation(now, record, context);
                 }
                 self.close(stored, true, context);
             }

@@ -41,7 +41,7 @@ pub struct ChildConfig {
     pub name: String,
     /// Its key at this parent.
     pub key: PublicKey,
-    /// The address of each replica. Reservations refer to a replica by its index here.
+    /// The address of each replica.
     pub addresses: Vec<String>,
 }
 
@@ -170,6 +170,7 @@ impl<T> Fanout<T> {
                 },
                 LinkCommand::Disconnect => {
                     self.close_link(now, peer);
+                    self.children.pools.record_withdrawal(NoticeKind::Stale).has_new_epoch = true;
                     Action::Disconnect { peer }
                 }
                 LinkCommand::Reset(reason) => Action::ResetOutbound { peer, reason },

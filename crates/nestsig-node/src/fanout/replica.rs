@@ -9,6 +9,7 @@ use super::handshake::Handshake;
 use super::repeat::RepeatScheduler;
 use crate::control::detector::{Detector, Health};
 use crate::outbox::Outbox;
+use crate::wire::reservation_id::is_attempt_family;
 use crate::wire::{AttemptId, Bookmark, Capabilities, Epoch, ParentRecord};
 
 /// 3 MiB per replica. Further cancellations are sent once, if the link is open.
@@ -135,7 +136,10 @@ impl Replica {
         last_request_id: u64,
     ) {
         self.send_deferred(now, &ParentRecord::Cancel { attempt_id });
-        if self.cancellations.len() < MAX_UNCONFIRMED_CANCELLATIONS {
+        // Every session cancels a family, which is nearly always empty.
+        let limit =
+            MAX_UNCONFIRMED_CANCELLATIONS / if is_attempt_family(&attempt_id) { 2 } else { 1 };
+        if self.cancellations.len() < limit {
             self.cancellations.push_back((last_request_id, attempt_id));
         }
     }

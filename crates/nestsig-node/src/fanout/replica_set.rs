@@ -15,6 +15,7 @@ use crate::control::overtaking::RequestOrder;
 use crate::control::parameters::{MIN_TURN_LENGTH, RECOVERY_TIME};
 use crate::machine::{Action, Metric, PeerId, StateMachine};
 use crate::report::Reason;
+use crate::wire::reservation_id::has_replica_tag;
 use crate::wire::{Capabilities, Epoch, KeyBytes, NonceId, ParentRecord};
 
 #[derive(Debug)]
@@ -266,7 +267,8 @@ impl ReplicaSet {
         child.peers.iter().position(|peer| *peer == nonce.peer)
     }
 
-    /// Rebuilds a reserved nonce from its stored form, unless its replica was removed.
+    /// Rebuilds a reserved nonce from its stored form, unless its child was removed. `replica_index` is
+    /// only a hint for [`Self::find_holder`].
     pub(crate) fn restore_reserved_nonce(
         &self,
         child_id: ChildId,
@@ -274,8 +276,28 @@ impl ReplicaSet {
         id: NonceId,
         contribution: Contribution,
     ) -> Option<ChildNonce> {
-        let peer = *self.children[child_id.0].peers.get(replica_index)?;
+        let peers = self.get_peers(child_id);
+        let peer = *peers.get(replica_index).or(peers.last())?;
         Some(ChildNonce { peer, generation: None, id, contribution, was_aggregated: false })
+    }
+
+    /// Returns the replica to ask about `nonce`. Addresses change while a reserved nonce lives, so this
+    /// is the replica that its ID names, or else one that may be its issuer. If there is neither, the
+    /// returned replica will answer that the nonce is lost.
+    pub(super) fn find_holder(&self, nonce: &ChildNonce) -> PeerId {
+        if nonce.generation.is_some() {
+            return nonce.peer;
+        }
+        let rank_peer = |peer: &PeerId| {
+            let handshake = &self.get_replica(*peer).handshake;
+            let announcement =
+                handshake.announcement().filter(|_| handshake.supports(Capabilities::REPLICA_TAGS));
+            let is_issuer =
+                announcement.map(|announced| has_replica_tag(&nonce.id, &announced.replica_id));
+            (is_issuer == Some(true), is_issuer.is_none(), *peer == nonce.peer)
+        };
+        let peers = self.get_peers(self.get_replica(nonce.peer).child);
+        peers.iter().copied().max_by_key(rank_peer).unwrap_or(nonce.peer)
     }
 
     /// Chooses the replica to ask for one nonce. A cordoned one gets a request for a reserved nonce
@@ -448,12 +470,15 @@ impl ReplicaSet {
 
     fn configure_replicas(&mut self, child_id: ChildId, addresses: &[String]) {
         let mut unmatched = std::mem::take(&mut self.children[child_id.0].peers);
+        let is_reload = !unmatched.is_empty();
         for address in addresses {
             let index =
                 unmatched.iter().position(|peer| *self.get_replica(*peer).address == **address);
             let peer = index.map(|index| unmatched.remove(index)).unwrap_or_else(|| {
                 let peer = PeerId(self.replicas.len() as u32);
                 self.replicas.push(Replica::new(child_id, address.as_str().into()));
+                // Its hello then changes the epoch, since it may settle reservations that were unknown.
+                self.replicas[peer.0 as usize].epoch = is_reload.then(Epoch::default);
                 self.link_commands.push((peer, LinkCommand::Connect));
                 peer
             });

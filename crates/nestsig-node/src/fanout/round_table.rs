@@ -204,20 +204,22 @@ impl<T> RoundTable<T> {
         let latency = children.replicas.estimate_latency(nonces.iter().map(|nonce| nonce.peer));
         let (request_id, timeout) =
             (self.last_request_id, compute_child_timeout(deadline - now, latency));
-        let replies = nonces.iter().map(|nonce| (nonce.peer, None)).collect();
+        let peers: Vec<_> =
+            nonces.iter().map(|nonce| children.replicas.find_holder(nonce)).collect();
+        let replies = peers.iter().map(|peer| (*peer, None)).collect();
         self.insert_round(now, children, deadline, replies, RoundKind::Query, state);
-        for nonce in nonces {
-            if children.replicas.get_replica(nonce.peer).is_connected() {
+        for (nonce, peer) in nonces.iter().zip(peers) {
+            if children.replicas.get_replica(peer).is_connected() {
                 children.replicas.send_request(
                     now,
-                    nonce.peer,
+                    peer,
                     &ParentRecord::Query { request_id, timeout, nonce_id: nonce.id },
                 );
             } else {
                 self.handle_reply(
                     now,
                     children,
-                    nonce.peer,
+                    peer,
                     request_id,
                     Reply::State(NonceState::Unknown),
                 );
@@ -378,7 +380,8 @@ impl<T> RoundTable<T> {
 
     /// Starts a signing round, or fails it if a replica cannot be asked.
     fn send_signing(&mut self, now: Instant, children: &mut Children, signing: UnsentSigning<T>) {
-        let UnsentSigning { header, nonces, context, state } = signing;
+        let UnsentSigning { header, mut nonces, context, state } = signing;
+        nonces.iter_mut().for_each(|nonce| nonce.peer = children.replicas.find_holder(nonce));
         let mut replicas = nonces.iter().map(|nonce| children.replicas.get_replica(nonce.peer));
         if let Some(replica) = replicas.find(|replica| !replica.is_connected()) {
             let fault = children.replicas.explain_missing_child(now, replica.child);
@@ -516,7 +519,8 @@ impl<T> RoundTable<T> {
 fn needs_reconnection<T>(children: &Children, signing: &UnsentSigning<T>) -> bool {
     let mut nonces = signing.nonces.iter();
     nonces.any(|nonce| {
-        nonce.generation.is_none() && !children.replicas.get_replica(nonce.peer).is_connected()
+        nonce.generation.is_none()
+            && !children.replicas.get_replica(children.replicas.find_holder(nonce)).is_connected()
     })
 }
 

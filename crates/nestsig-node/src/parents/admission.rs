@@ -87,8 +87,7 @@ impl<T> Parents<T> {
                 }
             }
             Commit { header, is_reserved } => {
-                let account =
-                    self.quotas.select_share(link.get_account(is_reserved), &header.tree_key);
+                let account = self.quotas.select_share(link.get_account(is_reserved), &header);
                 let is_full = is_overloaded || self.quotas.get_available(account) == 0;
                 match self.check_request(link_id, &header, is_reserved, is_full) {
                     Ok(_) if self.is_draining => {

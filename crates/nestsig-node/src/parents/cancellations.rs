@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Request;
 use crate::wire::AttemptId;
+use crate::wire::reservation_id::get_attempt_family;
 
 /// Four seconds of releases at 4,000 per second, which is how long a silent link stays open.
 const CAPACITY: usize = 16_384;
@@ -31,19 +32,19 @@ impl RecentCancellations {
     }
 }
 
-/// The parent's index and the number of unanswered requests, for each attempt that awaits a reservation.
+/// The parent's index and the number of unanswered requests, for each family that awaits a reservation.
 #[derive(Default)]
 pub(super) struct PendingReservations(BTreeMap<AttemptId, (usize, usize)>);
 
 impl PendingReservations {
     pub(super) fn get_parent(&self, attempt_id: &AttemptId) -> Option<usize> {
-        self.0.get(attempt_id).map(|(parent_index, _)| *parent_index)
+        self.0.get(&get_attempt_family(attempt_id)).map(|(parent_index, _)| *parent_index)
     }
 
     pub(super) fn insert(&mut self, request: &Request) {
         if request.creates_reservation {
             self.0
-                .entry(request.header.attempt_id)
+                .entry(get_attempt_family(&request.header.attempt_id))
                 .or_insert((request.account.parent_index, 0))
                 .1 += 1;
         }
@@ -51,11 +52,12 @@ impl PendingReservations {
 
     pub(super) fn remove(&mut self, request: &Request) {
         if request.creates_reservation
-            && let Some((_, count)) = self.0.get_mut(&request.header.attempt_id)
+            && let Some((_, count)) =
+                self.0.get_mut(&get_attempt_family(&request.header.attempt_id))
         {
             *count -= 1;
             if *count == 0 {
-                self.0.remove(&request.header.attempt_id);
+                self.0.remove(&get_attempt_family(&request.header.attempt_id));
             }
         }
     }

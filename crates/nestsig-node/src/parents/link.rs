@@ -72,7 +72,12 @@ impl<T> Link<T> {
     }
 
     pub(crate) fn get_account(&self, is_reserved: bool) -> Account {
-        Account { parent_index: self.parent_index, is_reserved, share_index: None }
+        Account {
+            parent_index: self.parent_index,
+            is_reserved,
+            share_index: None,
+            client_tag: None,
+        }
     }
 
     pub(crate) fn count_credits(&self, is_urgent: bool) -> usize {

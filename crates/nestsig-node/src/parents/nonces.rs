@@ -1,6 +1,6 @@
 //! Refill credits and the table of issued nonces.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Instant;
 
 use rand::RngExt;
@@ -10,11 +10,17 @@ use super::{NonceTicket, ParentItem, Parents, Query, RefillCredit, RefillDemand}
 use crate::hash::hash_parts;
 use crate::machine::LinkId;
 use crate::report::Reason;
+use crate::wire::reservation_id::{
+    REPLICA_TAG_BYTES, get_attempt_family, get_attempt_number, is_attempt_family,
+};
 use crate::wire::{AttemptId, ChildRecord, NonceId};
 
-/// This many leading bytes of a reserved nonce's ID are a keyed hash of its attempt ID, so that a
+/// This many leading bytes of a reserved nonce's ID are a keyed hash of its attempt's family, so that a
 /// cancellation finds the nonce without a second index.
-const RESERVATION_PREFIX_BYTES: usize = 10;
+const RESERVATION_PREFIX_BYTES: usize = 9;
+/// The bytes between that prefix and the replica tag.
+const RANDOM_BYTES: Range<usize> =
+    RESERVATION_PREFIX_BYTES..size_of::<NonceId>() - REPLICA_TAG_BYTES;
 
 impl<T> Parents<T> {
     /// Returns an upper bound on the tickets that [`take_refill_tickets`](Self::take_refill_tickets)
@@ -84,12 +90,15 @@ impl<T> Parents<T> {
         let mut nonce_id = self.rng.random::<u128>().to_le_bytes();
         match &ticket {
             NonceTicket::Commit(request) if account.is_reserved => {
-                nonce_id = derive_reserved_id(
-                    &self.reservation_id_key,
-                    &request.header.attempt_id,
-                    nonce_id,
-                );
-                self.reserved.insert(account, nonce_id, value);
+                let attempt_id = &request.header.attempt_id;
+                nonce_id = derive_reserved_id(&self.reservation_id_key, attempt_id, nonce_id);
+                nonce_id[RANDOM_BYTES.end..]
+                    .copy_from_slice(&self.announcement.replica_id[..REPLICA_TAG_BYTES]);
+                // The largest quota is half of the values of these bytes.
+                while self.reserved.get(&(account.parent_index, nonce_id)).is_some() {
+                    self.rng.fill(&mut nonce_id[RANDOM_BYTES]);
+                }
+                self.reserved.insert(account, nonce_id, get_attempt_number(attempt_id), value);
                 self.pending_reservations.remove(request);
             }
             _ => link.insert_pooled(now, nonce_id, value),
@@ -168,13 +177,17 @@ impl<T> Parents<T> {
         if self.is_foreign_attempt(account, &attempt_id) {
             return;
         }
+        let number = (!is_attempt_family(&attempt_id)).then(|| get_attempt_number(&attempt_id));
         let nonce_ids = self.derive_reserved_ids(&attempt_id);
         while let Some((account, value)) =
-            self.reserved.remove_first(account.parent_index, nonce_ids.clone())
+            self.reserved.remove_first(account.parent_index, nonce_ids.clone(), number)
         {
             self.release_nonce(account, value);
         }
-        self.cancellations.insert(account.parent_index, attempt_id);
+        // A nonce ID that was never recorded may be reserved again.
+        if number.is_some() {
+            self.cancellations.insert(account.parent_index, attempt_id);
+        }
         self.items.push_back(ParentItem::Cancel(attempt_id));
     }
 
@@ -186,7 +199,7 @@ impl<T> Parents<T> {
 
 /// Replaces the prefix of `nonce_id` by the one for `attempt_id`.
 fn derive_reserved_id(key: &[u8; 32], attempt_id: &AttemptId, mut nonce_id: NonceId) -> NonceId {
-    let hash = hash_parts("nestsig/reserved-nonce-id", &[key, attempt_id]);
+    let hash = hash_parts("nestsig/reserved-nonce-id", &[key, &get_attempt_family(attempt_id)]);
     nonce_id[..RESERVATION_PREFIX_BYTES].copy_from_slice(&hash[..RESERVATION_PREFIX_BYTES]);
     nonce_id
 }

@@ -4,7 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::enrollment::Enrollments;
-use crate::wire::KeyBytes;
+use crate::wire::reservation_id::{ClientTag, get_client_tag};
+use crate::wire::{KeyBytes, RequestHeader};
+
+/// A client may hold this many reserved nonces for each one that it leaves available. Unlike a fixed
+/// share, this needs no list of clients.
+const MAX_HELD_PER_AVAILABLE: usize = 15;
 
 /// Bounds on what parents can make a node hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +45,8 @@ pub(super) struct Account {
     pub is_reserved: bool,
     /// For a reserved nonce, the index of its tree's share.
     pub share_index: Option<u32>,
+    /// For a reserved nonce, the client whose limit it counts against.
+    pub client_tag: Option<ClientTag>,
 }
 
 /// Nonce counts, indexed by `is_reserved`.
@@ -66,6 +73,8 @@ pub(super) struct Quotas {
     total: Usage,
     parents: Vec<ParentUsage>,
     shares: Vec<TreeShare>,
+    /// The reserved nonces of each client that holds any, by parent index.
+    client_counts: BTreeMap<(usize, ClientTag), usize>,
     /// By parent index and tree key.
     share_indexes: BTreeMap<(usize, KeyBytes), u32>,
 }
@@ -78,6 +87,7 @@ impl Quotas {
             parents: Vec::new(),
             shares: Vec::new(),
             share_indexes: BTreeMap::new(),
+            client_counts: BTreeMap::new(),
         }
     }
 
@@ -97,10 +107,17 @@ impl Quotas {
         }
     }
 
-    /// Returns the account for a new nonce of `account` in the tree `tree_key`.
-    pub(super) fn select_share(&self, account: Account, tree_key: &KeyBytes) -> Account {
-        let index = self.share_indexes.get(&(account.parent_index, *tree_key));
-        Account { share_index: index.copied().filter(|_| account.is_reserved), ..account }
+    /// Returns the account for the nonce of `account` that `header` requests.
+    pub(super) fn select_share(&self, account: Account, header: &RequestHeader) -> Account {
+        if !account.is_reserved {
+            return account;
+        }
+        let index = self.share_indexes.get(&(account.parent_index, header.tree_key));
+        Account {
+            share_index: index.copied(),
+            client_tag: get_client_tag(&header.attempt_id),
+            ..account
+        }
     }
 
     pub(super) fn get_parent_name(&self, account: Account) -> &Arc<str> {
@@ -138,7 +155,15 @@ impl Quotas {
             _ => (guarantee, parent.held[usize::from(account.is_reserved)]),
         };
         let within_guarantee = own_guarantee.saturating_sub(held).min(free);
-        within_guarantee.max(free.saturating_sub(guarantee * parent_count - own_guarantee))
+        let available =
+            within_guarantee.max(free.saturating_sub(guarantee * parent_count - own_guarantee));
+        let client_count =
+            account.client_tag.and_then(|tag| self.client_counts.get(&(account.parent_index, tag)));
+        if client_count.is_some_and(|count| count / MAX_HELD_PER_AVAILABLE >= available) {
+            0
+        } else {
+            available
+        }
     }
 
     /// Counts one nonce. The caller has checked [`get_available`](Self::get_available).
@@ -148,6 +173,9 @@ impl Quotas {
         if let Some(index) = account.share_index {
             self.shares[index as usize].held_count += 1;
         }
+        if let Some(tag) = account.client_tag {
+            *self.client_counts.entry((account.parent_index, tag)).or_default() += 1;
+        }
     }
 
     pub(super) fn release(&mut self, account: Account) {
@@ -155,6 +183,11 @@ impl Quotas {
         self.parents[account.parent_index].held[usize::from(account.is_reserved)] -= 1;
         if let Some(index) = account.share_index {
             self.shares[index as usize].held_count -= 1;
+        }
+        if let Some(tag) = account.client_tag
+            && let Some(count @ 2..) = self.client_counts.remove(&(account.parent_index, tag))
+        {
+            self.client_counts.insert((account.parent_index, tag), count - 1);
         }
     }
 }

@@ -16,7 +16,8 @@ pub(super) type ReservationKey = (usize, NonceId);
 pub(super) struct ReservedNonces<T> {
     /// One tree per parent. The nonce quota keeps the slab's indexes far below 2^32.
     indexes: Vec<BTreeMap<NonceId, u32>>,
-    values: Slab<(Account, T)>,
+    /// Each with the number of its attempt.
+    values: Slab<(Account, T, u32)>,
 }
 
 impl<T> Default for ReservedNonces<T> {
@@ -32,32 +33,43 @@ impl<T> ReservedNonces<T> {
 
     pub(super) fn get(&self, (parent_index, nonce_id): &ReservationKey) -> Option<&T> {
         let index = *self.indexes.get(*parent_index)?.get(nonce_id)?;
-        self.values.get(index as usize).map(|(_, value)| value)
+        self.values.get(index as usize).map(|(_, value, _)| value)
     }
 
-    pub(super) fn insert(&mut self, account: Account, nonce_id: NonceId, value: T) {
+    /// `nonce_id` must be unused.
+    pub(super) fn insert(
+        &mut self,
+        account: Account,
+        nonce_id: NonceId,
+        attempt_number: u32,
+        value: T,
+    ) {
         let parent_index = account.parent_index;
         self.indexes.resize_with(self.indexes.len().max(parent_index + 1), BTreeMap::new);
-        let index = self.values.insert((account, value)) as u32;
-        if let Some(replaced_index) = self.indexes[parent_index].insert(nonce_id, index) {
-            self.values.remove(replaced_index as usize);
-        }
+        let index = self.values.insert((account, value, attempt_number)) as u32;
+        self.indexes[parent_index].insert(nonce_id, index);
     }
 
     pub(super) fn remove(
         &mut self,
         (parent_index, nonce_id): &ReservationKey,
     ) -> Option<(Account, T)> {
-        self.values.try_remove(self.indexes.get_mut(*parent_index)?.remove(nonce_id)? as usize)
+        let index = self.indexes.get_mut(*parent_index)?.remove(nonce_id)?;
+        self.values.try_remove(index as usize).map(|(account, value, _)| (account, value))
     }
 
-    /// Removes the first nonce of the parent whose ID is in `nonce_ids`.
+    /// Removes the first nonce of the parent whose ID is in `nonce_ids`, and that has `attempt_number`
+    /// if one is given.
     pub(crate) fn remove_first(
         &mut self,
         parent_index: usize,
         nonce_ids: RangeInclusive<NonceId>,
+        attempt_number: Option<u32>,
     ) -> Option<(Account, T)> {
-        let (&nonce_id, _) = self.indexes.get(parent_index)?.range(nonce_ids).next()?;
+        let (&nonce_id, _) =
+            self.indexes.get(parent_index)?.range(nonce_ids).find(|(_, index)| {
+                attempt_number.is_none_or(|number| number == self.values[**index as usize].2)
+            })?;
         self.remove(&(parent_index, nonce_id))
     }
 

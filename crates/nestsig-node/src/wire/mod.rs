@@ -7,6 +7,7 @@ mod announcement;
 mod child;
 mod codec;
 mod parent;
+pub mod reservation_id;
 
 pub use announcement::{
     ANNOUNCEMENT_REQUEST_KEY, Announcement, BOOKMARK_PAYLOAD_BYTES, Bookmark, Capabilities,

@@ -5,7 +5,10 @@ use nestsig_node::machine::{Event, LinkId, StateMachine};
 use nestsig_node::outbox::MAX_DEFERRAL;
 use nestsig_node::parents::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
 use nestsig_node::report::Reason;
-use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, ParentRecord, encode_frame};
+use nestsig_node::wire::reservation_id::{ClientTag, create_reservation_attempt};
+use nestsig_node::wire::{
+    ChildRecord, NonceState, NoticeKind, ParentRecord, RequestHeader, encode_frame,
+};
 
 use crate::network::*;
 
@@ -190,4 +193,18 @@ fn cordoned_signer_refuses_only_new_reservations() {
     assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), Reply::Signed);
     network.signer.set_cordoned(network.now, false);
     assert!(matches!(network.request_nonce(true), Reply::Nonce(_)));
+}
+
+#[test]
+fn client_cannot_take_the_whole_reserved_quota() {
+    let mut network = Network::start();
+    network.signer.set_enrollments(network.enrollments.clone(), 1);
+    for (client, expected_total) in [(1, 15.0), (2, 16.0)] {
+        for index in 0..16 {
+            let attempt_id = create_reservation_attempt(ClientTag::new(client), &[index; 32], 1);
+            let header = RequestHeader { attempt_id, ..network.create_header() };
+            network.send_records(&[ParentRecord::Commit { header, is_reserved: true }]);
+        }
+        assert_eq!(read_metric(&network.signer, "issued_nonces", "reserved"), expected_total);
+    }
 }

@@ -186,3 +186,33 @@ fn removed_replica_loses_only_unused_reservations() {
     assert_eq!(sign_with(simulation, "used").unwrap_err().code, ErrorCode::Conflict);
     assert_culprit(&sign_with(simulation, "unused"), ErrorCode::NonceLost, "desk", "nonce_lost");
 }
+
+#[test]
+fn attempt_of_a_crashed_coordinator_ends_with_its_nonce_id() {
+    let spec = create_spec().with_replicas("ops", 2).with_replicas("team-1", 2);
+    let simulation = &mut start_simulation(spec);
+    let count_reserved = |simulation: &Simulation| {
+        ["ops", "team-1"].map(|name| simulation.read_metric(name, "issued_nonces:reserved"))
+    };
+    // The paused signer keeps the attempts from being recorded.
+    simulation.inject_fault("desk-1", 0, Fault::Pause);
+    for nonce_id in ["abandoned", "released", "consumed"] {
+        simulation.submit_call(create_reservation_call(nonce_id), Duration::from_secs(10));
+    }
+    simulation.run_for(Duration::from_millis(100));
+    simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+    simulation.clear_faults(COORDINATOR, 0);
+    simulation.clear_faults("desk-1", 0);
+    simulation.run_for(Duration::from_secs(1));
+    assert_eq!(count_reserved(simulation)[0], 3);
+
+    reserve_nonce(simulation, "released");
+    reserve_nonce(simulation, "consumed");
+    let [abandoned, released] = ["abandoned", "released"]
+        .map(|nonce_id| simulation.execute_call(Call::ReleaseNonce { nonce_id: nonce_id.into() }));
+    assert_eq!((abandoned.unwrap_err().code, released.is_ok()), (ErrorCode::NotFound, true));
+    let call = simulation.create_counterparty_call("custody", CHANNEL, Some("consumed"));
+    simulation.execute_call(Call::Sign(call)).unwrap();
+    simulation.run_for(Duration::from_secs(1));
+    assert_eq!(count_reserved(simulation), [0, 0]);
+}

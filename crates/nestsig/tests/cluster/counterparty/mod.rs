@@ -4,6 +4,7 @@ mod failover;
 mod fixture;
 mod interoperability;
 mod nonce_loss;
+mod replica_changes;
 mod reservations;
 mod retention;
 mod sessions;
