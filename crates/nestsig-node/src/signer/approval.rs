@@ -16,6 +16,10 @@ use crate::wire::{Record, put_bytes};
 
 /// The most calls for one signing request, however often its parent repeats it.
 pub const MAX_APPROVER_CALLS: u8 = 3;
+/// This many requests earn one further call. An overloaded approver makes every reply overdue, and
+/// must not get three times the load.
+const REQUESTS_PER_REPEAT: u32 = 4;
+const MAX_REPEAT_DEBT: u32 = 256 * REQUESTS_PER_REPEAT;
 
 /// Identifies an [`ApprovalRequest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +71,8 @@ pub(super) struct PendingApprovals {
     approvals: BTreeMap<ApprovalId, Box<PendingApproval>>,
     ids: BTreeMap<RequestKey, ApprovalId>,
     unsent_calls: Vec<ApprovalRequest>,
+    /// The requests that have yet to pay for earlier repeats.
+    repeat_debt: u32,
     request_count: u64,
     encoding_buffer: BytesMut,
 }
@@ -110,7 +116,12 @@ impl PendingApprovals {
         if let Some(&id) = self.ids.get(&key)
             && let Some(pending) = self.approvals.get_mut(&id)
             && pending.call_count < MAX_APPROVER_CALLS
+            && (pending.call_count == 0 || self.repeat_debt < MAX_REPEAT_DEBT)
         {
+            self.repeat_debt = match pending.call_count {
+                0 => self.repeat_debt.saturating_sub(1),
+                _ => self.repeat_debt + REQUESTS_PER_REPEAT,
+            };
             pending.call_count += 1;
             let (task, _) = &pending.task;
             self.unsent_calls.push(ApprovalRequest {

@@ -137,7 +137,16 @@ impl Signer {
     pub fn set_policy(&mut self, now: Instant, policy: Policy) {
         self.policy.reload(policy, self.parents.enrollments());
         for task in self.remove_unsigned_tasks(|_| true) {
-            self.apply_policy(now, task);
+            let request = &task.0.request;
+            if self
+                .parents
+                .enrollments()
+                .allows_parent(&request.header.tree_key, self.parents.get_parent_name(request))
+            {
+                self.apply_policy(now, task);
+            } else {
+                self.replies.refuse_task(&mut self.parents, task.0, "enrollment");
+            }
         }
     }
 

@@ -165,3 +165,20 @@ fn repeat_asks_the_approver_a_bounded_number_of_times_and_the_first_decision_cou
         assert_eq!(network.get_reply(request_id), Some(expected));
     }
 }
+
+#[test]
+fn repeats_of_every_request_add_a_quarter_to_the_approvers_load() {
+    let mut network = Network::start();
+    set_policy(&mut network, APPROVER);
+    let call_counts = [(); 2].map(|()| {
+        for _ in 0..200 {
+            let nonce = network.commit_nonce(false);
+            let request_id = network.start_signing(nonce, TREE_KEY);
+            network.send_records(&vec![ParentRecord::Repeat { request_id }; 2]);
+            let index = network.approval_requests.len() - 1;
+            answer_approval(&mut network, index, Approval::Approved);
+        }
+        network.approval_requests.drain(..).count()
+    });
+    assert_eq!(call_counts[1], 250);
+}
