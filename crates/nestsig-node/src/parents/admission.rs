@@ -93,10 +93,19 @@ impl<T> Parents<T> {
                     Ok(_) if self.is_draining => {
                         self.refuse_request(link_id, header, Reason::NonceLost)
                     }
+                    // The parent may not have seen the announcement yet, and then tries another replica.
+                    Ok(enrollment) if is_reserved && self.is_cordoned() => {
+                        let mut failure = UnsealedFailure::from_reason(
+                            link_id,
+                            header,
+                            Some(enrollment),
+                            Reason::Refused,
+                        );
+                        failure.is_retryable = true;
+                        self.queue_failure(failure);
+                    }
                     Ok(_)
-                        if is_reserved
-                            && (self.is_cordoned()
-                                || self.is_foreign_attempt(account, &header.attempt_id)) =>
+                        if is_reserved && self.is_foreign_attempt(account, &header.attempt_id) =>
                     {
                         self.refuse_request(link_id, header, Reason::Refused)
                     }

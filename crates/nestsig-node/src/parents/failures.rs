@@ -20,7 +20,7 @@ pub(super) struct UnsealedFailure {
     link: LinkId,
     header: RequestHeader,
     enrollment: Option<Arc<Enrollment>>,
-    is_retryable: bool,
+    pub is_retryable: bool,
     finding: Finding,
     inner: Option<Report>,
 }

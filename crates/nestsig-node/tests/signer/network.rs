@@ -310,6 +310,7 @@ impl Network {
                 assert_eq!(
                     failure.is_retryable,
                     matches!(reason, Some(Reason::NonceLost | Reason::Timeout))
+                        || read_metric(&self.signer, "cordoned", "") == 1.0
                 );
                 Some(Reply::Failed(reason))
             }

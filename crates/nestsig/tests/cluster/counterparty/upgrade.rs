@@ -33,6 +33,11 @@ async fn reconnect_channels(client: &Client, reconnection_counts: &mut [u32]) {
     }
 }
 
+fn list_side(cluster: &Cluster, replica: usize) -> Vec<&Process> {
+    let processes = cluster.file().processes.iter().filter(|process| process.replica == replica);
+    processes.filter(|process| matches!(process.role, Role::Group | Role::Signer)).collect()
+}
+
 async fn edit_configs(cluster: &Cluster, processes: &[&Process], old_text: &str, new_text: &str) {
     for Process { name, replica, data_dir, .. } in processes {
         replace_text(&data_dir.join("config.toml"), old_text, new_text);
@@ -46,17 +51,17 @@ async fn upgrade_with_cordons_costs_each_channel_at_most_two_reconnections() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
     let client = connect_client(cluster.file()).await;
     let mut reconnection_counts = [0; CHANNEL_COUNT];
+    // In the worst case, a reservation starts on the side that is upgraded first.
+    edit_configs(&cluster, &list_side(&cluster, 1), "parents =", "cordoned = true\nparents =")
+        .await;
     for channel in 0..CHANNEL_COUNT as u32 {
         client.reserve_nonce(&format!("{channel}-0"), TREE, channel).await.unwrap();
     }
+    edit_configs(&cluster, &list_side(&cluster, 1), "cordoned = true\n", "").await;
     cluster.restart_process("coordinator", 0).await.unwrap();
     let mut restart_count = 1;
     for replica in 0..2 {
-        let processes =
-            cluster.file().processes.iter().filter(|process| process.replica == replica);
-        let side: Vec<_> = processes
-            .filter(|process| matches!(process.role, Role::Group | Role::Signer))
-            .collect();
+        let side = list_side(&cluster, replica);
         let signer_config =
             cluster.get_process("alice", replica).unwrap().data_dir.join("config.toml");
         let witnesses = SignerConfig::load(&signer_config).unwrap().witnesses;
@@ -74,5 +79,5 @@ async fn upgrade_with_cordons_costs_each_channel_at_most_two_reconnections() {
         edit_configs(&cluster, &side, "cordoned = true\n", "").await;
     }
     assert_eq!(restart_count, cluster.file().processes.len());
-    assert_eq!(reconnection_counts.iter().max(), Some(&2), "{reconnection_counts:?}");
+    assert_eq!(reconnection_counts, [2; CHANNEL_COUNT]);
 }
