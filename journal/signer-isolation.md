@@ -58,3 +58,12 @@ A group's children see one parent, so its parents shared one namespace of attemp
 IDs per parent fails, because failure reports are bound to them; an ID now belongs to the first parent that uses it.
 A quota at the group fails too, because the group does not know its share at each child. The signers divide each
 parent's guarantee among its trees instead, which works at any depth because a tree names its parent.
+
+## A slow approver
+
+`benchmarks/run.py tail-approver --rate 100 --duration-s 8` puts 10 ms on each link and gives all 30 leaves a gRPC approver
+that answers 1% of its calls 250 ms late. On a shared 32-core machine at a load average of 57 to 114, three alternating
+pairs gave a p99 of 99, 123 and 73 ms without the fault and 112, 90 and 78 ms with it, at 1.02 attempts per session.
+
+At 500 sessions/s that machine was overloaded even without the fault. Every reply is then overdue, so a bound per request
+alone lets repeats triple the approver's load. They now also have a budget of one per four requests.
