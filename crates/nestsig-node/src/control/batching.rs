@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use super::estimators::{LatencyEstimate, RateEstimate};
-use super::parameters::{DEFAULT_MAX_BATCH_DELAY, FULL_BATCH_RATE, MIN_BATCH_INTERVAL};
+use super::parameters::{FULL_BATCH_INTERVAL, FULL_BATCH_RATE, MIN_BATCH_INTERVAL};
 
 pub(crate) struct Batching<T> {
     pub(crate) max_delay: Duration,
@@ -52,9 +52,9 @@ impl<T> Batching<T> {
     /// The interval grows with the rate. It also grows where nodes queue for the processor, since
     /// larger batches then save more time than they wait.
     pub(crate) fn compute_interval(&self, now: Instant) -> Duration {
-        let by_rate = DEFAULT_MAX_BATCH_DELAY.mul_f64(self.rate.get_rate(now) / FULL_BATCH_RATE);
+        let by_rate = FULL_BATCH_INTERVAL.mul_f64(self.rate.get_rate(now) / FULL_BATCH_RATE);
         let queuing_delay =
             self.attempt_latency.get_median().saturating_sub(self.attempt_latency.get_minimum());
-        by_rate.max(queuing_delay / 2).max(MIN_BATCH_INTERVAL).min(self.max_delay)
+        by_rate.max(queuing_delay / 4).max(MIN_BATCH_INTERVAL).min(self.max_delay)
     }
 }

@@ -58,8 +58,10 @@ pub(crate) const MIN_TURN_LENGTH: usize = 512;
 /// The shortest interval between batches. A call after a longer pause does not wait.
 pub(crate) const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
 /// The default of [`CoordinatorConfig::max_batch_delay`](crate::coordinator::CoordinatorConfig).
-pub const DEFAULT_MAX_BATCH_DELAY: Duration = Duration::from_millis(12);
-/// The calls per second at which the interval reaches [`DEFAULT_MAX_BATCH_DELAY`].
+pub const DEFAULT_MAX_BATCH_DELAY: Duration = Duration::from_millis(24);
+/// The interval between batches under load, while the tree has no queue.
+pub(crate) const FULL_BATCH_INTERVAL: Duration = Duration::from_millis(9);
+/// The calls per second at which the interval reaches [`FULL_BATCH_INTERVAL`].
 pub(crate) const FULL_BATCH_RATE: f64 = 3000.0;
 
 const _: () = {
@@ -76,5 +78,5 @@ const _: () = {
     // The gaps between probes do not make the shortest session doubt the coordinator's own links.
     assert!(PROBE_INTERVAL.as_millis() * 3 < MIN_ATTEMPT_TIMEOUT.as_millis());
     // Batching alone is not mistaken for a queue.
-    assert!(DEFAULT_MAX_BATCH_DELAY.as_millis() * 2 < MIN_QUEUE_DELAY.as_millis());
+    assert!(FULL_BATCH_INTERVAL.as_millis() * 2 < MIN_QUEUE_DELAY.as_millis());
 };
