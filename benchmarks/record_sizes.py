@@ -45,7 +45,8 @@ class Workload:
 
     def send_call(self, method: str, path: str, body: Json | None = None) -> None:
         """Sends one call on the custody tree, which must succeed."""
-        self.connection.request(method, path, body and json.dumps({"tree": "custody", **body}))
+        encoded_body = json.dumps({"tree": "custody", **body}) if body else None
+        self.connection.request(method, path, encoded_body)
         answer = json.load(self.connection.getresponse())
         if "error" in answer:
             raise RuntimeError(f"{method} {path}: {answer}")

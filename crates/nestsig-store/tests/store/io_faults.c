@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <limits.h>
 #include <signal.h>
 #include <stdbool.h>
@@ -13,10 +14,17 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+/* Each positive answer appends a byte to the fault's file, so that a test can observe retries. */
 static bool is_fault_active(const char *fault) {
     char path[PATH_MAX];
     snprintf(path, sizeof path, "%s/%s", getenv("FAULT_DIRECTORY"), fault);
-    return access(path, F_OK) == 0;
+    int descriptor = open(path, O_WRONLY | O_APPEND);
+    if (descriptor < 0) {
+        return false;
+    }
+    syscall(SYS_write, descriptor, "x", 1);
+    close(descriptor);
+    return true;
 }
 
 /* Returns whether `descriptor` is a file of the store whose name contains `pattern`. */
@@ -29,7 +37,7 @@ static bool is_store_file(int descriptor, const char *pattern) {
 }
 
 ssize_t write(int descriptor, const void *buffer, size_t length) {
-    if (is_fault_active("disk_full") && is_store_file(descriptor, "")) {
+    if (is_store_file(descriptor, "") && is_fault_active("disk_full")) {
         errno = ENOSPC;
         return -1;
     }

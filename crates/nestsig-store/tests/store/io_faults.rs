@@ -2,6 +2,7 @@
 //!
 //! Each test runs itself again in a child process that preloads `io_faults.c`.
 
+use std::collections::HashSet;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
@@ -26,6 +27,18 @@ impl ActiveFault {
         let path = store_directory.with_file_name(name);
         fs::write(&path, "").unwrap();
         Self(path)
+    }
+
+    /// Repeats `check` at least 20 times, and until the store has met the fault in three intervals,
+    /// which shows that it tried to recover meanwhile.
+    async fn check_during_retries(&self, check: impl AsyncFn()) {
+        let (mut check_count, mut injection_counts) = (0, HashSet::new());
+        while check_count < 20 || injection_counts.len() < 3 {
+            check().await;
+            check_count += 1;
+            injection_counts.insert(fs::metadata(&self.0).unwrap().len());
+            tokio::time::sleep(std::time::Duration::from_millis(40)).await;
+        }
     }
 }
 
@@ -100,14 +113,14 @@ async fn failed_sync_never_yields_success() {
 
     let fault = ActiveFault::new(&directory, "fail_sync");
     let entry = generate_entry(10);
-    // The loop spans several reopen attempts.
-    for _ in 0..20 {
-        assert!(store.insert_if_absent(vec![entry.clone()]).await.is_err());
-        let result = store.get(vec![entry.key.clone()], Consistency::Local).await;
-        assert!(matches!(result.as_deref(), Ok([None]) | Err(_)), "{result:?}");
-        assert!(!store.is_ready());
-        tokio::time::sleep(std::time::Duration::from_millis(40)).await;
-    }
+    fault
+        .check_during_retries(async || {
+            assert!(store.insert_if_absent(vec![entry.clone()]).await.is_err());
+            let result = store.get(vec![entry.key.clone()], Consistency::Local).await;
+            assert!(matches!(result.as_deref(), Ok([None]) | Err(_)), "{result:?}");
+            assert!(!store.is_ready());
+        })
+        .await;
     assert_eq!(store.get_metrics().failed_sync_count, 1);
 
     drop(fault);
@@ -128,14 +141,15 @@ async fn full_disk_serves_reads_and_recovers_when_freed() {
     insert_records(&store, 0..10).await;
 
     let fault = ActiveFault::new(&directory, "disk_full");
-    for _ in 0..20 {
-        let error = store.insert_if_absent(vec![generate_entry(10)]).await.unwrap_err();
-        assert!(error.to_string().contains("No space left on device"), "{error}");
-        assert!(!store.is_ready());
-        assert_records_present(&store, 0..10).await;
-        insert_records(&store, 0..10).await;
-        tokio::time::sleep(std::time::Duration::from_millis(40)).await;
-    }
+    fault
+        .check_during_retries(async || {
+            let error = store.insert_if_absent(vec![generate_entry(10)]).await.unwrap_err();
+            assert!(error.to_string().contains("No space left on device"), "{error}");
+            assert!(!store.is_ready());
+            assert_records_present(&store, 0..10).await;
+            insert_records(&store, 0..10).await;
+        })
+        .await;
 
     drop(fault);
     wait_until("the store is ready", async || store.is_ready()).await;
