@@ -113,3 +113,21 @@ fn false_claim_of_a_short_deadline_is_blamed() {
     let error = simulation.execute_call(call).expect_err("`desk` signs nothing");
     assert_eq!((error.code, error.culprits[0].path.join("/")), (ErrorCode::Failed, "desk".into()));
 }
+
+#[test]
+fn overloaded_or_stalled_tree_leaves_another_tree_alone() {
+    for fault in [None, Some(Fault::Pause)] {
+        let mut simulation = start_simulation(create_spec());
+        simulation.set_capacity("team-1", Capacity::from_rate(CAPACITY_PER_S, 1));
+        fault.into_iter().for_each(|fault| simulation.inject_fault("team-1", 0, fault));
+        let (mut call_count, mut other_calls) = (0, Vec::new());
+        simulation.run_load(10 * CAPACITY_PER_S, Duration::from_secs(4), |simulation| {
+            call_count += 1;
+            let tree = if call_count % 10 == 0 { "small" } else { "custody" };
+            let call = Call::Sign(simulation.create_sign_call(tree));
+            let index = simulation.submit_call(call, DEFAULT_TIMEOUT);
+            other_calls.extend(index.filter(|_| tree == "small"));
+        });
+        other_calls.into_iter().for_each(|index| simulation.check_success(index..index + 1));
+    }
+}
