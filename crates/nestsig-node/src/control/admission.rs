@@ -13,7 +13,8 @@ use super::capacity::Capacity;
 use super::estimators::RecentPeak;
 use super::overtaking::Progress;
 use super::parameters::{
-    MARGIN_BASE_TIMEOUT, MAX_JITTER, MIN_POOL_SIZE, RECORDING_MARGIN, RECOVERY_TIME, SETTLING_TIME,
+    MARGIN_BASE_TIMEOUT, MAX_JITTER, MIN_POOL_SIZE, MIN_QUEUE_DELAY, RECORDING_MARGIN,
+    RECOVERY_TIME, SETTLING_TIME,
 };
 use super::{ChildId, TreeId};
 
@@ -25,6 +26,8 @@ const BASE_CALL_BYTES: usize = 3 << 10;
 const MAX_REQUEST_BYTES: usize = 192 << 20;
 /// Below the number of unanswered requests that a child accepts on one link.
 const MAX_WINDOW: usize = 24_576;
+/// For calls with ample time. A rate measured across a brief stall is too low to justify rejecting sooner.
+const MIN_BACKLOG_LIMIT: f64 = 256.0;
 
 /// What a call waits for, other than the children of its tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,9 +115,20 @@ struct Child {
     signed_at: Option<Instant>,
     /// Its signatures since it was last idle.
     signed_count: usize,
+    /// Until then, its backlog is the result of a stall, and no sign of overload.
+    recovered_at: Option<Instant>,
 }
 
 impl Child {
+    fn is_recovering(&self, now: Instant) -> bool {
+        self.recovered_at > Some(now)
+    }
+
+    fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
+        let limit = if self.is_recovering(now) { RECOVERY_TIME } else { SETTLING_TIME };
+        self.queue_delay.record_delay(now, delay.min(limit));
+    }
+
     fn count_attempts(&self) -> usize {
         self.preparing_count + self.in_flight_count
     }
@@ -185,14 +199,18 @@ impl Admission {
             }
         }
         let child_ids = demand.child_ids.as_deref().unwrap_or_default();
+        let is_recovering =
+            child_ids.iter().any(|child_id| self.children[child_id.0].is_recovering(now));
         for child_id in child_ids {
             let child = &mut self.children[child_id.0];
 
             // The sessions of a stalled child wait, to be signed if it returns and to name it if not.
             if child.capacity.is_saturated(now, remaining)
                 && !child.capacity.is_stalled(now, remaining)
+                && !is_recovering
             {
-                let limit = child.capacity.compute_limit(now, remaining);
+                let min_limit = if remaining > SETTLING_TIME { MIN_BACKLOG_LIMIT } else { 0.0 };
+                let limit = child.capacity.compute_limit(now, remaining).max(min_limit);
                 check_backlog("signing", limit, child.count_backlog())
                     .inspect_err(|_| child.rejected_at = Some(now))?;
             }
@@ -301,9 +319,21 @@ impl Admission {
         let child = &mut self.children[child_id.0];
         child.in_flight_count = progress.in_flight_count;
         if progress.is_replacing_nonces {
-            child.queue_delay.record_delay(now, RECOVERY_TIME);
+            child.record_queue_delay(now, RECOVERY_TIME);
         }
         if progress.delivered_count > 0 {
+            let silence = child.capacity.measure_silence(now);
+            if silence > RECOVERY_TIME + 2 * child.queue_delay.get_delay(now - silence) {
+                child.recovered_at = Some(now + SETTLING_TIME);
+            }
+            // A backlog that has drained explains no later timeout, though the pools still refill.
+            let has_drained = child.waiting_count == 0
+                && progress.max_latency < child.capacity.get_min_latency() + 2 * MIN_QUEUE_DELAY
+                && child.rejected_at.is_none_or(|rejected_at| rejected_at + SETTLING_TIME < now);
+            if has_drained && child.queue_delay.get_delay(now) > RECOVERY_TIME {
+                child.queue_delay = RecentPeak::default();
+                child.record_queue_delay(now, RECOVERY_TIME);
+            }
             let was_idle = child
                 .signed_at
                 .replace(now)
@@ -314,11 +344,16 @@ impl Admission {
             if (MIN_POOL_SIZE / 4..2 * MIN_POOL_SIZE).contains(&child.signed_count)
                 && child.count_backlog() > 0
             {
-                child.queue_delay.record_delay(now, RECOVERY_TIME);
+                child.record_queue_delay(now, RECOVERY_TIME);
             }
-            child.capacity.record_latency(progress.max_latency);
+            child.capacity.record_latency(
+                progress.max_latency,
+                child.latest_call.0,
+                child.rejected_at.is_some_and(|rejected_at| now < rejected_at + RECOVERY_TIME)
+                    || child.blocked_count > 0,
+            );
             // The queue may have doubled since these requests entered it.
-            child.queue_delay.record_delay(
+            child.record_queue_delay(
                 now,
                 2 * progress.max_latency.saturating_sub(child.capacity.get_min_latency()),
             );
@@ -361,9 +396,10 @@ impl Admission {
             let min_latencies = child_ids
                 .iter()
                 .map(|child_id| self.children[child_id.0].capacity.get_min_latency());
-            let is_slow = latency > min_latencies.max().unwrap_or_default() + MAX_JITTER;
+            let is_slow = latency > min_latencies.max().unwrap_or_default() + MAX_JITTER
+                && !child_ids.iter().any(|child_id| self.children[child_id.0].is_recovering(now));
             let delay = if is_slow { SETTLING_TIME } else { RECOVERY_TIME };
-            self.update_children(child_ids, |child| child.queue_delay.record_delay(now, delay));
+            self.update_children(child_ids, |child| child.record_queue_delay(now, delay));
         }
     }
 
@@ -381,7 +417,7 @@ impl Admission {
                 child.signed_at.filter(|signed_at| now < *signed_at + 3 * SETTLING_TIME);
             child.queue_delay.get_delay(signed_at.unwrap_or(now))
         });
-        delays.max().unwrap_or_default().min(SETTLING_TIME)
+        delays.max().unwrap_or_default()
     }
 
     pub(crate) fn has_signed_since(&self, child_id: ChildId, since: Instant) -> bool {

@@ -35,6 +35,8 @@ pub(super) struct Capacity {
     previous_duration: Duration,
     throughput: RateEstimate,
     busy_at: Option<Instant>,
+    /// The binary logarithm of a factor on the limit.
+    correction: f64,
 }
 
 impl Capacity {
@@ -74,14 +76,33 @@ impl Capacity {
         }
     }
 
-    /// Notes that one item took `latency`, which bounds the minimum.
-    pub(super) fn record_latency(&mut self, latency: Duration) {
+    /// Notes the worst `latency` of the latest deliveries, for items that have `remaining` time. While
+    /// the stage `is_limiting` them, the limit is corrected until their worst latency, and not their mean,
+    /// fits. That also lets it grow where a batch takes the same time whatever its size.
+    pub(super) fn record_latency(
+        &mut self,
+        latency: Duration,
+        remaining: Duration,
+        is_limiting: bool,
+    ) {
         self.min_latency = self.min_latency.min(Some(latency));
+        if is_limiting {
+            let step = if latency > self.compute_horizon(remaining) + MIN_QUEUE_DELAY {
+                -4.0
+            } else {
+                1.0
+            };
+            self.correction = (self.correction + step / 16.0).clamp(-1.0, 1.0);
+        }
     }
 
     /// Returns the backlog behind which an item finishes well within `remaining`.
     pub(super) fn compute_limit(&self, now: Instant, remaining: Duration) -> f64 {
-        let rate = if self.is_stalled(now, remaining) { 0.0 } else { self.get_rate() };
+        let rate = if self.is_stalled(now, remaining) {
+            0.0
+        } else {
+            self.get_rate() * self.correction.exp2()
+        };
         (rate * self.compute_horizon(remaining).as_secs_f64()).max(compute_min_limit(remaining))
     }
 

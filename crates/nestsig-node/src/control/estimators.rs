@@ -12,7 +12,12 @@ pub(crate) struct RecentPeak(VecDeque<(Instant, Duration)>);
 impl RecentPeak {
     pub(crate) fn record_delay(&mut self, now: Instant, delay: Duration) {
         while self.0.pop_back_if(|(_, earlier)| *earlier <= delay).is_some() {}
-        while self.0.pop_front_if(|(expires_at, _)| *expires_at <= now).is_some() {}
+        // A caller may ask about the time before a silence began.
+        while self
+            .0
+            .pop_front_if(|(expires_at, _)| *expires_at + 3 * SETTLING_TIME <= now)
+            .is_some()
+        {}
         self.0.push_back((now + SETTLING_TIME, delay));
     }
 

@@ -181,13 +181,15 @@ impl WaitingSessions {
         suspicion: Option<&Suspicion>,
         admission: &Admission,
     ) -> Vec<SessionIndex> {
+        // A child that has supplied a nonce since the probe started is only busy.
+        let supplied_at = self.queues.get(&child_id).map(|queue| queue.supplied_at);
+        let suspicion = suspicion.filter(|suspicion| supplied_at < Some(suspicion.period.start));
         if let Some(suspicion) = suspicion {
             self.record_diagnosis(now, suspicion.clone(), admission);
         }
         let queue = self.queues.get_mut(&child_id).expect("a queue outlives its probe");
         queue.probe_at = Some(now + PROBE_INTERVAL);
-        let proven = suspicion
-            .filter(|suspicion| suspicion.is_proven && queue.supplied_at < suspicion.period.start);
+        let proven = suspicion.filter(|suspicion| suspicion.is_proven);
         let is_refused = |(_, tree_id, _): &&FlowKey| match proven
             .map(|suspicion| suspicion.culprit.reason.as_str())
         {

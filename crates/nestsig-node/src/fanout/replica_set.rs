@@ -388,6 +388,15 @@ impl ReplicaSet {
         self.get_child_health(now, child_id) < Health::Quarantined
     }
 
+    /// Returns the fault for a nonce at `peer`, whose link is closed. A removed replica never returns.
+    pub(super) fn explain_missing_replica(&self, now: Instant, peer: PeerId) -> Fault {
+        let child_id = self.get_replica(peer).child;
+        if self.get_peers(child_id).contains(&peer) {
+            return self.explain_missing_child(now, child_id);
+        }
+        Fault::new(Some(self.get_child_name(child_id)), Reason::NonceLost, true)
+    }
+
     /// Returns the fault for a request that no link to `child_id` can carry.
     pub(super) fn explain_missing_child(&self, now: Instant, child_id: ChildId) -> Fault {
         if self.clock.is_recovering(now) {

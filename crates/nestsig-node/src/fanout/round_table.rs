@@ -382,9 +382,10 @@ impl<T> RoundTable<T> {
     fn send_signing(&mut self, now: Instant, children: &mut Children, signing: UnsentSigning<T>) {
         let UnsentSigning { header, mut nonces, context, state } = signing;
         nonces.iter_mut().for_each(|nonce| nonce.peer = children.replicas.find_holder(nonce));
-        let mut replicas = nonces.iter().map(|nonce| children.replicas.get_replica(nonce.peer));
-        if let Some(replica) = replicas.find(|replica| !replica.is_connected()) {
-            let fault = children.replicas.explain_missing_child(now, replica.child);
+        let mut peers = nonces.iter().map(|nonce| nonce.peer);
+        if let Some(peer) = peers.find(|peer| !children.replicas.get_replica(*peer).is_connected())
+        {
+            let fault = children.replicas.explain_missing_replica(now, peer);
             children.pools.return_nonces(now, &mut children.replicas, nonces);
             return self.finished_rounds.push_back((state, Outcome::Failed(fault)));
         }
