@@ -5,7 +5,7 @@ failed. Its figures are those at the time of the decision. [Performance](../docs
 [scaling](../docs/scaling.md) have the current ones.
 
 *The peer* is libsecp256k1's flat 30-signer MuSig2 in one thread, without network or storage.
-`baseline` is the git tag against which speed work is measured.
+Speed work is measured against `20f7a5f`, the first working version, or against `9d3e81e`, the latest release.
 
 ## Protocol and safety
 
@@ -16,15 +16,23 @@ failed. Its figures are those at the time of the decision. [Performance](../docs
 | [witness-failover](witness-failover.md) | When a signer changes its witness |
 | [failure-reports](failure-reports.md) | Cheap dummy slots that hide the depth of a failure |
 | [nonce-reservations](nonce-reservations.md) | Nonces reserved for a counterparty |
+| [signer-isolation](signer-isolation.md) | What a secret key must trust |
+| [client-verification](client-verification.md) | Pinned keys, and verifying a coordinator's answers |
+| [api-quotas](api-quotas.md) | What a peer can make the API hold |
+| [psbt-policy-data](psbt-policy-data.md) | Showing a large transaction to an approver |
+| [production-environment](production-environment.md) | Revocation, expiry, logging and metrics |
 
 ## Speed
 
 | Entry | Subject |
 |---|---|
 | [cpu-per-session](cpu-per-session.md) | The roofline of a session, and the gain of each change |
+| [hints-and-self-verification](hints-and-self-verification.md) | One linear combination for a hinted `R` and the signer's own check |
+| [held-rate](held-rate.md) | The held rate and the cost per session against `9d3e81e` |
 | [protocol-arithmetic](protocol-arithmetic.md) | The cost of each protocol step |
 | [vector-arithmetic](vector-arithmetic.md) | The AVX-512 IFMA back end for public data |
 | [vector-nonce-generation](vector-nonce-generation.md) | Constant-time `k*G` on that back end |
+| [avx2-and-affine-sums](avx2-and-affine-sums.md) | The AVX2 field, and affine sums |
 | [link-transport](link-transport.md) | gRPC links directly on `h2` |
 | [job-scheduling](job-scheduling.md) | Arithmetic on the I/O thread, on workers or at idle priority |
 | [client-interfaces](client-interfaces.md) | The cost of each client interface |
@@ -35,14 +43,22 @@ failed. Its figures are those at the time of the decision. [Performance](../docs
 | Entry | Subject |
 |---|---|
 | [hedging](hedging.md) | Hedging policies, replica choice and batch size |
+| [control](control.md) | Admission, blame and hedging as controllers |
+| [repeat](repeat.md) | Repeating a reply, and announcing capabilities |
+| [packet-loss](packet-loss.md) | Recovering a lost packet in less than 200 ms |
 | [short-timeouts](short-timeouts.md) | Keeping throughput when calls expire under overload |
 | [client-failover](client-failover.md) | Telling a paused coordinator from a slow session |
+| [client-reconciliation](client-reconciliation.md) | One reconciliation step in the client |
 | [store-rocksdb](store-rocksdb.md) | The embedded store |
 | [store-log-corruption](store-log-corruption.md) | Telling log corruption from a torn tail |
 | [store-postgres](store-postgres.md) | The PostgreSQL store |
 | [replicated-store](replicated-store.md) | The store on Raft |
 | [store-growth](store-growth.md) | Latency and memory with 100 million records |
 | [rejoin-guard](rejoin-guard.md) | Members that return with an old or empty disk |
+| [store-bookmarks](store-bookmarks.md) | Evidence that a store is complete and current |
+| [store-round-trips](store-round-trips.md) | Round trips to each store |
+| [store-purge](store-purge.md) | Purges and backups in proportion to changes |
+| [store-retention](store-retention.md) | Expiring IDs that carry their time |
 
 ## Verification
 
@@ -50,6 +66,9 @@ failed. Its figures are those at the time of the decision. [Performance](../docs
 |---|---|
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found |
 | [fault-harness](fault-harness.md) | The promises checked on real processes |
+| [replication-simulation](replication-simulation.md) | The simulation and the model of the replicated store |
+| [secret-arithmetic-checks](secret-arithmetic-checks.md) | Taint tracking and limb bounds |
+| [secret-arithmetic-review](secret-arithmetic-review.md) | A model's review of the secret arithmetic and the signer |
 | [promise-check](promise-check.md) | Independent checks of the promises, the docs and the relaxed tests |
 | [independent-review](independent-review.md) | A model's review of library assumptions, authorization and the public contract |
 | [test-cluster-start-up](test-cluster-start-up.md) | Starting large test clusters |

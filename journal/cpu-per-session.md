@@ -3,11 +3,12 @@
 ## Problem
 
 On the 30-signer tree, the peer's CPU per session divided by ours should be 3 with vector nonce
-generation and 1.5 without. In a profile from just before `baseline` (`20f7a5f`), curve operations
+generation and 1.5 without. In a profile from just before `20f7a5f`, curve operations
 were a third of the CPU time, and no other item was above 8%.
 
 Against the peer under the same load, the ratio is now 3.0 to 3.2 with vector nonce generation.
 **With the defaults it is 1.0 to 1.1, which misses the target**; see [the distance left](#distance-left).
+[Hints and self-verification](hints-and-self-verification.md) continues from there.
 
 ## Roofline
 
@@ -40,17 +41,17 @@ and rejections add to the cost per signed session. Compare only within a series.
 
 | Series | Build | CPU ms per session | Peer during the load / ours |
 |---|---|---|---|
-| 1: vector, 10,000/s offered | `baseline` | 1.15, 1.21, 1.55 | 1.90, 1.84, 1.64 |
+| 1: vector, 10,000/s offered | `20f7a5f` | 1.15, 1.21, 1.55 | 1.90, 1.84, 1.64 |
 | | All changes but the allocator | 1.00, 1.08, 1.40 | 2.06, 2.04, 1.83 |
 | | **All changes** | 0.95, 0.96, 1.22 | 2.35, 2.44, 2.08 |
-| 2: the same | `baseline` | 1.58, 1.49, 1.63 | 1.64, 1.68, 1.55 |
+| 2: the same | `20f7a5f` | 1.58, 1.49, 1.63 | 1.64, 1.68, 1.55 |
 | | **All changes** | 1.35, 1.29, 1.41 | 1.84, 1.91, 1.83 |
 | | With diagnosis on demand | 1.09, 1.16, 1.01 | 2.41, 2.08, 2.39 |
-| 3: defaults, 6,000/s offered | `baseline` | 3.51, 2.93, 3.16 | 0.80, 0.90, 0.87 |
+| 3: defaults, 6,000/s offered | `20f7a5f` | 3.51, 2.93, 3.16 | 0.80, 0.90, 0.87 |
 | | **All changes** | 2.96, 3.15, 2.72 | 0.94, 0.81, 1.00 |
 
 One load was held: bursts of 80 at 1,600 sessions/s, on all three clusters at once. It cost 1.99,
-1.85 and 2.03 ms at `baseline`; 1.70, 1.62 and 1.86 ms with all changes; and 1.56, 1.52 and 1.58 ms
+1.85 and 2.03 ms at `20f7a5f`; 1.70, 1.62 and 1.86 ms with all changes; and 1.56, 1.52 and 1.58 ms
 with diagnosis on demand.
 
 ## Each change by itself
@@ -104,7 +105,7 @@ session, then the median p99 in ms. Each row adds to the one above.
 
 | Build | Defaults, 4,000/s | Defaults, 9,000/s | Vector, 18,000/s |
 |---|---|---|---|
-| `baseline` | 4.55 (4.43 to 4.66), 15 | 2.99 (2.99 to 3.06), 240 | 1.38 (1.37 to 1.45), 141 |
+| `20f7a5f` | 4.55 (4.43 to 4.66), 15 | 2.99 (2.99 to 3.06), 240 | 1.38 (1.37 to 1.45), 141 |
 | The changes above, `8655ab2` | 4.09 (3.23 to 4.22), 14 | 2.58 (2.16 to 2.75), 70 | 1.12 (1.03 to 1.12), 54 |
 | [Faster curve code](vector-arithmetic.md) and batched admission at groups, `54c12bd` | 4.13 (4.09 to 4.19), 14 | 2.61 (2.58 to 2.63), 43 | 1.04 (1.00 to 1.05), 112 |
 | [Idle-priority generation](job-scheduling.md), larger pools, shorter batches, `02decd3` | 4.43 (4.38 to 4.58), 12 | 2.59 (2.54 to 2.65), 23 | 1.09 (1.03 to 1.09), 43 |

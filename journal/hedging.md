@@ -69,7 +69,7 @@ Zen 3 without IFMA, 32 virtual cores, 2,000 sessions/s, runs of 4 s. Without rep
 | Signers serve small refills at once | 21, 23 | 85, 88 | 6.9 |
 
 The hedge factors up to 2 are within the noise. Nearer saturation the adaptive interval wins on
-latency too: see the comparison with `baseline` below.
+latency too: see the comparison with `20f7a5f` below.
 
 With two replicas of everything and three coordinators, three alternating runs:
 
@@ -109,13 +109,13 @@ The host's speed moves that figure between 39 and 61 ms, so these variants are c
 | Turns of 512 nonces | Fully replicated, with slow leaves: 140, 123 against 189, 168 ms | Yes |
 | Withdraw only with three unanswered requests | The same load: 189, 168 against 212, 181 ms. It failed a simulator scenario. | No |
 
-## Against `baseline`
+## Against `20f7a5f`
 
-`baseline` is `20f7a5f873a12ec107aeda8fcc8f39183b08921c`. It already has the vector back end, hedging
+`20f7a5f` already has the vector back end, hedging
 and replication, which were built in parallel with the main job. Zen 3, 4,000 sessions/s, three
 alternating runs of 5 s:
 
 | Commit | p50, ms | p99, ms | CPU ms per session |
 |---|---|---|---|
-| `baseline` | 18, 17, 19 | 120, 153, 128 | 5.75, 5.75, 5.92 |
+| `20f7a5f` | 18, 17, 19 | 120, 153, 128 | 5.75, 5.75, 5.92 |
 | `9c9b69c` | 26, 26, 26 | 53, 64, 90 | 4.79, 4.86, 4.91 |

@@ -30,6 +30,7 @@ still compiled as part of `nestsig-node`, but nothing in the binary calls them.
 
 ## Self-verification
 
+It costs [6 to 8 µs per signature](hints-and-self-verification.md#each-change-by-itself) without IFMA, about 9% of a session.
 The core verifies each batch as one random linear combination, and returns no batch if that fails. Keeping the public
 nonce and digest for it raises the core's state per nonce from 56 to about 190 bytes, besides the 32 locked ones.
 
