@@ -39,8 +39,10 @@ pub(crate) struct Jitter(Option<(Instant, Duration)>);
 
 impl Jitter {
     fn record_excess(&mut self, now: Instant, excess: Duration) {
-        if excess < MAX_JITTER && excess > self.get_peak(now) {
-            self.0 = Some((now, excess));
+        let peak = self.get_peak(now);
+        if excess < MAX_JITTER && excess > peak {
+            // A load causes many long silences. A single one may be the end of a pause.
+            self.0 = Some((now, excess.min(peak + SCHEDULING_JITTER.max(peak / 2))));
         }
     }
 

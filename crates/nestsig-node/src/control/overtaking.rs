@@ -37,7 +37,17 @@ pub(crate) struct RequestOrder {
     /// How far a reply may lag behind later ones, as a share of the time that a hedge takes. It
     /// grows to cover what the subtree recovers by itself, such as a reply that `Repeat` fetches.
     reordering_window: f64,
+    /// The requests that were sent to this replica until this time have withdrawn nonces.
+    suspected: Option<(PeerId, Instant)>,
     progress: Progress,
+}
+
+/// A request that a hedge should replace.
+pub(crate) struct OvertakenRequest {
+    pub(crate) request_id: u64,
+    pub(crate) peer: PeerId,
+    /// Whether the reordering window decided it, so that an early reply shows the window to be too short.
+    pub(crate) is_reordered: bool,
 }
 
 impl RequestOrder {
@@ -72,6 +82,12 @@ impl RequestOrder {
         self.progress.is_replacing_nonces |= is_stale;
     }
 
+    /// Gives up on every request that `peer` holds. Waiting until a request with fresh nonces overtakes
+    /// them would cost a further trip down the tree.
+    pub(crate) fn suspect_requests(&mut self, now: Instant, peer: PeerId) {
+        self.suspected = Some((peer, now));
+    }
+
     /// Notes that every request sent until `sent_until` should have its reply by now.
     fn expect_replies(&mut self, now: Instant, sent_until: Instant) {
         if !self.requests.is_empty()
@@ -88,9 +104,13 @@ impl RequestOrder {
         now: Instant,
         median: Duration,
         is_pending: impl Fn(u64, PeerId) -> bool,
-    ) -> Result<(u64, PeerId), Option<Instant>> {
+    ) -> Result<OvertakenRequest, Option<Instant>> {
         while let Some(&(sent_at, request_id, peer)) = self.requests.front() {
             if is_pending(request_id, peer) {
+                if self.suspected.is_some_and(|(other, until)| other == peer && sent_at < until) {
+                    self.requests.pop_front();
+                    return Ok(OvertakenRequest { request_id, peer, is_reordered: false });
+                }
                 while self.expectations.pop_front_if(|next| next.sent_until < sent_at).is_some() {}
                 let observed_at = self.expectations.front().ok_or(None)?.observed_at;
                 let due_at =
@@ -99,7 +119,7 @@ impl RequestOrder {
                     return Err(Some(due_at));
                 }
                 self.requests.pop_front();
-                return Ok((request_id, peer));
+                return Ok(OvertakenRequest { request_id, peer, is_reordered: true });
             }
             self.requests.pop_front();
         }

@@ -254,7 +254,7 @@ impl<T> Fanout<T> {
         let latencies = peers.map(|peer| &replicas.get_replica(*peer).detector.latency);
         latencies
             .max_by_key(|latency| latency.get_median())
-            .is_some_and(|slowest| slowest.get_median() < slowest.get_minimum() * 3 / 2)
+            .is_some_and(|slowest| slowest.is_near_minimum())
     }
 
     pub(crate) fn take_withdrawal(&mut self) -> Option<Withdrawal> {

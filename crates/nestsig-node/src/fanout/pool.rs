@@ -21,6 +21,8 @@ struct Pool {
     is_urgent: bool,
     /// Whether it is low because of a withdrawal. The pools above will be emptied too.
     was_withdrawn: bool,
+    /// The replica whose nonces became stale, until the first replacement arrives.
+    stale_peer: Option<PeerId>,
 }
 
 /// The pools of all children.
@@ -113,6 +115,12 @@ impl Pools {
         nonce: ChildNonce,
     ) {
         let child_id = replicas.get_replica(nonce.peer).child;
+        // Under load a withdrawal is often mistaken, and further attempts would cause more of them.
+        if let Some(peer) = self.pools[child_id.0].stale_peer.take()
+            && replicas.get_replica(peer).detector.latency.is_near_minimum()
+        {
+            replicas.get_request_order(child_id).suspect_requests(now, peer);
+        }
         if let Some(replaced) = self.pools[child_id.0].stale_nonces.pop_front() {
             release_nonce(now, replicas, replaced);
         }
@@ -140,6 +148,7 @@ impl Pools {
         let pool = &mut self.pools[child_id.0];
         pool.size.record_withdrawal();
         pool.was_withdrawn = true;
+        pool.stale_peer = (kind == NoticeKind::Stale).then_some(peer);
         pool.stale_nonces.extend(extract_nonces(&mut pool.nonces, peer));
         if kind != NoticeKind::Stale {
             for nonce in extract_nonces(&mut pool.stale_nonces, peer) {

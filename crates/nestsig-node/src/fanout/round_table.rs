@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use super::pool::release_nonce;
 use super::{ChildId, ChildNonce, Children, Fault, Outcome, ReplicaSet, RoundHeader, Signed};
 use crate::control::margins::compute_child_timeout;
-use crate::control::overtaking::RequestOrder;
+use crate::control::overtaking::{OvertakenRequest, RequestOrder};
 use crate::control::parameters::{MIN_BLAME_TIMEOUT, RECOVERY_TIME};
 use crate::machine::PeerId;
 use crate::report::{Finding, Reason};
@@ -51,8 +51,8 @@ struct Round<T> {
     running_since: Instant,
     /// Whether a reply took more than half of the round's time, which is unusual for its sender.
     has_late_reply: bool,
-    /// The replicas that were found to have skipped the request, and when.
-    overtakings: Vec<(PeerId, Instant)>,
+    /// The replicas that were found to have skipped the request, and when later replies showed it.
+    overtakings: Vec<(PeerId, Option<Instant>)>,
 }
 
 impl<T> Round<T> {
@@ -266,8 +266,11 @@ impl<T> RoundTable<T> {
         match (&mut reply, &round.kind) {
             (Reply::Signature(_), RoundKind::Sign { .. }) => {
                 replica.detector.latency.record_sample(latency);
-                let overtaken_at =
-                    round.overtakings.iter().find(|(other, _)| *other == peer).map(|(_, at)| *at);
+                let overtaken_at = round
+                    .overtakings
+                    .iter()
+                    .find(|(other, _)| *other == peer)
+                    .and_then(|(_, at)| *at);
                 let child_id = replica.child;
                 children.replicas.get_request_order(child_id).record_signature(
                     now,
@@ -346,12 +349,13 @@ impl<T> RoundTable<T> {
                     .get(&request_id)
                     .is_some_and(|round| round.list_pending_peers().any(|other| other == peer))
             };
-            let (request_id, peer) = match order.pop_overtaken(now, median, is_pending) {
-                Ok(request) => request,
-                Err(due_at) => return due_at,
-            };
+            let OvertakenRequest { request_id, peer, is_reordered } =
+                match order.pop_overtaken(now, median, is_pending) {
+                    Ok(request) => request,
+                    Err(due_at) => return due_at,
+                };
             let round = self.rounds.get_mut(&request_id)?;
-            round.overtakings.push((peer, now));
+            round.overtakings.push((peer, is_reordered.then_some(now)));
             if round.overtakings.len() == 1 {
                 visit_round(&mut round.state);
             }

@@ -167,3 +167,27 @@ fn trees_and_replicas_change_under_load() {
     assert_eq!(simulation.execute_call(call).unwrap_err().code, ErrorCode::InvalidRequest);
     simulation.check_quiescence();
 }
+
+#[test]
+fn paused_replica_behind_delayed_links_costs_one_round_of_hedges() {
+    let mut spec = create_spec().with_replicas("team-1", 2);
+    spec.link_delays =
+        LEAF_PATH.split('/').map(|name| (name.into(), Duration::from_millis(10))).collect();
+    let mut simulation = start_simulation(spec);
+    run_sessions(&mut simulation, "custody", 500, 2000);
+    let healthy = run_successful_sessions(&mut simulation, "custody", 500, 500);
+    let mut calls = run_sessions(&mut simulation, "custody", 500, 500);
+    // The short pauses must not count as jitter, which would delay the detection of the long ones.
+    for (replica, pause_ms) in [(0, 90), (1, 90), (0, 200), (1, 200)] {
+        simulation.inject_fault("team-1", replica, Fault::Pause);
+        run_sessions(&mut simulation, "custody", 500, pause_ms);
+        simulation.clear_faults("team-1", replica);
+        calls.end = run_sessions(&mut simulation, "custody", 500, 200).end;
+    }
+    simulation.check_success(calls.clone());
+    let slowest = find_max_latency(&simulation.wait_for_calls(calls));
+    assert!(
+        (healthy * 3 / 2..healthy * 11 / 4).contains(&slowest),
+        "{slowest:?} against {healthy:?}"
+    );
+}
