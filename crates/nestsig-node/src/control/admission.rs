@@ -10,11 +10,10 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 
 use super::capacity::Capacity;
-use super::estimators::RecentPeak;
+use super::child_load::ChildLoad;
 use super::overtaking::Progress;
 use super::parameters::{
-    MARGIN_BASE_TIMEOUT, MAX_JITTER, MIN_POOL_SIZE, MIN_QUEUE_DELAY, RECORDING_MARGIN,
-    RECOVERY_TIME, SETTLING_TIME,
+    MARGIN_BASE_TIMEOUT, MAX_JITTER, POOL_HORIZON, RECORDING_MARGIN, RECOVERY_TIME, SETTLING_TIME,
 };
 use super::{ChildId, TreeId};
 
@@ -96,53 +95,6 @@ struct SharedStage {
     delivered_count: usize,
 }
 
-#[derive(Default)]
-struct Child {
-    capacity: Capacity,
-    /// Accepted calls whose sessions are not yet ready to start.
-    arriving_count: usize,
-    /// Sessions that wait for this child.
-    blocked_count: usize,
-    /// Sessions of its trees that wait for any child.
-    waiting_count: usize,
-    /// Attempts that have their nonces and are not yet in `in_flight_count`.
-    preparing_count: usize,
-    in_flight_count: usize,
-    /// The time and the largest window of the latest call.
-    latest_call: (Duration, usize),
-    queue_delay: RecentPeak,
-    rejected_at: Option<Instant>,
-    signed_at: Option<Instant>,
-    /// Its signatures since it was last idle.
-    signed_count: usize,
-    /// Until then, its backlog is the result of a stall, and no sign of overload.
-    recovered_at: Option<Instant>,
-}
-
-impl Child {
-    fn is_recovering(&self, now: Instant) -> bool {
-        self.recovered_at > Some(now)
-    }
-
-    fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
-        let limit = if self.is_recovering(now) { RECOVERY_TIME } else { SETTLING_TIME };
-        self.queue_delay.record_delay(now, delay.min(limit));
-    }
-
-    fn count_attempts(&self) -> usize {
-        self.preparing_count + self.in_flight_count
-    }
-
-    fn count_backlog(&self) -> usize {
-        self.arriving_count + self.blocked_count + self.count_attempts()
-    }
-
-    fn count_free_slots(&self, now: Instant, (remaining, max_window): (Duration, usize)) -> usize {
-        let window = self.capacity.compute_window(now, remaining) as usize;
-        window.min(max_window).saturating_sub(self.count_attempts())
-    }
-}
-
 /// The pending calls of one client on one tree.
 #[derive(Clone, Copy, Default)]
 struct Flow {
@@ -155,14 +107,14 @@ pub(crate) struct Admission {
     /// Indexed by [`Stage`].
     stages: [SharedStage; 3],
     /// Indexed by [`ChildId`].
-    children: Vec<Child>,
+    children: Vec<ChildLoad>,
     flows: FxHashMap<Arc<str>, FxHashMap<TreeId, Flow>>,
     total_bytes: usize,
 }
 
 impl Admission {
     pub(crate) fn set_child_count(&mut self, count: usize) {
-        self.children.resize_with(count, Child::default);
+        self.children.resize_with(count, ChildLoad::default);
     }
 
     /// Decides on a call whose tree must answer within `remaining`. A limit that is reached still
@@ -184,6 +136,8 @@ impl Admission {
             return Err(Rejection::Memory(self.total_bytes));
         }
         let check_backlog = |stage, limit: f64, backlog: usize| {
+            let limit =
+                if remaining > SETTLING_TIME { limit.max(MIN_BACKLOG_LIMIT) } else { limit };
             let is_full = backlog.min((flow.call_count + 1) * share_divisor) as f64 >= limit;
             if is_full { Err(Rejection::Backlog { stage, backlog, limit }) } else { Ok(()) }
         };
@@ -193,24 +147,23 @@ impl Admission {
             // A shorter silence, such as a change of the store's leader, is absorbed.
             if (stage != Stage::Reservations || demand.uses_reservations)
                 && (capacity.is_saturated(now, remaining)
-                    || capacity.measure_silence(now) > remaining.max(MARGIN_BASE_TIMEOUT))
+                    || stage != Stage::Reservations
+                        && capacity.measure_silence(now) > remaining.max(MARGIN_BASE_TIMEOUT))
             {
                 check_backlog(stage.get_name(), capacity.compute_limit(now, remaining), *backlog)?;
             }
         }
         let child_ids = demand.child_ids.as_deref().unwrap_or_default();
-        let is_recovering =
-            child_ids.iter().any(|child_id| self.children[child_id.0].is_recovering(now));
+        // The sessions of a stalled child wait, to be signed if it returns and to name it if not.
+        let has_outage = child_ids
+            .iter()
+            .map(|child_id| &self.children[child_id.0])
+            .any(|child| child.is_recovering(now) || child.capacity.is_stalled(now, remaining));
         for child_id in child_ids {
             let child = &mut self.children[child_id.0];
 
-            // The sessions of a stalled child wait, to be signed if it returns and to name it if not.
-            if child.capacity.is_saturated(now, remaining)
-                && !child.capacity.is_stalled(now, remaining)
-                && !is_recovering
-            {
-                let min_limit = if remaining > SETTLING_TIME { MIN_BACKLOG_LIMIT } else { 0.0 };
-                let limit = child.capacity.compute_limit(now, remaining).max(min_limit);
+            if child.capacity.is_saturated(now, remaining) && !has_outage {
+                let limit = child.capacity.compute_limit(now, remaining);
                 check_backlog("signing", limit, child.count_backlog())
                     .inspect_err(|_| child.rejected_at = Some(now))?;
             }
@@ -234,7 +187,9 @@ impl Admission {
     pub(crate) fn change_stage(&mut self, permit: &mut Permit, stage: Option<Stage>) {
         if let Some(previous) = std::mem::replace(&mut permit.stage, stage) {
             self.stages[previous as usize].backlog -= 1;
-            self.stages[previous as usize].delivered_count += 1;
+            // A reservation that does not go on to the store has failed its round.
+            let has_failed = previous == Stage::Reservations && stage.is_none();
+            self.stages[previous as usize].delivered_count += usize::from(!has_failed);
         }
         match stage {
             Some(stage) => self.stages[stage as usize].backlog += 1,
@@ -316,53 +271,7 @@ impl Admission {
         child_id: ChildId,
         progress: Progress,
     ) {
-        let child = &mut self.children[child_id.0];
-        child.in_flight_count = progress.in_flight_count;
-        if progress.is_replacing_nonces {
-            child.record_queue_delay(now, RECOVERY_TIME);
-        }
-        if progress.delivered_count > 0 {
-            let silence = child.capacity.measure_silence(now);
-            if silence > RECOVERY_TIME + 2 * child.queue_delay.get_delay(now - silence) {
-                child.recovered_at = Some(now + SETTLING_TIME);
-            }
-            // A backlog that has drained explains no later timeout, though the pools still refill.
-            let has_drained = child.waiting_count == 0
-                && progress.max_latency < child.capacity.get_min_latency() + 2 * MIN_QUEUE_DELAY
-                && child.rejected_at.is_none_or(|rejected_at| rejected_at + SETTLING_TIME < now);
-            if has_drained && child.queue_delay.get_delay(now) > RECOVERY_TIME {
-                child.queue_delay = RecentPeak::default();
-                child.record_queue_delay(now, RECOVERY_TIME);
-            }
-            let was_idle = child
-                .signed_at
-                .replace(now)
-                .is_none_or(|signed_at| signed_at + SETTLING_TIME < now);
-            child.signed_count =
-                progress.delivered_count + if was_idle { 0 } else { child.signed_count };
-            // A load that outgrows the idle pools makes every level enlarge its own at once.
-            if (MIN_POOL_SIZE / 4..2 * MIN_POOL_SIZE).contains(&child.signed_count)
-                && child.count_backlog() > 0
-            {
-                child.record_queue_delay(now, RECOVERY_TIME);
-            }
-            child.capacity.record_latency(
-                progress.max_latency,
-                child.latest_call.0,
-                child.rejected_at.is_some_and(|rejected_at| now < rejected_at + RECOVERY_TIME)
-                    || child.blocked_count > 0,
-            );
-            // The queue may have doubled since these requests entered it.
-            child.record_queue_delay(
-                now,
-                2 * progress.max_latency.saturating_sub(child.capacity.get_min_latency()),
-            );
-        }
-        child.capacity.record_progress(
-            now,
-            child.waiting_count + child.count_attempts(),
-            progress.delivered_count,
-        );
+        self.children[child_id.0].record_progress(now, progress);
     }
 
     pub(crate) fn record_stage_progress(&mut self, now: Instant) {
@@ -371,12 +280,16 @@ impl Admission {
         }
     }
 
-    /// Returns the number of nonces of `child_id` with which waiting sessions could start.
+    /// Returns the number of nonces of `child_id` with which waiting sessions could start, plus those
+    /// in transit from a child that is more distant than its pool allows for.
     pub(crate) fn count_needed_nonces(&self, now: Instant, child_id: ChildId) -> usize {
-        match &self.children[child_id.0] {
-            Child { waiting_count: 0, .. } => 0,
-            child => child.waiting_count.min(child.count_free_slots(now, child.latest_call)),
-        }
+        let child = &self.children[child_id.0];
+        let startable_count = match child.waiting_count {
+            0 => 0,
+            count => count.min(child.count_free_slots(now, child.latest_call)),
+        };
+        startable_count
+            + child.capacity.count_in_transit_beyond(POOL_HORIZON).min(child.count_backlog())
     }
 
     /// Returns for how long `child_id` has had work and signed none of it in time.
@@ -405,23 +318,20 @@ impl Admission {
 
     /// Returns whether a call has just been rejected because of the backlog at `child_id`.
     pub(crate) fn is_rejecting(&self, now: Instant, child_id: ChildId) -> bool {
-        self.children[child_id.0]
-            .rejected_at
-            .is_some_and(|rejected_at| now < rejected_at + RECOVERY_TIME)
+        self.children[child_id.0].has_rejected_within(now, RECOVERY_TIME)
     }
 
     /// Returns the longest wait in a queue that any of `child_ids` showed before its latest signature.
     pub(crate) fn get_queue_delay(&self, now: Instant, child_ids: &[ChildId]) -> Duration {
-        let delays = child_ids.iter().map(|child_id| &self.children[child_id.0]).map(|child| {
-            let signed_at =
-                child.signed_at.filter(|signed_at| now < *signed_at + 3 * SETTLING_TIME);
-            child.queue_delay.get_delay(signed_at.unwrap_or(now))
-        });
-        delays.max().unwrap_or_default()
+        child_ids
+            .iter()
+            .map(|child_id| self.children[child_id.0].get_queue_delay(now))
+            .max()
+            .unwrap_or_default()
     }
 
     pub(crate) fn has_signed_since(&self, child_id: ChildId, since: Instant) -> bool {
-        self.children[child_id.0].signed_at > Some(since)
+        self.children[child_id.0].has_signed_since(since)
     }
 
     /// Returns whether further attempts would only lengthen a queue at the coordinator or at `child_ids`.
@@ -455,7 +365,7 @@ impl Admission {
         children.chain(stages).collect()
     }
 
-    fn update_children(&mut self, child_ids: &[ChildId], update: impl Fn(&mut Child)) {
+    fn update_children(&mut self, child_ids: &[ChildId], update: impl Fn(&mut ChildLoad)) {
         child_ids.iter().for_each(|child_id| update(&mut self.children[child_id.0]));
     }
 }

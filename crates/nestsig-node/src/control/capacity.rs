@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use super::estimators::RateEstimate;
 use super::parameters::{
-    LEVEL_MARGIN, MIN_CAPACITY, MIN_QUEUE_DELAY, QUEUE_SHARE, RECOVERY_TIME, SETTLING_TIME,
-    WINDOW_GROWTH,
+    LEVEL_MARGIN, MIN_CAPACITY, MIN_QUEUE_DELAY, POOL_HORIZON, QUEUE_SHARE, RECOVERY_TIME,
+    SETTLING_TIME, WINDOW_GROWTH,
 };
 
 /// Lasts until the stage has delivered as much as it held at the start.
@@ -20,6 +20,8 @@ struct Sample {
     delivered_count: usize,
     /// Whether the rate before the sample predicts that it meets no queue.
     is_unloaded: bool,
+    /// The deliveries per second before the sample.
+    initial_throughput: f64,
 }
 
 #[derive(Debug, Default)]
@@ -37,6 +39,9 @@ pub(super) struct Capacity {
     busy_at: Option<Instant>,
     /// The binary logarithm of a factor on the limit.
     correction: f64,
+    /// Whether its latest latency was long, but had no queue in it. Its rate then shows only what it
+    /// was given.
+    is_distant: bool,
 }
 
 impl Capacity {
@@ -72,6 +77,7 @@ impl Capacity {
                 initial_backlog: backlog,
                 delivered_count: 0,
                 is_unloaded,
+                initial_throughput: self.throughput.get_rate(now),
             });
         }
     }
@@ -86,6 +92,8 @@ impl Capacity {
         is_limiting: bool,
     ) {
         self.min_latency = self.min_latency.min(Some(latency));
+        self.is_distant =
+            self.get_min_latency() > POOL_HORIZON && latency <= self.get_queue_threshold();
         if is_limiting {
             let step = if latency > self.compute_horizon(remaining) + MIN_QUEUE_DELAY {
                 -4.0
@@ -98,11 +106,8 @@ impl Capacity {
 
     /// Returns the backlog behind which an item finishes well within `remaining`.
     pub(super) fn compute_limit(&self, now: Instant, remaining: Duration) -> f64 {
-        let rate = if self.is_stalled(now, remaining) {
-            0.0
-        } else {
-            self.get_rate() * self.correction.exp2()
-        };
+        let gain = if self.is_distant { WINDOW_GROWTH } else { self.correction.exp2() };
+        let rate = if self.is_stalled(now, remaining) { 0.0 } else { self.get_rate() * gain };
         (rate * self.compute_horizon(remaining).as_secs_f64()).max(compute_min_limit(remaining))
     }
 
@@ -152,6 +157,11 @@ impl Capacity {
         self.sample.map_or(Duration::ZERO, |sample| now - sample.last_delivery_at)
     }
 
+    /// Returns the items that it delivers in the part of its minimum latency above `latency`.
+    pub(super) fn count_in_transit_beyond(&self, latency: Duration) -> usize {
+        (self.get_rate() * self.get_min_latency().saturating_sub(latency).as_secs_f64()) as usize
+    }
+
     pub(super) fn get_min_latency(&self) -> Duration {
         self.min_latency.unwrap_or_default()
     }
@@ -166,7 +176,14 @@ impl Capacity {
         }
         if has_jumped {
             // The stage has become distant rather than busy, so the wait does not lower its rate.
-            self.weighted_time = self.weighted_time.saturating_sub(duration).max(MIN_QUEUE_DELAY);
+            self.weighted_time = duration.min(SETTLING_TIME);
+            self.weighted_count += sample.initial_throughput * self.weighted_time.as_secs_f64();
+            let decayed_rate =
+                sample.initial_throughput - self.throughput.get_rate(sample.last_delivery_at);
+            self.throughput.record_events(
+                sample.last_delivery_at,
+                (decayed_rate * RateEstimate::TIME_CONSTANT_S) as usize,
+            );
         }
         self.weighted_count /= 2.0;
         self.weighted_time /= 2;

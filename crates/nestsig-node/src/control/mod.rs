@@ -5,6 +5,7 @@
 pub(crate) mod admission;
 pub(crate) mod batching;
 mod capacity;
+mod child_load;
 pub(crate) mod clock;
 pub(crate) mod detector;
 pub(crate) mod estimators;

@@ -63,7 +63,7 @@ impl Evidence {
             child_id.map(|child_id| context.calls.admission.measure_silence(period.end, child_id));
         let queue_delay = context.calls.admission.get_queue_delay(period.end, child_id.as_slice());
         let is_confirmed = silence.is_some_and(|silence| {
-            silence >= SETTLING_TIME.max(3 * queue_delay)
+            silence >= SETTLING_TIME + 2 * queue_delay
                 && was_observing(period.end, silence, context)
         });
         Self { fault, header, period, child_id, is_confirmed }
@@ -119,14 +119,17 @@ pub(super) fn choose_culprit(
         return Some(culprit);
     }
     let queue_delay = context.calls.admission.get_queue_delay(now, &tree.child_ids);
+    // A child with a queue may answer all short calls just too late, which looks like silence.
+    let may_hide_late_replies =
+        period.end - period.start < SETTLING_TIME && queue_delay >= RECOVERY_TIME;
     let is_conclusive = |suspicion: &&Suspicion| {
         // A silent child's deepest level has its deadline at a good third of the call's.
         let has_progressed =
             context.calls.admission.has_signed_since(suspicion.child_id, suspicion.period.start);
-        let factor = if has_progressed { 1 } else { 3 };
-        let duration = (period.end - period.start)
-            .min(factor * (suspicion.period.end - suspicion.period.start));
-        suspicion.is_confirmed
+        let length = suspicion.period.end - suspicion.period.start;
+        let margins = if has_progressed { Duration::ZERO } else { (2 * length).min(RECOVERY_TIME) };
+        let duration = (period.end - period.start).min(length + margins);
+        suspicion.is_confirmed && !may_hide_late_replies
             || was_observing(now, duration, context)
                 && 3 * queue_delay <= duration.min(2 * SETTLING_TIME)
     };

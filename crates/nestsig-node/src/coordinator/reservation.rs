@@ -186,7 +186,11 @@ impl Reserving {
     fn start_commit(&mut self, now: Instant, context: &mut Context) {
         let attempt_id =
             context.attempt_key.draw_attempt(&self.call.caller, &self.nonce_id, &mut context.rng);
-        let header = RoundHeader { attempt_id, ..self.header };
+        // The first round leaves time for another, which avoids a replica that has stalled.
+        let remaining = self.call.round_deadline - now;
+        let is_shortened = matches!(self.state, State::Reading) && remaining > SETTLING_TIME;
+        let deadline = now + if is_shortened { remaining / 3 } else { remaining };
+        let header = RoundHeader { attempt_id, deadline, ..self.header };
         (self.header, self.state) = (header, State::Committing);
         context.calls.change_stage(self.call.id, Some(Stage::Reservations));
         context.fanout.start_commit(

@@ -8,8 +8,8 @@ use std::time::Instant;
 use nestsig_musig::{SessionKey, TopSession};
 
 use super::attempt::{Attempt, NewAttempt, UnsentAttempt, VerificationResult};
-use super::blame::{Evidence, Suspicion, choose_culprit};
-use super::call::{CallError, Culprit, SignCall};
+use super::blame::{Evidence, Suspicion, choose_culprit, was_observing};
+use super::call::{CallError, Culprit, ErrorCode, SignCall};
 use super::claim::{Claim, ClaimStep};
 use super::context::{Context, Owner};
 use super::lookup::Waiter;
@@ -22,7 +22,7 @@ use super::waiting::find_blocker;
 use crate::control::admission::Stage;
 use crate::control::hedging::{HedgeState, Hedging, Load};
 use crate::control::parameters::{
-    MAX_ATTEMPTS, MIN_ATTEMPT_TIMEOUT, MIN_BLAME_TIMEOUT, RECOVERY_TIME,
+    MAX_ATTEMPTS, MIN_ATTEMPT_TIMEOUT, MIN_BLAME_TIMEOUT, RECOVERY_TIME, SETTLING_TIME,
 };
 use crate::fanout::{ChildId, ChildNonce, Fault, Signed};
 
@@ -475,7 +475,14 @@ impl Session {
             return self.record_outcome(SessionOutcome::NonceLost(culprits), context);
         }
         if let Some(suspicion) = &mut suspicion {
-            suspicion.is_proven |= self.started_attempt_count >= MAX_ATTEMPTS;
+            // No repeat can save a session whose reserved nonce is spent, so a delay that is longer than
+            // any admitted queue suffices.
+            let length = suspicion.period.end - suspicion.period.start;
+            suspicion.is_proven |= self.started_attempt_count >= MAX_ATTEMPTS
+                || self.claim.is_some()
+                    && length >= SETTLING_TIME * 3 / 2
+                    && was_observing(now, length, context)
+                    && !context.calls.admission.is_rejecting(now, suspicion.child_id);
         }
         let period = self.request.opened_at..self.request.context.round_deadline;
         let culprit = choose_culprit(now, period, suspicion.clone(), &self.request.tree, context);
@@ -522,6 +529,13 @@ impl Session {
         self.state = State::Recording;
     }
 
+    /// Returns whether `error` depends only on what `waiter` has in common with the first call.
+    fn applies_to_repeat(&self, error: &CallError, waiter: &Waiter) -> bool {
+        matches!(error.code, ErrorCode::Conflict | ErrorCode::Expired | ErrorCode::Unauthorized)
+            && waiter.request_digest == self.request.digest
+            && waiter.call.caller.name == self.request.context.caller.name
+    }
+
     /// Answers every waiting call from what the store holds. `is_linearizable` tells whether
     /// `stored` reflects every write that preceded the session's first call.
     fn close(
@@ -541,7 +555,7 @@ impl Session {
                     waiter.reload_record(self.get_id(), context)
                 }
                 Ok(record) => waiter.answer_from_record(self.get_id(), record, context),
-                Err(error) if is_first => {
+                Err(error) if is_first || self.applies_to_repeat(error, &waiter) => {
                     context.calls.answer_call(waiter.call.id, Err(error.clone()))
                 }
                 // The error may concern only the first call's parameters.

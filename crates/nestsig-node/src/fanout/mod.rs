@@ -26,7 +26,7 @@ pub(crate) use crate::control::ChildId;
 use crate::control::detector::Health;
 use crate::control::estimators::RecentPeak;
 use crate::control::overtaking::Progress;
-use crate::control::parameters::PROBE_INTERVAL;
+use crate::control::parameters::{MIN_QUEUE_DELAY, PROBE_INTERVAL};
 use crate::machine::{Action, Event, Metric, PeerId, StateMachine};
 use crate::report::Reason;
 use crate::wire::{
@@ -247,14 +247,14 @@ impl<T> Fanout<T> {
         self.children.replicas.estimate_latency(nonces.iter().map(|nonce| nonce.peer))
     }
 
-    /// Returns whether the latency of `child_ids` is mostly distance, which further work leaves as it is.
+    /// Returns whether the latency of `child_ids` shows no queue.
     pub(crate) fn has_spare_capacity(&self, child_ids: &[ChildId]) -> bool {
         let replicas = &self.children.replicas;
         let peers = child_ids.iter().flat_map(|child_id| replicas.get_peers(*child_id));
         let latencies = peers.map(|peer| &replicas.get_replica(*peer).detector.latency);
-        latencies
-            .max_by_key(|latency| latency.get_median())
-            .is_some_and(|slowest| slowest.is_near_minimum())
+        latencies.max_by_key(|latency| latency.get_median()).is_some_and(|slowest| {
+            slowest.get_median() < slowest.get_minimum() * 3 / 2 + MIN_QUEUE_DELAY
+        })
     }
 
     pub(crate) fn take_withdrawal(&mut self) -> Option<Withdrawal> {

@@ -131,3 +131,29 @@ fn overloaded_or_stalled_tree_leaves_another_tree_alone() {
         other_calls.into_iter().for_each(|index| simulation.check_success(index..index + 1));
     }
 }
+
+#[test]
+fn stall_causes_no_rejection_and_does_not_excuse_the_next_fault() {
+    for stall_ms in [150, 400, 1100] {
+        let simulation = &mut start_simulation(create_spec());
+        let first = run_sessions(simulation, "custody", 400, 1500).start;
+        simulation.inject_fault("ops-1", 0, Fault::Pause);
+        run_sessions(simulation, "custody", 400, stall_ms);
+        simulation.clear_faults("ops-1", 0);
+        let end = run_sessions(simulation, "custody", 400, 200).end;
+        simulation.check_success(first..end);
+        simulation.inject_fault("team-1", 0, Fault::Pause);
+        let calls = run_sessions(simulation, "custody", 400, 1000);
+        assert_all_failed(&simulation.wait_for_calls(calls), LEAF_PATH, "timeout");
+    }
+}
+
+#[test]
+fn leaf_that_becomes_distant_still_signs_every_session() {
+    let simulation = &mut start_simulation(create_spec());
+    let first = run_sessions(simulation, "small", 1000, 1500).start;
+    // The delay applies to its witness link too, so a signature takes 500 ms.
+    simulation.inject_fault("compliance", 0, Fault::SlowNetwork(Duration::from_millis(250)));
+    let end = run_sessions(simulation, "small", 1000, 5000).end;
+    simulation.check_success(first..end);
+}

@@ -216,3 +216,30 @@ fn attempt_of_a_crashed_coordinator_ends_with_its_nonce_id() {
     simulation.run_for(Duration::from_secs(1));
     assert_eq!(count_reserved(simulation), [0, 0]);
 }
+
+#[test]
+fn concurrent_calls_for_a_consumed_nonce_both_get_a_conflict() {
+    let simulation = &mut start_simulation(create_spec());
+    reserve_nonce(simulation, "n");
+    let [first, second] = [(); 2]
+        .map(|()| Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n"))));
+    simulation.execute_call(first).unwrap();
+    for index in [(); 2].map(|()| simulation.submit_to_replica(0, second.clone())) {
+        assert_eq!(simulation.wait_for_result(index).unwrap_err().code, ErrorCode::Conflict);
+    }
+}
+
+#[test]
+fn reservations_name_a_paused_leaf_and_are_not_rejected() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.inject_fault("team-1", 0, Fault::Pause);
+    let mut call_count = 0;
+    let calls = simulation.run_load(20, Duration::from_secs(3), |simulation| {
+        call_count += 1;
+        simulation.submit_call(
+            create_reservation_call(&format!("n{call_count}")),
+            Duration::from_secs(2),
+        );
+    });
+    assert_all_failed(&simulation.wait_for_calls(calls), LEAF_PATH, "timeout");
+}
