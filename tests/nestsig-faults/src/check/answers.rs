@@ -34,9 +34,10 @@ impl Expectations<'_> {
         let may_be_interrupted =
             call.nonce_id.is_some() && self.may_have_fault(start_ms, call, is_failover);
         ensure!(!call.culprits.is_empty() || may_be_interrupted, "the failure has no culprit");
-        // A restart at any time after the reservation loses a reserved nonce.
-        let earliest_ms = reserved_ms.unwrap_or(start_ms);
         for culprit in &call.culprits {
+            // A restart at any time after the reservation loses a reserved nonce.
+            let earliest_ms =
+                reserved_ms.filter(|_| culprit.reason == "nonce_lost").unwrap_or(start_ms);
             let name = culprit.path.last().context("an honest counterparty is blamed")?;
             let path = self.topology.get_tree(&call.tree)?.paths.get(name);
             ensure!(path == Some(&culprit.path), "expected the path {path:?}");

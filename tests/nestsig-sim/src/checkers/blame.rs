@@ -26,15 +26,8 @@ impl Simulation {
             return;
         };
         // A session that used its reserved nonce without recording a result has lost it by itself.
-        let is_repeated = |id: &str| {
-            self.calls
-                .iter()
-                .filter(|other| matches!(&other.call, Call::Sign(call) if call.session_id == id))
-                .count()
-                > 1
-        };
-        let is_lost_by_earlier_run = error.code == ErrorCode::NonceLost
-            && matches!(&self.calls[index].call, Call::Sign(call) if is_repeated(&call.session_id));
+        let is_lost_by_earlier_run =
+            error.code == ErrorCode::NonceLost && self.has_unrecorded_run(index);
         assert!(
             !error.culprits.is_empty() || is_lost_by_earlier_run,
             "promise 4: call {index} failed without a culprit: {error}"
@@ -59,6 +52,21 @@ impl Simulation {
                 "promise 4: call {index} blames the honest path {path:?} for {reason}"
             );
         }
+    }
+
+    /// Returns whether the session of the call `index` can have run twice: one of its calls ended without
+    /// an outcome, or was unanswered when another coordinator process got one.
+    fn has_unrecorded_run(&self, index: CallIndex) -> bool {
+        let Call::Sign(call) = &self.calls[index].call else { return false };
+        let entries: Vec<_> = (self.calls.iter())
+            .filter(|entry| matches!(&entry.call, Call::Sign(other) if other.session_id == call.session_id))
+            .collect();
+        entries.iter().enumerate().any(|(entry_index, first)| {
+            let is_unrecorded = matches!(&first.result, Some(Err(error)) if error.code == ErrorCode::OutcomeUnknown);
+            entries[entry_index + 1..].iter().any(|second| {
+                is_unrecorded || second.coordinator != first.coordinator && second.submitted_at - first.submitted_at < first.latency
+            })
+        })
     }
 
     /// Waits for the calls `indexes`, which must all succeed.
