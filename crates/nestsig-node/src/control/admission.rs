@@ -150,7 +150,13 @@ impl Admission {
                     || stage != Stage::Reservations
                         && capacity.measure_silence(now) > remaining.max(MARGIN_BASE_TIMEOUT))
             {
-                check_backlog(stage.get_name(), capacity.compute_limit(now, remaining), *backlog)?;
+                // Nothing follows the store, so an election there may use up twice the usual share.
+                let factor = if stage == Stage::Store { 2.0 } else { 1.0 };
+                check_backlog(
+                    stage.get_name(),
+                    factor * capacity.compute_limit(now, remaining),
+                    *backlog,
+                )?;
             }
         }
         let child_ids = demand.child_ids.as_deref().unwrap_or_default();

@@ -95,11 +95,7 @@ impl Capacity {
         self.is_distant =
             self.get_min_latency() > POOL_HORIZON && latency <= self.get_queue_threshold();
         if is_limiting {
-            let step = if latency > self.compute_horizon(remaining) + MIN_QUEUE_DELAY {
-                -4.0
-            } else {
-                1.0
-            };
+            let step = if latency > self.compute_horizon(remaining) * 3 / 2 { -2.0 } else { 1.0 };
             self.correction = (self.correction + step / 16.0).clamp(-1.0, 1.0);
         }
     }

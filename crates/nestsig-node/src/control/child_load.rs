@@ -28,6 +28,9 @@ pub(super) struct ChildLoad {
     signed_count: usize,
     /// Until then, its backlog is the result of a stall, and no sign of overload.
     recovered_at: Option<Instant>,
+    /// Under overload, a full window drains by half before it is used again. Attempts that started one
+    /// by one would form tiny batches, which cost nearly as much as large ones.
+    is_window_draining: bool,
 }
 
 impl ChildLoad {
@@ -44,6 +47,11 @@ impl ChildLoad {
             self.waiting_count + self.count_attempts(),
             progress.delivered_count,
         );
+        let free_share = || {
+            1.0 - self.count_attempts() as f64 / self.compute_window(now, self.latest_call) as f64
+        };
+        self.is_window_draining = self.has_rejected_within(now, SETTLING_TIME)
+            && free_share() < if self.is_window_draining { 0.5 } else { 0.125 };
     }
 
     pub(super) fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
@@ -73,13 +81,15 @@ impl ChildLoad {
         self.arriving_count + self.blocked_count + self.count_attempts()
     }
 
-    pub(super) fn count_free_slots(
-        &self,
-        now: Instant,
-        (remaining, max_window): (Duration, usize),
-    ) -> usize {
-        let window = self.capacity.compute_window(now, remaining) as usize;
-        window.min(max_window).saturating_sub(self.count_attempts())
+    pub(super) fn count_free_slots(&self, now: Instant, call: (Duration, usize)) -> usize {
+        if self.is_window_draining {
+            return 0;
+        }
+        self.compute_window(now, call).saturating_sub(self.count_attempts())
+    }
+
+    fn compute_window(&self, now: Instant, (remaining, max_window): (Duration, usize)) -> usize {
+        (self.capacity.compute_window(now, remaining) as usize).min(max_window)
     }
 
     fn count_attempts(&self) -> usize {
