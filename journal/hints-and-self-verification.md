@@ -30,7 +30,7 @@ discarded other channels' nonces. [The review](secret-arithmetic-review.md) foun
 
 ## Each change by itself
 
-Builds of `85b12e5`'s code with one change each ran in turn, three times, on a 32-thread AMD EPYC without IFMA and with no other work
+Builds of `a3f315c` with the controllers of `85b12e5`, and one change each, ran in turn, three times, on a 32-thread AMD EPYC without IFMA and with no other work
 of ours. Cells are CPU ms per signed session of `large.toml`, with 45,000 sessions/s offered for 5 s. Other tenants took CPU time
 during the third round, from its third row on.
 
