@@ -48,3 +48,13 @@ Proxies would double the system calls, and need every address rewritten. Instead
 connections that it accepts. Every link has one accepting end, so this covers any client and the replicated
 store, and leaves out the witnesses by not asking them. A thread wakes the connections, because Tokio's timers
 round up to milliseconds.
+
+## Paused replicas
+
+`Repeat` cannot help a paused process, and the first figure with two replicas was a ratio of 3.5 to 4.2. The
+simulator reproduced it on the large tree. A withdrawal overtook only the attempts older than the median latency.
+The younger ones, which are most of them behind 10 ms links, waited until a session with fresh nonces had
+finished, and so took three trips down the tree. They are now hedged when the first fresh nonce arrives, which is
+also the earliest moment at which a hedge can start. This applies only without queuing, where withdrawals are
+rarely mistaken. The same commit keeps one long silence from setting the jitter estimate, which delays detection.
+Together they lowered the simulated p99 from 144 to 106 ms, against 49 ms without pauses. They were not measured apart.
