@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use super::{ChildId, ChildNonce, ReplicaSet, Withdrawal};
 use crate::control::detector::Health;
-use crate::control::parameters::{MIN_POOL_SIZE, SETTLING_TIME};
+use crate::control::parameters::{MIN_POOL_SIZE, POOL_HORIZON, SETTLING_TIME};
 use crate::control::pool_size::{PoolSize, PoolTarget};
 use crate::machine::{Metric, PeerId};
 use crate::report::Reason;
@@ -220,6 +220,7 @@ impl Pools {
         if self.trim_at.take_if(|trim_at| *trim_at <= now).is_none() {
             return;
         }
+        let mut has_surplus_credits = false;
         for index in 0..self.pools.len() {
             let PoolTarget { base, demand } = self.compute_pool_size(now, replicas, ChildId(index));
             let max_size = 2 * (base + demand);
@@ -236,7 +237,17 @@ impl Pools {
                     self.trim_at = Some(now + SETTLING_TIME);
                 }
             }
+            // A child at its quota sends the refills that are still due only as these are released.
+            let peers = replicas.get_peers(ChildId(index));
+            if !excess.is_empty()
+                && peers.iter().any(|peer| replicas.get_replica(*peer).credit_count > max_size)
+            {
+                has_surplus_credits = true;
+            }
             excess.into_iter().for_each(|nonce| release_nonce(now, replicas, nonce));
+        }
+        if has_surplus_credits {
+            self.trim_at = Some(now + POOL_HORIZON);
         }
     }
 
