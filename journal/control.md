@@ -4,7 +4,7 @@
 
 At `9d3e81e`, a pause of the coordinator or an overload recorded failures that named healthy subtrees, and
 throughput could fall to nearly zero. Admission ignored deadlines and was shared by all trees, and every expiry counted
-against a child unless an exception applied. The coordinator and the fan-out had 41 `Duration` constants; `e0d5627` has 18.
+against a child unless an exception applied. The coordinator and the fan-out had 41 `Duration` constants; the controllers have 18.
 
 ## Method
 
@@ -22,7 +22,8 @@ therefore accepted freely until a queue shows, and a window per child keeps the 
 | A second of silence proves a fault | 5 of 100 seeds failed, 4 by blaming a leaf with a backlog | Three seconds after an overload |
 | The replies after a stall measure capacity | The fault harness saw rejections at 200/s, and no culprit for a second fault | A stall is followed by a second without rejections, and a drained backlog is forgotten |
 | A lone request measures the minimum latency | Mostly lower simulated throughput with timeouts of 200 ms | Only a jump without a backlog raises the minimum |
-| A full queue should drain by half, to form larger batches | No gain in the simulator; not tried on processes | Removed |
+| Attempts can start as soon as a slot is free | On 2 cores at 8,000/s offered for 5 s, 304 sessions were signed with 200 ms and 5,257 with 2 s | A full window drains by half: 1,416 and 7,812 |
+| A slow leaf's rate is its capacity | With replies 600 ms late at 1,500/s, 16,307 of 29,943 sessions were signed | The limit is four times higher while a long latency has no queue in it: all were signed |
 | The mean rate sizes the window | On 2 cores with 200 ms, the window stayed too small to pay for its batches | A correction follows the worst latency |
 
 `large.toml` on 2 cores, 6,000 sessions/s offered, in sessions signed in the third and fourth second:
@@ -33,9 +34,9 @@ therefore accepted freely until a queue shows, and a window per child keeps the 
 | Worst latency within 1.125 horizons, falling 8 times as fast as it rises | 319, 411 | 1,887, 2,274 |
 | Within 1.5 horizons, falling twice as fast | 918, 926 | 1,936, 1,988 |
 
-The last loses a quarter of the simulated capacity at 200 ms. The chosen setting lies between the two.
+The last loses a quarter of the simulated capacity at 200 ms. It was chosen all the same, since the simulator has no cost per batch.
 
 ## Open
 
-- With 200 ms, the simulator signs 85 to 90% of the capacity, and real processes on 2 cores far less.
-- About 1% of seeds still blame a node that an overload keeps silent for a session's whole time.
+- With 200 ms, the simulator signs 75 to 90% of the capacity, by the setting, and real processes on 2 cores far less.
+- About one seed in 400 still blames a node that an overload keeps silent for a session's whole time.

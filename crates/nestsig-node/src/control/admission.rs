@@ -168,7 +168,7 @@ impl Admission {
         for child_id in child_ids {
             let child = &mut self.children[child_id.0];
 
-            if child.capacity.is_saturated(now, remaining) && !has_outage {
+            if child.is_saturated(now, remaining) && !has_outage {
                 let limit = child.capacity.compute_limit(now, remaining);
                 check_backlog("signing", limit, child.count_backlog())
                     .inspect_err(|_| child.rejected_at = Some(now))?;

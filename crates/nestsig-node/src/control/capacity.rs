@@ -102,7 +102,10 @@ impl Capacity {
 
     /// Returns the backlog behind which an item finishes well within `remaining`.
     pub(super) fn compute_limit(&self, now: Instant, remaining: Duration) -> f64 {
-        let gain = if self.is_distant { WINDOW_GROWTH } else { self.correction.exp2() };
+        // A call with ample time has large batches anyway, and a higher limit would only delay it.
+        let has_ample_time = remaining > SETTLING_TIME && self.get_min_latency() <= POOL_HORIZON;
+        let correction = if has_ample_time { self.correction.min(0.0) } else { self.correction };
+        let gain = if self.is_distant { WINDOW_GROWTH } else { correction.exp2() };
         let rate = if self.is_stalled(now, remaining) { 0.0 } else { self.get_rate() * gain };
         (rate * self.compute_horizon(remaining).as_secs_f64()).max(compute_min_limit(remaining))
     }
@@ -135,6 +138,12 @@ impl Capacity {
             && self
                 .measure_queued_latency()
                 .is_some_and(|latency| latency > self.compute_horizon(remaining) / 4)
+    }
+
+    /// Returns whether items already take half as long as one with `remaining` time may.
+    pub(super) fn is_near_horizon(&self, remaining: Duration) -> bool {
+        self.measure_queued_latency()
+            .is_some_and(|latency| latency > self.compute_horizon(remaining) / 2)
     }
 
     /// Returns whether items have met a queue, and `backlog` would make the next one wait over `delay`.

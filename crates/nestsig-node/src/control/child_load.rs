@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use super::capacity::Capacity;
 use super::estimators::RecentPeak;
 use super::overtaking::Progress;
-use super::parameters::{MIN_POOL_SIZE, MIN_QUEUE_DELAY, RECOVERY_TIME, SETTLING_TIME};
+use super::parameters::{MAX_JITTER, MIN_POOL_SIZE, MIN_QUEUE_DELAY, RECOVERY_TIME, SETTLING_TIME};
 
 #[derive(Default)]
 pub(super) struct ChildLoad {
@@ -26,6 +26,8 @@ pub(super) struct ChildLoad {
     signed_at: Option<Instant>,
     /// Its signatures since it was last idle.
     signed_count: usize,
+    /// How long its latest signatures were queued.
+    latest_delay: Duration,
     /// Until then, its backlog is the result of a stall, and no sign of overload.
     recovered_at: Option<Instant>,
     /// Under overload, a full window drains by half before it is used again. Attempts that started one
@@ -69,6 +71,15 @@ impl ChildLoad {
         self.signed_at > Some(since)
     }
 
+    /// Returns whether its rate is its capacity. Just after a step in the load, sessions wait for the
+    /// window and the pools to grow, although it still answers promptly.
+    pub(super) fn is_saturated(&self, now: Instant, remaining: Duration) -> bool {
+        self.capacity.is_saturated(now, remaining)
+            && (self.latest_delay > MAX_JITTER
+                || self.has_rejected_within(now, SETTLING_TIME)
+                || self.capacity.is_near_horizon(remaining))
+    }
+
     pub(super) fn is_recovering(&self, now: Instant) -> bool {
         self.recovered_at > Some(now)
     }
@@ -103,6 +114,7 @@ impl ChildLoad {
         }
         // A backlog that has drained explains no later timeout, though the pools still refill.
         let delay = max_latency.saturating_sub(self.capacity.get_min_latency());
+        self.latest_delay = delay;
         let has_drained = self.waiting_count == 0
             && delay < 2 * MIN_QUEUE_DELAY
             && !self.has_rejected_within(now, SETTLING_TIME);

@@ -49,7 +49,7 @@ fn overload_keeps_the_throughput_with_the_default_timeout() {
 }
 
 #[test]
-#[ignore = "known miss: the coordinator signs 87% of the capacity, expected 90%"]
+#[ignore = "known miss: the coordinator signs less than 90% of the capacity"]
 fn overload_keeps_the_throughput_with_a_short_timeout() {
     check_overload(3, Duration::from_millis(200));
     check_overload(10, Duration::from_millis(200));
@@ -156,4 +156,14 @@ fn leaf_that_becomes_distant_still_signs_every_session() {
     simulation.inject_fault("compliance", 0, Fault::SlowNetwork(Duration::from_millis(250)));
     let end = run_sessions(simulation, "small", 1000, 5000).end;
     simulation.check_success(first..end);
+}
+
+#[test]
+fn idle_distant_tree_takes_a_sudden_load() {
+    let mut spec = create_spec();
+    spec.limits.max_pooled_nonces = 65_536;
+    spec.link_delays.extend(
+        ["desk", "region", "team", "team-1"].map(|name| (name.into(), Duration::from_millis(10))),
+    );
+    run_successful_sessions(&mut start_simulation(spec), "custody", 4000, 1500);
 }

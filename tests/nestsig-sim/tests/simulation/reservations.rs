@@ -243,3 +243,13 @@ fn reservations_name_a_paused_leaf_and_are_not_rejected() {
     });
     assert_all_failed(&simulation.wait_for_calls(calls), LEAF_PATH, "timeout");
 }
+
+#[test]
+fn reservation_is_retried_on_a_healthy_replica() {
+    for replica in 0..2 {
+        let simulation = &mut start_simulation(create_spec().with_replicas("desk", 2));
+        simulation.run_for(Duration::from_secs(1));
+        simulation.inject_fault("desk", replica, Fault::Pause);
+        reserve_nonce(simulation, "n");
+    }
+}
