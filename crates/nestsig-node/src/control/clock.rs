@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use super::estimators::RecentPeak;
-use super::parameters::{RECOVERY_TIME, SCHEDULING_JITTER};
+use super::parameters::{RECOVERY_TIME, SCHEDULING_JITTER, SETTLING_TIME};
 
 #[derive(Debug, Default)]
 pub(crate) struct RunningClock {
@@ -26,6 +26,10 @@ impl RunningClock {
         };
         let lateness = self.next_step_at.take().map_or(Duration::ZERO, |due_at| now - due_at);
         let pause = (2 * lateness).min(now - previous_step_at);
+        // Its links may have expired meanwhile, and a redial can back off for a second.
+        if pause > SETTLING_TIME {
+            self.recovered_at = Some(now + SETTLING_TIME * 3 / 2);
+        }
         if pause > SCHEDULING_JITTER {
             self.paused_time += pause;
             self.record_interruption(now, pause);

@@ -13,7 +13,9 @@ use super::session::{SessionIndex, SessionRequest};
 use super::trees::Tree;
 use crate::control::TreeId;
 use crate::control::admission::Admission;
-use crate::control::parameters::{MIN_ATTEMPT_TIMEOUT, PROBE_INTERVAL, RECOVERY_TIME};
+use crate::control::parameters::{
+    MIN_ATTEMPT_TIMEOUT, PROBE_INTERVAL, RECOVERY_TIME, SETTLING_TIME,
+};
 use crate::fanout::{ChildId, Fanout, Outcome, RoundHeader};
 use crate::report::Reason;
 
@@ -158,6 +160,13 @@ impl WaitingSessions {
         if let Some(earlier) = earlier.filter(|earlier| {
             earlier.period.end >= suspicion.period.start || earlier.is_current(now, admission)
         }) {
+            // A node that returns from an outage blames its children until its links have reopened. The
+            // sessions that waited for it still have it as their culprit.
+            let is_below = suspicion.culprit.path.len() > earlier.culprit.path.len()
+                && suspicion.culprit.path.starts_with(&earlier.culprit.path);
+            if is_below && earlier.is_confirmed && now < earlier.period.end + 2 * SETTLING_TIME {
+                return;
+            }
             // A round with less time may end higher on the same path.
             if earlier.culprit.path.starts_with(&suspicion.culprit.path)
                 && earlier.culprit.reason == suspicion.culprit.reason

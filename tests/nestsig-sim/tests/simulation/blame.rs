@@ -191,3 +191,20 @@ fn path_ends_at_a_group_with_its_own_auditor() {
         assert_all_failed(&simulation.wait_for_calls(calls), "desk/region", "undisclosed");
     }
 }
+
+#[test]
+fn group_that_resumes_with_expired_links_remains_the_culprit() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.run_for(Duration::from_secs(1));
+    simulation.inject_fault("team", 0, Fault::Pause);
+    let calls = run_sessions(simulation, "custody", 200, 6000);
+    // Its handshakes are slow, as on a busy machine.
+    simulation.inject_fault("team-1", 0, Fault::SlowNetwork(Duration::from_millis(200)));
+    simulation.clear_faults("team", 0);
+    let mut entries = simulation.wait_for_calls(calls);
+    entries.retain(
+        |entry| matches!(&entry.result, Some(Err(error)) if error.code == ErrorCode::Failed),
+    );
+    assert!(entries.len() > 500, "{} sessions failed", entries.len());
+    assert_all_failed(&entries, "desk/region/team", "timeout");
+}
