@@ -57,6 +57,24 @@ during the third round, from its third row on.
 
 The interval is therefore 9 ms under load, and grows to 24 ms only with the queuing delay in the tree.
 
+## With IFMA
+
+Here a hint saves little: `P + k*Q` costs 2.3 µs, and the four terms 3.2 µs. On a shared 32-thread Zen 5 machine, a saturated session
+cost 0.90 ms (the loaded peer ÷ 3.0) in the best run. Half an hour later the same binary cost 1.28 ms (2.5), and in the same minute
+`9d3e81e` with vector nonce generation and no self-verification cost 1.12 ms (2.8). The service slows down more than the peer when
+other tenants are busy, presumably because its 45 processes depend on the shared cache.
+
+Curve arithmetic is a third of that profile, the kernel 12%, copies 9% and hashing 6%. No other function is above 2%, and no caller
+of `memmove` above 0.7%. The roofline with self-verification is about 0.27 ms, so the distance is a factor of 3.3 at best.
+
+| Tried | Result |
+|---|---|
+| Huge pages, one codegen unit for five crates, and applying workers' results in order, together | Sequential runs favoured it, but three simultaneous pairs gave 1.76, 1.36 and 1.38 ms against 1.41, 1.53 and 1.39. Each process grew by 40 MB. Not kept. |
+| Rounds of 96 instead of 384 KiB in the affine sums | 1.59, 1.35 and 1.23 ms against 1.82, 1.36 and 1.12. Not kept. |
+
+The machine's noise was larger than any of these effects. Not tried: hashing `NonceGen`'s inputs on 16 lanes (about 2% of the profile),
+and scalar arithmetic faster than k256's (3%).
+
 ## Bytes on the links: not reduced
 
 A request at depth 4 has 1,089 bytes with its hint.
