@@ -63,6 +63,8 @@ struct Silence {
 #[derive(Debug, Default)]
 pub(crate) struct Detector {
     pub(crate) latency: LatencyEstimate,
+    /// The latest send time of a request that it has signed.
+    signed_until: Option<Instant>,
     /// Since the first request after the last reply.
     silence: Option<Silence>,
     nonce_due_at: Option<Instant>,
@@ -83,6 +85,15 @@ impl Detector {
         });
         self.silence =
             Some(Silence { is_signature_due: silence.is_signature_due || is_signing, ..silence });
+    }
+
+    /// Samples the latency, unless a later request was signed first. Otherwise a replica whose turn has
+    /// ended would deliver only its stalled replies, and their delay would become its median.
+    pub(crate) fn record_signature(&mut self, now: Instant, sent_at: Instant) {
+        if self.signed_until <= Some(sent_at) {
+            self.signed_until = Some(sent_at);
+            self.latency.record_sample(now - sent_at);
+        }
     }
 
     /// A signer that waits for its witness or approver still answers commits and queries, so only a
@@ -163,5 +174,24 @@ impl Detector {
 
     fn compute_timeout(&self, now: Instant, jitter: &Jitter) -> Duration {
         self.latency.get_median() * 5 / 4 + 2 * jitter.get_peak(now) + SCHEDULING_JITTER
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn median_follows_a_slower_replica_but_not_its_stalled_replies() {
+        let (origin, mut detector) = (Instant::now(), Detector::default());
+        let mut record_signatures = |send_times_ms: std::ops::Range<u64>, latency_ms| {
+            for sent_at in send_times_ms.map(|time_ms| origin + Duration::from_millis(time_ms)) {
+                detector.record_signature(sent_at + Duration::from_millis(latency_ms), sent_at);
+            }
+            detector.latency.get_median().as_millis()
+        };
+        assert_eq!(record_signatures(0..200, 20), 20);
+        assert_eq!(record_signatures(0..199, 270), 20);
+        assert_eq!(record_signatures(500..700, 80), 80);
     }
 }

@@ -265,7 +265,7 @@ impl<T> RoundTable<T> {
         round.has_late_reply |= latency > round.deadline - now && latency > 2 * median;
         match (&mut reply, &round.kind) {
             (Reply::Signature(_), RoundKind::Sign { .. }) => {
-                replica.detector.latency.record_sample(latency);
+                replica.detector.record_signature(now, round.started_at);
                 let overtaken_at = round
                     .overtakings
                     .iter()
