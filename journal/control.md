@@ -4,7 +4,7 @@
 
 At `9d3e81e`, a pause of the coordinator or an overload recorded failures that named healthy subtrees, and
 throughput could fall to nearly zero. Admission ignored deadlines and was shared by all trees, and every expiry counted
-against a child unless an exception applied. The coordinator and the fan-out had 41 `Duration` constants; the controllers have 18.
+against a child unless an exception applied. The coordinator and the fan-out had 41 `Duration` constants; they now have 19.
 
 ## Method
 

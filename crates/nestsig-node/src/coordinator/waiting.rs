@@ -177,7 +177,12 @@ impl WaitingSessions {
                 suspicion.is_confirmed |= earlier.is_confirmed;
             }
         }
-        if earlier.is_none_or(|earlier| earlier.period.end <= suspicion.period.end) {
+        // The sessions of an outage still expire while its backlog drains, and need its diagnosis.
+        let is_replaceable = |earlier: &Suspicion| {
+            let is_weaker = earlier.is_confirmed && !suspicion.is_confirmed;
+            earlier.period.end + SETTLING_TIME * u32::from(is_weaker) <= suspicion.period.end
+        };
+        if earlier.is_none_or(is_replaceable) {
             self.diagnoses.insert(suspicion.child_id, suspicion);
         }
     }
