@@ -7,8 +7,8 @@ import signal
 from pathlib import Path
 
 from cluster import Cluster, start_cluster
-from measurement import LARGE, measure_load, print_roles
-from tail import SETTINGS, delay_leaves
+from measurement import LARGE, SETTINGS, measure_load, print_roles
+from tail import delay_leaves
 
 
 def enable_audit_logs(cluster: Cluster, setting: str) -> None:
@@ -31,4 +31,4 @@ def run_audit_log() -> None:
                 enable_audit_logs(cluster, setting)
             with delay_leaves(cluster, "slow"):
                 label = setting or "no log"
-                print_roles(measure_load(label, cluster, SETTINGS.rate, "", SETTINGS.duration_s))
+                print_roles(measure_load(label, cluster, SETTINGS.rate))

@@ -20,6 +20,8 @@ Json = dict[str, Any]
 
 ROOT = Path(__file__).resolve().parent.parent
 NESTSIG = os.environ.get("NESTSIG_BINARY", str(ROOT / "target/release/nestsig"))
+# Added to every `nestsig dev up`, such as `--arithmetic avx2`.
+DEV_UP_OPTIONS = os.environ.get("NESTSIG_DEV_UP_OPTIONS", "").split()
 READY_TIMEOUT_S = 30
 
 
@@ -116,7 +118,7 @@ def start_cluster(topology: str, options: str = "") -> Iterator[Cluster]:
         topology_file.write_text(topology)
         command = [NESTSIG, "dev", "up", f"--topology={topology_file}", *options.split()]
         supervisor = subprocess.Popen(
-            [*command, f"--data-dir={data_directory}"], stdout=subprocess.DEVNULL
+            [*command, *DEV_UP_OPTIONS, f"--data-dir={data_directory}"], stdout=subprocess.DEVNULL
         )
         cluster = None
         try:

@@ -2,15 +2,50 @@
 
 from __future__ import annotations
 
+import argparse
+import dataclasses
 import math
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from cluster import ROOT, Cluster, Json
 
 LARGE = (ROOT / "topologies/large.toml").read_text()
 PEAK_RATE = 4000
-DURATION_S = 10
+OPTION_HELP = {
+    "rate": "sessions/s of tail-*, round-trips and audit-log",
+    "link_delay_ms": "round trip of each link in tail-* and round-trips",
+    "duration_s": "length of a run, unless its scenario needs a fixed one",
+    "repeat_count": "runs of each condition in tail-*, round-trips and audit-log",
+    "first_search_rate": "sessions/s at which held-rate-* and saturation start",
+}
+
+
+@dataclasses.dataclass
+class Settings:
+    """The command-line options, which `OPTION_HELP` describes."""
+
+    rate: int = 500
+    link_delay_ms: int = 10
+    duration_s: int = 10
+    repeat_count: int = 3
+    first_search_rate: int = PEAK_RATE
+
+    def add_arguments(self, parser: argparse.ArgumentParser) -> None:
+        """Adds one option per field to `parser`."""
+        for name, default in dataclasses.asdict(self).items():
+            option = "--" + name.replace("_", "-")
+            help_text = f"{OPTION_HELP[name]} (default: {default})"
+            parser.add_argument(option, type=int, default=default, metavar="N", help=help_text)
+
+    def apply_arguments(self, arguments: argparse.Namespace) -> None:
+        """Takes every field from `arguments`."""
+        for name in dataclasses.asdict(self):
+            setattr(self, name, getattr(arguments, name))
+
+
+SETTINGS = Settings()
 
 
 def format_latency(latency_ms: float) -> str:
@@ -18,21 +53,30 @@ def format_latency(latency_ms: float) -> str:
     return "inf" if latency_ms > 1e300 else f"{latency_ms:.1f}"
 
 
+def read_cpu_ticks() -> tuple[int, int]:
+    """Returns the machine's steal time and its total CPU time since boot, in clock ticks."""
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    return ticks[-1], sum(ticks)
+
+
 def measure_load(
     label: str,
     cluster: Cluster,
     rate: int = PEAK_RATE,
     options: str = "",
-    duration_s: int = DURATION_S,
+    duration_s: int | None = None,
     disturb: Callable[[], None] | None = None,
 ) -> Json:
     """Warms `cluster` up for 2 s, then prints and returns one run during which `disturb` runs."""
+    duration_s = duration_s or SETTINGS.duration_s
     cluster.run_bench(rate, 2, f"{options} --peer-signers 0")
+    initial_steal_ticks, initial_ticks = read_cpu_ticks()
     with ThreadPoolExecutor() as executor:
         future = executor.submit(cluster.run_bench, rate, duration_s, options)
         if disturb:
             disturb()
         report = future.result()
+    steal_ticks, ticks = read_cpu_ticks()
     on_time = report["signed"] - report["late"]
     latencies = "/".join(format_latency(report[f"{name}_ms"]) for name in ("p50", "p99", "p999"))
     print(
@@ -42,8 +86,11 @@ def measure_load(
         f"peer={report['peer_cpu_ms_per_session']:.2f}"
         f"/{report['loaded_peer_cpu_ms_per_session']:.2f}",
         f"attempts={report['attempts_per_session'] or math.nan:.2f}",
+        f"steal={(steal_ticks - initial_steal_ticks) / (ticks - initial_ticks):.0%}",
         flush=True,
     )
+    for error in report["errors"][:1]:
+        print(f"  {error['count']} of: {error['first']['message'][:80]}", flush=True)
     return report
 
 

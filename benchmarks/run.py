@@ -23,10 +23,9 @@ import tail
 from audit import run_audit_log
 from cluster import ROOT, Cluster, Json, fetch_page, restrict_cores, start_cluster
 from delay_proxy import start_delay_proxy
-from measurement import DURATION_S, LARGE, PEAK_RATE, measure_load, print_roles, print_seconds
+from measurement import LARGE, PEAK_RATE, SETTINGS, measure_load, print_roles, print_seconds
 
 CUSTODY = (ROOT / "topologies/custody.toml").read_text()
-VECTOR = "--vector-nonce-generation"
 REPLICATED = "--signer-replicas 2 --group-replicas 2 --coordinators 3"
 MANY_CHANNELS = "--channels 1200000"
 
@@ -41,6 +40,18 @@ def format_topology(
     return "\n".join(lines)
 
 
+def run_environment() -> None:
+    """The processor, the kernel and the curve back end that a signer selects."""
+    processor = re.findall(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())[:1]
+    with start_cluster(CUSTODY) as cluster:
+        log = Path(cluster.list_processes("signer")[0]["data_dir"], "process.log").read_text()
+    print(
+        *processor,
+        f"threads={os.cpu_count()} kernel={os.uname().release}",
+        *re.findall(r"backend=\w+", log),
+    )
+
+
 def run_custody() -> None:
     """The peak load on the custody tree, for one minute."""
     with start_cluster(CUSTODY) as cluster:
@@ -48,20 +59,26 @@ def run_custody() -> None:
 
 
 def run_cost() -> None:
-    """CPU per session and role on the large tree."""
-    for label, options, rates in (("default", "", (4000, 10000)), ("vector", VECTOR, (30000,))):
-        with start_cluster(LARGE, options) as cluster:
-            for rate in rates:
-                print_roles(measure_load(label, cluster, rate))
+    """CPU per session and role at the peak load, without a fault and with delayed replies."""
+    with start_cluster(LARGE) as cluster:
+        print_roles(measure_load("healthy", cluster))
+        with tail.delay_leaves(cluster, "slow"):
+            measure_load("slow", cluster)
 
 
-def run_load() -> None:
-    """Latency against load, up to the first rate that is not held."""
-    for label, options, step in (("default", "", 2000), ("vector", VECTOR, 5000)):
-        with start_cluster(LARGE, options) as cluster:
-            for rate in range(step, 20 * step, step):
-                if measure_load(label, cluster, rate)["p99_ms"] > 100:
-                    break
+def run_cost_hold() -> None:
+    """CPU per session at the peak load with held requests."""
+    with start_cluster(LARGE) as cluster, tail.delay_leaves(cluster, "hold"):
+        measure_load("hold", cluster)
+
+
+def run_saturation() -> None:
+    """Latency and CPU without a fault, at rates that rise by a fifth until one is not held."""
+    rate = SETTINGS.first_search_rate
+    with start_cluster(LARGE) as cluster:
+        while tail.is_held(report := measure_load("healthy", cluster, rate)):
+            rate = rate * 6 // 5
+        print_roles(report)
 
 
 def run_distant() -> None:
@@ -141,7 +158,9 @@ def run_outage() -> None:
     ) as cluster:
         cluster.stop_process(cluster.list_processes("signer")[-1], signal.SIGKILL)
         with ThreadPoolExecutor() as executor:
-            blocked = executor.submit(cluster.run_bench, PEAK_RATE, DURATION_S + 4, "--tree large")
+            blocked = executor.submit(
+                cluster.run_bench, PEAK_RATE, SETTINGS.duration_s + 4, "--tree large"
+            )
             measure_load("unaffected tree", cluster, options="--tree small")
         print(
             "blocked tree:",
@@ -152,10 +171,10 @@ def run_outage() -> None:
 
 
 def run_overload() -> None:
-    """About three times the capacity, then the peak load."""
+    """100,000 sessions/s on top of the peak load, then the peak load alone."""
     with start_cluster(LARGE) as cluster, ThreadPoolExecutor() as executor:
-        steady = executor.submit(cluster.run_bench, PEAK_RATE, DURATION_S + 5)
-        flood = cluster.run_bench(50000, DURATION_S)
+        steady = executor.submit(cluster.run_bench, PEAK_RATE, SETTINGS.duration_s + 5)
+        flood = cluster.run_bench(100000, SETTINGS.duration_s)
         pairs = zip(flood["seconds"], steady.result()["seconds"], strict=False)
         print(
             "signed on time by second:",
@@ -181,15 +200,13 @@ def measure_capacity(label: str, cluster: Cluster, initial_rate: int) -> None:
 def run_cores() -> None:
     """Capacity against the service's cores. The load generator has four others."""
     cores = sorted(os.sched_getaffinity(0))
-    for options, count in itertools.product(("", VECTOR), range(7, len(cores) - 3, 7)):
+    for count in range(7, len(cores) - 3, 7):
         with (
             restrict_cores(cores[:count]),
-            start_cluster(LARGE, f"--coordinators 3 {options}") as cluster,
+            start_cluster(LARGE, "--coordinators 3") as cluster,
             restrict_cores(cores[-4:]),
         ):
-            measure_capacity(
-                f"{count} cores {options}", cluster, count * (1300 if options else 600)
-            )
+            measure_capacity(f"{count} cores", cluster, count * 1300)
 
 
 def run_replicas() -> None:
@@ -207,62 +224,83 @@ def run_replicas() -> None:
             measure_capacity(f"{count} replicas", cluster, count * 22000)
 
 
-def run_shapes() -> None:
-    """Other trees, channel distributions, interfaces and the library back end."""
+def run_trees() -> None:
+    """The smallest and the largest tree, and many trees."""
+    signers = [f"s{index}" for index in range(256)]
+    teams = {f"g{index}": signers[16 * index : 16 * index + 16] for index in range(16)}
+    pairs = {f"g{index}": signers[2 * index : 2 * index + 2] for index in range(25)}
+    subsets = random.Random(0).sample(list(itertools.combinations(pairs, 5)), 10000)
+    trees = {f"t{index}": list(subset) for index, subset in enumerate(subsets)}
+    with start_cluster(CUSTODY) as cluster:
+        measure_load("5 leaves", cluster, options="--tree small")
+    with start_cluster(format_topology(signers, teams, {"wide": list(teams)})) as cluster:
+        measure_load("256 leaves", cluster, 250)
+    with start_cluster(format_topology(signers[:50], pairs, trees)) as cluster:
+        measure_load("10000 trees", cluster)
+
+
+def run_depth() -> None:
+    """30 signers as a flat tree and as a chain of depth 8."""
     signers = [f"s{index}" for index in range(30)]
     chain = {
         f"g{level}": [*signers[4 * level : 4 * level + 4], f"g{level + 1}"] for level in range(7)
     }
     top = chain.pop("g0")
-    fleet = [f"s{index}" for index in range(50)]
-    pairs = {f"g{index}": fleet[2 * index : 2 * index + 2] for index in range(25)}
-    subsets = random.sample(list(itertools.combinations(pairs, 5)), 10000)
     topologies = {
         "flat": format_topology(signers, {}, {"flat": signers}),
         "depth 8": format_topology(signers, {**chain, "g7": signers[28:]}, {"deep": top}),
-        "10000 trees": format_topology(
-            fleet, pairs, {f"t{i}": list(s) for i, s in enumerate(subsets)}
-        ),
     }
-    with start_cluster(CUSTODY) as cluster:
-        measure_load("5 leaves", cluster, options="--tree small")
-        measure_load("10 leaves", cluster, options="--tree custody")
     for label, topology in topologies.items():
         with start_cluster(topology) as cluster:
             measure_load(label, cluster)
+
+
+def run_traffic() -> None:
+    """Other distributions of arrival times and channels."""
     with start_cluster(LARGE) as cluster:
-        measure_load("30 leaves", cluster)
-        measure_load("idle", cluster, 20)
+        measure_load("low rate", cluster, 20)
         measure_load("hot channel", cluster, options="--channels 1")
         measure_load("cold channels", cluster, options=f"{MANY_CHANNELS} --zipf-exponent 0")
         measure_load("bursts", cluster, 250, "--burst-size 500", duration_s=20)
+
+
+def run_transports() -> None:
+    """The client interfaces other than the streaming call."""
+    with start_cluster(LARGE) as cluster:
         measure_load("unary gRPC", cluster, options="--transport grpc-unary")
         measure_load("HTTP", cluster, options="--transport http")
-    with start_cluster(LARGE, "--arithmetic library") as cluster:
-        measure_load("library", cluster)
+
+
+def run_replicated() -> None:
+    """Two replicas of each signer and group, and three coordinators."""
+    with start_cluster(LARGE, REPLICATED) as cluster:
+        print_roles(measure_load("replicated", cluster))
+
+
+def run_after_idle() -> None:
+    """The first seconds of the peak load, without a warm-up, on a cluster that was idle."""
+    with start_cluster(LARGE) as cluster:
+        time.sleep(2)
+        report = cluster.run_bench(PEAK_RATE, 3, "--peer-signers 0")
+        print(f"after idle: missed={report['sent'] - report['signed'] + report['late']}")
+        print_seconds(report)
 
 
 def run_counterparty() -> None:
-    """Counterparty sessions beside the main job."""
+    """Counterparty sessions with fresh and with reserved nonces."""
     with start_cluster(LARGE, "--allow-counterparty --reserved-nonces 500000") as cluster:
-        modes = {
-            "main": "",
-            "fresh": "--counterparty",
-            "reserved": "--counterparty --reservations 120000",
-        }
-        for label, options in modes.items():
-            print_roles(measure_load(label, cluster, options=options, duration_s=20))
-        for model, label in itertools.product(tail.MODELS, ("fresh", "reserved")):
-            with tail.delay_leaves(cluster, model):
-                measure_load(f"{model} {label}", cluster, options=modes[label])
+        measure_load("fresh", cluster, options="--counterparty")
+        measure_load("reserved", cluster, options=f"--counterparty --reservations {PEAK_RATE}")
 
 
 SCENARIOS = {
     run.__name__.removeprefix("run_").replace("_", "-"): run
     for run in (
+        run_environment,
         run_custody,
         run_cost,
-        run_load,
+        run_cost_hold,
+        run_saturation,
         run_distant,
         run_failover,
         run_rolling,
@@ -270,7 +308,12 @@ SCENARIOS = {
         run_overload,
         run_cores,
         run_replicas,
-        run_shapes,
+        run_trees,
+        run_depth,
+        run_traffic,
+        run_transports,
+        run_replicated,
+        run_after_idle,
         run_counterparty,
         run_audit_log,
         *tail.SCENARIOS,
@@ -283,8 +326,8 @@ if __name__ == "__main__":
         epilog="`ms` is p50/p99/p99.9/slowest signed; `cpu` and `peer` (idle/loaded) are ms each.",
     )
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
-    tail.SETTINGS.add_arguments(parser)
+    SETTINGS.add_arguments(parser)
     arguments = parser.parse_args()
-    tail.SETTINGS.apply_arguments(arguments)
+    SETTINGS.apply_arguments(arguments)
     for scenario in arguments.scenarios:
         SCENARIOS[scenario]()

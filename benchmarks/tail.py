@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import argparse
-import dataclasses
 import itertools
 import math
 import os
@@ -19,7 +17,7 @@ from functools import partial
 from pathlib import Path
 
 from cluster import NESTSIG, Cluster, Json, start_cluster
-from measurement import LARGE, PEAK_RATE, format_latency, measure_load
+from measurement import LARGE, SETTINGS, format_latency, measure_load
 from namespace import bypass_delay, drop_packets, run_in_namespace
 
 # Delayed replies and held requests, by the names of their faults.
@@ -32,32 +30,6 @@ SEARCH_PRECISION = 1.06
 MIN_SEARCH_RATE = 100
 WARM_UP_S = 3
 OLD_KERNEL_ENVIRONMENT = {"NESTSIG_NO_TCP_RTO_MIN": "1"}
-
-
-@dataclasses.dataclass
-class Settings:
-    """The command-line options of the scenarios `tail-*`, `round-trips` and `held-rate-*`."""
-
-    rate: int = 500
-    link_delay_ms: int = 10
-    duration_s: int = 10
-    repeat_count: int = 3
-    first_search_rate: int = PEAK_RATE
-
-    def add_arguments(self, parser: argparse.ArgumentParser) -> None:
-        """Adds one option per field to `parser`."""
-        group = parser.add_argument_group("tail-*, round-trips and held-rate-*")
-        for name, default in dataclasses.asdict(self).items():
-            option = "--" + name.replace("_", "-")
-            group.add_argument(option, type=int, default=default, help=f"default: {default}")
-
-    def apply_arguments(self, arguments: argparse.Namespace) -> None:
-        """Takes every field from `arguments`."""
-        for name in dataclasses.asdict(self):
-            setattr(self, name, getattr(arguments, name))
-
-
-SETTINGS = Settings()
 
 
 @contextmanager
@@ -121,15 +93,16 @@ def compare_tails(
     cluster: Cluster,
     apply_fault: Callable[[], AbstractContextManager[None]],
     options: str,
+    pair_count: int | None = None,
 ) -> None:
     """Alternates runs without and with a fault, and prints the ratio of each pair's p99."""
 
     def measure_p99_ms(name: str) -> float:
-        report = measure_load(name, cluster, SETTINGS.rate, options, SETTINGS.duration_s)
+        report = measure_load(name, cluster, SETTINGS.rate, options)
         return float(report["p99_ms"])
 
     ratios = []
-    for _ in range(SETTINGS.repeat_count):
+    for _ in range(pair_count or SETTINGS.repeat_count):
         healthy_ms = measure_p99_ms("healthy")
         with apply_fault():
             ratios.append(measure_p99_ms(label) / healthy_ms)
@@ -205,11 +178,13 @@ def run_tail_approver() -> None:
 
 def measure_packet_loss(label: str) -> None:
     """Compares tails in a namespace of `run_in_namespace`."""
-    with start_cluster(LARGE) as cluster:
-        signer_ports, witness_ports = map(cluster.list_link_ports, ("signer", "witness"))
-        bypass_delay(witness_ports)
-        apply_fault = partial(drop_packets, PROBABILITY, signer_ports, witness_ports)
-        compare_tails(label, cluster, apply_fault, "")
+    # Connections stay slower after the loss ends, so each healthy run needs new ones.
+    for _ in range(SETTINGS.repeat_count):
+        with start_cluster(LARGE) as cluster:
+            signer_ports, witness_ports = map(cluster.list_link_ports, ("signer", "witness"))
+            bypass_delay(witness_ports)
+            apply_fault = partial(drop_packets, PROBABILITY, signer_ports, witness_ports)
+            compare_tails(label, cluster, apply_fault, "", pair_count=1)
 
 
 def run_tail_loss() -> None:
@@ -235,7 +210,7 @@ def run_round_trips() -> None:
         for _, index in itertools.product(range(SETTINGS.repeat_count), range(3)):
             single = cluster.select_coordinator(index)
             label, options = f"coordinator {index}", format_delay_option()
-            report = measure_load(label, single, SETTINGS.rate, options, SETTINGS.duration_s)
+            report = measure_load(label, single, SETTINGS.rate, options)
             print(f"  round trips: {report['p50_ms'] / SETTINGS.link_delay_ms:.2f}")
 
 
@@ -251,7 +226,7 @@ def search_held_rate(model: str) -> None:
     missed_rate, rate = math.inf, SETTINGS.first_search_rate
     with start_cluster(LARGE) as cluster, delay_leaves(cluster, model):
         while missed_rate > max(held["offered_rate"] * SEARCH_PRECISION, MIN_SEARCH_RATE):
-            report = measure_load(model, cluster, rate, duration_s=SETTINGS.duration_s)
+            report = measure_load(model, cluster, rate)
             if is_held(report):
                 held = report
             else:
