@@ -1,0 +1,56 @@
+# The held rate against 9d3e81e
+
+## Method
+
+[Performance](../docs/performance.md) defines the terms and gives the commands. The same `benchmarks/run.py` drove both
+release builds with default settings, alternately, three times each, on a fresh virtual machine with 32 AMD EPYC threads
+and no AVX-512 IFMA. Runs took 4 s after a warm-up of 2 s, and steal time was at most 2%. Each cell lists the runs in order.
+
+## AVX2
+
+| Figure | `9d3e81e` | `9b84d5c` | Result, by medians | Required |
+|---|---|---|---|---|
+| Held rate, delayed replies | 3,759, 4,100, 3,759 | 7,633, 7,971, 6,703 | 2.03 times | 2 |
+| Held rate, held requests | The row above | 4,362, 4,177, 4,362 | **1.16 times: missed** | 1.4 |
+| Peer ÷ CPU at the first rate not held, no fault | 0.72, 0.76, 0.74 | 1.49, 1.45, 1.38 | 1.45 | 1.2 |
+| Peer ÷ CPU at 4,000/s, no fault | 0.62, 0.59, 0.57 | 1.14, 1.14, 1.15 | 1.14 | 0.9 |
+| p99 there, ms | 30.0, 34.0, 31.8 | 33.5, 34.2, 35.1 | **34: missed** | 30 |
+| p50 there, ms | 13.6, 11.4, 11.2 | 24.3, 24.0, 24.4 | 13 ms worse | |
+| Coordinator's CPU there, ms | 0.236, 0.224, 0.234 | 0.164, 0.153, 0.158 | 0.68 times | |
+| p99 at 4,000/s, delayed replies, ms | 127, 153, 116 | 35, 34, 34 | | |
+| p99 at 4,000/s, held requests, ms | Has no such fault | 82, 70, 90 | | |
+
+- One slow run ends a search low. The third search saw a p99 of 119 ms at 7,000/s, where the others saw 72 and 62.
+- With held requests a session took 1.76 to 1.83 attempts at every rate, even at 5,657/s, where p99 was 182 to 201 ms.
+  Hedges did not become narrower as the machine saturated.
+- Latency limits the held rate before CPU does. At 8,400/s without a fault the service used 16 of the 32 threads, at a p50 of 60 ms.
+
+## Other workloads
+
+Runs of 3 s at 4,000 sessions/s, on another machine of the same kind.
+
+| Workload | CPU at `9d3e81e`, ms | At `1a30b15` | p99 at `9d3e81e`, ms | At `1a30b15` |
+|---|---|---|---|---|
+| 5 signers | 1.11, 1.05, 1.02 | 0.54, 0.59, 0.65 | 10, 11, 10 | **24, 26, 32** |
+| 256 signers, 250/s | 97, 99, 94 | **98, 109, 107** | 34, 42, 111 | **57, 79, 57** |
+| 10,000 trees | 4.23, 4.22, 4.13 | 2.24, 2.87, 2.44 | 13, 14, 13 | **23, 42, 30** |
+| Unary gRPC | 5.39, 5.40, 5.38 | 2.77, 2.85, 3.29 | 33, 36, 36 | **37, 39, 53** |
+| HTTP | 5.29, 5.46, 5.40 | 2.69, 3.39, 3.48 | 37, 42, 66 | **36, 60, 59** |
+| Full replication | 5.94, 6.02, 5.85 | 5.08, 5.07, 6.05 | 74, 89, 86 | 26, 26, 93 |
+| Its three coordinators alone | 0.44, 0.45, 0.45 | **0.53, 0.53, 0.59** | | |
+| First second after idling | | | 46, 48, 51 | **37, 54, 59** |
+| Counterparty, fresh nonce | 8.21, 7.73, 7.89 | 5.77, 5.83, 5.91 | 873, 736, 621 | 325, 211, 213 |
+| Counterparty, reserved nonce | 8.67, 8.26, 8.73 | 5.69, 5.78, 6.72 | 17, 12, 16% unsigned | 1, 2, 11% unsigned |
+
+Bold marks a worse median. Longer batches trade latency for CPU, which shows most on small trees. Full replication
+gained the least, and now costs about twice the CPU of an unreplicated cluster. 256 signers at a low rate gained nothing.
+
+## Runs with steal time
+
+An earlier series, with `b48b643`, ran on a host that took 6 to 48% of the machine's CPU time, mostly above 20%. It says little
+about either build, and is the reason to check steal time before a series.
+
+| Held rate | `9d3e81e` | `b48b643` |
+|---|---|---|
+| Delayed replies | 375, 187, 932 | 1,625, 1,556, 2,506 |
+| Held requests | | None, 250, 707 |
