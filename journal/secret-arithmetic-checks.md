@@ -47,3 +47,10 @@ planted bugs, so each variable carries a sample value, which gives a counterexam
 
 The differential and protocol tests pass under QEMU. The default stays off there, because the tracker decodes only x86-64. The script leaves out
 `nestsig-signer-core`: under QEMU its locked page lacks the `dd` flag that one of its tests requires, while its other tests pass.
+
+## A false alarm under link-time optimization
+
+The first run on binaries with the shipped LTO profile reported one branch, in an iterator of the public linear combination. The
+compiler had turned `is_some && start < end` into a conjunction of two bytes, and the unused payload of `None` was stack memory that
+had held a secret. The tracker now reads the public operand of such a conjunction, and takes the result as public only if that
+operand is zero. Planted programs cover a public zero, a public nonzero and a secret zero.

@@ -35,6 +35,9 @@ macro_rules! assemble_program {
 pub(crate) const PROGRAMS: &[Program] = &[
     assemble_program!(conditional_move, Portable, [], "cmp byte ptr [rsi], 9; cmovb eax, ecx; mov [rdi], eax"),
     assemble_program!(overwritten_secret, Portable, [], "mov rax, [rsi]; xor eax, eax; mov al, [rdi + rax]"),
+    assemble_program!(zero_mask, Portable, [], "mov al, [rdi]; mov cl, [rsi]; test al, cl; jz 2f; nop; 2:"),
+    assemble_program!(nonzero_mask, Portable, [Branch], "mov al, 1; mov cl, [rsi]; test al, cl; jz 2f; nop; 2:"),
+    assemble_program!(secret_zero_mask, Portable, [Branch], "mov al, 1; cmp qword ptr [rsi], 1; sete cl; and al, cl; jz 2f; nop; 2:"),
     assemble_program!(branch, Portable, [Branch], "test byte ptr [rsi], 1; jz 2f; nop; 2:"),
     assemble_program!(branch_never_taken, Portable, [Branch], "cmp qword ptr [rsi], 1; je 2f; nop; 2:"),
     assemble_program!(branch_on_old_carry, Portable, [Branch], "cmp byte ptr [rsi], 9; inc rdi; jc 2f; nop; 2:"),

@@ -1,7 +1,8 @@
 //! How one instruction propagates taint, and when it leaks.
 //!
 //! The operands come from iced-x86's instruction tables. Plain moves copy taint byte by byte. Any
-//! other instruction taints all its outputs if any input is tainted.
+//! other instruction taints all its outputs if any input is tainted, except a conjunction with a
+//! public zero.
 
 use iced_x86::{
     FlowControl, Instruction, InstructionInfo, InstructionInfoFactory, Mnemonic, OpAccess, OpKind,
@@ -94,12 +95,33 @@ impl Semantics {
             && (self.instruction.has_rep_prefix() || self.instruction.has_repne_prefix())
     }
 
-    /// Updates `shadow`. `memory` has the location of each of `info.used_memory()`.
+    /// Returns the public operand of a conjunction of a public and a secret byte. The compiler makes
+    /// one from `is_some && condition(payload)`, where the payload of `None` is stale stack memory.
+    pub(crate) fn get_public_mask(&self, shadow: &Shadow) -> Option<Register> {
+        let operands = [self.instruction.op0_register(), self.instruction.op1_register()];
+        let is_low_byte = |register: &Register| {
+            register.is_gpr8() && !(Register::AH..=Register::BH).contains(register)
+        };
+        if !matches!(self.instruction.mnemonic(), Mnemonic::And | Mnemonic::Test)
+            || !operands.iter().all(is_low_byte)
+        {
+            return None;
+        }
+        match operands.map(|register| shadow.read_taint(Location::Register(register)) != 0) {
+            [false, true] => Some(operands[0]),
+            [true, false] => Some(operands[1]),
+            _ => None,
+        }
+    }
+
+    /// Updates `shadow`. `memory` has the location of each of `info.used_memory()`. With
+    /// `has_zero_mask`, the register of [`Self::get_public_mask`] is zero.
     pub(crate) fn propagate_taint(
         &self,
         shadow: &mut Shadow,
         memory: &[Location],
         mxcsr: u32,
+        has_zero_mask: bool,
     ) -> Option<Leak> {
         let instruction = &self.instruction;
         let has_secret_address = self.has_secret_address(shadow);
@@ -114,6 +136,7 @@ impl Semantics {
         let mut inputs = operands.clone().filter(|&(_, access)| is_input(access));
         let reads_secret = shadow.flags & instruction.rflags_read() != 0
             || !ignores_operands(instruction)
+                && !has_zero_mask
                 && inputs.any(|(location, _)| shadow.read_taint(location) != 0);
 
         let taint = match instruction.op1_kind() {

@@ -1,6 +1,6 @@
 //! Follows a process from its first secret to its exit, and collects the leaks.
 //!
-//! The processor executes the instructions; the tracker needs values only for addresses. It
+//! The processor executes the instructions; the tracker needs values only for addresses and masks. It
 //! therefore analyses straight-line code ahead of the process, up to a branch or to an address
 //! whose register has changed, and then lets the process run to there.
 
@@ -170,7 +170,9 @@ impl Tracker {
             });
             let needs_step = instruction.flow_control() != FlowControl::Next && target.is_none();
             let marker = parse_marker(instruction);
-            let memory = known.locate_memory(semantics);
+            let mask = semantics.get_public_mask(&self.shadow).map(|mask| known.get_value(mask));
+            let has_zero_mask = mask.flatten().is_some_and(|value| value as u8 == 0);
+            let memory = known.locate_memory(semantics).filter(|_| mask != Some(None));
             let Some(memory) = memory.filter(|_| is_first || !needs_step && marker.is_none())
             else {
                 ensure!(!is_first, "cannot compute the addresses of `{instruction}`");
@@ -179,7 +181,9 @@ impl Tracker {
             ensure!(!instruction.is_save_restore_instruction(), "cannot follow `{instruction}`");
             if let Some(marker) = marker {
                 self.apply_marker(marker, &registers)?;
-            } else if let Some(leak) = semantics.propagate_taint(&mut self.shadow, &memory, mxcsr) {
+            } else if let Some(leak) =
+                semantics.propagate_taint(&mut self.shadow, &memory, mxcsr, has_zero_mask)
+            {
                 self.record_leak(leak, address, instruction.to_string())?;
             }
             self.report.instruction_count += 1;
