@@ -2,6 +2,108 @@
 
 The first check is in [fault-harness](fault-harness.md). The latest comes first here.
 
+## Fifth check
+
+A model that did not write the code listed the promises of the brief and the manual, and checked recorded calls
+against them with a recorder and checker of its own, which are not in the repository. The checker derives all keys from
+the signers' keys, and verifies signatures and partial signatures with libsecp256k1. It detected each of 13 planted violations.
+
+Each run sent about 250 sessions/s for 70 or 80 s to a release build on `custody.toml`, over HTTP and through
+`nestsig bench`, with up to three faults at once. It then killed all coordinators and read every ID back. The 32-core
+machine was busy, with load averages of about 20 to 160, so counts of late and rejected calls include its stalls.
+
+### Final runs, at 832ee2c
+
+Six runs had 372,254 calls, 119,173 session IDs (90,473 signed), 14,361 nonce IDs and 221 faults. They used one or two
+replicas and one or three coordinators. Two had retention, and two had their stores on disk rather than tmpfs. The faults were kills,
+restarts and pauses of all roles, `slow`, `hold`, `corrupt`, freezes, old and empty disks, and the old-disk test.
+
+| Promise | Violations |
+|---|---|
+| 1: each signature and partial signature verifies for its request | None |
+| 2, as clients see it: no nonce appears in two sessions, and a reservation signs once | None |
+| 3: an ID has one outcome, which survives every fault. A rejected call records nothing. | None |
+| 4: a failure arrives in time, and names the full path of a node with a fault | **Two** `nonce_lost` without a culprit |
+| Nothing is signed while a signer is down or frozen | None |
+| A replica masks the fault of another | None |
+| An erased result is never returned, and a sample of them had left the embedded store's files | None |
+| An ID expires only after the retention period, and is never signed afterwards. Unerased complete signatures stay. | None |
+| A reservation is lost only by a restart, its final state stays, and no quota leaks | None |
+| A second client is confined to its tree, channels, ID prefix and records | None |
+| Each signer's audit log has every signed message, and no log has a signature | None |
+| Without a fault at a coordinator, a call gets a definite answer | **Three** `outcome_unknown`, two of them the first calls of the sessions above |
+
+Not checked: promise 5, nonces on links, memory rollback, partitions, power loss, full disks, PostgreSQL, approvers,
+backups, upgrades, overload, the Python package, and any rate near 4,000 sessions/s.
+
+### Findings of 17 earlier runs
+
+These had 1,032,040 calls and 669 faults, on builds from e885244 on. No signature was wrong, and no session's record was lost or changed.
+
+| Finding | State |
+|---|---|
+| A group that resumed from a pause of 4.5 s was replaced as the culprit by a healthy child: 559 recorded failures in one run | Fixed by ad0aadc. With that fault alone, 3 of 4 runs showed it before, 0 of 6 after, and 0 of 3 at 9d3e81e. |
+| A repeat that joined a session got `outcome_unknown` instead of its `conflict` or `expired` | Fixed by 8509cee, except for a different request that joins an expired ID |
+| A stopped child made reservations `overloaded`, and one sent to a paused replica was not retried | Fixed by 8509cee |
+| Sessions got `overloaded` at the end of an outage: up to 922 in a run | 13 at 1a30b15, and none in the final runs |
+| The timeout of a session with a reserved nonce is excused, and its repeat records `nonce_lost` without a culprit | **Open.** 8509cee made it rarer. It remains with overlapping pauses, and was seen 24 times in a run with `timeout_ms` 400. |
+| Sessions that lacked a node throughout got `outcome_unknown` instead of a culprit | **Open**, though absent from the final runs: 53 at 1a30b15 with overlapping pauses, and 761 in the run with `timeout_ms` 400. Neither run was repeated at 832ee2c. |
+| After a coordinator's crash, releasing a claimed nonce frees nothing until its session is repeated | Documented |
+| A release that raced with retention answered `released` for a `lost` reservation, once | Documented |
+| With a paused coordinator, the client library answers `outcome_unknown` about 500 ms after the timeout | Documented |
+
+### Tests that became looser since 9d3e81e
+
+The model read the changes to the existing fault tests up to 832ee2c, and did not run them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Simulator: a corrupt leaf without a correct replica | Requests per session went from below 0.1 to exactly 1, or below 1.1 with two corrupt replicas. | Looser by design: a quarantined replica is now still asked. It still excludes a retry storm. |
+| Simulator: planted bugs | Any of 200 seeds must fail in the expected checker, rather than the first failing seed. | Looser. It still shows that each checker can fail. |
+| Both blame checkers | `nonce_lost` may have no culprit. | 9b84d5c narrowed the simulator's excuse. It still covers any earlier `outcome_unknown`, and so hides the first open finding. |
+| Harness: blame with a reserved nonce | Any fault since the reservation counts, rather than two timeouts back. | 9b84d5c limited it to `nonce_lost`. |
+| Simulator: memory | A copied signer may keep the nonce of a finished reservation. | Looser, only for copies |
+| Both nonce checkers, and the padding check | A `Repeat` may get the same bytes again, and a bookmark may have equal bytes. | Sound |
+| `root_that_resumes_just_after_the_deadline...` | It no longer checks the first call's error code. | Slightly looser. The repeat still reveals a recorded failure. |
+| API server tests | The client's `silence_timeout` is 60 s instead of the default, and the limit on pending calls is a range. | Looser timing. The limit is now in bytes. |
+| Store: missing table files | The file count is a lower bound. | Sound: each file is still tested. |
+| Raft's `randomized` | Four seeds on RocksDB became 100 seeds of a simulation. | Stricter for consensus, but its disks are in memory. |
+
+New fault kinds and a new phase change what each seed runs. No existing test became ignored. Two new ones are: the full damage sweep, for its
+duration, and `overload_keeps_the_throughput_with_a_short_timeout`, **which fails**. The harness's timeout went from 60 s to 2 s, which is stricter.
+
+## Fourth check
+
+A model that had written none of the service recorded 454,437 calls over HTTP, the Python library, the CLI
+and `nestsig bench`, during 112 kills, 109 pauses and 47 old or empty disks. Runs used a release build from
+about 12ff7bf, `custody.toml`, 50 to 400 sessions/s, and eight cores of a busy machine. Its own checker derived
+the keys, verified 242,451 signatures, and read every session from every coordinator. It detected each of
+12 planted violations. No signature was wrong, no visible nonce was reused, and no record was lost or changed.
+
+| Finding | Evidence |
+|---|---|
+| A coordinator's SIGKILL leaks the reservations in progress | Three kills during batches of 1,000 left 277 nonces of a quota of 1,000 in use, after every ID was repeated and released. |
+| A held session with a reserved nonce blames a healthy group after a store outage | Five recorded failures in 14 outages. The warm-up rule exempts such sessions, which the manual omits. |
+| A sudden overload records failures that name a healthy group | 1,234 of 59,636 sessions at 12,000 offered sessions/s, all from the first 2 s |
+| Input checks | `config check` accepts 10 members, its error for `cache_mib = 0` omits the field, and `/v1/ping` ignores unknown fields. |
+
+Witness pauses of up to 650 ms kept the reservations, and those from 750 ms lost them. A pause of all witnesses
+kept them for 6 s and lost them at 12 s. With one cluster running, every such failure was in time and named a leaf.
+
+With two clusters on the same cores, 209 failures were late, 411 failed the blame check (those read ended at
+a group above the faulty node), and one ordinary session blamed a healthy group after a store outage.
+The other results of about 180 probes of limits, errors, policies, commands and metric names matched the manual.
+
+Not run: promise 5, memory rollback, partitions, power loss, PostgreSQL, approvers, the ceremony, and
+snapshots above about 160,000 records, so no long apply backlog.
+
+The second and the last finding were fixed. The other two are now documented limits:
+
+- Finding a leaked reservation needs a durable record before each commit request. That adds a replicated write
+  and a permanent record to every reservation, and helps only if the client repeats the ID. Attempt IDs derived
+  from the nonce ID would instead let one coordinator's cancellation destroy another's recorded nonce.
+- A coordinator cannot tell a saturated subtree from a slow one, whose failure promise 4 requires it to record.
+
 ## Third check
 
 A model that had written none of the service read the changes to the nodes, runtime, store and clients
@@ -137,7 +239,7 @@ an idle period.
 
 Simulator seeds 0 to 999 pass at c873211.
 
-## Open
+## Open after the third check
 
 - Without replicas, 4,000 sessions/s still fail `availability`. Calls got `overloaded` for about 100 ms
   after one witness failover, and for an instant after a paused group resumed.
@@ -151,35 +253,3 @@ Simulator seeds 0 to 999 pass at c873211.
   a soak of 1443d48 had four failures that were 2 to 33 ms late, each with a reserved nonce and a paused,
   correctly named node. Three overlapped a coordinator's recovery from an empty disk.
 - A resumed store member can exceed h2's limit of 20 reset streams, which costs a reconnection.
-
-## Fourth check
-
-A model that had written none of the service recorded 454,437 calls over HTTP, the Python library, the CLI
-and `nestsig bench`, during 112 kills, 109 pauses and 47 old or empty disks. Runs used a release build from
-about 12ff7bf, `custody.toml`, 50 to 400 sessions/s, and eight cores of a busy machine. Its own checker derived
-the keys, verified 242,451 signatures, and read every session from every coordinator. It detected each of
-12 planted violations. No signature was wrong, no visible nonce was reused, and no record was lost or changed.
-
-| Finding | Evidence |
-|---|---|
-| A coordinator's SIGKILL leaks the reservations in progress | Three kills during batches of 1,000 left 277 nonces of a quota of 1,000 in use, after every ID was repeated and released. |
-| A held session with a reserved nonce blames a healthy group after a store outage | Five recorded failures in 14 outages. The warm-up rule exempts such sessions, which the manual omits. |
-| A sudden overload records failures that name a healthy group | 1,234 of 59,636 sessions at 12,000 offered sessions/s, all from the first 2 s |
-| Input checks | `config check` accepts 10 members, its error for `cache_mib = 0` omits the field, and `/v1/ping` ignores unknown fields. |
-
-Witness pauses of up to 650 ms kept the reservations, and those from 750 ms lost them. A pause of all witnesses
-kept them for 6 s and lost them at 12 s. With one cluster running, every such failure was in time and named a leaf.
-
-With two clusters on the same cores, 209 failures were late, 411 failed the blame check (those read ended at
-a group above the faulty node), and one ordinary session blamed a healthy group after a store outage.
-The other results of about 180 probes of limits, errors, policies, commands and metric names matched the manual.
-
-Not run: promise 5, memory rollback, partitions, power loss, PostgreSQL, approvers, the ceremony, and
-snapshots above about 160,000 records, so no long apply backlog.
-
-The second and the last finding were fixed. The other two are now documented limits:
-
-- Finding a leaked reservation needs a durable record before each commit request. That adds a replicated write
-  and a permanent record to every reservation, and helps only if the client repeats the ID. Attempt IDs derived
-  from the nonce ID would instead let one coordinator's cancellation destroy another's recorded nonce.
-- A coordinator cannot tell a saturated subtree from a slow one, whose failure promise 4 requires it to record.
