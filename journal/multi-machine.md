@@ -1,7 +1,7 @@
 # Running on many machines
 
-[Scaling](../docs/scaling.md) has the hardware and the final figures. The runs here are single runs of 12 to
-60 s on two successive sets of shared virtual machines, whose speed changed by more than most code changes did.
+[Scaling](../docs/scaling.md) has the hardware and the final figures. Most runs here are single runs of 6 to
+60 s on successive sets of shared virtual machines, whose speed changed by more than most code changes did.
 They show where the limits are, and only the large differences are significant.
 
 ## 40,000 sessions/s
@@ -100,3 +100,87 @@ machine replacement delayed two of them beyond its end, so they ran under separa
 In one power-loss run, no coordinator came back, and its logs were not kept. The node directories had
 been copied without a sync, and on such a machine a power loss emptied files that were 200 s old. With
 a sync after the copy, all eight restarts after a power loss succeeded.
+
+## From 112 machines to 60
+
+Release 0.1.0 held 40,000 sessions/s for 10 minutes on 112 machines, without slow leaves, with vector nonce generation
+and batches of 6 ms, at a p50 of 71 ms and a p99 of 190 ms. The next target was the same rate with slow leaves and
+default settings on 60 machines and 220 cores, at no more than twice the p99 of 4,000 sessions/s without faults.
+
+A first trial used 59043e1 with vector nonce generation on 58 machines, with one signer replica and two group
+replicas. The round trip was about 4 ms, and steal reached 22%.
+
+| Offered/s | Set-up | p50, p99 ms |
+|---|---|---|
+| 4,000 | No fault; delayed replies; held requests | 39, 76; 40, 59; 48, 172 |
+| 40,000 | Delayed replies, six runs, all signed | 85 to 134, 149 to 543 |
+| 60,000 | | 56,000 signed/s |
+| 40,000 | No fault, batches of 4 ms | 87, 187; 99, 212 |
+| 40,000 | No worker threads | 35,000 signed/s |
+| 40,000 | Reno instead of BBR on the inner links | No clear gain |
+| 40,000; 60,000 | 2 signer and 4 group replicas, two processes per machine, all signed | 118, 205; 180, 352 |
+| 4,000; 20,000; 40,000 | 9d3e81e | 36, 55; 64, 111; 27,000 signed/s |
+
+The I/O threads of coordinators and groups used half a core, and a signer about one core. All later runs were on the
+60 machines of [scaling](../docs/scaling.md). These had 40,000 sessions/s and delayed replies:
+
+| Commit | Signer, group replicas | Attempts per session | p50, p99 ms |
+|---|---|---|---|
+| f4efb21 | 1, 2 | 1.19 | 100, 243 |
+| f4efb21 | 2, 4 | 1.16; 1.17 | 91, 202; 86, 156 |
+| 9b84d5c | 1, 2 | 1.26 | 124, 254 |
+| 9b84d5c | 2, 4 | 1.28 | 99, 170 |
+| 9b84d5c, `--hedging off` | 2, 4 | 1.00 | 97, 151; without the fault 101, 173 |
+
+In one more run of f4efb21, a step from 4,000 to 40,000 sessions/s had 25,178 calls rejected, with the first
+two seconds affected most. The signing stage's limit was 689 calls.
+
+**The 10-minute run missed the ratio**, with a p99 of 227 ms against 95 ms. That reference was itself slow: other
+runs of that layout at 4,000 sessions/s had 53 to 83 ms. The slow leaves are not the cause, since removing them gained nothing. The p50
+alone is about three times that of 4,000 sessions/s. No sampled thread was saturated, but the median machine was only
+about 40% idle, the tunnels took 0.4 to 0.8 of a core on each, and four machines had over 15% steal. Queueing at each
+of the sequential hops is the likely cause; it was not isolated. A fifth of the attempts at this rate are hedges
+that gain nothing with delayed replies, which remains open. So does a rejection below capacity: with held requests,
+832ee2c rejected 0.6% of 50,000 sessions/s, and then signed all of 60,000.
+
+## Held requests inflated the median
+
+With two replicas of each group, held requests had a p99 near the full delay. `nestsig_child_latency_seconds` showed
+why: a replica's median swung between 17 and 189 ms, against 18 to 28 ms with delayed replies. A replica that gets no
+new requests for a while delivers only held replies, and each raises the estimate by 1/64. The tree then seemed to
+have no spare capacity, and hedges were late and single. The first guess, that the threshold for spare capacity was too
+strict, gained little. Excluding stalled replies from the samples fixed it.
+
+Each entry is the p99 in ms without and with the fault, in alternating runs at 4,000 sessions/s:
+
+| Fault | Commit | Pairs | Attempts per session |
+|---|---|---|---|
+| Held requests | 5599a18 | 67, 283; 75, 280; 68, 278 | 1.36 |
+| | 9b84d5c, a wider threshold | 57, 221; 66, 243; 57, 276 | 1.51 |
+| | 9b84d5c, one replica per group | 60, 117 and 110 | 1.78 |
+| | 832ee2c, without stalled samples | 63, 136; 61, 132; 78, 132 | 1.82 |
+| | The same, with the client on two cores, partly beside another load | 86, 147; 76, 218; 105, 189 | 1.82 |
+| Pauses, two signer replicas | 5599a18 | 68, 216; 54, 168; 99, 179 | 1.14 |
+| | 9b84d5c | 61, 174; 58, 161; 81, 140 | 1.28 |
+| | 832ee2c | 75, 140; 75, 165; 69, 144 | 1.24 |
+| Delayed replies | 9d3e81e | 59, 145; 89, 162; 80, 177 | 1.37 |
+| | 5599a18 | 67, 105; 75, 61; 68, 63 | 1.02 |
+| | 832ee2c | 63, 61; 61, 62; 78, 81 | 1.02 |
+| Delayed replies, reserved nonces | 5599a18 | 93, 99; 124, 103; 97, 105 | 1.00 |
+| Late approver on each signer's machine | 5599a18 | 91, 106; 86, 103; 92, 88 | 1.03 |
+| 1% packet loss from each signer | 9d3e81e | 58, 372; 55, 246; 67, 244 | 1.16 |
+| | 5599a18 | 62, 62; 70, 66; 72, 73 | 1.02 |
+
+## Rejections after an election
+
+The fault run of b48b643 had one violation, of `availability`: 15 calls were rejected in the second after the leader
+stopped receiving. The election left 742 calls in the recording stage, whose limit was 679. Nine other leader
+changes rejected nothing. Admission control was then changed to tolerate the backlog at the end of an outage. On
+9b84d5c, eight partitions of coordinators, six of them of the leader, left all 299,894 sessions signed within 462 ms.
+
+## The distant site again
+
+With delayed replies, 9b84d5c had a p99 of 291, 148 and 238 ms in runs of 12, 20 and 10 s, against 57 to 67 ms without
+the distance. The first of them began as the distance was added, and the third followed held requests. Their first
+seconds had a p99 of 378 and 359 ms, and no later second exceeded 174 ms. The first 4 s of 832ee2c after the distance was added
+had 331 ms. These runs kept the machines' default congestion control.
