@@ -141,7 +141,7 @@ alone is about three times that of 4,000 sessions/s. No sampled thread was satur
 about 40% idle, the tunnels took 0.4 to 0.8 of a core on each, and four machines had over 15% steal. Queueing at each
 of the sequential hops is the likely cause; it was not isolated. A fifth of the attempts at this rate are hedges
 that gain nothing with delayed replies, which remains open. So does a rejection below capacity: with held requests,
-832ee2c rejected 0.6% of 50,000 sessions/s, and then signed all of 60,000.
+832ee2c rejected 0.6% of 50,000 sessions/s, all in the first second after being idle, and then signed all of 60,000.
 
 ## Held requests inflated the median
 
