@@ -64,6 +64,11 @@ cost 0.90 ms (the loaded peer ÷ 3.0) in the best run. Half an hour later the sa
 `9d3e81e` with vector nonce generation and no self-verification cost 1.12 ms (2.8). The service slows down more than the peer when
 other tenants are busy, presumably because its 45 processes depend on the shared cache.
 
+The held rate was not established there. In a slow period of that machine, with no other work of ours, single runs with delayed replies
+gave `832ee2c` a p99 of 76 ms at 8,000 sessions/s and 188 ms at 11,000, and `9d3e81e` 71 ms at 5,500 and 292 ms at 7,000. Saturation was
+near 19,000 sessions/s, at 1.40 ms (2.2). So latency, not CPU, limits the held rate: p50 is 52 ms at 8,000 sessions/s with more than half of
+the cores idle. The next thing to try is a limit on the batch size while cores are idle, so that the levels overlap.
+
 Curve arithmetic is a third of that profile, the kernel 12%, copies 9% and hashing 6%. No other function is above 2%, and no caller
 of `memmove` above 0.7%. The roofline with self-verification is about 0.27 ms, so the distance is a factor of 3.3 at best.
 
