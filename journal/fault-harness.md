@@ -81,3 +81,24 @@ Tokio learns that a socket is readable only between task polls, so the resumed d
 reply unread. The simulator replaces the driver and could not show this. An end-to-end test with the same timing
 failed four of four runs, and passed four of four once the driver yields and reads its sockets first. It does so only
 if a timeout is due and its last step was more than 20 ms ago, so a busy node pays nothing.
+
+## Long runs before 9d3e81e
+
+These runs use the [fault harness](../docs/testing.md) on the custody tree, with `--rate 4000`.
+
+| Options | Sessions | Faults | Violations |
+|---|---|---|---|
+| `--replicas --seed 33 --duration-s 275 --fault-interval-ms 2200` | 1,105,066 | 344 | None |
+| `--seed 32 --duration-s 100 --fault-interval-ms 1000` | 398,864 | 40 | None |
+| `--replicas --duration-s 3600 --fault-interval-ms 20000`, commit `12ff7bf` | 14,463,431 | 799 | One of `blame` |
+
+In the hour every main-job session was signed within 597 ms. Its violation was a
+[paused coordinator that blamed a healthy group](#timeouts-after-a-pause). The hour
+has not been repeated with the fix. It ran on 20 threads, with other work on the rest, mostly at the start.
+
+| Ten minutes of that hour | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Median p99 of a minute, ms | 84 | 58 | 45 | 50 | 70 | 59 |
+| Worst p99 of a minute, ms | 303 | 135 | 84 | 97 | 118 | 105 |
+| Largest coordinator, MiB | 367 | 501 | 505 | 525 | 542 | 507 |
+| Largest signer or group, MiB | 68 | 67 | 65 | 65 | 68 | 67 |

@@ -25,6 +25,22 @@ and no AVX-512 IFMA. Runs took 4 s after a warm-up of 2 s, and steal time was at
   Hedges did not become narrower as the machine saturated.
 - Latency limits the held rate before CPU does. At 8,400/s without a fault the service used 16 of the 32 threads, at a p50 of 60 ms.
 
+## The same at 832ee2c
+
+| Figure | `9d3e81e` | `832ee2c` | Result, by medians | Required |
+|---|---|---|---|---|
+| Held rate, delayed replies | 3,926, 3,926, 3,926 | 7,633, 8,324, 6,147 | **1.94 times: missed** | 2 |
+| Held rate, held requests | The row above | 4,362, 4,000, 4,362 | **1.11 times: missed** | 1.4 |
+| p99 ratio of `tail-paused` | | 3.52, 2.87, 2.18 | **2.87: missed** | 2.2 |
+| p99 ratio of `tail-loss` | | 1.39, 1.59, 1.67 | **1.59: missed** | 1.5 |
+
+- A search resolves about 4%, so 1.94 and 2.03 do not differ measurably.
+- Before `f12af6e`, `tail-paused` gave 4.11, 4.16 and 3.80, and 5 of about 15,000 sessions were not signed in time.
+  At `832ee2c` all of about 9,000 were.
+- `tail-loss` first gave 1.30, 0.96 and 0.93, which was wrong. Its pairs shared one cluster, and a healthy run after a lossy one kept
+  a p99 of 103 to 107 ms instead of 64, for an unknown reason. Each pair now has a new cluster.
+- At 7,000/s audit logs added 3% of CPU, or 10% with `sync = true`. Their limit is 5% of the held rate, which was not searched with logs.
+
 ## Other workloads
 
 Runs of 3 s at 4,000 sessions/s, on another machine of the same kind.
