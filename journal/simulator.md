@@ -76,3 +76,8 @@ The fuzz targets found no bug in the product. With AddressSanitizer, 120 s gave 
 A coordinator or group that stops between reserving a nonce and recording or cancelling it leaves that
 nonce at the signers until they restart. The quota bounds the total. Removing them needs a
 reconciliation of each signer's reservations with the store.
+
+## With capacity and the strict blame checker
+
+Larger runs do not pass yet: 21 of 2,000 seeds failed at 70364b8, and 38 of 2,000 at f12af6e. In 57 of those, a timeout
+named a healthy subtree. Smaller runs of later commits failed 1 of 400 and 1 of 100, each by blaming an overloaded node.
