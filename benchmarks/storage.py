@@ -60,8 +60,12 @@ def measure_store(directory: Path, settings: str, options: str, rate: int, durat
         config = Path(coordinator["data_dir"], "config.toml")
         settings = f'directory = "{directory}"\ncache_mib = {CACHE_MIB}\n{settings}'
         config.write_text(config.read_text().replace('directory = "store"', settings))
-        command = ["recover", "--accept-data-loss"] if directory.exists() else ["init"]
-        subprocess.check_output([NESTSIG, "store", *command, f"--config={config}"])
+        store_command = [NESTSIG, "store"]
+        if not directory.exists():
+            subprocess.check_output([*store_command, "init", f"--config={config}"])
+        subprocess.check_output(
+            [*store_command, "recover", "--accept-data-loss", f"--config={config}"]
+        )
         cluster.start_process(coordinator)
         options += " --tree custody --peer-signers 0"
         cluster.run_bench(rate, 2, options)

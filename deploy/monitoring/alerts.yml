@@ -188,6 +188,15 @@ groups:
 
   - name: nestsig-capacity
     rules:
+      - alert: NestsigBookmarkFileUnwritable
+        expr: nestsig_store_bookmark_file_writable == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its bookmark file"
+          description: >
+            After a restart of all nodes, an older store would go unnoticed. Repair the volume of
+            bookmark_file; the coordinator's log has the error.
       - alert: NestsigStoreDiskFilling
         expr: >
           nestsig_store_free_bytes / nestsig_store_capacity_bytes < 0.1

@@ -87,6 +87,7 @@ pub fn build_coordinator_config(
         grpc_listen,
         http_listen,
         audit_secret_key: file_names::AUDIT_KEY.into(),
+        bookmark_file: None,
         hedging: Default::default(),
         node,
         tls: build_tls_files(),

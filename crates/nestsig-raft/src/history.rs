@@ -46,8 +46,8 @@ impl History {
         term_start.is_some() || is_new_membership
     }
 
-    /// Moves the end to `applied`. Forgets the earlier terms unless they lead there: a process of
-    /// the first release applies entries and sends snapshots without a history.
+    /// Moves the end to `applied`. Forgets the earlier terms unless they lead there: a disk of
+    /// release 9d3e81e has applied entries without a history.
     pub(crate) fn align_with(mut self, applied: &Applied) -> Self {
         self.term_starts.retain(|start| Some(*start) <= applied.log_id);
         let leader_id = applied.log_id.map(|log_id| log_id.leader_id);

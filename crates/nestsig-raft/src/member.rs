@@ -7,13 +7,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_store::StoreMetrics;
+use nestsig_store::{StatusExchange, StoreMetrics};
 use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use crate::compaction::compact_log;
-use crate::config::ReplicationConfig;
+use crate::config::{MemberId, ReplicationConfig};
 use crate::error::{ReplicationError, Result};
 use crate::failure_detector::detect_leader_failures;
 use crate::guard::{self, Floor};
@@ -45,6 +45,7 @@ pub(crate) struct Member {
     pub(crate) router: Arc<Router>,
     pub(crate) fork_detector: Arc<ForkDetector>,
     pub(crate) metrics: Arc<Mutex<StoreMetrics>>,
+    pub(crate) statuses: StatusExchange,
     /// Whether the replica is current and in a working quorum, or was within an election timeout.
     pub(crate) is_ready: watch::Sender<bool>,
     disk: Arc<dyn Disk>,
@@ -69,12 +70,25 @@ impl Member {
             peers,
             fork_detector,
             metrics: Arc::default(),
+            statuses: StatusExchange::default(),
             is_ready: watch::Sender::new(false),
             disk,
             state: RwLock::new(State::Closed),
             storage: Mutex::default(),
             has_storage_failed: AtomicBool::new(false),
         }
+    }
+
+    /// Returns the other members, by the replicated membership once this one is running.
+    pub(crate) fn list_peer_ids(&self) -> Vec<MemberId> {
+        let mut member_ids: Vec<_> = match self.get_ready_replica() {
+            Some(replica) => {
+                replica.get_metrics().membership_config.nodes().map(|(id, _)| *id).collect()
+            }
+            None => self.peers.get_addresses().into_keys().collect(),
+        };
+        member_ids.retain(|member_id| *member_id != self.config.member_id);
+        member_ids
     }
 
     /// Fails until the rejoin guard has produced a floor.

@@ -25,7 +25,6 @@ use crate::error::{ReplicationError, Result};
 use crate::guard::Floor;
 use crate::member::Member;
 use crate::network::message::{ConsensusState, Operation, Outcome, Phase};
-use crate::network::peers::Peers;
 use crate::network::raft_client::RaftClientFactory;
 use crate::quorum_pair::{FollowerVote, is_quorum_pair};
 use crate::retention::{ExpiryLock, check_expiry_allowed};
@@ -45,7 +44,6 @@ pub(crate) struct Replica {
     pub(crate) phase: Mutex<Phase>,
     pub(crate) last_snapshot_activity: Arc<Mutex<Option<Instant>>>,
     pub(crate) expiry_lock: Arc<Mutex<ExpiryLock>>,
-    pub(crate) peers: Arc<Peers>,
     /// The floor's log ID, until the log has reached it.
     missing_log_id: Mutex<Option<LogId>>,
     leader_lease: Duration,
@@ -100,7 +98,6 @@ impl Replica {
             phase: Mutex::new(Phase::CatchingUp),
             last_snapshot_activity,
             expiry_lock,
-            peers: member.peers.clone(),
             missing_log_id: Mutex::new(floor.log_id.filter(|_| !has_reached_floor)),
             leader_lease: config.get_leader_lease(),
             revoked_lease: Mutex::default(),
@@ -242,7 +239,7 @@ impl Replica {
             }
             Operation::Write(command) => {
                 if let Command::Expire { .. } = command {
-                    Box::pin(check_expiry_allowed(self)).await?;
+                    check_expiry_allowed(self)?;
                 }
                 self.raft.client_write(command).await
             }

@@ -1,16 +1,12 @@
-//! The conditions under which a leader lets records expire.
+//! The condition under which a leader lets records expire.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
-use crate::network::message::Request;
-use crate::network::peers::{Peers, STATUS_TIMEOUT, run_with_timeout};
 use crate::replica::Replica;
 
 /// Longer than openraft's pause before it repeats a snapshot that an earlier expiry interrupted.
@@ -41,13 +37,7 @@ impl Drop for ExpiryGuard {
     }
 }
 
-/// Once retention has started, it continues while a member is down.
-pub(crate) async fn check_expiry_allowed(leader: &Replica) -> Result<()> {
-    if !leader.state_machine.has_horizon().await? {
-        let membership = leader.get_metrics().membership_config;
-        let member_ids: Vec<_> = membership.nodes().map(|(member_id, _)| *member_id).collect();
-        try_join_all(member_ids.into_iter().map(|id| check_support(&leader.peers, id))).await?;
-    }
+pub(crate) fn check_expiry_allowed(leader: &Replica) -> Result<()> {
     let ExpiryLock { holder_count, last_release_time } = *leader.expiry_lock.lock();
     if holder_count > 0
         || last_release_time.is_some_and(|time| time.elapsed() < SNAPSHOT_RETRY_WINDOW)
@@ -55,14 +45,4 @@ pub(crate) async fn check_expiry_allowed(leader: &Replica) -> Result<()> {
         return Err(ReplicationError::from_unavailable("a member is receiving a snapshot"));
     }
     Ok(())
-}
-
-/// Fails unless the member checks the horizon with each insertion.
-pub(crate) async fn check_support(peers: &Peers, member_id: MemberId) -> Result<()> {
-    let call = peers.send_request(member_id, Request::CheckRetentionSupport);
-    run_with_timeout(STATUS_TIMEOUT, call).await.map(drop).map_err(|error| {
-        ReplicationError::Unavailable(format!(
-            "member {member_id} is down or runs a release without retention: {error}"
-        ))
-    })
 }

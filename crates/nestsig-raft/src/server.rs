@@ -91,7 +91,11 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
             receive_snapshot(&replica, vote, run_blocking(begin_merge).await?, requests).await?
         }
         Request::ReadDisk(keys) => Response::DiskView(member.read_disk(keys).await?),
-        Request::CheckRetentionSupport => Response::RetentionSupported,
+        Request::CheckRetentionSupport => Response::Acknowledgement,
+        Request::PeerStatus { sender_id, payload } => {
+            member.statuses.receive_status(sender_id, payload);
+            Response::Acknowledgement
+        }
         Request::SnapshotPage(_) | Request::FinishSnapshot => {
             return Err(build_first_request_error());
         }

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use nestsig_store::{
-    Consistency, Entry, Horizon, RecordStore, StoreError, StoreMetrics, validate_entries,
+    Consistency, Entry, Horizon, PeerView, RecordStore, StoreError, StoreMetrics, validate_entries,
     validate_keys,
 };
 use nestsig_tls::{Credentials, Listener};
@@ -20,6 +20,7 @@ use crate::member::Member;
 use crate::network::grpc::{GrpcTransport, serve_calls};
 use crate::network::message::{MAX_OPERATION_ENTRIES, Operation};
 use crate::network::{Handler, Transport};
+use crate::peer_status::send_statuses;
 use crate::quorum_read::read_from_quorum;
 use crate::server::create_handler;
 use crate::storage::Storage;
@@ -154,6 +155,7 @@ pub(crate) async fn run_member(
         _ = stop_receiver.changed() => {}
         () = listener => {}
         _ = member.run(storage) => {}
+        () = Box::pin(send_statuses(member)) => {}
     }
     member.shut_down().await;
 }
@@ -223,6 +225,15 @@ impl RecordStore for ReplicatedStore {
 
     fn is_readable(&self) -> bool {
         self.is_ready() || self.member.has_storage_failed()
+    }
+
+    fn publish_status(&self, payload: Bytes) -> Result<(), StoreError> {
+        self.member.statuses.publish_status(payload)
+    }
+
+    fn get_peer_view(&self) -> PeerView {
+        let has_peers = !self.member.list_peer_ids().is_empty();
+        PeerView { has_peers, statuses: self.member.statuses.list_statuses() }
     }
 
     fn get_metrics(&self) -> StoreMetrics {

@@ -37,7 +37,6 @@ pub(crate) enum Command {
     /// Every key exists before the command is proposed. Otherwise a replay could erase a value
     /// that a later entry inserted.
     Erase(Records),
-    /// A member of the first release cannot decode it, and so never applies a later entry.
     Expire {
         #[serde(with = "HorizonFields")]
         horizon: Horizon,

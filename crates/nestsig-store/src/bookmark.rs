@@ -1,12 +1,13 @@
 //! Evidence of a store's position that can be kept on other machines.
 //!
 //! A payload has eight big-endian 8-byte fields: the format version, the store ID, the branch, the
-//! position's time and issuer, and three zeros. An HMAC-SHA256 tag of them follows.
+//! position's time and issuer, 1 (0 from release 972cbe9), and two zeros.
+//! An HMAC-SHA256 tag of them follows.
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
-use crate::reserved::{Identity, Position};
+use crate::reserved::{Identity, Position, VoidedPositions};
 
 const FORMAT_VERSION: u64 = 1;
 const FIELD_BYTES: usize = 64;
@@ -19,6 +20,8 @@ pub type BookmarkPayload = [u8; FIELD_BYTES + 32];
 pub(crate) struct Bookmark {
     pub(crate) identity: Identity,
     pub(crate) position: Position,
+    /// Whether release 972cbe9 issued it, whose rules may already have voided it.
+    pub(crate) is_legacy: bool,
 }
 
 /// Keeps a child from forging a bookmark, with which it could stop every tree.
@@ -38,9 +41,17 @@ impl BookmarkKey {
         self.compute_tag(b"nestsig/store-owner")
     }
 
+    /// Returns the positions that the valid ones among `payloads` name.
+    pub fn collect_positions(&self, payloads: &[BookmarkPayload]) -> VoidedPositions {
+        let mut positions = VoidedPositions::default();
+        let bookmarks = payloads.iter().filter_map(|payload| self.open_bookmark(payload));
+        bookmarks.for_each(|bookmark| positions.insert(bookmark.position));
+        positions
+    }
+
     pub(crate) fn seal_bookmark(
         &self,
-        Bookmark { identity, position }: Bookmark,
+        Bookmark { identity, position, is_legacy }: Bookmark,
     ) -> BookmarkPayload {
         let fields = [
             FORMAT_VERSION,
@@ -48,7 +59,7 @@ impl BookmarkKey {
             identity.branch,
             position.time_ms,
             position.issuer,
-            0,
+            u64::from(!is_legacy),
             0,
             0,
         ];
@@ -63,11 +74,12 @@ impl BookmarkKey {
     pub(crate) fn open_bookmark(&self, payload: &BookmarkPayload) -> Option<Bookmark> {
         let (field_bytes, tag) = payload.split_at(FIELD_BYTES);
         self.0.clone().chain_update(field_bytes).verify_slice(tag).ok()?;
-        let [version, store_id, branch, time_ms, issuer] =
+        let [version, store_id, branch, time_ms, issuer, revision] =
             field_bytes.as_chunks().0.first_chunk()?.map(u64::from_be_bytes);
         (version == FORMAT_VERSION).then_some(Bookmark {
             identity: Identity { store_id, branch },
             position: Position { time_ms, issuer },
+            is_legacy: revision == 0,
         })
     }
 

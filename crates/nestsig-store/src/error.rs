@@ -28,7 +28,7 @@ pub enum StoreError {
     /// The store lacks acknowledged records. Nothing was written.
     #[error(
         "record store is refused: {0}; bring back the current store, or accept the loss with \
-         `nestsig store recover --accept-data-loss`"
+         `nestsig store recover --accept-data-loss` while the coordinator's children run"
     )]
     Refused(String),
     /// The store has been shut down.

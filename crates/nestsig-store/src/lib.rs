@@ -9,6 +9,7 @@ mod gate;
 mod horizon;
 mod merged_requests;
 mod metrics;
+mod peer_status;
 mod postgres;
 mod record_store;
 mod reserved;
@@ -22,10 +23,11 @@ pub use error::StoreError;
 pub use gate::StoreGate;
 pub use horizon::{HORIZON_EXEMPT_KEY_PREFIX, Horizon};
 pub use metrics::{DiskUsage, ReplicationMetrics, SYNC_DURATION_BOUNDS_SECONDS, StoreMetrics};
+pub use peer_status::{MAX_STATUS_BYTES, PeerStatus, PeerView, STATUS_LIFETIME, StatusExchange};
 pub use postgres::{ConnectError, PostgresConfig, PostgresStore};
 pub use record_store::{
     Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordStore,
     SCAN_PAGE_KEYS, validate_entries, validate_keys,
 };
-pub use reserved::{FIRST_CLIENT_KEY, HORIZON_KEY, is_reserved_key};
+pub use reserved::{FIRST_CLIENT_KEY, HORIZON_KEY, VoidedPositions, is_reserved_key};
 pub use rocks::{OpenError, RocksConfig, RocksStore};

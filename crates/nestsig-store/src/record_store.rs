@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{Horizon, StoreError, StoreMetrics};
+use crate::{Horizon, PeerView, StoreError, StoreMetrics};
 
 /// Maximum length of a key.
 pub const MAX_KEY_BYTES: usize = 512;
@@ -80,8 +80,6 @@ pub trait RecordStore: Send + Sync + 'static {
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError>;
 
     /// Advances the horizon to at least `horizon`, and atomically deletes the records of `keys`.
-    ///
-    /// Fails while a coordinator that does not check the horizon shares the store.
     async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError>;
 
     /// Returns whether the store expects calls to succeed. Does not block.
@@ -96,6 +94,17 @@ pub trait RecordStore: Send + Sync + 'static {
     /// answers its first call. Does not block.
     fn get_server_index(&self) -> u64 {
         0
+    }
+
+    /// Sends `payload`, of at most [`MAX_STATUS_BYTES`](crate::MAX_STATUS_BYTES), to the other
+    /// coordinators of this store, at most once. Does not block.
+    fn publish_status(&self, _payload: Bytes) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    /// Returns the statuses that the other coordinators have recently published. Does not block.
+    fn get_peer_view(&self) -> PeerView {
+        PeerView::default()
     }
 
     /// Returns the current counters. Does not block.
@@ -120,7 +129,11 @@ pub fn validate_entries(entries: &[Entry]) -> Result<(), StoreError> {
     })
 }
 
-fn check_limit(parameter: &'static str, actual: usize, limit: usize) -> Result<(), StoreError> {
+pub(crate) fn check_limit(
+    parameter: &'static str,
+    actual: usize,
+    limit: usize,
+) -> Result<(), StoreError> {
     if actual > limit {
         return Err(StoreError::LimitExceeded { parameter, limit, actual });
     }

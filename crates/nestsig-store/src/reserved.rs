@@ -1,14 +1,17 @@
 //! The records in which a store describes itself. Every store replicates them like other records.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::SystemTime;
 
 use bytes::Bytes;
 
-use crate::StoreError;
+use crate::{Entry, StoreError};
 
 /// Holds the store's identity and branch.
 pub(crate) const IDENTITY_KEY: &[u8] = b"\0identity";
+/// Holds the [`VoidedPositions`], once a loss has been accepted.
+pub(crate) const VOIDED_KEY: &[u8] = b"\0voided";
 /// Holds the [`Horizon`](crate::Horizon), once retention has started.
 pub const HORIZON_KEY: &[u8] = b"\0horizon";
 /// Is above every reserved key.
@@ -22,10 +25,9 @@ pub fn is_reserved_key(key: &[u8]) -> bool {
 /// Tells one store from another, and a store from what it was before an accepted loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Identity {
-    /// Drawn at random when the store is created or adopted.
+    /// Drawn at random by the first process that needs it.
     pub(crate) store_id: u64,
-    /// The Unix time in milliseconds of the last command that created the store or accepted a loss.
-    /// It is 0 for an adopted store, because an adoption must void no evidence.
+    /// Grows with each accepted loss.
     pub(crate) branch: u64,
 }
 
@@ -37,13 +39,7 @@ impl Identity {
         Self { store_id: rand::random(), branch: 0 }
     }
 
-    /// Returns the successor of the stored identity `previous_value`.
-    pub(crate) fn start_branch(previous_value: Option<&[u8]>) -> Result<Self, StoreError> {
-        let previous = previous_value.map(Self::decode).transpose()?.unwrap_or_else(Self::generate);
-        Ok(Self { branch: get_unix_time_ms().max(previous.branch + 1), ..previous })
-    }
-
-    /// Returns the key of the record that names the deployment which uses this branch.
+    /// Returns the key at which release 972cbe9 named the deployment that started on this branch.
     pub(crate) fn to_owner_key(self) -> Bytes {
         [b"\0owner", &self.branch.to_be_bytes()[..]].concat().into()
     }
@@ -70,6 +66,55 @@ impl Identity {
 impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "store {:016x}, branch {}", self.store_id, self.branch)
+    }
+}
+
+/// The last position of each issuer whose bookmarks an operator has voided.
+///
+/// The stored value is the format version, followed by big-endian pairs of issuer and time.
+#[derive(Clone, Debug, Default)]
+pub struct VoidedPositions(BTreeMap<u64, u64>);
+
+impl VoidedPositions {
+    const FORMAT_VERSION: u8 = 1;
+
+    /// Voids `position` and the earlier ones of its issuer.
+    pub(crate) fn insert(&mut self, Position { time_ms, issuer }: Position) {
+        let last_time_ms = self.0.entry(issuer).or_default();
+        *last_time_ms = time_ms.max(*last_time_ms);
+    }
+
+    pub(crate) fn contains(&self, position: Position) -> bool {
+        self.0.get(&position.issuer).is_some_and(|time_ms| position.time_ms <= *time_ms)
+    }
+
+    pub(crate) fn decode(value: Option<&[u8]>) -> Result<Self, StoreError> {
+        let Some(value) = value else { return Ok(Self::default()) };
+        let fields = value.strip_prefix(&[Self::FORMAT_VERSION]).ok_or_else(|| {
+            StoreError::Unavailable(format!(
+                "its record of voided positions has format version {:?}, expected {}",
+                value.first(),
+                Self::FORMAT_VERSION
+            ))
+        })?;
+        let pairs = fields.as_chunks().0.as_chunks::<2>().0.iter();
+        Ok(Self(pairs.map(|pair| pair.map(u64::from_be_bytes).into()).collect()))
+    }
+
+    /// Returns the records that start a branch without these positions, given the stored values of
+    /// [`IDENTITY_KEY`] and [`VOIDED_KEY`].
+    pub(crate) fn build_branch_entries(
+        &self,
+        identity_value: Option<&[u8]>,
+        voided_value: Option<&[u8]>,
+    ) -> Result<[Entry; 2], StoreError> {
+        let mut identity = identity_value.map_or(Ok(Identity::generate()), Identity::decode)?;
+        identity.branch += 1;
+        let mut voided = Self::decode(voided_value)?;
+        self.0.iter().for_each(|(&issuer, &time_ms)| voided.insert(Position { time_ms, issuer }));
+        let fields = voided.0.into_iter().flat_map(<[u64; 2]>::from).flat_map(u64::to_be_bytes);
+        let voided_value = Vec::from_iter([Self::FORMAT_VERSION].into_iter().chain(fields));
+        Ok([Entry::new(IDENTITY_KEY, identity.encode()), Entry::new(VOIDED_KEY, voided_value)])
     }
 }
 

@@ -28,6 +28,8 @@ pub struct CoordinatorConfig {
     pub http_listen: SocketAddr,
     /// A private file with the X25519 key that opens failure reports, in hex.
     pub audit_secret_key: PathBuf,
+    /// The file that keeps the store's latest bookmark. `store.bookmark` if absent.
+    pub bookmark_file: Option<PathBuf>,
     /// When a session starts further attempts.
     #[serde(default)]
     pub hedging: HedgingPolicy,
@@ -72,6 +74,7 @@ impl CoordinatorConfig {
         config.validate().in_file(path)?;
         resolve_paths(path, config.tls.paths_mut());
         resolve_paths(path, [&mut config.audit_secret_key]);
+        resolve_paths(path, &mut config.bookmark_file);
         resolve_paths(path, config.store.paths_mut());
         resolve_paths(path, config.audit_log.as_mut().map(|log| &mut log.file));
         Ok(config)

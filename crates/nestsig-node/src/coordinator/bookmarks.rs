@@ -12,6 +12,9 @@ use crate::wire::Bookmark;
 pub enum BookmarkEvent {
     /// A child returned this bookmark. It precedes every store operation that depends on that link.
     Returned(Bookmark),
+    /// A link has opened. It gets no bookmark before the next one is published, because those that
+    /// it returned may yet refuse the store.
+    Connected,
     /// A replica of every child has returned its bookmarks, since start-up or the last
     /// [`BookmarkRelay::collect_again`].
     Collected,
@@ -21,8 +24,7 @@ pub enum BookmarkEvent {
 #[derive(Default)]
 pub struct BookmarkRelay {
     listener: Option<Box<dyn FnMut(BookmarkEvent) + Send>>,
-    latest_bookmark: Option<Bookmark>,
-    is_delivery_due: bool,
+    unsent_bookmark: Option<Bookmark>,
     is_reconnection_due: bool,
     collected_children: BTreeSet<ChildId>,
 }
@@ -33,9 +35,9 @@ impl BookmarkRelay {
         self.listener = Some(Box::new(listener));
     }
 
-    /// Gives `bookmark` to the children, including those that connect later.
+    /// Gives `bookmark` to the connected children.
     pub fn publish_bookmark(&mut self, bookmark: Bookmark) {
-        (self.latest_bookmark, self.is_delivery_due) = (Some(bookmark), true);
+        self.unsent_bookmark = Some(bookmark);
     }
 
     /// Reopens every link, so that the children return the other coordinators' latest bookmarks.
@@ -54,6 +56,7 @@ impl BookmarkRelay {
         let mut has_new_link = false;
         for (child_id, bookmarks) in fanout.take_bookmarks() {
             bookmarks.into_iter().map(BookmarkEvent::Returned).for_each(&mut *listener);
+            listener(BookmarkEvent::Connected);
             self.collected_children.insert(child_id);
             has_new_link = true;
         }
@@ -65,8 +68,7 @@ impl BookmarkRelay {
         } else if has_new_link && child_ids.iter().all(|id| self.collected_children.contains(id)) {
             listener(BookmarkEvent::Collected);
         }
-        let is_delivery_due = std::mem::take(&mut self.is_delivery_due) || has_new_link;
-        if let Some(bookmark) = self.latest_bookmark.filter(|_| is_delivery_due) {
+        if let Some(bookmark) = self.unsent_bookmark.take().filter(|_| !has_new_link) {
             fanout.send_bookmark(now, bookmark);
         }
     }

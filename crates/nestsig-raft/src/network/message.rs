@@ -1,8 +1,7 @@
 //! Messages between members. A request frame is an [`Envelope`] and an optional [`Extension`], and
 //! a response frame is a `Result<Response>`.
 //!
-//! New variants go last. A member of the first release refuses a request that it does not know,
-//! and gets only the responses that it knows.
+//! New variants go last. A member of an earlier release refuses a request that it does not know.
 
 use std::fmt;
 
@@ -39,7 +38,7 @@ pub(crate) struct Envelope {
     pub(crate) request: Request,
 }
 
-/// Follows the first envelope of a call. A member of the first release ignores it.
+/// Follows the first envelope of a call.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Extension {
     /// What the caller has applied.
@@ -71,7 +70,12 @@ pub(crate) enum Request {
     SnapshotPage(Records),
     FinishSnapshot,
     ReadDisk(Vec<Bytes>),
+    /// Sent only by release 972cbe9.
     CheckRetentionSupport,
+    PeerStatus {
+        sender_id: MemberId,
+        payload: Bytes,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,7 +89,7 @@ pub(crate) enum Response {
     /// May precede the outcome of an insertion that came with a [`FollowerVote`].
     Synced(LogId),
     DiskView(DiskView),
-    RetentionSupported,
+    Acknowledgement,
 }
 
 /// Work for the leader. Every operation may be repeated.

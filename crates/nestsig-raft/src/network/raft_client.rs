@@ -22,7 +22,7 @@ use super::message::{Phase, Request, Response, build_sequence_error};
 use super::peers::Peers;
 use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
-use crate::retention::{ExpiryGuard, ExpiryLock, check_support};
+use crate::retention::{ExpiryGuard, ExpiryLock};
 use crate::runtime::run_blocking;
 use crate::storage::snapshot::{SnapshotMerge, SnapshotReader};
 use crate::storage::state_machine::StateMachine;
@@ -82,9 +82,6 @@ impl RaftClient {
         // openraft retries every 100 ms, so no page is read for a member that is down.
         if self.shared.peers.get_status(self.target_id).await?.phase == Phase::Rejoining {
             return Err(ReplicationError::from_unavailable("the snapshot's receiver is rejoining"));
-        }
-        if self.shared.state_machine.has_horizon().await? {
-            check_support(&self.shared.peers, self.target_id).await?;
         }
         let _expiry_guard = ExpiryGuard::new(self.shared.expiry_lock.clone());
         // openraft repeats a failed transfer with its first position, which an expiry may have

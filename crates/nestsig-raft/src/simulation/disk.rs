@@ -199,7 +199,7 @@ impl RecordDatabase for MemoryDisk {
                 Change::Delete(key) => image.set_record(key, None),
                 Change::SaveMetadata(key, value) => drop(image.metadata.insert(key, value.clone())),
                 // The simulation has no coordinator, and so no bookmarks.
-                Change::DeleteReservedRecords | Change::StartBranch => {}
+                Change::DeleteReservedRecords | Change::AcceptLoss(_) => {}
             }
         }
         if durability == Durability::Synced {

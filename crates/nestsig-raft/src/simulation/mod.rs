@@ -97,16 +97,21 @@ fn get_seeds() -> Range<u64> {
     start.parse().unwrap()..end.parse().unwrap()
 }
 
-#[test]
-fn random_faults_lose_and_change_no_record() {
-    let _subscriber = std::env::var("NESTSIG_LOG").map(|filter| {
+/// Prints the logs that `NESTSIG_LOG` selects, until the result is dropped.
+fn enable_logs() -> impl Sized {
+    std::env::var("NESTSIG_LOG").map(|filter| {
         let write_time: fn(&mut Writer) -> _ = |writer| writer.write_str(&describe_context());
         let layer = tracing_subscriber::fmt::layer().with_timer(write_time).with_ansi(false);
         tracing_subscriber::registry()
             .with(filter.parse::<Targets>().unwrap())
             .with(layer)
             .set_default()
-    });
+    })
+}
+
+#[test]
+fn random_faults_lose_and_change_no_record() {
+    let _subscriber = enable_logs();
     let failed_seeds: Vec<_> = get_seeds()
         .filter(|seed| {
             let result = run_simulation(*seed, run_scenario(None));

@@ -8,7 +8,7 @@ use super::cluster::{Cluster, wait_until};
 use super::network::Network;
 use super::runtime::{run_simulation, sleep_randomly};
 use super::workload::{Call, Workload};
-use super::{CLIENT_PROCESS, start_cluster};
+use super::{CLIENT_PROCESS, enable_logs, start_cluster};
 use crate::MemberId;
 use crate::network::message::Operation;
 
@@ -16,6 +16,7 @@ const READ: Call = Call::Get(Consistency::Linearizable);
 
 /// Runs `scenario` under several schedules.
 fn check_scenario<F: Future<Output = ()> + Send + 'static>(scenario: impl Fn() -> F) {
+    let _subscriber = enable_logs();
     for seed in 0..20 {
         run_simulation(seed, scenario()).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
     }
@@ -98,7 +99,8 @@ fn entry_that_only_a_learner_holds_is_not_acknowledged_and_prevents_no_election(
         check_scenario(move || async move {
             let (mut cluster, workload) = create_with_learner().await;
             let leader_id = cluster.wait_for_leader().await;
-            cluster.block_links(&[leader_id], &[1 - leader_id]);
+            // A promoted learner that reached the other voter could lead, and commit the entry.
+            cluster.block_links(&[leader_id, 2], &[1 - leader_id]);
             if is_promoted {
                 execute_operation(
                     &cluster,

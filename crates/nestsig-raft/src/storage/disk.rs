@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use nestsig_store::Entry;
 use nestsig_store::rocks::Durability;
+use nestsig_store::{Entry, VoidedPositions};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -65,8 +65,7 @@ pub(crate) enum Change<'a> {
     Delete(&'a Bytes),
     /// Removes the identity of the empty embedded store that a new member may start with.
     DeleteReservedRecords,
-    /// Voids all earlier bookmarks.
-    StartBranch,
+    AcceptLoss(&'a VoidedPositions),
     SaveMetadata(&'static str, Bytes),
 }
 

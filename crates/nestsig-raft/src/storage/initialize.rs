@@ -5,10 +5,11 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use nestsig_store::VoidedPositions;
 use openraft::BasicNode;
 
 use super::Storage;
-use super::disk::{Disk, Mutation};
+use super::disk::{Change, Disk, Mutation};
 use super::rocks::LOG_DIRECTORY_NAME;
 use super::state_machine::{Applied, StateMachine};
 use crate::config::{MAX_MEMBERS, ReplicationConfig};
@@ -36,12 +37,12 @@ pub(crate) fn initialize_disk(config: &ReplicationConfig, disk: &dyn Disk) -> Re
             config.database.directory.display()
         )));
     }
-    write_initial_state(config, &Storage { log: disk.open_log()?, state_machine }, membership)
+    write_initial_state(config, &Storage { log: disk.open_log()?, state_machine }, membership, None)
 }
 
 /// Creates a new replicated store from one stopped member of a store that has lost its majority.
-/// Records that never reached this member are lost.
-pub fn recover_store(config: &ReplicationConfig) -> Result<()> {
+/// Records that never reached this member are lost, and the bookmarks that name `positions` are void.
+pub fn recover_store(config: &ReplicationConfig, positions: &VoidedPositions) -> Result<()> {
     let membership = build_membership(config)?;
     let no_data_error = ReplicationError::Invalid(format!(
         "directory {} holds no complete copy of a replicated store",
@@ -57,7 +58,7 @@ pub fn recover_store(config: &ReplicationConfig) -> Result<()> {
     let storage = Storage { log: config.database.open_log()?, state_machine };
     // Any entry in the log may have been acknowledged, even if this member never learned that.
     storage.apply_log(u64::MAX)?;
-    write_initial_state(config, &storage, membership)
+    write_initial_state(config, &storage, membership, Some(Change::AcceptLoss(positions)))
 }
 
 fn build_membership(config: &ReplicationConfig) -> Result<Membership> {
@@ -77,6 +78,7 @@ fn write_initial_state(
     config: &ReplicationConfig,
     storage: &Storage,
     membership: Membership,
+    change: Option<Change>,
 ) -> Result<()> {
     let vote = Vote::new(1, config.member_id);
     let log_id = LogId::new(*vote.leader_id(), 0);
@@ -92,5 +94,5 @@ fn write_initial_state(
         log_id: Some(log_id),
         membership: StoredMembership::new(Some(log_id), membership),
     };
-    storage.state_machine.create_store(generate_random_number(), applied)
+    storage.state_machine.save_store_id(generate_random_number(), applied, change)
 }

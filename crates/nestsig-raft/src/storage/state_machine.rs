@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use nestsig_store::HORIZON_KEY;
 use nestsig_store::rocks::Durability;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::SnapshotMetaOf;
@@ -119,11 +118,6 @@ impl StateMachine {
         self.database.decode_metadata(STORE_ID_KEY)
     }
 
-    /// Returns whether retention has started.
-    pub(crate) async fn has_horizon(&self) -> Result<bool> {
-        Ok(self.read_records(vec![Bytes::from_static(HORIZON_KEY)]).await? != [None])
-    }
-
     /// Fails if the records may reflect an expiry after `position`.
     pub(super) fn check_valid_at(&self, position: Option<LogId>) -> Result<()> {
         match *self.required_position.lock() {
@@ -151,23 +145,27 @@ impl StateMachine {
 
     /// Durably makes an empty directory a part of the store `store_id`.
     pub(crate) fn join_store(&self, store_id: StoreId) -> Result<()> {
-        self.save_store_id(store_id, Applied::default(), Change::DeleteReservedRecords)
+        self.save_store_id(store_id, Applied::default(), Some(Change::DeleteReservedRecords))
     }
 
-    /// Durably makes the records the state of the new store `store_id` at the position `applied`.
-    pub(super) fn create_store(&self, store_id: StoreId, applied: Applied) -> Result<()> {
-        self.save_store_id(store_id, applied, Change::StartBranch)
-    }
-
-    fn save_store_id(&self, store_id: StoreId, applied: Applied, change: Change) -> Result<()> {
-        let changes = vec![
-            change,
+    /// Durably makes the records, after `change`, the state of the store `store_id` at `applied`.
+    pub(super) fn save_store_id(
+        &self,
+        store_id: StoreId,
+        applied: Applied,
+        change: Option<Change>,
+    ) -> Result<()> {
+        let changes = [
             Change::encode_metadata(REQUIRED_POSITION_KEY, &None::<LogId>)?,
             Change::encode_metadata(FORMAT_VERSION_KEY, &FORMAT_VERSION)?,
             Change::encode_metadata(STORE_ID_KEY, &store_id)?,
             Change::encode_metadata(DIVERGENCE_KEY, &None::<String>)?,
         ];
-        self.replace_position(changes, applied, History::default())
+        self.replace_position(
+            change.into_iter().chain(changes).collect(),
+            applied,
+            History::default(),
+        )
     }
 
     /// Keeps a restart from serving the records again.

@@ -196,10 +196,10 @@ async fn lost_majority_needs_explicit_recovery() {
     check_no_service(&cluster).await;
     cluster.crash_all().await;
 
-    assert!(recover_store(&cluster.get_config(0)).is_err());
+    assert!(recover_store(&cluster.get_config(0), &Default::default()).is_err());
     let error = initialize_store(&cluster.get_config(2)).unwrap_err();
     assert!(error.to_string().contains("already belongs"), "{error}");
-    recover_store(&cluster.get_config(2)).unwrap();
+    recover_store(&cluster.get_config(2), &Default::default()).unwrap();
     cluster.start_all().await;
     cluster.insert_records(0, 20..30).await;
     cluster.check_records(0..30).await;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use nestsig_store::testing::{
-    generate_entry, is_on_disk, run_conformance_suite, wait_for_value, wait_until,
+    check_status_exchange, generate_entry, is_on_disk, run_conformance_suite, wait_for_value,
+    wait_until,
 };
 use nestsig_store::{Entry, RecordStore};
 
@@ -171,5 +172,17 @@ async fn leader_and_dead_member_are_replaced() {
     let members = admin.list_members().await.unwrap();
     let voters: Vec<_> = members.iter().map(|member| (member.id, member.is_voter)).collect();
     assert_eq!(voters, [(remaining_id, true), (3, true), (4, true)]);
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn statuses_reach_the_running_members_without_a_quorum() {
+    let cluster = Cluster::create_running(5).await;
+    cluster.crash_members(&[2, 3, 4]).await;
+    check_status_exchange(&[&*cluster.get_store(0), &*cluster.get_store(1)]).await;
+    cluster.crash_all().await;
+
+    let cluster = Cluster::create_running(1).await;
+    check_status_exchange(&[&*cluster.get_store(0)]).await;
     cluster.crash_all().await;
 }

@@ -15,13 +15,9 @@ async fn expire_keys(cluster: &Cluster, horizon: Horizon, keys: &[Bytes]) {
 }
 
 #[tokio::test]
-async fn retention_starts_only_once_every_member_confirms_its_support() {
+async fn expiry_conforms_while_a_member_is_down() {
     let cluster = Cluster::create_with_leader(std::time::Duration::from_secs(8)).await;
     cluster.crash_members(&[2]).await;
-    let error = cluster.get_store(1).expire(HORIZON, vec![]).await.unwrap_err();
-    assert!(error.to_string().contains("member 2 is down or runs a release without"), "{error}");
-
-    cluster.start_member(2).await;
     expire_keys(&cluster, Horizon::default(), &[]).await;
     check_expiry(&*cluster.get_store(1)).await;
     cluster.crash_all().await;

@@ -83,7 +83,6 @@ fn load_records(backup_files: &[&Path], directory: &Path) -> Result<u64, BackupE
             }
         }
     }
-    batch.start_branch()?;
     batch.commit(Durability::Synced)?;
     // It flushes the unlogged writes, and removes the values that a later file has erased.
     database.purge()?;

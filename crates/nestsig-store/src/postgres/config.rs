@@ -1,9 +1,11 @@
 //! Settings of a PostgreSQL store, and their translation to connection and TLS parameters.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
+use futures::future::join_all;
 use nestsig_config::{StoreConfig, files};
 use nestsig_tls::PeerExpiries;
 use parking_lot::Mutex;
@@ -13,8 +15,8 @@ use tokio_postgres::{Client, Connection, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::ConnectError;
-use super::failover::read_start_time;
-use super::hosts::{split_hosts, try_hosts};
+use super::failover::{Survey, read_server_state};
+use super::hosts::{resolve_addresses, split_hosts, try_hosts};
 use super::tls::TlsSettings;
 use super::url::parse_url;
 
@@ -141,25 +143,36 @@ impl ConnectionParameters {
         is_same_store
     }
 
-    pub(super) fn count_hosts(&self) -> usize {
-        self.0.lock().hosts.len()
-    }
-
-    /// Returns the start time of each host that is a primary and answers within [`PROBE_TIMEOUT`].
-    pub(super) async fn probe_primaries(&self) -> Vec<SystemTime> {
+    /// Asks every address of every host for its state, for at most [`PROBE_TIMEOUT`].
+    pub(super) async fn survey_servers(&self) -> Survey {
         let settings = self.0.lock().clone();
         let tls = &MakeRustlsConnect::new(settings.tls.client_config.clone());
-        let probe_host = async |host: &tokio_postgres::Config| {
-            let (client, connection) = host.connect(tls.clone()).await.ok()?;
-            tokio::select! {
-                start_time = read_start_time(&client) => start_time.ok(),
-                _ = connection => None,
-            }
+        let probe_address = |mut address: tokio_postgres::Config| async move {
+            address.target_session_attrs(TargetSessionAttrs::Any);
+            let probe = async {
+                let (client, connection) = address.connect(tls.clone()).await.ok()?;
+                tokio::select! {
+                    state = read_server_state(&client) => state.ok(),
+                    _ = connection => None,
+                }
+            };
+            tokio::time::timeout(PROBE_TIMEOUT, probe).await.ok().flatten()
         };
-        let probes = Vec::from_iter(
-            settings.hosts.iter().map(|host| tokio::time::timeout(PROBE_TIMEOUT, probe_host(host))),
-        );
-        futures::future::join_all(probes).await.into_iter().flatten().flatten().collect()
+        let mut probes = Vec::new();
+        for host in &settings.hosts {
+            probes.push(async {
+                let addresses = resolve_addresses(host).await.unwrap_or_default().into_iter();
+                let families: (Vec<_>, Vec<_>) = addresses
+                    .partition(|address| address.get_hostaddrs().iter().any(IpAddr::is_ipv6));
+                let families = <[_; 2]>::from(families).into_iter();
+                let families = families.filter(|family| !family.is_empty());
+                let probes = families.map(|family| join_all(family.into_iter().map(probe_address)));
+                join_all(probes).await
+            });
+        }
+        let mut survey = Survey::default();
+        join_all(probes).await.into_iter().for_each(|families| survey.add_host(families));
+        survey
     }
 
     /// Connects to the first host that is a primary. Each stage has a timeout of its own.

@@ -17,22 +17,24 @@ pub enum ConnectError {
     UnsafeSetting { setting: &'static str, expected: &'static str, actual: String },
     #[error(
         "the PostgreSQL database has no table nestsig_schema; check the URL, or restore the database; \
-         only if it never held records, or to accept the loss of all of them, run `nestsig store init`"
+         only for a new, empty store, run `nestsig store init`"
     )]
     Missing,
     #[error(
         "two PostgreSQL servers could commit after a promotion: synchronous_standby_names is \
-         {setting:?}, expected a value without * that waits for every standby in it and in the URL; \
-         or set store.failover_is_fenced = true if the primary is always stopped before a promotion"
+         {setting:?}, and {cause}; make it name and wait for every standby, or set \
+         store.failover_is_fenced = true if the primary is always stopped before a promotion"
     )]
-    UnfencedFailover { setting: String },
+    UnfencedFailover { setting: String, cause: String },
     #[error(
         "the PostgreSQL server lacks the acknowledged write of key \"{key}\", so it is a lagging \
          standby or an older copy; make a current server the primary, or run `nestsig store recover \
          --accept-data-loss` and restart every coordinator"
     )]
     LostWrite { key: String },
-    #[error("two hosts in the PostgreSQL URL accept writes, expected one; stop the former primary")]
+    #[error(
+        "two servers behind the PostgreSQL URL accept writes, expected one; stop the former primary"
+    )]
     TwoPrimaries,
     #[error("the PostgreSQL database already holds a record store")]
     AlreadyExists,

@@ -16,22 +16,24 @@ use super::ConnectError;
 use super::acknowledged::{AcknowledgedWrite, AcknowledgedWrites};
 use super::config::ConnectionParameters;
 use super::durability::{CommitScope, SELECT_SETTINGS, check_settings};
-use super::failover::read_start_time;
+use super::failover::{check_standbys, read_server_state};
 use super::pool::apply_timeout;
 use super::schema::{check_schema_version, create_schema_if_missing, enable_retention};
 use crate::horizon::get_expiry_time_ms;
-use crate::reserved::{HORIZON_KEY, IDENTITY_KEY, Identity};
-use crate::{Consistency, Entry, Horizon, SCAN_PAGE_KEYS};
+use crate::reserved::{HORIZON_KEY, IDENTITY_KEY, VOIDED_KEY, VoidedPositions};
+use crate::{Consistency, Entry, Horizon, SCAN_PAGE_KEYS, is_reserved_key};
 
 /// A read after a conflicting insert needs a new snapshot, hence the isolation level. Sequential
 /// scans are off because a plan that is cached while the table is small would use one.
 ///
 /// A backend that waits for a lock does not notice that its client has disconnected. Without
 /// `lock_timeout`, each timed-out connection would count toward `max_connections` until the unlock.
+/// Likewise, the server must end the transaction of a lost coordinator, whose locks block the others.
 const CONFIGURE_SESSION: &str = "
     SET default_transaction_isolation = 'read committed';
     SET client_min_messages = warning;
     SET enable_seqscan = off;
+    SET idle_in_transaction_session_timeout = '2s';
     SET jit = off;
     SET lock_timeout = '10s';
     SET plan_cache_mode = force_generic_plan;";
@@ -137,7 +139,10 @@ impl Connection {
                 }
             }
         }));
-        apply_timeout(Self::prepare_session(slot, schema_mode, client, io_task)).await
+        let session = Self::prepare_session(slot, schema_mode, client, io_task);
+        let connection = apply_timeout(session).await?;
+        connection.check_other_servers().await?;
+        Ok(connection)
     }
 
     async fn prepare_session(
@@ -166,16 +171,27 @@ impl Connection {
             let stored_value = connection.read_value(write.get_key()).await?;
             write.check_value(stored_value.as_deref(), connection.read_horizon().await?)?;
         }
-        let start_time = read_start_time(&connection.client).await?;
-        let is_new_server = !slot.server_start_times.lock().contains(&start_time);
-        if is_new_server
-            && slot.parameters.count_hosts() > 1
-            && slot.parameters.probe_primaries().await.iter().any(|time| *time != start_time)
+        Ok(connection)
+    }
+
+    /// Before the first use of a server, fails if another one accepts writes or could come to.
+    async fn check_other_servers(&self) -> Result<(), ConnectError> {
+        let start_time = apply_timeout(read_server_state(&self.client)).await?.start_time;
+        let start_times = &self.slot.server_start_times;
+        if start_times.lock().contains(&start_time) {
+            return Ok(());
+        }
+        let survey = self.slot.parameters.survey_servers().await;
+        if survey.servers.iter().any(|server| server.is_primary && server.start_time != start_time)
         {
             return Err(ConnectError::TwoPrimaries);
         }
-        slot.server_start_times.lock().insert(start_time);
-        Ok(connection)
+        // Only at start-up: after a failover, the URL lists a server that is not a standby.
+        if !self.slot.is_failover_fenced && start_times.lock().is_empty() {
+            apply_timeout(check_standbys(&self.client, &survey)).await?;
+        }
+        start_times.lock().insert(start_time);
+        Ok(())
     }
 
     /// Must not be called again after it has returned.
@@ -185,18 +201,10 @@ impl Connection {
 
     /// Follows every commit, because a configuration reload changes the settings of open sessions.
     pub(super) async fn check_durability(&self) -> Result<CommitScope, ConnectError> {
-        let scope = self.check_settings(0).await?;
+        let row = self.client.query_one(&self.select_settings, &[]).await?;
+        let scope = check_settings(&row, self.slot.is_failover_fenced)?;
         self.had_standbys.store(scope == CommitScope::PrimaryAndStandbys, Ordering::Relaxed);
         Ok(scope)
-    }
-
-    /// Checks the settings of a primary that is known to have `standby_count` standbys.
-    pub(super) async fn check_settings(
-        &self,
-        standby_count: usize,
-    ) -> Result<CommitScope, ConnectError> {
-        let row = self.client.query_one(&self.select_settings, &[]).await?;
-        check_settings(&row, (!self.slot.is_failover_fenced).then_some(standby_count))
     }
 
     pub(super) async fn get_records(
@@ -250,8 +258,10 @@ impl Connection {
             self.execute_batch("COMMIT"),
             self.check_durability(),
         )?;
-        if let Some(row) = rows.first() {
-            self.record_write(AcknowledgedWrite::Insert(Bytes::copy_from_slice(row.try_get(0)?)));
+        // A position's time is no evidence of its age, so it could pass for an expired record.
+        let last_key = rows.last().map(|row| row.try_get::<_, &[u8]>(0)).transpose()?;
+        if let Some(key) = last_key.filter(|key| !is_reserved_key(key)) {
+            self.record_write(AcknowledgedWrite::Insert(Bytes::copy_from_slice(key)));
         }
         let row_count = rows.len();
         if row_count == unique_entries.len() {
@@ -281,6 +291,9 @@ impl Connection {
         keys: &[Bytes],
     ) -> Result<(), ConnectError> {
         let stored_horizon = self.read_horizon().await?;
+        if stored_horizon == Horizon::default() {
+            enable_retention(&self.client).await?;
+        }
         if stored_horizon.merge(horizon) != stored_horizon {
             self.execute_batch(BEGIN_HORIZON_UPDATE).await?;
             let value = self.read_horizon().await?.merge(horizon).encode();
@@ -292,24 +305,23 @@ impl Connection {
         self.check_durability().await.map(drop)
     }
 
-    /// Returns the reason why records must not expire yet, if there is one.
-    pub(super) async fn enable_retention(&self) -> Result<Option<String>, ConnectError> {
-        if self.read_value(HORIZON_KEY).await?.is_some() {
-            return Ok(None);
-        }
-        enable_retention(&self.client).await
-    }
-
     pub(super) async fn measure_table_size(&self) -> Result<u64, ConnectError> {
         let row =
             self.client.query_one("SELECT pg_total_relation_size('nestsig_records')", &[]).await?;
         Ok(row.try_get::<_, i64>(0)?.cast_unsigned())
     }
 
-    pub(super) async fn start_branch(&self) -> Result<(), ConnectError> {
-        let identity = Identity::start_branch(self.read_value(IDENTITY_KEY).await?.as_deref())
+    pub(super) async fn accept_loss(
+        &self,
+        positions: &VoidedPositions,
+    ) -> Result<(), ConnectError> {
+        let (identity, voided) =
+            (self.read_value(IDENTITY_KEY).await?, self.read_value(VOIDED_KEY).await?);
+        let entries = (positions.build_branch_entries(identity.as_deref(), voided.as_deref()))
             .map_err(|error| ConnectError::Server(error.to_string()))?;
-        self.client.execute(UPSERT_RECORD, &[&IDENTITY_KEY, &&identity.encode()[..]]).await?;
+        for Entry { key, value } in entries {
+            self.client.execute(UPSERT_RECORD, &[&&key[..], &&value[..]]).await?;
+        }
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use tokio_postgres::Row;
 
 use super::ConnectError;
-use super::failover::check_standby_names;
+use super::failover::parse_awaited_names;
 
 pub(super) const SELECT_SETTINGS: &str = "
     SELECT current_setting('fsync'), current_setting('synchronous_commit'),
@@ -18,11 +18,10 @@ pub(super) enum CommitScope {
     PrimaryAndStandbys,
 }
 
-/// Checks the result of [`SELECT_SETTINGS`]. `unfenced_standby_count` is the least number of
-/// standbys that exist, or `None` if failover is fenced.
+/// Checks the result of [`SELECT_SETTINGS`].
 pub(super) fn check_settings(
     row: &Row,
-    unfenced_standby_count: Option<usize>,
+    is_failover_fenced: bool,
 ) -> Result<CommitScope, ConnectError> {
     let create_error = |setting, actual: &str, expected| {
         Err(ConnectError::UnsafeSetting { setting, expected, actual: actual.into() })
@@ -44,8 +43,8 @@ pub(super) fn check_settings(
         ("on" | "remote_apply", _) => CommitScope::PrimaryAndStandbys,
         _ => return create_error("synchronous_commit", synchronous_commit, "on or remote_apply"),
     };
-    if let Some(standby_count) = unfenced_standby_count {
-        check_standby_names(standby_names, standby_count)?;
+    if !is_failover_fenced {
+        parse_awaited_names(standby_names)?;
     }
     Ok(scope)
 }

@@ -57,7 +57,7 @@ where
 }
 
 /// Returns one configuration for each address of `host`.
-async fn resolve_addresses(host: &Config) -> nestsig_tls::Result<Vec<Config>> {
+pub(super) async fn resolve_addresses(host: &Config) -> nestsig_tls::Result<Vec<Config>> {
     let ([Host::Tcp(name)], []) = (host.get_hosts(), host.get_hostaddrs()) else {
         return Ok(vec![host.clone()]);
     };

@@ -7,6 +7,7 @@ mod connection;
 mod durability;
 mod failover;
 mod hosts;
+mod notifications;
 mod pool;
 mod schema;
 mod store;

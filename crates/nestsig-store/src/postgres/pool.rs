@@ -16,7 +16,7 @@ use crate::{StoreError, StoreMetrics};
 
 /// A connection that takes longer for one operation is replaced.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Requests that one worker executes together.

@@ -9,14 +9,9 @@ const INITIAL_VERSION: i32 = 1;
 /// horizon refuse it.
 const RETENTION_VERSION: i32 = 2;
 
-/// A session that checks the horizon holds the advisory lock ("nest", 2).
-const ANNOUNCE_RETENTION_SUPPORT: &str = "SELECT pg_advisory_lock_shared(x'6e657374'::int, 2)";
-const COUNT_UNANNOUNCED_SESSIONS: &str = "
-    SELECT count(*) FROM pg_stat_activity
-    WHERE datname = current_database()
-        AND application_name IN ('nestsig', current_setting('application_name'))
-        AND pid NOT IN (SELECT pid FROM pg_locks
-            WHERE locktype = 'advisory' AND classid = x'6e657374'::int AND objid = 2)";
+/// Release 972cbe9 starts retention only once every coordinator's session holds this lock.
+pub(super) const ANNOUNCE_RETENTION_SUPPORT: &str =
+    "SELECT pg_advisory_lock_shared(x'6e657374'::int, 2)";
 
 /// One implicit transaction. The advisory lock, whose key is "nestsig" in ASCII, serializes
 /// concurrent commands. Statistics are off because `ANALYZE` would copy values into
@@ -45,20 +40,10 @@ pub(super) async fn check_schema_version(client: &Client) -> Result<(), ConnectE
     }
 }
 
-/// Returns the reason why records must not expire yet, if there is one.
-pub(super) async fn enable_retention(client: &Client) -> Result<Option<String>, ConnectError> {
-    let count_sessions = async || -> Result<i64, ConnectError> {
-        Ok(client.query_one(COUNT_UNANNOUNCED_SESSIONS, &[]).await?.try_get(0)?)
-    };
-    let mut session_count = count_sessions().await?;
-    if session_count == 0 && read_version(client).await? == INITIAL_VERSION {
-        client.execute("UPDATE nestsig_schema SET version = $1", &[&RETENTION_VERSION]).await?;
-        // A coordinator may have connected before the update.
-        session_count = count_sessions().await?;
-    }
-    Ok((session_count > 0).then(|| {
-        format!("{session_count} PostgreSQL sessions belong to coordinators that do not support retention")
-    }))
+/// Must precede the first horizon.
+pub(super) async fn enable_retention(client: &Client) -> Result<(), ConnectError> {
+    client.execute("UPDATE nestsig_schema SET version = $1", &[&RETENTION_VERSION]).await?;
+    Ok(())
 }
 
 async fn has_schema(client: &Client) -> Result<bool, ConnectError> {

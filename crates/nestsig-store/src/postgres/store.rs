@@ -11,14 +11,15 @@ use tokio::task::JoinSet;
 
 use super::config::ConnectionParameters;
 use super::connection::{Connection, ConnectionSlot, SchemaMode};
+use super::notifications::StatusChannel;
 use super::pool::{Pool, RequestGroup, apply_timeout};
 use super::{ConnectError, PostgresConfig};
 use crate::merged_requests::{
     CommitGroup, MAX_MERGED_KEYS, MergedRequests, ReplySender, WriteRequest,
 };
 use crate::{
-    Consistency, DiskUsage, Entry, Horizon, RecordStore, StoreError, StoreMetrics,
-    validate_entries, validate_keys,
+    Consistency, DiskUsage, Entry, Horizon, PeerView, RecordStore, StoreError, StoreMetrics,
+    VoidedPositions, validate_entries, validate_keys,
 };
 
 enum ReadRequest {
@@ -40,6 +41,7 @@ pub struct PostgresStore {
     write_pool: Arc<Pool<CommitGroup>>,
     workers: Mutex<JoinSet<()>>,
     first_slot: ConnectionSlot,
+    status_channel: Arc<StatusChannel>,
 }
 
 impl PostgresStore {
@@ -47,24 +49,23 @@ impl PostgresStore {
     pub async fn create(config: &PostgresConfig) -> Result<(), ConnectError> {
         match connect_once(config, SchemaMode::RequireExisting).await {
             Ok(_) => Err(ConnectError::AlreadyExists),
-            Err(ConnectError::Missing) => {
-                apply_timeout(
-                    connect_once(config, SchemaMode::CreateIfMissing).await?.start_branch(),
-                )
-                .await
-            }
+            Err(ConnectError::Missing) => Self::create_tables(config).await,
             Err(error) => Err(error),
         }
     }
 
-    /// Creates missing tables for an import. Unlike [`Self::create`], it voids no bookmark.
+    /// Creates the tables unless they exist, so that an import can be repeated.
     pub async fn create_tables(config: &PostgresConfig) -> Result<(), ConnectError> {
         connect_once(config, SchemaMode::CreateIfMissing).await.map(drop)
     }
 
-    /// Declares the records in the database complete, which voids all bookmarks.
-    pub async fn accept_loss(config: &PostgresConfig) -> Result<(), ConnectError> {
-        apply_timeout(connect_once(config, SchemaMode::RequireExisting).await?.start_branch()).await
+    /// Makes the store pass the bookmarks that name `positions`.
+    pub async fn accept_loss(
+        config: &PostgresConfig,
+        positions: &VoidedPositions,
+    ) -> Result<(), ConnectError> {
+        let connection = connect_once(config, SchemaMode::RequireExisting).await?;
+        apply_timeout(connection.accept_loss(positions)).await
     }
 
     /// Connects to an existing store.
@@ -85,15 +86,15 @@ impl PostgresStore {
             slots.iter().map(|slot| Connection::connect(slot, SchemaMode::RequireExisting));
         let connections = futures::future::try_join_all(connections).await?;
         for (slot, connection) in slots.into_iter().zip(connections) {
-            // Only at start-up: after a failover, the URL lists a server that is not a standby.
-            apply_timeout(connection.check_settings(slot.parameters.count_hosts() - 1)).await?;
             if slot.index < reader_count {
                 workers.spawn(Arc::clone(&read_pool).run_worker(connection, slot));
             } else {
                 workers.spawn(Arc::clone(&write_pool).run_worker(connection, slot));
             }
         }
-        Ok(Self { read_pool, write_pool, workers: Mutex::new(workers), first_slot })
+        let status_channel = Arc::new(StatusChannel::new());
+        workers.spawn(status_channel.clone().create_task(first_slot.parameters.clone()));
+        Ok(Self { read_pool, write_pool, workers: Mutex::new(workers), first_slot, status_channel })
     }
 
     /// Uses the password and TLS files of `config` for later connections.
@@ -179,6 +180,14 @@ impl RecordStore for PostgresStore {
 
     fn get_server_index(&self) -> u64 {
         self.first_slot.server_start_times.lock().len() as u64
+    }
+
+    fn publish_status(&self, payload: Bytes) -> Result<(), StoreError> {
+        self.status_channel.exchange.publish_status(payload)
+    }
+
+    fn get_peer_view(&self) -> PeerView {
+        self.status_channel.get_peer_view()
     }
 
     fn get_metrics(&self) -> StoreMetrics {
@@ -269,19 +278,11 @@ impl RequestGroup for CommitGroup {
         .await;
         let result = async {
             send_result(erasures, result)?;
-            let Some(horizon) = horizon else { return Ok(None) };
-            let refusal = apply_timeout(connection.enable_retention()).await?;
-            if refusal.is_none() {
-                apply_timeout(connection.expire_records(horizon, &expired_keys.inputs)).await?;
-            }
-            Ok(refusal)
+            let Some(horizon) = horizon else { return Ok(()) };
+            apply_timeout(connection.expire_records(horizon, &expired_keys.inputs)).await
         }
         .await;
-        if let Ok(Some(refusal)) = result {
-            expired_keys.send_replies(Err(StoreError::Unavailable(refusal)));
-            return Ok(());
-        }
-        send_result(expired_keys, result.map(|_| Vec::new()))
+        send_result(expired_keys, result.map(|()| Vec::new()))
     }
 
     fn fail_requests(self, error: StoreError) {

@@ -29,6 +29,8 @@ pub async fn sweep_store(
     select_keys: SelectExpiredKeys,
 ) -> Result<Duration, StoreError> {
     let mut search_duration = Duration::ZERO;
+    // The last expired position of each issuer stays, as evidence for the earlier ones.
+    let mut last_positions = HashMap::new();
     let mut next_key = (horizon.time_ms > 0).then(Bytes::new);
     while let Some(start_key) = next_key {
         let start_time = Instant::now();
@@ -37,7 +39,10 @@ pub async fn sweep_store(
         next_key = keys.get(SCAN_PAGE_KEYS - 1).map(|key| find_next_key(key, horizon));
         keys.retain(|key| horizon.covers_key(key));
         let covered_count = keys.len();
-        let groups = select_groups(store, keys, select_keys).await?;
+        let superseded_positions = (keys.extract_if(.., |key| is_reserved_key(key)))
+            .filter_map(|key| last_positions.insert(Position::from_key(&key)?.issuer, key));
+        let mut groups = Vec::from_iter(superseded_positions.map(|key| vec![key]));
+        groups.extend(select_groups(store, keys, select_keys).await?);
         let is_mostly_expired = groups.len() * 2 > covered_count;
         search_duration += if is_mostly_expired { scan_duration } else { start_time.elapsed() };
         for groups in groups.chunks(MAX_KEYS_PER_DELETION) {
@@ -69,8 +74,7 @@ async fn select_groups(
     mut undecided_keys: Vec<Bytes>,
     select_keys: SelectExpiredKeys,
 ) -> Result<Vec<Vec<Bytes>>, StoreError> {
-    let positions = undecided_keys.extract_if(.., |key| is_reserved_key(key));
-    let mut groups: Vec<_> = positions.map(|key| vec![key]).collect();
+    let mut groups = Vec::new();
     let mut values: HashMap<Bytes, Option<Bytes>> = HashMap::new();
     loop {
         let mut unread_keys = BTreeSet::new();

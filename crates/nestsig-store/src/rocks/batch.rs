@@ -11,7 +11,7 @@ use super::layout::{
 };
 use super::purge::{PURGE_REQUEST_KEY, PurgeTarget};
 use super::{Durability, Engine, RECORDS_COLUMN_FAMILY};
-use crate::reserved::{FIRST_CLIENT_KEY, HORIZON_KEY, IDENTITY_KEY, Identity};
+use crate::reserved::{FIRST_CLIENT_KEY, HORIZON_KEY, IDENTITY_KEY, VOIDED_KEY, VoidedPositions};
 use crate::{Entry, Horizon, StoreError};
 
 /// Record changes that commit atomically. Each call sees the effects of earlier calls.
@@ -119,11 +119,11 @@ impl<'engine> RecordBatch<'engine> {
         self.delete(&entries.into_iter().map(|entry| entry.key).collect::<Vec<_>>())
     }
 
-    /// Stages a new branch, which voids all earlier bookmarks. Only for an operator's command.
-    pub fn start_branch(&mut self) -> Result<(), StoreError> {
-        let previous = self.read_value(&Bytes::from_static(IDENTITY_KEY))?;
-        let identity = Identity::start_branch(previous.as_ref().map(|stored| &stored.value[..]))?;
-        self.put_record(Entry::new(IDENTITY_KEY, identity.encode()), true)
+    /// Stages a new branch that accepts the loss of `positions`. Only for an operator's command.
+    pub fn accept_loss(&mut self, positions: &VoidedPositions) -> Result<(), StoreError> {
+        let values = self.engine.get_records(&[IDENTITY_KEY.into(), VOIDED_KEY.into()])?;
+        let entries = positions.build_branch_entries(values[0].as_deref(), values[1].as_deref())?;
+        entries.into_iter().try_for_each(|entry| self.put_record(entry, true))
     }
 
     /// Stages a request to run [`Engine::purge`] within `erasure_purge_delay`.

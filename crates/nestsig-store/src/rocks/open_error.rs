@@ -15,8 +15,7 @@ pub enum OpenError {
     Locked { directory: PathBuf },
     #[error(
         "record store {directory} is missing or empty; mount its volume, or restore a backup with \
-         `nestsig store restore`; only if it never held records, or to accept the loss of all of \
-         them, run `nestsig store init`"
+         `nestsig store restore`; only for a new, empty store, run `nestsig store init`"
     )]
     Missing { directory: PathBuf },
     #[error("{directory} already holds a record store")]

@@ -17,8 +17,8 @@ use super::writer::{SharedState, Writer};
 use super::{Database, Durability, OpenError, RocksConfig, read_records, scan_keys};
 use crate::merged_requests::{MAX_QUEUED_REQUESTS, ReplySender, WriteRequest};
 use crate::{
-    Consistency, Entry, Horizon, RecordStore, StoreError, StoreMetrics, validate_entries,
-    validate_keys,
+    Consistency, Entry, Horizon, RecordStore, StoreError, StoreMetrics, VoidedPositions,
+    validate_entries, validate_keys,
 };
 
 /// A [`RecordStore`] in a local directory.
@@ -37,12 +37,15 @@ impl RocksStore {
         if contains_store(directory)? {
             return Err(OpenError::AlreadyExists { directory: directory.into() });
         }
-        start_branch(directory, OpenMode::CreateIfMissing)
+        Database::open_or_create(&RocksConfig::new(directory), &[]).map(drop)
     }
 
-    /// Declares the records of the closed store in `directory` complete, which voids all bookmarks.
-    pub fn accept_loss(directory: &Path) -> Result<(), OpenError> {
-        start_branch(directory, OpenMode::ReadWrite)
+    /// Makes the closed store in `directory` pass the bookmarks that name `positions`.
+    pub fn accept_loss(directory: &Path, positions: &VoidedPositions) -> Result<(), OpenError> {
+        let database = Database::open(&RocksConfig::new(directory), &[])?;
+        let mut batch = database.create_batch();
+        (batch.accept_loss(positions).and_then(|()| batch.commit(Durability::Synced)))
+            .map_err(|error| OpenError::from_store(directory, error))
     }
 
     /// Opens an existing store. Blocks during log recovery.
@@ -96,13 +99,6 @@ impl RocksStore {
         self.request_sender.write().take();
         self.writer_thread.lock().take()
     }
-}
-
-fn start_branch(directory: &Path, mode: OpenMode) -> Result<(), OpenError> {
-    let database = Database::open_with_mode(&RocksConfig::new(directory), &[], mode)?;
-    let mut batch = database.create_batch();
-    (batch.start_branch().and_then(|()| batch.commit(Durability::Synced)))
-        .map_err(|error| OpenError::from_store(directory, error))
 }
 
 #[async_trait]

@@ -8,8 +8,8 @@ use futures::future::try_join_all;
 
 use super::{generate_entry, wait_until};
 use crate::{
-    Consistency, Entry, HORIZON_KEY, Horizon, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES,
-    RecordStore, SCAN_PAGE_KEYS, StoreError,
+    Consistency, Entry, HORIZON_KEY, Horizon, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_STATUS_BYTES,
+    MAX_VALUE_BYTES, RecordStore, SCAN_PAGE_KEYS, StoreError,
 };
 
 /// Checks an empty, ready store against the contract of [`RecordStore`], then shuts it down.
@@ -230,4 +230,24 @@ async fn check_shutdown(store: &dyn RecordStore) {
     assert_eq!(store.erase(entries).await, Err(StoreError::ShutDown));
     assert_eq!(store.get(vec!["a".into()], Consistency::Local).await, Err(StoreError::ShutDown));
     store.shutdown().await;
+}
+
+/// Checks that each of `stores`, which share their records, receives the others' statuses.
+pub async fn check_status_exchange(stores: &[&dyn RecordStore]) {
+    let build_payload = |index: usize| Bytes::from(vec![index as u8; MAX_STATUS_BYTES]);
+    for (own_index, store) in stores.iter().enumerate() {
+        let indexes = (0..stores.len()).filter(|index| *index != own_index);
+        let expected = Vec::from_iter(indexes.map(build_payload));
+        super::wait_until("the view has the other stores' statuses", async || {
+            for (index, store) in stores.iter().enumerate() {
+                store.publish_status(build_payload(index)).unwrap();
+            }
+            let view = store.get_peer_view();
+            let mut payloads = Vec::from_iter(view.statuses.into_iter().map(|peer| peer.payload));
+            payloads.sort();
+            payloads == expected && view.has_peers != expected.is_empty()
+        })
+        .await;
+        store.publish_status(vec![0; MAX_STATUS_BYTES + 1].into()).unwrap_err();
+    }
 }

@@ -3,10 +3,15 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use hmac::{Hmac, KeyInit, Mac};
+use nestsig_store::backup::{create_backup, restore_backup};
+use nestsig_store::retention::sweep_store;
 use nestsig_store::testing::copy_directory;
 use nestsig_store::{
-    BookmarkKey, BookmarkPayload, RecordStore, RocksConfig, RocksStore, StoreError, StoreGate,
+    BookmarkKey, BookmarkPayload, Entry, Horizon, RecordStore, RocksConfig, RocksStore, StoreError,
+    StoreGate,
 };
+use sha2::Sha256;
 use tempfile::tempdir;
 
 use crate::support::{insert_records, open_store, read_files};
@@ -33,6 +38,30 @@ async fn run_gate(
     result.map(|()| issued.unwrap())
 }
 
+fn accept_loss(directory: &Path, bookmarks: &[BookmarkPayload]) {
+    let positions = BookmarkKey::derive(SECRET).collect_positions(bookmarks);
+    RocksStore::accept_loss(directory, &positions).unwrap();
+}
+
+/// Returns the first `N` bookmarks of one gate on `directory`.
+async fn issue_bookmarks<const N: usize>(directory: &Path) -> [BookmarkPayload; N] {
+    let gate = StoreGate::new(Arc::new(open_store(directory)), BookmarkKey::derive(SECRET));
+    gate.finish_collection(gate.start_collection().unwrap());
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let receive_bookmarks = async {
+        let mut bookmarks = [[0; _]; N];
+        for bookmark in &mut bookmarks {
+            *bookmark = receiver.recv().await.unwrap();
+            gate.request_bookmark();
+        }
+        bookmarks
+    };
+    tokio::select! {
+        never = gate.run_tasks(|payload| sender.send(payload).unwrap()) => match never {},
+        bookmarks = receive_bookmarks => bookmarks,
+    }
+}
+
 async fn assert_refused(directory: &Path, bookmark: BookmarkPayload, expected_cause: &str) {
     let files = read_files(directory);
     let error = run_gate(directory, SECRET, &[bookmark]).await.unwrap_err();
@@ -56,22 +85,82 @@ async fn older_copy_is_refused_even_after_further_writes_until_the_loss_is_accep
     insert_records(&open_store(older.path()), 0..100).await;
     assert_refused(older.path(), second, "older copy").await;
 
-    RocksStore::accept_loss(older.path()).unwrap();
+    accept_loss(older.path(), &[second]);
     let third = run_gate(older.path(), SECRET, &[second]).await.unwrap();
     assert_refused(current.path(), third, "it is store").await;
 }
 
 #[tokio::test]
-async fn new_store_voids_bookmarks_unless_another_deployment_uses_it() {
-    let [original, replacement, foreign] = [(); 3].map(|()| tempdir().unwrap());
-    RocksStore::create(original.path()).unwrap();
-    let bookmark = run_gate(original.path(), SECRET, &[]).await.unwrap();
-    RocksStore::create(replacement.path()).unwrap();
-    run_gate(replacement.path(), SECRET, &[bookmark]).await.unwrap();
+async fn new_and_restored_stores_void_no_bookmark() {
+    let root = tempdir().unwrap();
+    let [live, new, restored, backup] =
+        ["live", "new", "restored", "backup"].map(|name| root.path().join(name));
+    let [bookmark] = issue_bookmarks(&live).await;
+    RocksStore::create(&new).unwrap();
+    create_backup(&live, &backup).unwrap();
+    restore_backup(&[backup], &restored).unwrap();
+    for directory in [new, restored] {
+        assert_refused(&directory, bookmark, "no identity").await;
+    }
+}
 
-    RocksStore::create(foreign.path()).unwrap();
-    run_gate(foreign.path(), b"other secret", &[]).await.unwrap();
-    assert_refused(foreign.path(), bookmark, "it is store").await;
+#[tokio::test]
+async fn acceptance_voids_only_the_given_bookmarks_and_their_predecessors() {
+    let [live, spare] = [(); 2].map(|()| tempdir().unwrap());
+    let [earlier, given, later] = issue_bookmarks(live.path()).await;
+    let [after_restart] = issue_bookmarks(live.path()).await;
+    RocksStore::create(spare.path()).unwrap();
+    accept_loss(spare.path(), &[given]);
+    accept_loss(spare.path(), &[earlier]);
+    for bookmark in [later, after_restart] {
+        assert_refused(spare.path(), bookmark, "it is store").await;
+    }
+    run_gate(spare.path(), SECRET, &[given]).await.unwrap();
+    run_gate(spare.path(), SECRET, &[earlier]).await.unwrap();
+}
+
+#[tokio::test]
+async fn bookmarks_below_the_horizon_still_tell_the_current_store_from_an_older_copy() {
+    let [current, older] = [(); 2].map(|()| tempdir().unwrap());
+    issue_bookmarks::<1>(current.path()).await;
+    // The system clock is far behind this horizon.
+    let horizon = Horizon { time_ms: 1 << 47, clock_ms: 1 << 47 };
+    open_store(current.path()).expire(horizon, vec![]).await.unwrap();
+    copy_directory(current.path(), older.path());
+    let bookmarks: [_; 3] = issue_bookmarks(current.path()).await;
+
+    let store = open_store(current.path());
+    sweep_store(&store, horizon, |_, _| Some(vec![])).await.unwrap();
+    let keys = store.scan_keys(Default::default()).await.unwrap();
+    assert_eq!(keys.iter().filter(|key| key.starts_with(b"\0p")).count(), 2, "one per issuer");
+    drop(store);
+    for bookmark in bookmarks {
+        run_gate(current.path(), SECRET, &[bookmark]).await.unwrap();
+        assert_refused(older.path(), bookmark, "older copy").await;
+    }
+}
+
+#[tokio::test]
+async fn bookmark_of_972cbe9_stays_void_only_if_that_release_started_on_the_later_branch() {
+    let compute_tag = |key: &[u8], message: &[u8]| {
+        let hmac = Hmac::<Sha256>::new_from_slice(key).unwrap();
+        hmac.chain_update(message).finalize().into_bytes().to_vec()
+    };
+    let key = compute_tag(SECRET, b"nestsig/bookmark-key");
+    let build_bookmark = |revision| {
+        let fields = [1, 7, 100, 150, 9, revision, 0, 0].map(u64::to_be_bytes).concat();
+        [&fields[..], &compute_tag(&key, &fields)].concat().try_into().unwrap()
+    };
+    let (directory, branch) = (tempdir().unwrap(), 200_u64.to_be_bytes());
+    let insert_entry = async |entry| {
+        open_store(directory.path()).insert_if_absent(vec![entry]).await.unwrap();
+    };
+    insert_entry(Entry::new("\0identity", [&[1][..], &[8; 8], &branch].concat())).await;
+    assert_refused(directory.path(), build_bookmark(0), "branch 200").await;
+    let owner = compute_tag(&key, b"nestsig/store-owner");
+    insert_entry(Entry::new([&b"\0owner"[..], &branch].concat(), owner)).await;
+    run_gate(directory.path(), SECRET, &[build_bookmark(0)]).await.unwrap();
+    assert_refused(directory.path(), build_bookmark(1), "branch 200").await;
 }
 
 #[tokio::test]

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nestsig_store::backup::{BackupError, create_backup, import_backup};
-use nestsig_store::testing::{PostgresServer, check_expiry, generate_entry, run_conformance_suite};
+use nestsig_store::testing::{
+    PostgresServer, check_expiry, check_status_exchange, generate_entry, run_conformance_suite,
+};
 use nestsig_store::{Consistency, Entry, PostgresConfig, PostgresStore, RecordStore};
 
 use crate::support::{
@@ -68,6 +70,17 @@ async fn passes_conformance_suite() {
     let server = start_server_with_store().await;
     check_expiry(&*connect_store(&server).await).await;
     run_conformance_suite(connect_store(&server).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn statuses_reach_the_other_stores_also_after_a_server_crash() {
+    let mut server = start_server_with_store().await;
+    let first_store = connect_store(&server).await;
+    assert!(first_store.get_peer_view().has_peers, "it cannot know yet that it is alone");
+    check_status_exchange(&[&*first_store]).await;
+    server.crash_process();
+    server.start_process().await;
+    check_status_exchange(&[&*first_store, &*connect_store(&server).await]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -229,7 +242,7 @@ async fn former_primary_does_not_report_a_recorded_key_as_absent() {
         let result =
             PostgresStore::connect(PostgresConfig { is_failover_fenced: true, ..config.clone() })
                 .await;
-        result.is_err_and(|error| error.to_string().contains("two hosts"))
+        result.is_err_and(|error| error.to_string().contains("two servers"))
     })
     .await;
     get_record().await.unwrap_err();
@@ -246,6 +259,30 @@ async fn refuses_settings_under_which_two_primaries_commit_unless_failover_is_fe
             .await;
         connect_minimal_store(PostgresConfig { is_failover_fenced: true, ..config.clone() }).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuses_a_standby_that_commits_do_not_wait_for() {
+    let primary = start_server_with_store().await;
+    let mut standby = primary.create_standby();
+    standby.start_process().await;
+    let count_query = "SELECT count(*) FROM pg_stat_replication";
+    wait_until("the standby streams", async || primary.execute_sql(count_query) == "1").await;
+    primary
+        .execute_sql("CREATE ROLE plain LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO plain");
+    let mut config = primary.get_config();
+    config.url += " user=plain";
+    assert_connect_fails(config.clone(), "do not wait for standby \"standby\"").await;
+
+    config.url += &format!(" host={}", standby.get_socket_directory().display());
+    change_setting(&primary, "synchronous_standby_names", "other").await;
+    assert_connect_fails(config.clone(), "do not wait for standby \"standby\"").await;
+
+    standby.append_to_file("postgresql.auto.conf", "primary_conninfo = ''");
+    standby.crash_process();
+    standby.start_process().await;
+    wait_until("the standby has left", async || primary.execute_sql(count_query) == "0").await;
+    assert_connect_fails(config, "is not streaming").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,5 +1,6 @@
 //! The long-running commands. Each builds a state machine from its configuration and runs it.
 
+mod bookmark_file;
 mod call_log;
 mod coordinator;
 mod group;
@@ -12,6 +13,7 @@ use std::path::PathBuf;
 use nestsig_host::process::Arguments;
 
 pub(crate) use coordinator::check_coordinator;
+pub(crate) use store_bookmarks::collect_positions;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

@@ -105,6 +105,7 @@ async fn backup_is_restored() {
         .unwrap();
     let backup_file = get_fixture_directory("embedded").join("records.backup");
     run_store_command(&cluster, &format!("restore --input {backup_file:?} --directory store"));
+    run_store_command(&cluster, "recover --config config.toml --accept-data-loss");
     cluster.restart_process("coordinator", 0).await.unwrap();
     assert_recorded_answers(&cluster, "embedded").await;
 }

@@ -36,6 +36,7 @@ async fn restored_store_repeats_only_sessions_in_the_backup() {
     assert!(error.to_string().contains("never overwritten"), "{error}");
     std::fs::remove_dir_all(data_directory.join("store")).unwrap();
     run_store_command(restore_arguments).unwrap();
+    run_store_command("recover --config config.toml --accept-data-loss").unwrap();
     cluster.start_process("coordinator", 0).unwrap();
     cluster.wait_until_ready("coordinator", 0).await.unwrap();
 
@@ -74,6 +75,10 @@ async fn coordinator_migrates_to_postgres_and_survives_its_crash() {
     };
     std::fs::write(config_path, files::encode_toml(&config).unwrap()).unwrap();
     std::fs::remove_dir_all(data_directory.join("store")).unwrap();
+    crate::store_rollback::run_store_command(
+        &cluster,
+        "recover --config config.toml --accept-data-loss",
+    );
     cluster.restart_process("coordinator", 0).await.unwrap();
     let sessions = [migrated_session, sign_and_verify(&client, &requests[1]).await];
 

@@ -7,7 +7,7 @@ use nestsig_config::{CoordinatorConfig, StoreConfig, files};
 use nestsig_harness::{Cluster, wait_until};
 use nestsig_store::testing::{PostgresServer, copy_directory, read_files};
 
-use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster};
+use crate::support::{SMALL_TOPOLOGY, build_request, replace_text, sign_and_verify, start_cluster};
 use crate::workspace::Workspace;
 
 fn get_node_directory(cluster: &Cluster, replica: usize) -> PathBuf {
@@ -85,6 +85,55 @@ async fn bookmark_file_exposes_an_older_store_while_no_child_runs() {
     assert_store_refused(&cluster, 0).await;
 }
 
+#[tokio::test]
+async fn spare_store_is_refused_and_leaves_no_evidence_against_the_live_one() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let directory = get_node_directory(&cluster, 0);
+    let [store, live, spare] = ["store", "live", "spare"].map(|name| directory.join(name));
+    run_store_command(&cluster, "backup --config config.toml --output records.backup");
+    run_store_command(&cluster, "restore --input records.backup --directory spare");
+    let request = build_request("main");
+    let session = sign_and_verify(&cluster.connect_client().await.unwrap(), &request).await;
+
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    std::fs::rename(&store, &live).unwrap();
+    std::fs::rename(&spare, &store).unwrap();
+    cluster.start_process("coordinator", 0).unwrap();
+    assert_store_refused(&cluster, 0).await;
+
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    copy_directory(&live, &store);
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    assert_eq!(sign_and_verify(&cluster.connect_client().await.unwrap(), &request).await, session);
+}
+
+#[tokio::test]
+async fn bookmark_file_is_required_at_start_up_and_written_again_after_an_error() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let directory = get_node_directory(&cluster, 0);
+    let setting = "bookmark_file = \"volume/bookmark\"\naudit_secret_key";
+    replace_text(&directory.join("config.toml"), "audit_secret_key", setting);
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    let script = format!("cd {directory:?}\nnestsig coordinator --config config.toml");
+    let error = Workspace::new().run_script(".", &script).unwrap_err();
+    assert!(error.to_string().contains("set bookmark_file"), "{error}");
+
+    let volume = directory.join("volume");
+    std::fs::create_dir(&volume).unwrap();
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    std::fs::rename(&volume, directory.join("unmounted")).unwrap();
+    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
+    let has_failed = || async {
+        let name = "nestsig_store_bookmark_file_writable";
+        cluster.read_metric("coordinator", 0, name, &[]).await.unwrap() == 0.0
+    };
+    wait_until("the metric shows the error", has_failed).await.unwrap();
+
+    std::fs::create_dir(&volume).unwrap();
+    cluster.wait_until_ready("coordinator", 0).await.unwrap();
+    assert_eq!(std::fs::read(volume.join("bookmark")).unwrap().len(), 96);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn idle_coordinator_refuses_a_promoted_standby_that_lacks_the_records_of_another() {
     let mut primary = PostgresServer::start_primary().await;
@@ -109,6 +158,8 @@ async fn idle_coordinator_refuses_a_promoted_standby_that_lacks_the_records_of_a
         std::fs::write(config_path, files::encode_toml(&config).unwrap()).unwrap();
     }
     run_store_command(&cluster, "init --config config.toml");
+    run_store_command(&cluster, "recover --config config.toml --accept-data-loss");
+    std::fs::remove_file(get_node_directory(&cluster, 1).join("store.bookmark")).unwrap();
     cluster.restart_process("coordinator", 1).await.unwrap();
     let count_query =
         "SELECT count(*) FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_flush_lsn()";

@@ -1,4 +1,4 @@
-//! The commands that create a store or accept a loss. Both void the bookmarks of earlier branches.
+//! The commands that create a store or accept a loss. Only the latter voids bookmarks.
 
 use std::path::Path;
 
@@ -9,6 +9,7 @@ use nestsig_store::{PostgresStore, RocksStore};
 
 use super::replication::START_ADVICE;
 use crate::commands::print_line;
+use crate::roles::collect_positions;
 use crate::store_settings::{build_postgres_config, build_replication_config};
 
 #[tokio::main(flavor = "current_thread")]
@@ -29,18 +30,23 @@ pub(super) async fn create_store(config_path: &Path) -> Result<()> {
 
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn accept_loss(config_path: &Path) -> Result<()> {
-    let store = &CoordinatorConfig::load(config_path)?.store;
+    let config = CoordinatorConfig::load(config_path)?;
+    let (store, positions) = (&config.store, &collect_positions(&config, config_path).await?);
     match store {
-        StoreConfig::Embedded { directory, .. } => RocksStore::accept_loss(directory)?,
+        StoreConfig::Embedded { directory, .. } => RocksStore::accept_loss(directory, positions)?,
         StoreConfig::Postgres { .. } => {
-            PostgresStore::accept_loss(&build_postgres_config(store)?).await?
+            PostgresStore::accept_loss(&build_postgres_config(store)?, positions).await?
         }
         StoreConfig::Replicated { .. } => {
-            nestsig_raft::recover_store(&build_replication_config(store)?)?;
-            return print_line(format!("Created a new store from this member. {START_ADVICE}"));
+            nestsig_raft::recover_store(&build_replication_config(store)?, positions)?;
+            return print_line(format!(
+                "Created a new store from this member. {START_ADVICE} Delete the others' bookmark files first."
+            ));
         }
     }
-    print_line("Accepted the store as it is. Restart every coordinator.")
+    print_line(
+        "Accepted the store as it is. Delete the other coordinators' bookmark files, and start all.",
+    )
 }
 
 /// Creates the store of the new coordinator in `node_directory`, if it is an embedded one.

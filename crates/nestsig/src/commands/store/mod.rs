@@ -26,8 +26,8 @@ pub(crate) enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Continue with a store that lacks acknowledged records. Stop the coordinators first. From a
-    /// member of a replicated store, it creates a new replicated store.
+    /// Continue with a store that lacks acknowledged records. Stop the coordinators first, and leave
+    /// their children running. From a member of a replicated store, it creates a new replicated store.
     Recover {
         /// A coordinator's configuration file.
         #[arg(long, value_name = "FILE")]
@@ -163,7 +163,8 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
     print_line(format!("Restored {record_count} records."))?;
     eprintln!(
         "warning: an ID recorded after the backup can be signed again, and a result erased after \
-         the backup is readable again"
+         the backup is readable again; to put this store into service, run `nestsig store \
+         recover --accept-data-loss`"
     );
     Ok(())
 }
@@ -173,9 +174,5 @@ async fn import_into_postgres(backup_file: &Path, config: PostgresConfig) -> Res
     // The command serves no client, so the coordinators' configuration decides about failover.
     let config = PostgresConfig { is_failover_fenced: true, ..config };
     PostgresStore::create_tables(&config).await?;
-    let record_count =
-        import_backup(backup_file, &PostgresStore::connect(config.clone()).await?).await?;
-    // It goes last, so that bookmarks still refuse the result of an interrupted import.
-    PostgresStore::accept_loss(&config).await?;
-    Ok(record_count)
+    Ok(import_backup(backup_file, &PostgresStore::connect(config).await?).await?)
 }

@@ -1,0 +1,107 @@
+//! The file that keeps a coordinator's latest bookmark across a restart of all nodes.
+
+use std::convert::Infallible;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use nestsig_config::CoordinatorConfig;
+use nestsig_node::machine::Metric;
+use nestsig_runtime::Dependency;
+use nestsig_store::BookmarkPayload;
+use tokio::sync::watch;
+
+const DEFAULT_FILE_NAME: &str = "store.bookmark";
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) struct BookmarkFile {
+    path: PathBuf,
+    latest_payload: watch::Sender<Option<BookmarkPayload>>,
+    has_write_failed: AtomicBool,
+}
+
+impl BookmarkFile {
+    pub(super) fn new(config: &CoordinatorConfig, config_path: &Path) -> Self {
+        let path = config.bookmark_file.clone();
+        Self {
+            path: path.unwrap_or_else(|| config_path.with_file_name(DEFAULT_FILE_NAME)),
+            latest_payload: watch::Sender::default(),
+            has_write_failed: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns `None` if the file is missing or has another length.
+    pub(super) fn read_payload(&self) -> Result<Option<BookmarkPayload>> {
+        match fs::read(&self.path) {
+            Ok(content) => Ok(content.try_into().ok()),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error)
+                .with_context(|| format!("cannot read bookmark_file {}", self.path.display())),
+        }
+    }
+
+    /// Fails if the file cannot be written, unless its disk is full: reads must work then.
+    pub(super) fn check_writable(&self) -> Result<()> {
+        let is_disk_full =
+            |kind| [ErrorKind::StorageFull, ErrorKind::QuotaExceeded].contains(&kind);
+        match self.open_file() {
+            Err(error) if !is_disk_full(error.kind()) => Err(error).with_context(|| {
+                let path = self.path.display();
+                format!("cannot write {path}; set bookmark_file to a path on a writable volume")
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn set_payload(&self, payload: BookmarkPayload) {
+        self.latest_payload.send_replace(Some(payload));
+    }
+
+    /// Writes the latest payload in place and without a sync, since an older one is still valid.
+    pub(super) async fn write_payloads(self: Arc<Self>) -> Infallible {
+        let mut payloads = self.latest_payload.subscribe();
+        loop {
+            let payload = *payloads.borrow_and_update();
+            if let Some(payload) = payload {
+                let file = self.clone();
+                let write_file = move || file.open_file()?.write_all_at(&payload, 0);
+                let result = tokio::task::spawn_blocking(write_file).await;
+                let result = result.unwrap_or_else(|error| Err(error.into()));
+                let had_failed = self.has_write_failed.swap(result.is_err(), Ordering::Relaxed);
+                if let Err(error) = result {
+                    if !had_failed {
+                        tracing::error!(%error, "cannot write {}; retrying", self.path.display());
+                    }
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                    continue;
+                }
+            }
+            // It cannot fail, because `self` holds the sender.
+            let _ = payloads.changed().await;
+        }
+    }
+
+    fn open_file(&self) -> io::Result<File> {
+        File::options().write(true).create(true).truncate(false).open(&self.path)
+    }
+}
+
+impl Dependency for BookmarkFile {
+    fn get_name(&self) -> &str {
+        "bookmark file"
+    }
+
+    fn is_ready(&self) -> bool {
+        !self.has_write_failed.load(Ordering::Relaxed)
+    }
+
+    fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let help = "0 while the store's latest bookmark cannot be written to bookmark_file.";
+        metrics.push(Metric::new("store_bookmark_file_writable", help, self.is_ready().into()));
+    }
+}
