@@ -194,7 +194,7 @@ def run_tail_loss() -> None:
 
 def run_tail_loss_old_kernel() -> None:
     """As `tail-loss`, without the socket option of Linux 6.15."""
-    measure = partial(measure_packet_loss, "loss with probes")
+    measure = partial(measure_packet_loss, "loss without the socket option")
     run_in_namespace(SETTINGS.link_delay_ms, OLD_KERNEL_ENVIRONMENT, measure)
 
 

@@ -1,5 +1,7 @@
 # Lost packets
 
+The probes described here were later deleted. Their last commit is `972cbe9`, and the last section has the reasons.
+
 ## Problem
 
 With 1% loss from each signer, p99 was about 250 ms. Linux bounds its retransmission timeout at 200 ms, and
@@ -19,7 +21,7 @@ nftables drops them on input.
 | `TCP_RTO_MIN_US` | Chosen. It needs Linux 6.15. |
 | A sysctl, or a BPF program | Needs root, and reaches beyond the process |
 | `rto_min` on a route | Works on old kernels, but is the operator's to set. Documented. |
-| Probes after unacknowledged data | Chosen where the option is missing |
+| Probes after unacknowledged data | Used where the option was missing, then deleted |
 | Reconnect a stalled link | Not tried. A closed link loses its pool and its sessions with reserved nonces. |
 
 A probe is an empty HTTP/2 frame of an unassigned type, written between TLS and `h2`, so one wrapper serves every
@@ -54,3 +56,14 @@ A model with plain sockets (19,000 messages per cell, 200/s per link, 3% loss) c
 
 On a busy link the data itself does the probing. Pairs send four times as many probes and leave a third of the
 stalls, which would still decide p99, so they were not adopted.
+
+## Why the probes were deleted
+
+- At 500 sessions/s they left p99 at 291 ms, against 105 ms with the socket option. They helped only links that
+  were nearly idle.
+- They could break a link. nghttp2 1.68 closes a connection that receives more than 33 frames of unknown types per
+  second, and an approver, a device or a proxy may be built on it.
+- They wrapped every read and write of every connection, also on kernels that did not need them.
+
+Before Linux 6.15 the remedy is `rto_min` on the routes between the nodes. The target for packet loss holds with
+the socket option or with `rto_min`, and not without both.

@@ -108,7 +108,7 @@ async fn connect_address(
     target.check_peer(&chain)?;
     let name = target.name.as_ref().unwrap_or(&target.address).clone();
     let peer = Peer { name, side: crate::Side::Server, chain, verified_state: state };
-    ClientStream::new(stream.into(), peer, credentials)
+    ClientStream::new(stream, peer, credentials)
 }
 
 /// Returns the default HTTP/2 settings for [`create_channel`]: 16 MiB flow-control windows, and a

@@ -31,7 +31,7 @@ pub use pem::{read_certificates, read_private_key, read_roots};
 use socket::prepare_socket;
 #[cfg(feature = "fault-injection")]
 pub use socket::set_link_delay;
-pub use socket::{ClientStream, ProbedStream, ServerStream};
+pub use socket::{ClientStream, ServerStream};
 pub use status_details::{FilteredChannel, remove_status_details};
 pub use trust::{Side, compute_pin};
 pub use verified_stream::VerifiedStream;

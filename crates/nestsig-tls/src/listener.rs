@@ -114,7 +114,7 @@ async fn perform_handshake(
     let identity = Identity::from_chain(&chain)?;
     let peer =
         Peer { name: identity.name.clone(), side: Side::Client, chain, verified_state: state };
-    let stream = ServerStream::new(stream.into(), peer, &credentials)?;
+    let stream = ServerStream::new(stream, peer, &credentials)?;
     Ok(Connection { stream, peer: identity, remote_address })
 }
 

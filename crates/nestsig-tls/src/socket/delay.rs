@@ -13,7 +13,6 @@ use std::time::{Duration, Instant};
 
 use futures::task::AtomicWaker;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 
 use super::Socket;
 
@@ -84,11 +83,6 @@ pub struct DelayedSocket {
 impl DelayedSocket {
     pub(super) fn new(socket: Socket) -> Self {
         Self { socket, incoming: DelayQueue::default(), outgoing: DelayQueue::default() }
-    }
-
-    /// Returns the underlying socket.
-    pub fn get_ref(&self) -> &TcpStream {
-        self.socket.get_ref()
     }
 
     fn write_due_chunks(&mut self, context: &mut Context<'_>) -> io::Result<()> {
@@ -177,7 +171,7 @@ impl AsyncWrite for DelayedSocket {
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
 

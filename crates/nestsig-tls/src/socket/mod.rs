@@ -1,26 +1,34 @@
 //! The options of every TCP socket, and the streams around it.
 //!
 //! Linux waits at least 200 ms before it retransmits a packet that no later packet shows to be
-//! lost. Since 6.15 a socket can lower that bound. On older kernels, [`ProbedStream`] supplies the
-//! later packets. See `journal/packet-loss.md`.
+//! lost. Since 6.15 a socket can lower that bound. On older kernels, only `rto_min` on a route
+//! does. See `journal/packet-loss.md`.
 
 #[cfg(feature = "fault-injection")]
 mod delay;
-mod options;
-mod probe;
 
 use std::io;
 
+use nix::sys::socket::setsockopt;
+use nix::{libc, setsockopt_impl, sockopt_impl};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{client, server};
 
 #[cfg(feature = "fault-injection")]
 pub use self::delay::set_link_delay;
-pub use self::probe::ProbedStream;
 
 /// rustls reads 4 KiB at a time, so without this buffer a large frame takes many system calls.
 const READ_BUFFER_BYTES: usize = 64 * 1024;
+/// From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+/// The kernel rounds up to ticks and requires two. The second value is for a tick of 10 ms.
+const MIN_RETRANSMISSION_TIMEOUTS_US: [libc::c_int; 2] = [5_000, 20_000];
+/// If this environment variable is set, sockets behave as on a kernel before 6.15.
+#[cfg(feature = "fault-injection")]
+const OLD_KERNEL_VARIABLE: &str = "NESTSIG_NO_TCP_RTO_MIN";
+
+sockopt_impl!(TcpRtoMinUs, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, libc::c_int);
 
 type Socket = BufReader<TcpStream>;
 #[cfg(not(feature = "fault-injection"))]
@@ -29,12 +37,13 @@ type AcceptedSocket = Socket;
 type AcceptedSocket = delay::DelayedSocket;
 
 /// The client side of an established connection.
-pub type ClientStream = crate::VerifiedStream<ProbedStream<client::TlsStream<Socket>>>;
+pub type ClientStream = crate::VerifiedStream<client::TlsStream<Socket>>;
 /// The server side of an established connection.
-pub type ServerStream = crate::VerifiedStream<ProbedStream<server::TlsStream<AcceptedSocket>>>;
+pub type ServerStream = crate::VerifiedStream<server::TlsStream<AcceptedSocket>>;
 
 pub(crate) fn prepare_socket(socket: TcpStream) -> io::Result<Socket> {
     socket.set_nodelay(true)?;
+    lower_retransmission_timeout(&socket);
     Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
 }
 
@@ -45,27 +54,15 @@ pub(crate) fn prepare_accepted_socket(socket: TcpStream) -> io::Result<AcceptedS
     socket
 }
 
-impl From<client::TlsStream<Socket>> for ProbedStream<client::TlsStream<Socket>> {
-    fn from(stream: client::TlsStream<Socket>) -> Self {
-        let (socket, session) = stream.get_ref();
-        let needs_probes = configure_loss_recovery(socket.get_ref(), session);
-        Self::new(stream, needs_probes, |stream| {
-            options::read_tcp_state(stream.get_ref().0.get_ref())
-        })
+/// An older kernel rejects every value, and keeps its default.
+fn lower_retransmission_timeout(socket: &TcpStream) {
+    #[cfg(feature = "fault-injection")]
+    if std::env::var_os(OLD_KERNEL_VARIABLE).is_some() {
+        return;
     }
-}
-
-impl From<server::TlsStream<AcceptedSocket>> for ProbedStream<server::TlsStream<AcceptedSocket>> {
-    fn from(stream: server::TlsStream<AcceptedSocket>) -> Self {
-        let (socket, session) = stream.get_ref();
-        let needs_probes = configure_loss_recovery(socket.get_ref(), session);
-        Self::new(stream, needs_probes, |stream| {
-            options::read_tcp_state(stream.get_ref().0.get_ref())
-        })
+    for value in &MIN_RETRANSMISSION_TIMEOUTS_US {
+        if setsockopt(socket, TcpRtoMinUs, value).is_ok() {
+            return;
+        }
     }
-}
-
-/// Lowers the retransmission timeout of `socket`, and returns whether it needs probes instead.
-fn configure_loss_recovery(socket: &TcpStream, session: &rustls::CommonState) -> bool {
-    !options::lower_retransmission_timeout(socket) && session.alpn_protocol() == Some(b"h2")
 }
