@@ -59,8 +59,11 @@ impl Connection {
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("nestsig")
+            .thread_keep_alive(Duration::MAX)
             .enable_all()
             .build()?;
+        // At the process's limit on threads, verification waits for an existing thread.
+        runtime.spawn_blocking(|| ());
         let client = runtime.block_on(Client::connect_with_options(&cluster, &options));
         Ok(Self {
             client: client.map_err(convert_error)?,

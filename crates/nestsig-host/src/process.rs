@@ -10,7 +10,7 @@ use anyhow::Result;
 use nestsig_config::{Arithmetic, NodeConfig};
 use nestsig_node::machine::{Metric, StateMachine};
 use nestsig_runtime::logging::{create_unlimited_span, flush_log, write_last_line};
-use nestsig_runtime::process::{SignalRequest, Signals, initialize_process};
+use nestsig_runtime::process::{SignalRequest, Signals, build_runtime, initialize_process};
 use nestsig_runtime::{Dependency, Handle, Monitor, WorkerPool};
 use tokio::runtime::Builder;
 use tracing::Instrument;
@@ -40,8 +40,8 @@ pub fn run_process(
 ) -> Result<()> {
     initialize_process()?;
     let runtime = match thread_count {
-        0 => Builder::new_current_thread().enable_all().build()?,
-        _ => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,
+        0 => build_runtime(Builder::new_current_thread().enable_all())?,
+        _ => build_runtime(Builder::new_multi_thread().worker_threads(thread_count).enable_all())?,
     };
     // The handlers come first, so that a SIGHUP during a slow start does not end the process.
     let result = runtime.block_on(async { role(Signals::install()?).await });

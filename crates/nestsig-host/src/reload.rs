@@ -93,18 +93,11 @@ impl<M: StateMachine> RunningNode<M> {
     }
 }
 
-/// Runs `read_files` on a new thread. At the process's limit on threads, where `spawn_blocking` would
-/// panic, it runs on this one, because a reload must still be able to freeze a signer.
 async fn run_blocking<T: Send + 'static>(
-    read_files: impl Fn() -> T + Send + Sync + 'static,
+    read_files: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T> {
-    let (read_files, span) = (Arc::new(read_files), tracing::Span::current());
-    let (shared, (sender, receiver)) = (read_files.clone(), tokio::sync::oneshot::channel());
-    let thread = std::thread::Builder::new().name("reload".into());
-    match thread.spawn(move || _ = sender.send(span.in_scope(&*shared))) {
-        Ok(_) => Ok(receiver.await?),
-        Err(_) => Ok(read_files()),
-    }
+    let span = tracing::Span::current();
+    Ok(tokio::task::spawn_blocking(move || span.in_scope(read_files)).await?)
 }
 
 /// Warns about each listed field that differs from its value at start-up. It is not an error, so

@@ -69,8 +69,11 @@ impl ReplicatedStore {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .thread_name("raft-io")
+            .thread_keep_alive(std::time::Duration::MAX)
             .build()
             .map_err(ReplicationError::from_unavailable)?;
+        // At the process's limit on threads, `spawn_blocking` panics unless a thread exists.
+        runtime.spawn_blocking(|| ());
         let server = {
             let _context = runtime.enter();
             create_server(create_handler(member.clone()))

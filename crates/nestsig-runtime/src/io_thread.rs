@@ -6,6 +6,7 @@ use tokio::sync::oneshot;
 
 use crate::driver::Driver;
 use crate::error::{Result, describe_failure};
+use crate::process::build_runtime;
 use crate::{Handle, NodeOptions};
 
 /// A thread with a single-threaded Tokio runtime. Dropping it stops its nodes without a drain.
@@ -18,10 +19,7 @@ pub struct IoThread {
 impl IoThread {
     /// Starts the thread.
     pub fn start() -> Result<Self> {
-        let runtime = runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()
-            .map_err(describe_failure("create an I/O runtime"))?;
+        let runtime = build_runtime(runtime::Builder::new_current_thread().enable_all())?;
         let (sender, receiver) = oneshot::channel();
         let thread = Self { runtime: runtime.handle().clone(), _stop_on_drop: sender };
         std::thread::Builder::new()

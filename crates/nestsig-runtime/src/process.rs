@@ -1,10 +1,12 @@
-//! Process-wide settings: logging, resource limits and signals.
+//! Process-wide settings: logging, resource limits, threads and signals.
 
 use std::time::Duration;
 
 use nestsig_node::machine::Metric;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::SigSet;
 use nix::time::ClockId;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::error::{Result, describe_failure};
@@ -32,6 +34,27 @@ pub fn disable_core_dumps() -> Result<()> {
         .map_err(describe_failure("disable core dumps"))
 }
 
+/// Builds a runtime whose `spawn_blocking` survives the process's limit on threads. Tokio then
+/// queues the call for an existing thread, and panics if there is none. This runtime therefore
+/// starts with a blocking thread, and keeps each one that it starts.
+pub fn build_runtime(builder: &mut Builder) -> Result<Runtime> {
+    let check_thread_limit =
+        || std::thread::Builder::new().spawn(|| ()).map(|thread| thread.join());
+    let runtime = check_thread_limit()
+        .and_then(|_| builder.thread_keep_alive(Duration::MAX).build())
+        .map_err(describe_failure("start the threads of a runtime"))?;
+    runtime.spawn_blocking(|| ());
+    Ok(runtime)
+}
+
+/// Undoes the signal settings that a process inherits and that its handlers do not replace: the
+/// mask, and an ignored SIGCHLD, which discards the exit status of each child. Must be called
+/// inside a Tokio runtime and after the handlers are installed, because a signal may be pending.
+pub fn reset_inherited_signals() -> Result<()> {
+    drop(signal(SignalKind::child()).map_err(describe_failure("install a signal handler"))?);
+    SigSet::empty().thread_set_mask().map_err(describe_failure("unblock signals"))
+}
+
 /// What an operator's signal asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SignalRequest {
@@ -53,11 +76,12 @@ impl Signals {
     /// Installs the handlers. Must be called inside a Tokio runtime.
     pub fn install() -> Result<Self> {
         let listen = |kind| signal(kind).map_err(describe_failure("install a signal handler"));
-        Ok(Self {
+        let signals = Self {
             hangup: listen(SignalKind::hangup())?,
             interrupt: listen(SignalKind::interrupt())?,
             terminate: listen(SignalKind::terminate())?,
-        })
+        };
+        reset_inherited_signals().map(|()| signals)
     }
 
     /// Returns the next request, including one that arrived before this call. Cancel safe.

@@ -1,16 +1,14 @@
 //! Threads for arithmetic that an I/O thread has no time for.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 
 use crate::background::BackgroundThreads;
-use crate::error::{Result, describe_failure};
+use crate::error::Result;
+use crate::process::build_runtime;
 
-const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Threads that start on demand. Those of normal priority exit when idle. Clones share the threads.
+/// Threads that start on demand. Clones share the threads.
 #[derive(Clone, Debug)]
 pub struct WorkerPool {
     normal: Arc<BlockingRuntime>,
@@ -26,15 +24,11 @@ impl WorkerPool {
     /// background jobs. With 0, every job runs inline.
     pub fn new(max_thread_count: usize) -> Result<Self> {
         let runtime = (max_thread_count > 0).then(|| {
-            Builder::new_current_thread()
-                .max_blocking_threads(max_thread_count)
-                .thread_keep_alive(IDLE_THREAD_TIMEOUT)
-                .thread_name("worker")
-                .build()
+            let mut builder = Builder::new_current_thread();
+            build_runtime(builder.max_blocking_threads(max_thread_count).thread_name("worker"))
         });
-        let runtime = runtime.transpose().map_err(describe_failure("create the worker pool"))?;
         Ok(Self {
-            normal: Arc::new(BlockingRuntime(runtime)),
+            normal: Arc::new(BlockingRuntime(runtime.transpose()?)),
             background: Arc::new(BackgroundThreads::new(max_thread_count)),
         })
     }

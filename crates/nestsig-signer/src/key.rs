@@ -42,7 +42,8 @@ pub(crate) fn load_key(config_path: &Path) -> Result<SigningKey> {
         SecretKey::from_bytes(&bytes).context("key.file")
     };
     // The registers of this thread end with it.
-    std::thread::spawn(|| SigningKey::load(read_key)).join().expect("a panic aborts the process")
+    let thread = std::thread::Builder::new().spawn(|| SigningKey::load(read_key));
+    thread.context("cannot start a thread")?.join().expect("a panic aborts the process")
 }
 
 /// The child's side. It writes only to a socket, so that no terminal or file receives the key.

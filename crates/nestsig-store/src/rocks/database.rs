@@ -94,7 +94,7 @@ fn preload_table_files(engine: &Engine) {
         .collect();
     std::thread::scope(|scope| {
         for keys in first_keys.chunks(first_keys.len() / PRELOAD_THREAD_COUNT + 1) {
-            scope.spawn(move || {
+            let _ = std::thread::Builder::new().spawn_scoped(scope, move || {
                 for key in keys.chunks(1).take_while(|_| Instant::now() < deadline) {
                     let _ = engine.get_records(key);
                 }

@@ -37,6 +37,22 @@ async fn freeze_applies_although_the_tls_files_are_invalid() {
 }
 
 #[tokio::test]
+async fn signer_starts_and_stops_whatever_signal_settings_it_inherits() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    cluster.kill_process("alice", 0).await.unwrap();
+    let mut command = tokio::process::Command::new("env");
+    command.args(["--block-signal", "--ignore-signal"]).kill_on_drop(true);
+    let mut signer =
+        command.args(&cluster.get_process("alice", 0).unwrap().command).spawn().unwrap();
+    crate::support::wait_until_signing(&cluster.connect_client().await.unwrap(), "main").await;
+    let pid = nix::unistd::Pid::from_raw(signer.id().unwrap() as i32);
+    nix::sys::signal::kill(pid, Signal::SIGTERM).unwrap();
+    let has_ended = || std::future::ready(signer.try_wait().unwrap().is_some());
+    wait_until("the signer has ended", has_ended).await.unwrap();
+    assert!(signer.wait().await.unwrap().success());
+}
+
+#[tokio::test]
 async fn rolling_restart_fails_no_session() {
     let arguments = ["--signer-replicas", "2", "--group-replicas", "2"];
     let cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;

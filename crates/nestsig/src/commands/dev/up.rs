@@ -55,6 +55,7 @@ pub(crate) fn run(Arguments { data_dir, options }: Arguments) -> Result<()> {
         // With these handlers installed first, a signal cannot interrupt key generation.
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
+        nestsig_runtime::process::reset_inherited_signals()?;
         let mut wait_for_signal = async || {
             tokio::select! {
                 _ = interrupt.recv() => {}
