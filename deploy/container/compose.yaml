@@ -10,6 +10,7 @@ x-container: &container
   cap_drop: [ALL]
   security_opt: ["no-new-privileges:true"]
 
+# Signers and groups record a freeze or a cordon in their volumes, which must be writable.
 x-node: &node
   <<: *container
   restart: unless-stopped
@@ -49,60 +50,60 @@ services:
   compliance:
     <<: *node
     command: nestsig group --config group/compliance.0/config.toml
-    volumes: ["./data/hosts/compliance:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/compliance:/var/lib/nestsig"]
   team-a:
     <<: *node
     command: nestsig group --config group/team-a.0/config.toml
-    volumes: ["./data/hosts/team-a:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/team-a:/var/lib/nestsig"]
   team-b:
     <<: *node
     command: nestsig group --config group/team-b.0/config.toml
-    volumes: ["./data/hosts/team-b:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/team-b:/var/lib/nestsig"]
   desk:
     <<: *node
     command: nestsig group --config group/desk.0/config.toml
-    volumes: ["./data/hosts/desk:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/desk:/var/lib/nestsig"]
   ops:
     <<: *node
     command: nestsig group --config group/ops.0/config.toml
-    volumes: ["./data/hosts/ops:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/ops:/var/lib/nestsig"]
   compliance-1:
     <<: *node
     command: nestsig-signer signer --config signer/compliance-1.0/config.toml
-    volumes: ["./data/hosts/compliance-1:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/compliance-1:/var/lib/nestsig"]
   compliance-2:
     <<: *node
     command: nestsig-signer signer --config signer/compliance-2.0/config.toml
-    volumes: ["./data/hosts/compliance-2:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/compliance-2:/var/lib/nestsig"]
   ops-1:
     <<: *node
     command: nestsig-signer signer --config signer/ops-1.0/config.toml
-    volumes: ["./data/hosts/ops-1:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/ops-1:/var/lib/nestsig"]
   ops-2:
     <<: *node
     command: nestsig-signer signer --config signer/ops-2.0/config.toml
-    volumes: ["./data/hosts/ops-2:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/ops-2:/var/lib/nestsig"]
   ops-3:
     <<: *node
     command: nestsig-signer signer --config signer/ops-3.0/config.toml
-    volumes: ["./data/hosts/ops-3:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/ops-3:/var/lib/nestsig"]
   team-a-1:
     <<: *node
     command: nestsig-signer signer --config signer/team-a-1.0/config.toml
-    volumes: ["./data/hosts/team-a-1:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/team-a-1:/var/lib/nestsig"]
   team-a-2:
     <<: *node
     command: nestsig-signer signer --config signer/team-a-2.0/config.toml
-    volumes: ["./data/hosts/team-a-2:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/team-a-2:/var/lib/nestsig"]
   team-b-1:
     <<: *node
     command: nestsig-signer signer --config signer/team-b-1.0/config.toml
-    volumes: ["./data/hosts/team-b-1:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/team-b-1:/var/lib/nestsig"]
   team-b-2:
     <<: *node
     command: nestsig-signer signer --config signer/team-b-2.0/config.toml
-    volumes: ["./data/hosts/team-b-2:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/team-b-2:/var/lib/nestsig"]
   team-b-3:
     <<: *node
     command: nestsig-signer signer --config signer/team-b-3.0/config.toml
-    volumes: ["./data/hosts/team-b-3:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/team-b-3:/var/lib/nestsig"]

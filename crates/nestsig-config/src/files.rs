@@ -107,6 +107,15 @@ pub fn replace_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()
     write_atomically(path, contents.as_ref(), PUBLIC_FILE_MODE, true).in_file(path)
 }
 
+/// Deletes a file durably, if it exists.
+pub fn remove_file(path: &Path) -> Result<()> {
+    if fs::symlink_metadata(path).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+        return Ok(());
+    }
+    let sync_directory = |()| File::open(get_parent_directory(path))?.sync_all();
+    fs::remove_file(path).and_then(sync_directory).in_file(path)
+}
+
 /// Returns the directory that contains `path`, which is `.` for a bare file name.
 pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))

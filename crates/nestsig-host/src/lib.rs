@@ -2,6 +2,7 @@
 
 pub mod audit_log;
 mod key_paths;
+pub mod owner;
 pub mod process;
 pub mod reload;
 pub mod settings;

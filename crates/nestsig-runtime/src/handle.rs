@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::AccessPolicy;
 use crate::driver::Driver;
+use crate::owner::OwnerLinks;
 
 pub(crate) enum Command<M: StateMachine> {
     Update(Update<M>),
@@ -64,6 +65,17 @@ impl<M: StateMachine> Handle<M> {
         function: impl FnOnce(&mut M, Instant) -> T + Send + 'static,
     ) -> Option<T> {
         self.call_driver(|driver, now| function(&mut driver.machine, now)).await
+    }
+
+    /// Passes the request on each link from the node's own name to `handle_request`, which runs on
+    /// the machine's thread. The access policy must accept that name.
+    pub fn serve_owner(
+        &self,
+        handle_request: impl FnMut(&mut M, Instant, &[u8]) -> Result<(), String> + Send + 'static,
+    ) {
+        let _ = self.commands.send(Command::Control(Box::new(|driver, _| {
+            driver.owner_links = Some(OwnerLinks::new(Box::new(handle_request)));
+        })));
     }
 
     /// Replaces the access policy and closes the links that it no longer allows.

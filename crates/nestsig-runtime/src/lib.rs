@@ -17,6 +17,7 @@ pub mod logging;
 mod metrics;
 mod monitoring;
 mod network;
+mod owner;
 pub mod process;
 mod timer;
 mod workers;

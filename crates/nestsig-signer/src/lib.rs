@@ -2,12 +2,13 @@
 
 mod approver;
 mod audit;
-mod freeze;
 mod key;
+mod owner;
 mod self_test;
 mod signer;
 mod witness;
 
+use nestsig_host::owner::OwnerRequest;
 use nestsig_host::process::Arguments;
 
 /// The commands that a key's owner runs.
@@ -20,7 +21,11 @@ pub enum Command {
     /// Check a curve back end on this machine, by signing with throwaway keys.
     SelfTest(self_test::Arguments),
     /// Make every replica of a signer refuse all requests, even after a restart.
-    Freeze(freeze::Arguments),
+    Freeze(owner::FreezeArguments),
+    /// Stop replicas of signers and groups from issuing reserved nonces, even after a restart.
+    Cordon(owner::CordonArguments),
+    /// Let cordoned replicas issue reserved nonces again.
+    Uncordon(owner::CordonArguments),
     /// Decrypt the key for the signer that started this process.
     #[command(hide = true)]
     SendKey(Arguments),
@@ -31,7 +36,9 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Signer(arguments) => signer::run(arguments.config_path),
-            Self::Freeze(arguments) => freeze::run(arguments),
+            Self::Freeze(arguments) => owner::freeze_replicas(arguments),
+            Self::Cordon(arguments) => owner::change_cordons(arguments, OwnerRequest::Cordon),
+            Self::Uncordon(arguments) => owner::change_cordons(arguments, OwnerRequest::Uncordon),
             Self::SelfTest(arguments) => self_test::run(&arguments),
             Self::SendKey(arguments) => key::send_key(&arguments.config_path),
             Self::Witness(arguments) => witness::run(arguments.config_path),

@@ -7,11 +7,14 @@ use std::time::Instant;
 use anyhow::Result;
 use nestsig_config::{ConfigFields, Name, PolicyConfig, SignerConfig, WitnessPeer};
 use nestsig_host::audit_log::AuditLog;
+use nestsig_host::owner::{
+    Cordon, MarkerFile, OwnerRequest, build_owner_access_policy, handle_owner_frame,
+};
 use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
 use nestsig_host::reload::{
     FixedFile, Reconfiguration, Restrictions, RunningNode, warn_about_fixed_fields,
 };
-use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
+use nestsig_host::settings::{generate_seed, load_credentials};
 use nestsig_host::{load_enrollments, load_valid_enrollments};
 use nestsig_musig::PublicKey;
 use nestsig_node::enrollment::Enrollments;
@@ -24,7 +27,6 @@ use nestsig_runtime::{AccessPolicy, Dependency, Handle, IoThread, NodeOptions};
 
 use crate::approver::Approver;
 use crate::audit::AuditLine;
-use crate::freeze::FreezeFile;
 use crate::key::load_key;
 
 pub(crate) fn run(config_path: PathBuf) -> Result<()> {
@@ -41,7 +43,8 @@ struct SignerHost {
     reserved_quota: usize,
     approver: Arc<Approver>,
     audit_log: Option<Arc<AuditLog<AuditLine>>>,
-    freeze_file: FreezeFile,
+    freeze_file: MarkerFile,
+    cordon: Cordon,
     /// The latest valid `parents` and `witnesses`.
     peers: std::sync::Mutex<(Vec<Name>, Vec<WitnessPeer>)>,
 }
@@ -60,7 +63,8 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         reserved_quota: get_reserved_quota(&config, &enrollments),
         approver: Approver::new(credentials.clone()),
         audit_log: config.audit_log.as_ref().map(AuditLog::open).transpose()?,
-        freeze_file: FreezeFile::new(&config_path),
+        freeze_file: OwnerRequest::Freeze.get_marker(&config_path),
+        cordon: Cordon::new(&config_path, config.cordoned),
         peers: (config.parents.clone(), config.witnesses.clone()).into(),
         config_path: config_path.clone(),
         key_files: [&config.key.file, config.key.protection.get_path()].map(FixedFile::new),
@@ -73,7 +77,8 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         workers,
     };
     let thread = IoThread::start()?;
-    let [effect_host, policy_host, restriction_host, reload_host] = [(); 4].map(|()| host.clone());
+    let [effect_host, owner_host, policy_host, restriction_host, reload_host] =
+        [(); 5].map(|()| host.clone());
     let handle = thread.spawn_node(
         host.create_signer(key, enrollments)?,
         options,
@@ -81,6 +86,9 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
             effect_host.start_effect(effect, handle);
         },
     )?;
+    handle.serve_owner(move |signer, now, frame| {
+        handle_owner_frame(frame, |request| owner_host.apply_request(signer, now, request))
+    });
     handle
         .call_machine(move |signer, _| {
             policy_host.apply_policy(signer, Some(&policy_host.initial.policy), false);
@@ -118,7 +126,7 @@ impl SignerHost {
             witnesses: self.update_peers(None, None).1,
         };
         let mut signer = Signer::new(settings, key, &*generate_seed()?)?;
-        signer.set_cordoned(Instant::now(), config.cordoned);
+        signer.set_cordoned(Instant::now(), self.cordon.is_set());
         if self.audit_log.is_some() {
             signer.enable_audit_log();
         }
@@ -140,15 +148,23 @@ impl SignerHost {
                     },
                 );
             }
-            // This blocks the signer's thread, so no reload can read the file in between.
-            SignerEffect::Freeze(link) => {
-                let result = self.freeze_file.create().map_err(|error| error.to_string());
-                tracing::warn!(error = result.as_ref().err(), "frozen at the owner's request");
-                handle.apply_update(Box::new(move |signer, now| {
-                    signer.finish_freeze(now, link, result)
-                }));
-            }
         }
+    }
+
+    /// This blocks the signer's thread, so no reload can read a marker file in between.
+    fn apply_request(
+        &self,
+        signer: &mut Signer,
+        now: Instant,
+        request: OwnerRequest,
+    ) -> Result<()> {
+        if request == OwnerRequest::Freeze {
+            self.apply_policy(signer, None, true);
+            return self.freeze_file.record_request(request);
+        }
+        let result = self.cordon.record_request(request);
+        signer.set_cordoned(now, self.cordon.is_set());
+        result
     }
 
     fn read_reconfiguration(self: Arc<Self>) -> Result<Reconfiguration<Signer>> {
@@ -171,7 +187,7 @@ impl SignerHost {
             signer.set_enrollments(enrollments, parent_count);
             self.apply_policy(signer, Some(&config.policy), false);
             signer.set_witnesses(witnesses);
-            signer.set_cordoned(Instant::now(), config.cordoned);
+            signer.set_cordoned(Instant::now(), self.cordon.reconfigure(Some(config.cordoned)));
             Ok(())
         };
         Ok(Reconfiguration {
@@ -185,7 +201,7 @@ impl SignerHost {
         let policy =
             fields.get::<PolicyConfig>("policy").filter(|policy| policy.validate().is_ok());
         let is_frozen = fields.get("policy.frozen") == Some(true);
-        let is_cordoned = fields.get("cordoned") == Some(true);
+        let is_cordoned = fields.get("cordoned").filter(|&is_cordoned| is_cordoned);
         let enrollments = load_valid_enrollments(fields, self.public_key);
         // A witness without a pin is only disconnected: an invalid file must not erase reservations.
         let (access_policy, _) = self.update_peers(fields.get("parents"), fields.get("witnesses"));
@@ -194,7 +210,7 @@ impl SignerHost {
                 signer.restrict_enrollments(enrollments);
             }
             self.apply_policy(signer, policy.as_ref(), is_frozen);
-            if is_cordoned {
+            if self.cordon.reconfigure(is_cordoned) {
                 signer.set_cordoned(Instant::now(), true);
             }
         };
@@ -208,7 +224,7 @@ impl SignerHost {
     fn apply_policy(&self, signer: &mut Signer, config: Option<&PolicyConfig>, must_freeze: bool) {
         config.inspect(|config| self.approver.set_policy(config));
         let mut policy = config.map_or_else(|| signer.policy().clone(), convert_policy);
-        policy.is_frozen |= must_freeze || self.freeze_file.exists();
+        policy.is_frozen |= must_freeze || self.freeze_file.is_set();
         if policy.is_frozen {
             tracing::warn!("this replica is frozen; `nestsig freeze` stops all replicas");
         }
@@ -225,8 +241,7 @@ impl SignerHost {
         let (previous_parents, previous_witnesses) = std::mem::take(&mut *peers);
         *peers = (parents.unwrap_or(previous_parents), witnesses.unwrap_or(previous_witnesses));
         let (parents, witnesses) = &*peers;
-        let mut access_policy = build_access_policy(parents);
-        access_policy.inbound_names.insert(self.initial.node.name.to_string());
+        let mut access_policy = build_owner_access_policy(&self.initial.node.name, parents);
         let pins = witnesses.iter().map(|witness| (witness.address.to_string(), witness.pin.0));
         access_policy.outbound_pins = Some(pins.collect());
         let addresses = witnesses.iter().map(|witness| WitnessAddress {

@@ -273,7 +273,7 @@ pub struct ChildStatus {
 /// The health of one replica of a child.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ReplicaStatus {
-    /// One of `healthy`, `slow`, `draining`, `quarantined` and `disconnected`.
+    /// One of `healthy`, `cordoned`, `slow`, `draining`, `quarantined` and `disconnected`.
     pub state: &'static str,
     /// The estimated median latency of its partial signatures.
     pub latency: Duration,

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 
+use anyhow::Result;
 use nestsig_client::{Client, SignRequest};
 use nestsig_config::SignerConfig;
 use nestsig_harness::{Cluster, run_command, wait_until};
@@ -102,6 +103,78 @@ async fn freeze_command_stops_all_replicas_until_each_is_unfrozen_locally() {
         assert_eq!(read_gauge().await.unwrap(), 0.0);
     }
     sign_and_verify(&client, &build_request("main")).await;
+}
+
+/// Runs `freeze`, `cordon` or `uncordon` for one replica.
+fn send_owner_request(
+    cluster: &Cluster,
+    command: &str,
+    name: &str,
+    replica: usize,
+) -> Result<String> {
+    let config_path = get_path(cluster, name, replica, "config.toml");
+    run_command(Command::new(BINARY).args([command, "--config"]).arg(config_path))
+}
+
+#[tokio::test]
+async fn freeze_covers_the_named_replica_although_its_descriptor_lacks_it() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &["--signer-replicas", "2"]).await;
+    let listen = SignerConfig::load(&get_path(&cluster, "bob", 1, "config.toml")).unwrap().listen;
+    replace_text(&get_path(&cluster, "bob", 1, "descriptor.toml"), &format!(", \"{listen}\""), "");
+    let read_gauge = || cluster.read_metric("bob", 1, "nestsig_signer_frozen", &[]);
+    send_owner_request(&cluster, "freeze", "bob", 1).unwrap();
+    assert_eq!(read_gauge().await.unwrap(), 1.0);
+
+    fs::remove_file(get_path(&cluster, "bob", 1, "frozen")).unwrap();
+    cluster.kill_process("bob", 1).await.unwrap();
+    let error = send_owner_request(&cluster, "freeze", "bob", 1).unwrap_err().to_string();
+    assert!(error.contains("config.toml did not confirm"), "{error}");
+    cluster.restart_process("bob", 1).await.unwrap();
+    assert_eq!(read_gauge().await.unwrap(), 1.0);
+}
+
+#[tokio::test]
+async fn request_that_cannot_be_recorded_fails_and_survives_a_reload() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    for (command, name, marker, gauge) in [
+        ("freeze", "bob", "frozen", "nestsig_signer_frozen"),
+        ("cordon", "pair", "cordoned", "nestsig_cordoned"),
+    ] {
+        // Root can write to any directory, but cannot rename a file over one.
+        let marker_path = get_path(&cluster, name, 0, marker);
+        fs::create_dir(&marker_path).unwrap();
+        let error = send_owner_request(&cluster, command, name, 0).unwrap_err().to_string();
+        assert!(error.contains("a restart will undo the request"), "{error}");
+        fs::remove_dir(&marker_path).unwrap();
+        assert!(reload_process(&cluster, name, 0).await);
+        assert_eq!(cluster.read_metric(name, 0, gauge, &[]).await.unwrap(), 1.0);
+    }
+}
+
+#[tokio::test]
+async fn cordon_covers_one_replica_and_is_shown_by_status() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &["--signer-replicas", "2"]).await;
+    let wait_for_cordon_count = async |expected| {
+        let has_count = || async {
+            let status = cluster.run_cli(&["status"]).await.unwrap();
+            status.matches("cordoned").count() == expected
+        };
+        wait_until("status shows the cordons", has_count).await.unwrap();
+    };
+    for (name, replica) in [("pair", 0), ("bob", 1)] {
+        send_owner_request(&cluster, "cordon", name, replica).unwrap();
+        cluster.restart_process(name, replica).await.unwrap();
+    }
+    wait_for_cordon_count(2).await;
+    let config_path = get_path(&cluster, "bob", 1, "config.toml");
+    replace_text(&config_path, "parents =", "cordoned = true\nparents =");
+    assert!(reload_process(&cluster, "bob", 1).await);
+    let error = send_owner_request(&cluster, "uncordon", "bob", 1).unwrap_err().to_string();
+    assert!(error.contains("the configuration has `cordoned = true`"), "{error}");
+    send_owner_request(&cluster, "uncordon", "pair", 0).unwrap();
+    wait_for_cordon_count(1).await;
+    let error = send_owner_request(&cluster, "freeze", "pair", 0).unwrap_err().to_string();
+    assert!(error.contains("expected the configuration of a signer"), "{error}");
 }
 
 #[tokio::test]

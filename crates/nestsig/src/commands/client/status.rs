@@ -123,6 +123,8 @@ fn parse_groups(text: &str) -> Groups {
             "quarantined"
         } else if get_value("nestsig_child_slow")? > 0.0 {
             "slow"
+        } else if get_value("nestsig_child_cordoned") > Some(0.0) {
+            "cordoned"
         } else {
             "healthy"
         };

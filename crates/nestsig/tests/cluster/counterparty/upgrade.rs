@@ -1,11 +1,13 @@
-//! The order of `docs/upgrades.md`, with channels that reconnect whenever they lose a reservation.
+//! The order of the upgrade in `docs/operations.md`, with channels that reconnect whenever they lose a reservation.
+
+use std::process::Command;
 
 use nestsig_client::{Client, NonceState, Process, Role};
 use nestsig_config::SignerConfig;
-use nestsig_harness::{Cluster, Signal, wait_until};
+use nestsig_harness::{Cluster, Signal, run_command, wait_until};
 
 use super::fixture::{TREE, connect_client, get_nonce_state};
-use crate::support::{SMALL_TOPOLOGY, reload_process, replace_text, start_cluster};
+use crate::support::{BINARY, SMALL_TOPOLOGY, start_cluster};
 
 const CHANNEL_COUNT: usize = 24;
 
@@ -38,11 +40,10 @@ fn list_side(cluster: &Cluster, replica: usize) -> Vec<&Process> {
     processes.filter(|process| matches!(process.role, Role::Group | Role::Signer)).collect()
 }
 
-async fn edit_configs(cluster: &Cluster, processes: &[&Process], old_text: &str, new_text: &str) {
-    for Process { name, replica, data_dir, .. } in processes {
-        replace_text(&data_dir.join("config.toml"), old_text, new_text);
-        assert!(reload_process(cluster, name, *replica).await);
-    }
+/// Runs `cordon` or `uncordon` for `processes`.
+fn change_cordons(command: &str, processes: &[&Process]) {
+    let config_paths = processes.iter().map(|process| process.data_dir.join("config.toml"));
+    run_command(Command::new(BINARY).args([command, "--config"]).args(config_paths)).unwrap();
 }
 
 #[tokio::test]
@@ -52,12 +53,11 @@ async fn upgrade_with_cordons_costs_each_channel_at_most_two_reconnections() {
     let client = connect_client(cluster.file()).await;
     let mut reconnection_counts = [0; CHANNEL_COUNT];
     // In the worst case, a reservation starts on the side that is upgraded first.
-    edit_configs(&cluster, &list_side(&cluster, 1), "parents =", "cordoned = true\nparents =")
-        .await;
+    change_cordons("cordon", &list_side(&cluster, 1));
     for channel in 0..CHANNEL_COUNT as u32 {
         client.reserve_nonce(&format!("{channel}-0"), TREE, channel).await.unwrap();
     }
-    edit_configs(&cluster, &list_side(&cluster, 1), "cordoned = true\n", "").await;
+    change_cordons("uncordon", &list_side(&cluster, 1));
     cluster.restart_process("coordinator", 0).await.unwrap();
     let mut restart_count = 1;
     for replica in 0..2 {
@@ -67,7 +67,7 @@ async fn upgrade_with_cordons_costs_each_channel_at_most_two_reconnections() {
         let witnesses = SignerConfig::load(&signer_config).unwrap().witnesses;
         let witnesses = witnesses.iter().map(|witness| (witness.name.as_str(), 0));
 
-        edit_configs(&cluster, &side, "parents =", "cordoned = true\nparents =").await;
+        change_cordons("cordon", &side);
         for (name, replica) in witnesses.chain(side.iter().map(|process| (&*process.name, replica)))
         {
             cluster.stop_process(name, replica, Signal::SIGTERM).await.unwrap();
@@ -76,7 +76,7 @@ async fn upgrade_with_cordons_costs_each_channel_at_most_two_reconnections() {
             wait_for_links(&cluster).await;
             reconnect_channels(&client, &mut reconnection_counts).await;
         }
-        edit_configs(&cluster, &side, "cordoned = true\n", "").await;
+        change_cordons("uncordon", &side);
     }
     assert_eq!(restart_count, cluster.file().processes.len());
     assert_eq!(reconnection_counts, [2; CHANNEL_COUNT]);

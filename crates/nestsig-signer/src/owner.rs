@@ -1,0 +1,172 @@
+//! `nestsig freeze`, `cordon` and `uncordon`: an owner's requests to running replicas.
+
+use std::io::Write;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use nestsig_config::{Address, ConfigFields, NodeConfig};
+use nestsig_host::owner::OwnerRequest;
+use nestsig_host::settings::load_credentials;
+use nestsig_proto::v1::Frame;
+use nestsig_proto::v1::link_client::LinkClient;
+use nestsig_tls::{Target, create_channel, create_endpoint, remove_status_details};
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The arguments of `freeze`.
+#[derive(clap::Args)]
+pub struct FreezeArguments {
+    /// The configuration of a replica on this machine, whose TLS key authorizes the request.
+    #[arg(long = "config", value_name = "FILE")]
+    config_path: PathBuf,
+    /// Replicas besides that one and those in the descriptor.toml next to the configuration.
+    #[arg(value_name = "HOST:PORT")]
+    addresses: Vec<Address>,
+}
+
+/// The arguments of `cordon` and `uncordon`.
+#[derive(clap::Args)]
+pub struct CordonArguments {
+    /// The configurations of signer or group replicas on this machine.
+    #[arg(long = "config", value_name = "FILE", required = true, num_args = 1..)]
+    config_paths: Vec<PathBuf>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(crate) async fn freeze_replicas(arguments: FreezeArguments) -> Result<()> {
+    let FreezeArguments { config_path, mut addresses } = arguments;
+    let descriptor_path = config_path.with_file_name("descriptor.toml");
+    let published = ConfigFields::read(&descriptor_path).ok();
+    let published = published.and_then(|fields| fields.get::<Vec<_>>("addresses"));
+    let knows_replicas = published.is_some() || !addresses.is_empty();
+    addresses.extend(published.unwrap_or_default());
+    addresses.sort_by(|first, second| first.as_str().cmp(second.as_str()));
+    addresses.dedup();
+
+    let replica = Replica::read(&config_path, OwnerRequest::Freeze)?;
+    let results = join_all(addresses.iter().map(|address| replica.send_request(address))).await;
+    let is_applied = replica.is_marker_updated() || replica.apply_locally().await;
+    let (expected, actual) = (results.len(), results.iter().filter(|&&is_done| is_done).count());
+    ensure!(
+        actual == expected,
+        "expected {expected} replicas of `{}` to confirm, got {actual}. On each other one, create \
+         the file `frozen` beside its configuration and send SIGHUP",
+        replica.node.name
+    );
+    ensure!(is_applied, "the replica of {} did not confirm", config_path.display());
+    ensure!(
+        knows_replicas,
+        "cannot read the other replicas' addresses from {}; give them as arguments",
+        descriptor_path.display()
+    );
+    Ok(())
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(crate) async fn change_cordons(
+    arguments: CordonArguments,
+    request: OwnerRequest,
+) -> Result<()> {
+    let replicas = arguments.config_paths.iter().map(|path| Replica::read(path, request));
+    let replicas = replicas.collect::<Result<Vec<_>>>()?;
+    let results = join_all(replicas.iter().map(Replica::apply_locally)).await;
+    let (expected, actual) = (results.len(), results.iter().filter(|&&is_done| is_done).count());
+    ensure!(actual == expected, "expected {expected} replicas to confirm, got {actual}");
+    Ok(())
+}
+
+/// A request for the replica of one configuration, which may be invalid in unrelated settings.
+struct Replica {
+    request: OwnerRequest,
+    config_path: PathBuf,
+    fields: ConfigFields,
+    node: NodeConfig,
+    initial_marker: Option<Vec<u8>>,
+}
+
+impl Replica {
+    fn read(config_path: &Path, request: OwnerRequest) -> Result<Self> {
+        let fields = ConfigFields::read(config_path)?;
+        let (role_field, roles) = match request {
+            OwnerRequest::Freeze => ("key", "a signer"),
+            _ => ("enrollments", "a signer or a group"),
+        };
+        let has_role = fields.get::<serde::de::IgnoredAny>(role_field).is_some();
+        let name = fields.get("node.name").filter(|_| has_role).with_context(|| {
+            format!("{}: expected the configuration of {roles}", config_path.display())
+        })?;
+        let initial_marker = std::fs::read(request.get_marker(config_path).path()).ok();
+        let (config_path, node) = (config_path.into(), NodeConfig::new(name));
+        Ok(Self { request, config_path, fields, node, initial_marker })
+    }
+
+    /// An address does not identify a replica, but the file that it writes beside its configuration does.
+    fn is_marker_updated(&self) -> bool {
+        let marker = self.request.get_marker(&self.config_path);
+        match self.request {
+            OwnerRequest::Uncordon => !marker.is_set(),
+            _ => std::fs::read(marker.path()).is_ok_and(|text| Some(text) != self.initial_marker),
+        }
+    }
+
+    /// Sends the request to the configuration's `listen` address, and returns whether its replica
+    /// confirmed. If not, records the request for that replica's next start or reload.
+    async fn apply_locally(&self) -> bool {
+        if let Some(address) = self.fields.get("listen").map(get_local_address)
+            && self.send_request(&address.to_string()).await
+            && self.is_marker_updated()
+        {
+            return true;
+        }
+        let config_path = self.config_path.display();
+        match self.request.get_marker(&self.config_path).record_request(self.request) {
+            Ok(()) => eprintln!("{config_path}: recorded for the next start or SIGHUP"),
+            Err(error) => eprintln!("{config_path}: {}", error.root_cause()),
+        }
+        false
+    }
+
+    /// Prints the result, and returns whether the replica at `address` confirmed.
+    async fn send_request(&self, address: &str) -> bool {
+        let result = tokio::time::timeout(REPLY_TIMEOUT, self.exchange_frames(address)).await;
+        let result = result.with_context(|| format!("no reply within {REPLY_TIMEOUT:?}")).flatten();
+        let state = match self.request {
+            OwnerRequest::Freeze => "frozen",
+            OwnerRequest::Cordon => "cordoned",
+            OwnerRequest::Uncordon => "uncordoned",
+        };
+        match &result {
+            Ok(()) => _ = writeln!(std::io::stdout(), "{address}: {state}"),
+            Err(error) => eprintln!("{address}: {error:#}"),
+        }
+        result.is_ok()
+    }
+
+    async fn exchange_frames(&self, address: &str) -> Result<()> {
+        let tls = self.fields.get_tls_files().context("expected a valid [tls] table")?;
+        let target = Target::for_node(&self.node.name, address);
+        let channel =
+            create_channel(&load_credentials(&self.node, &tls)?, target, create_endpoint());
+        let request = self.request.as_str();
+        let frames = stream::iter([Frame { records: request.into() }]).chain(stream::pending());
+        let mut replies =
+            LinkClient::new(remove_status_details(channel)).open(frames).await?.into_inner();
+        let reply = replies.message().await?.context("the link closed without a reply")?.records;
+        ensure!(reply == request, "{}", reply.escape_ascii());
+        Ok(())
+    }
+}
+
+/// Returns the address at which this machine reaches a socket that is bound to `listen`.
+fn get_local_address(mut listen: SocketAddr) -> SocketAddr {
+    match listen {
+        _ if !listen.ip().is_unspecified() => {}
+        SocketAddr::V4(_) => listen.set_ip(Ipv4Addr::LOCALHOST.into()),
+        SocketAddr::V6(_) => listen.set_ip(Ipv6Addr::LOCALHOST.into()),
+    }
+    listen
+}
