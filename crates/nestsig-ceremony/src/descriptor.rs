@@ -30,7 +30,12 @@ impl Descriptor {
 
     /// Returns the entry for this node in a parent's configuration.
     pub fn to_child_config(&self) -> ChildConfig {
-        ChildConfig { name: self.name.clone(), key: self.key, addresses: self.addresses.clone() }
+        ChildConfig {
+            name: self.name.clone(),
+            key: self.key,
+            addresses: self.addresses.clone(),
+            heartbeat_timeout_ms: None,
+        }
     }
 }
 

@@ -39,13 +39,19 @@ pub fn build_access_policy(inbound_names: &[Name]) -> AccessPolicy {
 
 /// Returns `children` in the form that a state machine uses.
 pub fn convert_children(children: &[ChildConfig]) -> Result<Vec<nestsig_node::ChildConfig>> {
-    let convert_child = |ChildConfig { name, key, addresses }: &ChildConfig| {
-        Ok(nestsig_node::ChildConfig {
-            name: name.to_string(),
-            key: PublicKey::from_bytes(&key.0).with_context(|| format!("key of child `{name}`"))?,
-            addresses: addresses.iter().map(ToString::to_string).collect(),
-        })
-    };
+    let convert_child =
+        |ChildConfig { name, key, addresses, heartbeat_timeout_ms }: &ChildConfig| {
+            Ok(nestsig_node::ChildConfig {
+                name: name.to_string(),
+                key: PublicKey::from_bytes(&key.0)
+                    .with_context(|| format!("key of child `{name}`"))?,
+                addresses: addresses.iter().map(ToString::to_string).collect(),
+                heartbeat_timeout: heartbeat_timeout_ms.map_or(
+                    nestsig_node::DEFAULT_HEARTBEAT_TIMEOUT,
+                    std::time::Duration::from_millis,
+                ),
+            })
+        };
     children.iter().map(convert_child).collect()
 }
 

@@ -31,8 +31,12 @@ impl Fixture {
         let mut keys = [1, 2].map(|byte| SecretKey::from_bytes(&[byte; 32]).unwrap().public_key());
         keys.sort();
         let tree = SyntheticTree::new("main", GroupKey::new(keys).unwrap().key(), 1).unwrap();
-        let create_child =
-            |key| ChildConfig { name: format!("{key}"), key, addresses: vec!["child".into()] };
+        let create_child = |key| ChildConfig {
+            name: format!("{key}"),
+            key,
+            addresses: vec!["child".into()],
+            heartbeat_timeout: nestsig_node::DEFAULT_HEARTBEAT_TIMEOUT,
+        };
         let config = GroupConfig {
             name: "group".into(),
             children: keys.map(create_child).into(),

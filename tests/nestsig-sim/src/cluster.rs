@@ -215,6 +215,7 @@ impl Cluster {
             name: name.into(),
             key: self.keys[name],
             addresses: self.list_addresses(name),
+            heartbeat_timeout: nestsig_node::DEFAULT_HEARTBEAT_TIMEOUT,
         });
         configs.collect()
     }

@@ -110,13 +110,18 @@ pub struct ChildConfig {
     pub name: Name,
     /// The child's compressed public key.
     pub key: HexBytes<33>,
-    /// One address per replica.
+    /// One address per replica, in the order of preference.
     pub addresses: Vec<Address>,
+    /// The time in which a correct replica answers a heartbeat or accepts a link.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub heartbeat_timeout_ms: Option<u64>,
 }
 
 pub(super) fn validate_children(children: &[ChildConfig]) -> Result<()> {
     ensure_unique("children", children.iter().map(|child| &child.name))?;
-    for ChildConfig { name, addresses, .. } in children {
+    for ChildConfig { name, addresses, heartbeat_timeout_ms, .. } in children {
+        let parameter = format!("heartbeat_timeout_ms of child `{name}`");
+        ensure_in_range(&parameter, *heartbeat_timeout_ms, 200..=60_000)?;
         ensure!(!addresses.is_empty(), "addresses of child `{name}`: expected at least 1, got 0");
         ensure_unique(format_args!("addresses of child `{name}`"), addresses)?;
     }

@@ -7,7 +7,7 @@ use nestsig_musig::{
     PartialCheck, PartialSignature, PublicKey, SessionValues, verify_partial_signatures,
 };
 
-use super::ChildNonce;
+use super::nonce::ChildNonce;
 use crate::machine::PeerId;
 use crate::report::{Finding, Reason};
 use crate::wire::{AttemptId, KeyBytes, NonceState, Report};
@@ -20,7 +20,7 @@ pub(crate) struct RoundHeader {
     pub(crate) deadline: Instant,
 }
 
-/// Why a round failed.
+/// Why a round failed. It is a *verdict* unless it is retryable.
 #[derive(Clone, Debug)]
 pub(crate) struct Fault {
     pub(crate) finding: Finding,
@@ -40,16 +40,37 @@ impl Fault {
     }
 }
 
+/// What one replica has contributed to a round.
+#[derive(Debug)]
+pub(super) enum Reply {
+    Pending,
+    /// It has said that it has answered. Links are ordered, so the answer will not arrive by itself.
+    Dropped,
+    Nonce(Box<ChildNonce>),
+    Signature(PartialSignature),
+    State(NonceState),
+}
+
+impl Reply {
+    pub(super) fn is_missing(&self) -> bool {
+        matches!(self, Self::Pending | Self::Dropped)
+    }
+}
+
 /// The unverified replies of a signing round, in the order of the children.
 #[derive(Debug)]
 pub(crate) struct Signed {
     pub(super) nonces: Vec<ChildNonce>,
-    pub(super) signatures: Vec<PartialSignature>,
+    pub(super) replies: Vec<(PeerId, Reply)>,
 }
 
 impl Signed {
+    pub(crate) fn nonces(&self) -> &[ChildNonce] {
+        &self.nonces
+    }
+
     pub(crate) fn sum_signatures(&self) -> PartialSignature {
-        self.signatures.iter().copied().sum()
+        self.list_signatures().sum()
     }
 
     /// Returns the replicas whose partial signatures are wrong.
@@ -58,16 +79,24 @@ impl Signed {
         child_keys: &[PublicKey],
         get_child_values: impl Fn(usize) -> SessionValues,
     ) -> Vec<PeerId> {
-        let checks: Vec<_> = (self.nonces.iter().zip(&self.signatures).zip(child_keys).enumerate())
-            .map(|(index, ((nonce, signature), key))| PartialCheck {
-                values: get_child_values(index),
-                key: *key,
-                nonce: nonce.contribution.nonce,
-                signature: *signature,
-            })
-            .collect();
+        let checks: Vec<_> =
+            (self.nonces.iter().zip(self.list_signatures()).zip(child_keys).enumerate())
+                .map(|(index, ((nonce, signature), key))| PartialCheck {
+                    values: get_child_values(index),
+                    key: *key,
+                    nonce: nonce.contribution.nonce,
+                    signature,
+                })
+                .collect();
         let results = self.nonces.iter().zip(verify_partial_signatures(&checks));
         results.filter(|(_, is_valid)| !is_valid).map(|(nonce, _)| nonce.peer).collect()
+    }
+
+    fn list_signatures(&self) -> impl Iterator<Item = PartialSignature> {
+        self.replies.iter().filter_map(|(_, reply)| match reply {
+            Reply::Signature(signature) => Some(*signature),
+            _ => None,
+        })
     }
 }
 

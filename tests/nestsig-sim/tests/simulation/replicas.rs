@@ -29,20 +29,24 @@ fn create_replicated_spec() -> ClusterSpec {
 #[test]
 fn hedge_avoids_a_paused_replica_below_three_groups() {
     for hedging in [HedgingPolicy::Sequential, HedgingPolicy::Doubling, HedgingPolicy::Off] {
-        let spec = ClusterSpec { hedging, ..create_spec().with_replicas("team-1", 2) };
-        let simulation = &mut start_simulation(spec);
-        let first_index = run_sessions(simulation, "custody", 1000, 300).start;
-        simulation.inject_fault("team-1", 0, Fault::Pause);
-        let calls = first_index..run_sessions(simulation, "custody", 1000, 200).end;
-        simulation.clear_faults("team-1", 0);
-        simulation.check_success(calls.clone());
-        let latency = find_max_latency(&simulation.wait_for_calls(calls.clone()));
+        // Only one of the two replicas has its turn.
+        let latencies = [0, 1].map(|replica| {
+            let spec = ClusterSpec { hedging, ..create_spec().with_replicas("team-1", 2) };
+            let simulation = &mut start_simulation(spec);
+            let first_index = run_sessions(simulation, "custody", 1000, 300).start;
+            simulation.inject_fault("team-1", replica, Fault::Pause);
+            let calls = first_index..run_sessions(simulation, "custody", 1000, 200).end;
+            simulation.clear_faults("team-1", replica);
+            simulation.check_success(calls.clone());
+            let latency = find_max_latency(&simulation.wait_for_calls(calls.clone()));
+            assert!(simulation.read_metric(COORDINATOR, "attempts_total") * 10 < calls.len() * 11);
+            latency
+        });
         assert_eq!(
-            latency < Duration::from_millis(50),
+            latencies.iter().all(|latency| *latency < Duration::from_millis(50)),
             hedging != HedgingPolicy::Off,
-            "{hedging:?}: {latency:?}"
+            "{hedging:?}: {latencies:?}"
         );
-        assert!(simulation.read_metric(COORDINATOR, "attempts_total") * 10 < calls.len() * 11);
     }
 }
 

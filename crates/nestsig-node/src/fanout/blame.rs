@@ -1,0 +1,85 @@
+//! Turns a missing, failed or invalid reply into a fault, and decides whether that is a verdict.
+//!
+//! A timeout is a verdict only if the child was silent, or said that it had answered. Nothing here judges
+//! a child by its latency. See `docs/architecture.md`.
+
+use std::time::{Duration, Instant};
+
+use super::replica::Health;
+use super::replica_set::ReplicaSet;
+use super::round::{Fault, Reply};
+use crate::control::parameters::MIN_BLAME_TIMEOUT;
+use crate::machine::PeerId;
+use crate::report::{Finding, Reason};
+use crate::wire::Failure;
+
+/// How long a replica is not asked for refills after an invalid nonce.
+const REFILL_PAUSE: Duration = Duration::from_millis(250);
+
+/// Returns the fault of a round that still lacks some of its `replies` after `duration`.
+pub(super) fn explain_expiry(
+    replicas: &ReplicaSet,
+    replies: &[(PeerId, Reply)],
+    duration: Duration,
+) -> Fault {
+    let missing = replies.iter().filter(|(_, reply)| reply.is_missing());
+    let is_faulty = |(peer, reply): &&(PeerId, Reply)| {
+        matches!(reply, Reply::Dropped) || replicas.is_child_silent(*peer)
+    };
+    if let Some((peer, _)) = missing.clone().find(is_faulty) {
+        return Fault::new(Some(replicas.get_peer_name(*peer)), Reason::Timeout, false);
+    }
+    let latest = missing
+        .max_by_key(|(peer, _)| replicas[*peer].liveness.get_missed_tick_count())
+        .filter(|_| duration >= MIN_BLAME_TIMEOUT);
+    Fault::new(
+        latest.map(|(peer, _)| replicas.get_peer_name(*peer)),
+        Reason::DeadlineTooShort,
+        true,
+    )
+}
+
+/// Returns the fault for a request that `peer` cannot answer, because its link has closed.
+pub(super) fn explain_closed_link(replicas: &ReplicaSet, peer: PeerId) -> Fault {
+    Fault::new(Some(replicas.get_peer_name(peer)), Reason::NonceLost, true)
+}
+
+/// Returns the fault for the `failure` of `request_id` that `peer` sent. If it `has_timed_out`, it may be a
+/// group that lacks a link, so its verdict does not count once a sibling has signed a later request.
+pub(super) fn explain_failure(
+    replicas: &ReplicaSet,
+    peer: PeerId,
+    request_id: u64,
+    failure: Failure,
+    has_timed_out: bool,
+) -> Fault {
+    let is_contradicted = has_timed_out
+        && (replicas.list_siblings(peer))
+            .any(|sibling| sibling.link.last_signature.is_some_and(|(_, id)| id > request_id));
+    Fault {
+        finding: Finding { child: Some(replicas.get_peer_name(peer).clone()), reason: None },
+        report: Some(failure.report),
+        is_retryable: failure.is_retryable || is_contradicted,
+    }
+}
+
+/// Quarantines `peer` for an invalid reply. The fault is a verdict if all its siblings are quarantined too.
+pub(super) fn quarantine_replica(
+    now: Instant,
+    replicas: &mut ReplicaSet,
+    peer: PeerId,
+    reason: Reason,
+) -> Fault {
+    if replicas[peer].get_health(now) != Health::Quarantined {
+        replicas[peer].quarantine_count += 1;
+        let (child, address) = (replicas.get_peer_name(peer), &replicas[peer].address);
+        tracing::warn!(%child, %address, reason = reason.as_str(), "quarantined a replica");
+    }
+    if reason == Reason::InvalidNonce {
+        replicas[peer].link.refills_resume_at = Some(now + REFILL_PAUSE);
+    }
+    replicas.impose_penalty(now, peer, Health::Quarantined);
+    let is_retryable =
+        replicas.list_siblings(peer).any(|sibling| sibling.get_health(now) != Health::Quarantined);
+    Fault::new(Some(replicas.get_peer_name(peer)), reason, is_retryable)
+}

@@ -1,0 +1,86 @@
+//! One child of a node: its configuration, and what concerns all of its replicas together.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nestsig_musig::{GroupKey, PublicKey};
+
+use crate::ConfigError;
+use crate::control::estimators::RateEstimate;
+use crate::control::liveness::{HEARTBEAT_INTERVAL, SILENT_TICK_COUNT};
+use crate::control::rotation::Rotation;
+use crate::machine::PeerId;
+use crate::wire::KeyBytes;
+
+/// The default of [`ChildConfig::heartbeat_timeout`].
+pub const DEFAULT_HEARTBEAT_TIMEOUT: Duration =
+    HEARTBEAT_INTERVAL.saturating_mul(SILENT_TICK_COUNT);
+
+/// One child of a group or of a top node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChildConfig {
+    /// The name that its replicas authenticate as.
+    pub name: String,
+    /// Its key at this parent.
+    pub key: PublicKey,
+    /// The address of each replica, in the order of preference.
+    pub addresses: Vec<String>,
+    /// The time in which a correct replica answers a heartbeat or accepts a link.
+    pub heartbeat_timeout: Duration,
+}
+
+/// What a child has done since the previous report.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Progress {
+    /// Its signing requests that are neither answered nor overdue.
+    pub(crate) in_flight_count: usize,
+    /// Its partial signatures that arrived in time.
+    pub(crate) delivered_count: usize,
+    pub(crate) max_latency: Duration,
+    /// Whether a replica is connected and has not missed the latest heartbeat tick.
+    pub(crate) is_responsive: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Child {
+    pub(super) name: Arc<str>,
+    pub(super) key: PublicKey,
+    /// The keys of the nodes that it is a child of.
+    pub(super) parent_keys: Vec<KeyBytes>,
+    /// Empty once the child is removed.
+    pub(super) peers: Vec<PeerId>,
+    /// The missed ticks after which a replica is silent.
+    pub(super) tick_limit: u32,
+    pub(super) signing_rate: RateEstimate,
+    pub(super) rotation: Rotation,
+    pub(super) progress: Progress,
+    /// The replicas whose nonces were withdrawn, until the first replacement arrives.
+    pub(super) replaced_peers: BTreeSet<PeerId>,
+}
+
+impl Child {
+    pub(super) fn new(config: &ChildConfig) -> Self {
+        Self {
+            name: config.name.as_str().into(),
+            key: config.key,
+            parent_keys: Vec::new(),
+            peers: Vec::new(),
+            tick_limit: SILENT_TICK_COUNT,
+            signing_rate: RateEstimate::default(),
+            rotation: Rotation::default(),
+            progress: Progress::default(),
+            replaced_peers: BTreeSet::new(),
+        }
+    }
+}
+
+/// Aggregates the keys of the `children` of `node`.
+pub(crate) fn aggregate_child_keys<'a>(
+    node: &str,
+    children: impl IntoIterator<Item = &'a ChildConfig>,
+) -> Result<GroupKey, ConfigError> {
+    GroupKey::new(children.into_iter().map(|child| child.key)).map_err(|error| {
+        ConfigError::InvalidChildren { node: node.into(), source: Box::new(error) }
+    })
+}
