@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, Write};
 
 use nestsig_client::Culprit;
 
+use crate::channel_updates::UpdateResult;
 use crate::recorder::{Answer, Recorder};
 use crate::report::convert_to_ms;
 use crate::verifier::Outcome;
@@ -28,7 +29,9 @@ struct Line<'a> {
 #[derive(serde::Serialize)]
 struct CounterpartyFields {
     counterparty_key: String,
-    counterparty_nonce: String,
+    /// Absent where the answer is a complete signature.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    counterparty_nonce: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     nonce_id: Option<String>,
 }
@@ -46,6 +49,7 @@ pub(crate) fn write_history(
     workload: &Workload,
     recorder: &Recorder,
     outcomes: &[Outcome],
+    updates: &[UpdateResult],
 ) -> io::Result<()> {
     let mut writer = BufWriter::with_capacity(1 << 20, file);
     for (index, (session, outcome)) in workload.sessions.iter().zip(outcomes).enumerate() {
@@ -58,10 +62,22 @@ pub(crate) fn write_history(
             start_ms: convert_to_ms(session.start),
             latency_ms: convert_to_ms(completion.latency),
             outcome: *outcome,
-            counterparty: workload.options.counterparty.then(|| CounterpartyFields {
-                counterparty_key: workload.derive_counterparty_key(session.channel).to_string(),
-                counterparty_nonce: hex::encode(workload.derive_counterparty_nonce(index)),
-                nonce_id: workload.options.reservations.map(|_| workload.derive_nonce_id(index)),
+            counterparty: workload.options.has_counterparty().then(|| {
+                let is_completion = workload.is_completion(index);
+                let nonce_index = if is_completion {
+                    updates[index / 2].nonce_index
+                } else {
+                    workload.options.reservations.map(|_| index)
+                };
+                CounterpartyFields {
+                    counterparty_key: workload
+                        .derive_counterparty_keypair(session.channel)
+                        .public_key()
+                        .to_string(),
+                    counterparty_nonce: (!is_completion)
+                        .then(|| hex::encode(workload.derive_counterparty_nonce(index))),
+                    nonce_id: nonce_index.map(|index| workload.derive_nonce_id(index)),
+                }
             }),
             answer: describe_answer(&completion.answer),
         };

@@ -3,6 +3,8 @@
 //! During the run it only sends and records. Keys are derived before it and signatures are
 //! verified after it, so neither competes with the service for CPU.
 
+mod channel_updates;
+mod counterparty;
 mod flat_musig;
 mod history;
 #[cfg(feature = "fault-injection")]
@@ -26,19 +28,20 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result};
 use nestsig_client::ClusterFile;
 
+use crate::channel_updates::Channels;
 pub use crate::options::{Options, TransportKind};
 use crate::recorder::Recorder;
 pub use crate::report::Report;
-use crate::report::Statistics;
+use crate::report::{Percentiles, Statistics};
 use crate::resources::{Snapshot, Usage};
 use crate::transport::Transport;
 use crate::verifier::Outcome;
 use crate::workload::Workload;
 
-/// The transports without batching need more than one core at high rates.
-const UNBATCHED_THREAD_COUNT: usize = 4;
+/// The transports without batching, and a counterparty that signs, need more than one core.
+const MAX_THREAD_COUNT: usize = 4;
 /// The number of concurrent calls before and after the run.
-const SETUP_CONCURRENCY: usize = 256;
+const SETUP_CONCURRENCY: usize = 1024;
 
 /// Sends the load that `options` describes to `cluster`. Must be called outside a Tokio runtime.
 pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Report> {
@@ -47,45 +50,62 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
         .transpose()?;
     let peer_signer_count = options.peer_signers.map_or(cluster.signer_keys.len(), usize::from);
     let mut peer = peer::PeerSamples::new(peer_signer_count);
-    let thread_count =
-        if options.transport == TransportKind::Grpc { 1 } else { UNBATCHED_THREAD_COUNT };
+    let thread_count = if options.transport == TransportKind::Grpc && !options.channel_updates {
+        1
+    } else {
+        MAX_THREAD_COUNT
+    };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
         .enable_all()
         .build()?;
 
-    let transport = runtime.block_on(Transport::connect(cluster, &options))?;
+    let transport = Arc::new(runtime.block_on(Transport::connect(cluster, &options))?);
     let client = &transport.client;
     if options.all_trees {
         let trees = runtime.block_on(client.get_status())?.trees;
         options.trees = trees.into_iter().map(|tree| tree.name).collect();
     }
-    let workload = Workload::generate(options, rand::random())?;
+    let workload = Arc::new(Workload::generate(options, rand::random())?);
     let recorder = Arc::new(Recorder::new(&workload));
     let pins = cluster.trees.as_ref().filter(|pins| !pins.is_empty());
     let keys = runtime.block_on(verifier::fetch_channel_keys(&workload, client, pins))?;
     runtime.block_on(reservations::reserve_initial_nonces(&workload, client, &recorder))?;
+    let channels = (workload.options.channel_updates)
+        .then(|| Channels::open(workload.clone(), transport.clone(), recorder.clone(), &keys))
+        .transpose()?;
 
     #[cfg(feature = "fault-injection")]
     let _link_delay = link_delay::LinkDelay::apply(&runtime, cluster, workload.options.link_delay)?;
     peer.sample_idle();
     let before = runtime.block_on(Snapshot::capture(cluster));
     let start_unix_ms = report::convert_to_ms(UNIX_EPOCH.elapsed()?);
-    peer.sample_during(|| sender::send_sessions(&workload, &transport, &recorder));
+    let mut updates = Ok(Vec::new());
+    peer.sample_during(|| match &channels {
+        Some(channels) => updates = channels.run_updates(),
+        None => sender::send_sessions(&workload, &transport, &recorder),
+    });
     let after = runtime.block_on(Snapshot::capture(cluster));
     peer.sample_idle();
 
+    let (updates, held_indexes) =
+        (updates?, channels.map(|channels| channels.list_nonce_indexes()));
+    let mut workload = Arc::into_inner(workload).context("a channel update has not ended")?;
+    for (sessions, update) in workload.sessions.chunks_mut(2).zip(&updates) {
+        sessions.iter_mut().for_each(|session| session.channel = update.channel);
+    }
     let outcomes = verifier::verify_sessions(&workload, &keys, &recorder);
     let reservation_indexes = 0..workload.get_reservation_count();
     let failed_reservations = (reservation_indexes.clone())
         .filter(|index| recorder.wait_for_reservation(*index).is_none())
         .count();
     // These include the failed ones, since a reservation with an unknown outcome may exist.
-    let unused_indexes =
-        reservation_indexes.filter(|index| outcomes.get(*index) != Some(&Outcome::Signed));
-    runtime.block_on(reservations::release_nonces(&workload, client, unused_indexes.collect()));
+    let unused_indexes = held_indexes.unwrap_or_else(|| {
+        reservation_indexes.filter(|index| outcomes.get(*index) != Some(&Outcome::Signed)).collect()
+    });
+    runtime.block_on(reservations::release_nonces(&workload, client, unused_indexes));
     if let Some(file) = history_file {
-        history::write_history(file, &workload, &recorder, &outcomes)
+        history::write_history(file, &workload, &recorder, &outcomes, &updates)
             .context("cannot write the history")?;
     }
 
@@ -98,6 +118,7 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
         start_unix_ms,
         errors: recorder.list_errors(),
         failed_reservations,
+        calls: Percentiles::compute_steps(&workload, &updates),
         seconds: Statistics::compute_series(&workload, &recorder, &outcomes),
     })
 }

@@ -28,6 +28,12 @@ pub(crate) enum Answer {
     },
 }
 
+impl From<Error> for Answer {
+    fn from(error: Error) -> Self {
+        Self::Error { code: error.code(), culprits: error.culprits }
+    }
+}
+
 pub(crate) struct Completion {
     /// From the intended send time.
     pub(crate) latency: Duration,
@@ -70,24 +76,26 @@ impl Recorder {
                 parse_answer(&response).unwrap_or(Answer::Malformed)
             }
             Err(error) => {
-                let mut errors = self.errors.lock().unwrap_or_else(PoisonError::into_inner);
-                errors
-                    .entry(error.code())
-                    .or_insert_with(|| ErrorSummary { count: 0, first: error.clone() })
-                    .count += 1;
-                Answer::Error { code: error.code(), culprits: error.culprits }
+                self.record_error(&error);
+                error.into()
             }
         };
+        self.record_answer(index, latency, answer);
+    }
+
+    /// Keeps only the first answer of a session.
+    pub(crate) fn record_answer(&self, index: usize, latency: Duration, answer: Answer) {
         self.completions[index].get_or_init(|| Completion { latency, answer });
     }
 
+    pub(crate) fn record_error(&self, error: &Error) {
+        let mut errors = self.errors.lock().unwrap_or_else(PoisonError::into_inner);
+        let create_summary = || ErrorSummary { count: 0, first: error.clone() };
+        errors.entry(error.code()).or_insert_with(create_summary).count += 1;
+    }
+
     pub(crate) fn record_reservation(&self, index: usize, response: Option<Response>) {
-        self.reservations[index].get_or_init(|| match response {
-            Some(Response::Reservation(reservation)) => {
-                reservation.public_nonce[..].try_into().ok()
-            }
-            _ => None,
-        });
+        self.reservations[index].get_or_init(|| parse_reserved_nonce(&response?));
     }
 
     pub(crate) fn wait_for_session(&self, index: usize) -> &Completion {
@@ -105,6 +113,11 @@ impl Recorder {
     pub(crate) fn list_errors(&self) -> Vec<ErrorSummary> {
         self.errors.lock().unwrap_or_else(PoisonError::into_inner).values().cloned().collect()
     }
+}
+
+pub(crate) fn parse_reserved_nonce(response: &Response) -> Option<[u8; 66]> {
+    let Response::Reservation(reservation) = response else { return None };
+    reservation.public_nonce[..].try_into().ok()
 }
 
 fn parse_answer(response: &Response) -> Option<Answer> {

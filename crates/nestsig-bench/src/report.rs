@@ -1,11 +1,13 @@
 //! The result of a run, as JSON and as a table.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::channel_updates::{Step, UpdateResult};
 use crate::recorder::{ErrorSummary, Recorder};
 use crate::resources::Usage;
 use crate::verifier::Outcome;
@@ -27,6 +29,10 @@ pub struct Report {
     pub(crate) usage: Usage,
     pub(crate) errors: Vec<ErrorSummary>,
     pub(crate) failed_reservations: usize,
+    /// With `--channel-updates`, the latency of each call and of the whole update. A call that did not
+    /// succeed in time counts as infinitely slow, and so do the later ones of its update.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) calls: BTreeMap<Step, Percentiles>,
     /// Entry `i` covers the sessions whose intended send time is in second `i`.
     pub(crate) seconds: Vec<Statistics>,
 }
@@ -49,7 +55,7 @@ pub(crate) struct Statistics {
 }
 
 #[derive(Debug, PartialEq, Serialize)]
-struct Percentiles {
+pub(crate) struct Percentiles {
     p50_ms: f64,
     p90_ms: f64,
     p99_ms: f64,
@@ -70,6 +76,22 @@ impl Percentiles {
                 sorted.get(index).copied().map_or(INFINITE_MS, convert_to_ms)
             });
         Self { p50_ms, p90_ms, p99_ms, p999_ms, max_ms }
+    }
+
+    pub(crate) fn compute_steps(
+        workload: &Workload,
+        updates: &[UpdateResult],
+    ) -> BTreeMap<Step, Self> {
+        let timeout = Duration::from_millis(workload.options.timeout_ms.into());
+        let steps = Step::ALL.into_iter().filter(|_| !updates.is_empty()).map(|step| {
+            let mut latencies: Vec<_> =
+                (updates.iter().filter_map(|update| update.latencies[step as usize]))
+                    .filter(|latency| *latency <= timeout || step == Step::WholeUpdate)
+                    .collect();
+            latencies.sort_unstable();
+            (step, Self::compute(&latencies, updates.len()))
+        });
+        steps.collect()
     }
 }
 
@@ -187,6 +209,9 @@ impl fmt::Display for Report {
         writeln!(output, "all sessions {}", self.total.latency)?;
         if self.total.signed_latency != self.total.latency {
             writeln!(output, "signed only  {}", self.total.signed_latency)?;
+        }
+        for (step, latency) in &self.calls {
+            writeln!(output, "{:13}{latency}", step.get_label())?;
         }
         self.write_usage(output)
     }

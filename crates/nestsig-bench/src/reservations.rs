@@ -17,14 +17,14 @@ pub(crate) async fn reserve_initial_nonces(
     client: &Client,
     recorder: &Recorder,
 ) -> Result<()> {
-    let count = workload.options.reservations.unwrap_or(0) as usize;
+    let count = workload.options.count_initial_reservations();
     let (first_error, mut started_count) = (OnceCell::new(), 0);
     // After an error, the calls in progress must finish before their release.
     let indexes = (0..count).take_while(|_| first_error.get().is_none());
     stream::iter(create_progress_bar("reserving", count).wrap_iter(indexes))
         .inspect(|_| started_count += 1)
         .for_each_concurrent(SETUP_CONCURRENCY, async |index| {
-            let result = client.execute_call(workload.build_reservation(index)).await;
+            let result = client.execute_call(workload.build_planned_reservation(index)).await;
             match result.with_context(|| format!("cannot reserve nonce {} of {count}", index + 1)) {
                 Ok(response) => recorder.record_reservation(index, Some(response)),
                 Err(error) => _ = first_error.set(error),

@@ -12,28 +12,23 @@ use crate::workload::Workload;
 const MIN_SLEEP: Duration = Duration::from_micros(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Blocks until every session is answered. This runs outside the runtime, because Tokio's timers
-/// round up to a millisecond.
-pub(crate) fn send_sessions(workload: &Workload, transport: &Transport, recorder: &Arc<Recorder>) {
+/// Calls `send` with the index and the intended send time of every `step`-th session, at that time. This
+/// runs outside the runtime, because Tokio's timers round up to a millisecond.
+pub(crate) fn run_schedule(
+    workload: &Workload,
+    recorder: &Recorder,
+    step: usize,
+    mut send: impl FnMut(usize, Instant),
+) {
     let progress = create_progress_bar("signing", workload.sessions.len());
     let mut next_progress_time = Duration::ZERO;
     let run_start = Instant::now();
-    for (index, session) in workload.sessions.iter().enumerate() {
-        let request = workload.build_session(index);
+    for (index, session) in workload.sessions.iter().enumerate().step_by(step) {
         let start = run_start + session.start;
         if let Some(remaining) = start.checked_duration_since(Instant::now()) {
             std::thread::sleep(remaining.max(MIN_SLEEP));
         }
-        let session_recorder = recorder.clone();
-        transport.submit_session(index, request, move |result| {
-            session_recorder.record_session(index, start.elapsed(), result)
-        });
-        if let Some(outstanding_count) = workload.options.reservations {
-            let (index, recorder) = (index + outstanding_count as usize, recorder.clone());
-            transport.client.submit_call(workload.build_reservation(index), move |result| {
-                recorder.record_reservation(index, result.ok())
-            });
-        }
+        send(index, start);
         if session.start >= next_progress_time {
             next_progress_time = session.start + PROGRESS_INTERVAL;
             let error_count: usize = recorder.list_errors().iter().map(|error| error.count).sum();
@@ -44,6 +39,24 @@ pub(crate) fn send_sessions(workload: &Workload, transport: &Transport, recorder
             ));
         }
     }
+}
+
+/// Sends independent sessions, and blocks until each is answered.
+pub(crate) fn send_sessions(workload: &Workload, transport: &Transport, recorder: &Arc<Recorder>) {
+    run_schedule(workload, recorder, 1, |index, start| {
+        let (request, session_recorder) = (workload.build_planned_session(index), recorder.clone());
+        transport.submit_session(index, request, move |result| {
+            session_recorder.record_session(index, start.elapsed(), result)
+        });
+        if let Some(outstanding_count) = workload.options.reservations {
+            let (index, recorder) = (index + outstanding_count as usize, recorder.clone());
+            transport
+                .client
+                .submit_call(workload.build_planned_reservation(index), move |result| {
+                    recorder.record_reservation(index, result.ok())
+                });
+        }
+    });
     for index in (0..workload.sessions.len()).rev() {
         recorder.wait_for_session(index);
     }

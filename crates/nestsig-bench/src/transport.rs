@@ -23,7 +23,7 @@ pub(crate) struct Transport {
     /// One HTTP/2 connection per coordinator, for the kinds that bypass `client`.
     channels: Vec<Channel>,
     timeout: Duration,
-    runtime: Handle,
+    pub(crate) runtime: Handle,
 }
 
 #[derive(serde::Deserialize)]

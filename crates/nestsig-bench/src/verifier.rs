@@ -5,13 +5,14 @@ use std::collections::HashMap;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use hmac::{Hmac, KeyInit, Mac};
-use nestsig_client::{Client, ErrorCode, TreePins};
+use nestsig_client::{Client, ErrorCode, FundingKey, TreePins};
 use rayon::prelude::*;
-use secp256k1::musig::{AggregatedNonce, KeyAggCache, PartialSignature, PublicNonce, Session};
+use secp256k1::musig::{AggregatedNonce, PartialSignature, PublicNonce, Session};
 use secp256k1::{PublicKey, Scalar, schnorr};
 use sha2::{Digest, Sha256, Sha512};
 
 use crate::SETUP_CONCURRENCY;
+use crate::counterparty::aggregate_funding_keys;
 use crate::progress::create_progress_bar;
 use crate::recorder::{Answer, Recorder};
 use crate::workload::Workload;
@@ -37,14 +38,18 @@ pub(crate) async fn fetch_channel_keys(
     client: &Client,
     pins: Option<&TreePins>,
 ) -> Result<ChannelKeys> {
-    if workload.options.counterparty {
-        let keys = stream::iter(workload.list_channels()).map(async |channel| {
-            let tree = workload.get_tree(channel);
-            let key = match pins {
-                Some(pins) => pins.derive_funding_key(tree, channel)?,
-                None => client.get_funding_key(tree, channel).await?,
+    if workload.options.has_counterparty() {
+        let parse_key =
+            |channel, key: FundingKey| Ok((channel, PublicKey::from_slice(&key.funding_key)?));
+        let channels = workload.list_channels();
+        if let Some(pins) = pins {
+            let derive_key = |channel| {
+                parse_key(channel, pins.derive_funding_key(workload.get_tree(channel), channel)?)
             };
-            Ok((channel, PublicKey::from_slice(&key.funding_key)?))
+            return channels.into_par_iter().map(derive_key).collect();
+        }
+        let keys = stream::iter(channels).map(async |channel| {
+            parse_key(channel, client.get_funding_key(workload.get_tree(channel), channel).await?)
         });
         return keys.buffered(SETUP_CONCURRENCY).try_collect().await;
     }
@@ -94,20 +99,27 @@ fn verify_answer(
     let channel = workload.sessions[index].channel;
     let key = *keys.get(&channel).context("the channel has no key")?;
     let message = workload.derive_message(index);
-    match (&recorder.wait_for_session(index).answer, workload.options.counterparty) {
+    let aggregate_keys = || {
+        aggregate_funding_keys([key, workload.derive_counterparty_keypair(channel).public_key()])
+    };
+    let is_partial = workload.options.has_counterparty() && !workload.is_completion(index);
+    match (&recorder.wait_for_session(index).answer, is_partial) {
         (Answer::Signature { public_key, signature }, false) => {
-            let (key, _) = key.x_only_public_key();
+            let key = if workload.is_completion(index) {
+                aggregate_keys()?.agg_pk()
+            } else {
+                key.x_only_public_key().0
+            };
             schnorr::verify(&schnorr::Signature::from_byte_array(*signature), &message, &key)?;
             Ok(*public_key == key.to_byte_array())
         }
         (Answer::Partial { public_key, partial_signature, public_nonce }, true) => {
             let has_expected_nonce = workload.options.reservations.is_none()
                 || recorder.wait_for_reservation(index) == Some(public_nonce);
-            let cache = aggregate_funding_keys([key, workload.derive_counterparty_key(channel)])?;
+            let cache = aggregate_keys()?;
             let nonce = PublicNonce::from_byte_array(public_nonce)?;
-            let counterparty_nonce = workload.derive_counterparty_nonce(index);
             let counterparty_nonce =
-                PublicNonce::from_byte_array(counterparty_nonce[..].try_into()?)?;
+                PublicNonce::from_byte_array(&workload.derive_counterparty_nonce(index))?;
             let session = Session::new(
                 &cache,
                 AggregatedNonce::new(&[&nonce, &counterparty_nonce]),
@@ -128,16 +140,6 @@ fn derive_child_key(parent: PublicKey, index: u32) -> Result<PublicKey> {
     let output = mac.chain_update(parent.serialize()).chain_update(index.to_be_bytes()).finalize();
     let tweak = Scalar::from_be_bytes(output.into_bytes()[..32].try_into()?)?;
     Ok(parent.add_exp_tweak(&tweak)?)
-}
-
-/// BIP-327 `KeyAgg` of the sorted keys, with the BIP-86 tweak.
-fn aggregate_funding_keys(mut keys: [PublicKey; 2]) -> Result<KeyAggCache> {
-    keys.sort_by_key(PublicKey::serialize);
-    let mut cache = KeyAggCache::new(&keys.each_ref());
-    let tag = Sha256::digest("TapTweak");
-    let tweak = Sha256::digest([&tag[..], &tag, &cache.agg_pk().to_byte_array()].concat());
-    cache.pubkey_xonly_tweak_add(&Scalar::from_be_bytes(tweak.into())?)?;
-    Ok(cache)
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use nestsig_client::{
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand_distr::{Distribution, Exp, Zipf};
-use secp256k1::PublicKey;
+use secp256k1::{Keypair, PublicKey};
 use sha2::{Digest, Sha256};
 
 use crate::Options;
@@ -24,6 +24,16 @@ pub(crate) struct PlannedSession {
     /// The intended send time, from the start of the run.
     pub(crate) start: Duration,
     pub(crate) channel: u32,
+}
+
+/// What a signing request holds beyond its ID and message.
+#[derive(Default)]
+pub(crate) struct SessionInputs {
+    pub(crate) channel: u32,
+    /// Its key and its nonce.
+    pub(crate) counterparty: Option<(PublicKey, [u8; 66])>,
+    pub(crate) nonce_index: Option<usize>,
+    pub(crate) counterparty_signature: Option<[u8; 32]>,
 }
 
 pub(crate) struct Workload {
@@ -42,25 +52,37 @@ impl Workload {
             "--rate times --duration-s: expected at most {MAX_SESSION_COUNT}, got {expected_count}"
         );
         ensure!(!options.trees.is_empty(), "expected at least 1 tree, found 0");
-        let gaps = Exp::new(options.rate / f64::from(options.burst_size)).context("--rate")?;
-        let ranks = Zipf::new(f64::from(options.channels), options.zipf_exponent)
-            .context("--zipf-exponent")?;
-
-        let mut rng = StdRng::from_seed(seed);
-        let mut sessions = Vec::new();
+        let burst_size = if options.channel_updates { 2 } else { options.burst_size };
+        let gaps = Exp::new(options.rate / f64::from(burst_size)).context("--rate")?;
+        let mut workload =
+            Self { options, sessions: Vec::new(), seed, id_epochs: Default::default() };
+        let (ranks, mut rng) = (workload.create_channel_ranks()?, StdRng::from_seed(seed));
         let mut start_s = gaps.sample(&mut rng);
-        while start_s < options.duration_s {
+        while start_s < workload.options.duration_s {
             let channel = ranks.sample(&mut rng) as u32 - 1;
             let session = PlannedSession { start: Duration::from_secs_f64(start_s), channel };
-            sessions.extend(std::iter::repeat_n(session, options.burst_size as usize));
+            workload.sessions.extend(std::iter::repeat_n(session, burst_size as usize));
             start_s += gaps.sample(&mut rng);
         }
-        Ok(Self { options, sessions, seed, id_epochs: Default::default() })
+        Ok(workload)
     }
 
-    /// Reservation `index` belongs to session `index`, and the last ones have no session.
+    /// Returns the distribution of a channel's index plus 1.
+    pub(crate) fn create_channel_ranks(&self) -> Result<Zipf<f64>> {
+        Zipf::new(f64::from(self.options.channels), self.options.zipf_exponent)
+            .context("--zipf-exponent")
+    }
+
+    /// Returns whether the counterparty signs in session `index`, which completes a commitment.
+    pub(crate) fn is_completion(&self, index: usize) -> bool {
+        self.options.channel_updates && index % 2 == 1
+    }
+
+    /// With `--reservations`, reservation `index` belongs to session `index`, and the last ones have no
+    /// session. Channel updates keep their later reservations themselves.
     pub(crate) fn get_reservation_count(&self) -> usize {
-        self.options.reservations.map_or(0, |count| count as usize + self.sessions.len())
+        self.options.count_initial_reservations()
+            + self.options.reservations.map_or(0, |_| self.sessions.len())
     }
 
     pub(crate) fn get_tree_index(&self, channel: u32) -> usize {
@@ -72,6 +94,9 @@ impl Workload {
     }
 
     pub(crate) fn list_channels(&self) -> Vec<u32> {
+        if self.options.channel_updates {
+            return (0..self.options.channels).collect();
+        }
         let mut channels: Vec<_> = self.sessions.iter().map(|session| session.channel).collect();
         channels.sort_unstable();
         channels.dedup();
@@ -83,7 +108,7 @@ impl Workload {
     }
 
     pub(crate) fn derive_nonce_id(&self, index: usize) -> String {
-        let reserving_index = index.checked_sub(self.options.reservations.unwrap_or(0) as usize);
+        let reserving_index = index.checked_sub(self.options.count_initial_reservations());
         let start = reserving_index.map_or(Duration::ZERO, |index| self.sessions[index].start);
         self.derive_id("reservation", index, &self.id_epochs[1], start)
     }
@@ -92,22 +117,39 @@ impl Workload {
         self.derive_bytes("message", index)
     }
 
-    pub(crate) fn derive_counterparty_key(&self, channel: u32) -> PublicKey {
-        self.derive_point("key", channel as usize)
+    pub(crate) fn derive_counterparty_keypair(&self, channel: u32) -> Keypair {
+        let secret = self.derive_bytes("key", channel as usize);
+        Keypair::from_secret_bytes(secret).expect("a hash is a valid secret key")
     }
 
-    pub(crate) fn derive_counterparty_nonce(&self, index: usize) -> Vec<u8> {
-        ["nonce-1", "nonce-2"].map(|label| self.derive_point(label, index).serialize()).concat()
+    /// Returns a nonce with which the counterparty does not sign, so it needs no discrete logarithms.
+    pub(crate) fn derive_counterparty_nonce(&self, index: usize) -> [u8; 66] {
+        let points =
+            ["nonce-1", "nonce-2"].map(|label| self.derive_point(label, index).serialize());
+        std::array::from_fn(|offset| points.as_flattened()[offset])
     }
 
-    pub(crate) fn build_session(&self, index: usize) -> Request {
+    pub(crate) fn build_planned_session(&self, index: usize) -> Request {
         let channel = self.sessions[index].channel;
+        let counterparty = (self.options.counterparty).then(|| {
+            (
+                self.derive_counterparty_keypair(channel).public_key(),
+                self.derive_counterparty_nonce(index),
+            )
+        });
+        let nonce_index = self.options.reservations.map(|_| index);
+        self.build_session(
+            index,
+            SessionInputs { channel, counterparty, nonce_index, counterparty_signature: None },
+        )
+    }
+
+    pub(crate) fn build_session(&self, index: usize, inputs: SessionInputs) -> Request {
         let session_id = self.derive_session_id(index);
-        let tree = self.get_tree(channel).into();
+        let (tree, channel) = (self.get_tree(inputs.channel).into(), Some(inputs.channel));
         let message = Bytes::copy_from_slice(&self.derive_message(index));
         let timeout_ms = Some(self.options.timeout_ms);
-        if !self.options.counterparty {
-            let channel = Some(channel);
+        let Some((key, nonce)) = inputs.counterparty else {
             return Request::Sign(SignRequest {
                 session_id,
                 tree,
@@ -116,26 +158,33 @@ impl Workload {
                 timeout_ms,
                 ..Default::default()
             });
-        }
+        };
         Request::SignWithCounterparty(CounterpartySignRequest {
             session_id,
             tree,
             message,
-            channel: Some(channel),
+            channel,
             timeout_ms,
             taproot: Some(Taproot::BIP86),
-            counterparty_key: self.derive_counterparty_key(channel).serialize().to_vec().into(),
-            counterparty_nonce: self.derive_counterparty_nonce(index).into(),
-            nonce_id: self.options.reservations.map(|_| self.derive_nonce_id(index)),
+            counterparty_key: Bytes::copy_from_slice(&key.serialize()),
+            counterparty_nonce: Bytes::copy_from_slice(&nonce),
+            nonce_id: inputs.nonce_index.map(|index| self.derive_nonce_id(index)),
+            counterparty_partial_signature: inputs
+                .counterparty_signature
+                .map(|signature| Bytes::copy_from_slice(&signature)),
             ..Default::default()
         })
     }
 
-    pub(crate) fn build_reservation(&self, index: usize) -> Request {
-        let channel = self
-            .sessions
-            .get(index)
-            .map_or(index as u32 % self.options.channels, |session| session.channel);
+    pub(crate) fn build_planned_reservation(&self, index: usize) -> Request {
+        let session = self.sessions.get(index).filter(|_| !self.options.channel_updates);
+        self.build_reservation(
+            index,
+            session.map_or(index as u32 % self.options.channels, |session| session.channel),
+        )
+    }
+
+    pub(crate) fn build_reservation(&self, index: usize, channel: u32) -> Request {
         Request::ReserveNonce(ReserveNonceRequest {
             nonce_id: self.derive_nonce_id(index),
             tree: self.get_tree(channel).into(),
@@ -166,7 +215,6 @@ impl Workload {
         hasher.chain_update(label).finalize().into()
     }
 
-    /// The simulated counterparty never signs, so its points need no discrete logarithms.
     fn derive_point(&self, label: &str, index: usize) -> PublicKey {
         let mut x = self.derive_bytes(label, index);
         loop {
