@@ -100,17 +100,6 @@ def fetch_page(process: Json, path: str) -> str:
 
 
 @contextmanager
-def restrict_cores(cores: list[int]) -> Iterator[None]:
-    """Makes the processes that start in this context run only on `cores`."""
-    previous_cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cores)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, previous_cores)
-
-
-@contextmanager
 def start_cluster(topology: str, options: str = "") -> Iterator[Cluster]:
     """Runs `nestsig dev up OPTIONS` on the TOML text `topology` in a temporary directory."""
     with tempfile.TemporaryDirectory() as directory:

@@ -12,13 +12,14 @@ from pathlib import Path
 from cluster import ROOT, Cluster, Json
 
 LARGE = (ROOT / "topologies/large.toml").read_text()
+REPLICATED = "--signer-replicas 2 --group-replicas 2 --coordinators 3"
 PEAK_RATE = 4000
 OPTION_HELP = {
-    "rate": "sessions/s of tail-*, round-trips and audit-log",
+    "rate": "sessions/s of tail-*, round-trips, audit-log, failover and *overload",
     "link_delay_ms": "round trip of each link in tail-* and round-trips",
     "duration_s": "length of a run, unless its scenario needs a fixed one",
     "repeat_count": "runs of each condition in tail-*, round-trips and audit-log",
-    "first_search_rate": "sessions/s at which held-rate-* and saturation start",
+    "first_search_rate": "sessions/s at which *held-rate* and saturation start",
 }
 
 
@@ -53,6 +54,11 @@ def format_latency(latency_ms: float) -> str:
     return "inf" if latency_ms > 1e300 else f"{latency_ms:.1f}"
 
 
+def count_missed(report: Json) -> int:
+    """Counts the sessions that were not signed in time."""
+    return int(report["sent"] - report["signed"] + report["late"])
+
+
 def read_cpu_ticks() -> tuple[int, int]:
     """Returns the machine's steal time and its total CPU time since boot, in clock ticks."""
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
@@ -77,10 +83,10 @@ def measure_load(
             disturb()
         report = future.result()
     steal_ticks, ticks = read_cpu_ticks()
-    on_time = report["signed"] - report["late"]
+    missed_count = count_missed(report)
     latencies = "/".join(format_latency(report[f"{name}_ms"]) for name in ("p50", "p99", "p999"))
     print(
-        f"{label} @{rate}: {on_time / duration_s:.0f}/s missed={report['sent'] - on_time}",
+        f"{label} @{rate}: {(report['sent'] - missed_count) / duration_s:.0f}/s missed={missed_count}",
         f"ms={latencies}/{format_latency(report['signed_latency']['max_ms'])}",
         f"cpu={report['cpu_ms_per_session'] or math.nan:.3f}",
         f"peer={report['peer_cpu_ms_per_session']:.2f}"
@@ -89,8 +95,13 @@ def measure_load(
         f"steal={(steal_ticks - initial_steal_ticks) / (ticks - initial_ticks):.0%}",
         flush=True,
     )
-    for error in report["errors"][:1]:
-        print(f"  {error['count']} of: {error['first']['message'][:80]}", flush=True)
+    if calls := report.get("calls"):
+        print("  p99:", *(f"{name}={format_latency(calls[name]['p99_ms'])}" for name in calls))
+    for error in report["errors"]:
+        print(
+            f"  {error['count']} {error['first']['code']}: {error['first']['message'][:70]}",
+            flush=True,
+        )
     return report
 
 

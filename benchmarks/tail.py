@@ -1,9 +1,8 @@
-"""The scenarios with slow leaves: tail latency over delayed links, and the held rate."""
+"""The scenarios with slow leaves over delayed links."""
 
 from __future__ import annotations
 
 import itertools
-import math
 import os
 import random
 import re
@@ -16,18 +15,14 @@ from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from pathlib import Path
 
-from cluster import NESTSIG, Cluster, Json, start_cluster
-from measurement import LARGE, SETTINGS, format_latency, measure_load
+from cluster import NESTSIG, Cluster, start_cluster
+from measurement import LARGE, SETTINGS, measure_load
 from namespace import bypass_delay, drop_packets, run_in_namespace
 
 # Delayed replies and held requests, by the names of their faults.
 MODELS = ("slow", "hold")
 PROBABILITY = 0.01
 DELAY_MS = 250
-HELD_P99_MS = 100
-# The search ends when a held rate is within this ratio of a rate that is not held.
-SEARCH_PRECISION = 1.06
-MIN_SEARCH_RATE = 100
 WARM_UP_S = 3
 OLD_KERNEL_ENVIRONMENT = {"NESTSIG_NO_TCP_RTO_MIN": "1"}
 
@@ -64,23 +59,6 @@ def pause_signers_during_load(cluster: Cluster) -> Iterator[None]:
         pauses = executor.submit(pause_signers, cluster, SETTINGS.duration_s + 2 * WARM_UP_S)
         yield
         pauses.result()
-
-
-def run_slow() -> None:
-    """Each hedging policy under each model of slow leaves, on loopback."""
-    for policy in ("off", "sequential", "doubling"):
-        with start_cluster(LARGE, f"--hedging {policy}") as cluster:
-            for model in MODELS:
-                with delay_leaves(cluster, model):
-                    measure_load(f"{model} {policy}", cluster, duration_s=20)
-
-
-def run_paused() -> None:
-    """Every leaf process is paused 1% of the time."""
-    for replicas, policy in ((1, "sequential"), (2, "off"), (2, "sequential"), (2, "doubling")):
-        with start_cluster(LARGE, f"--hedging {policy} --signer-replicas {replicas}") as cluster:
-            disturb = partial(pause_signers, cluster, 23)
-            measure_load(f"paused x{replicas} {policy}", cluster, duration_s=20, disturb=disturb)
 
 
 def format_delay_option() -> str:
@@ -214,42 +192,7 @@ def run_round_trips() -> None:
             print(f"  round trips: {report['p50_ms'] / SETTINGS.link_delay_ms:.2f}")
 
 
-def is_held(report: Json) -> bool:
-    """Returns whether p99 is short enough and every session was signed in time."""
-    on_time_count = report["signed"] - report["late"]
-    return bool(report["p99_ms"] <= HELD_P99_MS and on_time_count == report["sent"])
-
-
-def search_held_rate(model: str) -> None:
-    """Finds the highest rate that `is_held` with default settings and slow leaves."""
-    held: Json = {"offered_rate": 0, "p99_ms": math.nan}
-    missed_rate, rate = math.inf, SETTINGS.first_search_rate
-    with start_cluster(LARGE) as cluster, delay_leaves(cluster, model):
-        while missed_rate > max(held["offered_rate"] * SEARCH_PRECISION, MIN_SEARCH_RATE):
-            report = measure_load(model, cluster, rate)
-            if is_held(report):
-                held = report
-            else:
-                missed_rate = rate
-            low = held["offered_rate"] or missed_rate / 2
-            rate = round(math.sqrt(low * min(missed_rate, 2 * low)))
-    p99_ms = format_latency(held["p99_ms"])
-    print(f"held rate ({model}): {held['offered_rate']:.0f} sessions/s at p99 {p99_ms} ms")
-
-
-def run_held_rate_slow() -> None:
-    """The held rate with delayed replies. It uses only commands that commit 9d3e81e has."""
-    search_held_rate("slow")
-
-
-def run_held_rate_hold() -> None:
-    """The held rate with held requests."""
-    search_held_rate("hold")
-
-
 SCENARIOS = (
-    run_slow,
-    run_paused,
     run_tail_replies,
     run_tail_held,
     run_tail_reserved,
@@ -259,6 +202,4 @@ SCENARIOS = (
     run_tail_loss_old_kernel,
     run_tail_loss_route,
     run_round_trips,
-    run_held_rate_slow,
-    run_held_rate_hold,
 )
