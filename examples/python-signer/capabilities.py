@@ -12,7 +12,7 @@ MAX_BOOKMARKS = 16
 
 
 class ReleasedReplies:
-    """The partial signatures that one link has carried, by request ID."""
+    """The partial signatures and requested nonces that one link has carried, by request ID."""
 
     def __init__(self) -> None:
         self.entries: dict[bytes, tuple[float, bytes]] = {}

@@ -15,6 +15,7 @@ from wire import ChildRecord, Header, ParentRecord, Reader
 # Applies to the pooled nonces of each link and to the reserved nonces of each parent.
 MAX_NONCES = 4096
 REFILL_REQUEST_ID = bytes(8)
+PROGRESS_QUERY_PREFIX = bytes(8)
 NONCE_LIVE, NONCE_LOST = b"\x00", b"\x02"
 
 
@@ -101,7 +102,7 @@ class Link:
                 yield self.handle_sign(reader)
             case ParentRecord.QUERY:
                 request_id, _timeout_us = reader.read_bytes(8), reader.read_integer(4)
-                state = NONCE_LIVE if reader.read_bytes(16) in self.reserved else NONCE_LOST
+                state = NONCE_LIVE if self.is_live(reader.read_bytes(16)) else NONCE_LOST
                 yield ChildRecord.NONCE_STATE.encode_fields(request_id, state)
             case ParentRecord.RELEASE:
                 self.remove_nonce(reader.read_bytes(16))
@@ -115,6 +116,12 @@ class Link:
                     yield record
             case ParentRecord.BOOKMARK:
                 keep_bookmark(self.bookmarks, reader.read_bytes(16), reader.read_bytes(96))
+
+    def is_live(self, nonce_id: bytes) -> bool:
+        """Returns whether `nonce_id` names a reserved nonce, or a request whose reply was sent."""
+        if nonce_id.startswith(PROGRESS_QUERY_PREFIX):
+            return self.replies.find_reply(nonce_id[8:]) is not None
+        return nonce_id in self.reserved
 
     def encode_announcement(self) -> Iterator[bytes]:
         yield ChildRecord.ANNOUNCEMENT.encode_fields(CAPABILITIES, self.signer.replica_id)
@@ -133,7 +140,9 @@ class Link:
         table = self.reserved if is_reserved else self.pooled
         if len(table) >= MAX_NONCES:
             return self.encode_failure(header, Reason.QUOTA_EXCEEDED)
-        return issue_nonce(table, header.request_id, header.attempt_id)
+        record = issue_nonce(table, header.request_id, header.attempt_id)
+        self.replies.keep_reply(header.request_id, header.timeout_us, record)
+        return record
 
     def handle_sign(self, reader: Reader) -> bytes:
         header, nonce_id, selector = (

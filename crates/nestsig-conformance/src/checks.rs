@@ -37,6 +37,7 @@ pub const CHECKS: &[Check] = list_checks! {
     "refuses an out-of-range channel" => check_channel_range,
     "answers for an unknown tree with dummy slots" => check_unknown_tree,
     "erases a released nonce" => check_release,
+    "answers heartbeats, and claims no reply that it has not sent" => check_progress_queries,
     "refuses a counterparty unless enrolled for one" => check_counterparty_opt_in,
 };
 
@@ -233,6 +234,23 @@ async fn check_release(device: &Device) -> Result<()> {
     let nonce_id = prepared.request.nonce_id;
     link.send_records([nonce_id; 2].map(|nonce_id| ParentRecord::Release { nonce_id }));
     link.expect_refusal(&prepared, Reason::NonceLost).await
+}
+
+async fn check_progress_queries(device: &Device) -> Result<()> {
+    let mut link = ChildLink::open(device).await?;
+    ensure!(!link.query_progress(0).await?, "heartbeat: expected the state lost, got live");
+    let prepared = prepare_with_new_nonce(&mut link, &device.trees.nested).await?;
+    let request_id = prepared.request.header.request_id;
+    ensure!(
+        !link.query_progress(request_id).await?,
+        "request that was not sent: expected the state lost, got live"
+    );
+    link.send_requests([&prepared]);
+    ensure!(
+        !link.query_progress(request_id).await? || link.has_unread_reply(request_id),
+        "expected the partial signature before the state live"
+    );
+    link.expect_signatures(&[prepared]).await
 }
 
 async fn check_counterparty_opt_in(device: &Device) -> Result<()> {

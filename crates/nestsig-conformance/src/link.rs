@@ -10,6 +10,7 @@ use futures::channel::mpsc;
 use nestsig_musig::{Contribution, KeySelector, PublicNonce, verify_partial_signatures};
 use nestsig_node::report::{Reason, open_report};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticSession, SyntheticTree};
+use nestsig_node::wire::progress::{PROGRESS_QUERY_FLAG, encode_progress_query};
 use nestsig_node::wire::{
     ANNOUNCEMENT_REQUEST_KEY, Announcement, Bookmark, ChildRecord, Failure, KeyBytes,
     MAX_BOOKMARKS, NonceId, NonceState, ParentRecord, RequestHeader, SignRequest, decode_frame,
@@ -197,12 +198,18 @@ impl ChildLink {
     /// Returns the state of a reserved nonce.
     pub async fn query_nonce(&mut self, nonce: IssuedNonce) -> Result<NonceState> {
         self.request_count += 1;
-        let request_id = self.request_count;
-        self.send_records([ParentRecord::Query {
-            request_id,
-            timeout: REPLY_TIMEOUT,
-            nonce_id: nonce.id,
-        }]);
+        self.send_query(self.request_count, nonce.id).await
+    }
+
+    /// Returns whether the child says that it has answered `request_id`. With 0, this is a heartbeat.
+    pub(crate) async fn query_progress(&mut self, request_id: u64) -> Result<bool> {
+        let state =
+            self.send_query(request_id | PROGRESS_QUERY_FLAG, encode_progress_query(request_id));
+        Ok(state.await? == NonceState::Live)
+    }
+
+    async fn send_query(&mut self, request_id: u64, nonce_id: NonceId) -> Result<NonceState> {
+        self.send_records([ParentRecord::Query { request_id, timeout: REPLY_TIMEOUT, nonce_id }]);
         match self.receive_record(Some(request_id)).await? {
             ChildRecord::NonceState { state, .. } => Ok(state),
             record => bail!("expected a nonce state, got {}", describe_record(&record).0),
@@ -301,7 +308,7 @@ impl ChildLink {
     ) -> Result<()> {
         self.send_requests([request]);
         let failure = self.expect_failure(&request.request.header, Some(reason)).await?;
-        let expected = reason == Reason::NonceLost;
+        let expected = reason.is_retryable();
         ensure!(
             failure.is_retryable == expected,
             "expected is_retryable = {expected} for {}",

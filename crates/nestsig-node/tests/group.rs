@@ -122,7 +122,7 @@ impl Fixture {
 
     fn execute_action(&mut self, action: Action<Group>) {
         match action {
-            Action::RunJob(job) => job()(&mut self.group, self.now),
+            Action::RunJob(job) => job(self.now)(&mut self.group, self.now),
             Action::SendInbound { frame, .. } => {
                 self.sent_to_parent.extend(decode_frame::<ChildRecord>(frame).map(Result::unwrap));
             }

@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::Duration;
+use std::time::Instant;
 
 use anyhow::{Result, bail};
 use clap::Parser;
@@ -96,7 +97,7 @@ fn main() -> Result<()> {
             }
             ["run-job"] => {
                 let (job, handle) = (held_jobs.recv()?, handle.clone());
-                std::thread::spawn(move || handle.apply_update(job()));
+                std::thread::spawn(move || handle.apply_update(job(Instant::now())));
             }
             ref words => bail!("unknown command {words:?}"),
         }

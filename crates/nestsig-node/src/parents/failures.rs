@@ -1,53 +1,65 @@
-//! Seals failure reports in jobs and sends them.
+//! Decides which failures get a sealed report, and seals those in jobs.
+//!
+//! A report takes longer to seal than a partial signature takes to compute. Failures that many
+//! nodes have at once, a lost pooled nonce or a full quota, are therefore sealed at a limited rate.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Instant;
 
 use rand::RngExt;
 
 use super::{Parents, Request};
 use crate::enrollment::Enrollment;
-use crate::machine::{Action, LinkId, Metric, StateMachine, create_job};
-use crate::report::{Finding, Reason, seal_report};
+use crate::machine::{Action, LinkId, Metric, StateMachine, create_timed_job};
+use crate::report::{Finding, Reason, create_blank_report, is_blank_report, seal_report};
+use crate::token_bucket::TokenBucket;
 use crate::wire::{ChildRecord, Failure, Report, RequestHeader};
 
 /// About one millisecond of sealing.
 const MAX_REPORTS_PER_JOB: usize = 8;
 /// Keeps a burst of failures from queuing ahead of the jobs of healthy requests.
 const MAX_SEALING_JOBS: usize = 4;
+/// Further failures are not answered.
+pub const MAX_QUEUED_REPORTS: usize = 8192;
+/// The reports per second for lost pooled nonces and full quotas, which is 2% of a core.
+pub const MAX_OPTIONAL_REPORT_RATE: NonZeroU32 = NonZeroU32::new(200).unwrap();
+
+/// The request that a failure answers.
+pub(super) struct FailedRequest {
+    pub link: LinkId,
+    pub header: RequestHeader,
+    pub deadline: Instant,
+    pub enrollment: Option<Arc<Enrollment>>,
+    /// Whether the request may concern a reserved nonce, which allows no other attempt.
+    pub may_be_reserved: bool,
+}
+
+impl FailedRequest {
+    /// Returns when the parent stops waiting. Its margin is at most a tenth of its own timeout.
+    fn get_expiry(&self) -> Instant {
+        self.deadline + self.header.timeout / 8
+    }
+}
 
 pub(super) struct UnsealedFailure {
-    link: LinkId,
-    header: RequestHeader,
-    enrollment: Option<Arc<Enrollment>>,
+    request: FailedRequest,
     pub is_retryable: bool,
     finding: Finding,
     inner: Option<Report>,
 }
 
 impl UnsealedFailure {
-    pub(crate) fn from_reason(
-        link: LinkId,
-        header: RequestHeader,
-        enrollment: Option<Arc<Enrollment>>,
-        reason: Reason,
-    ) -> Self {
-        let is_retryable =
-            enrollment.is_some() && matches!(reason, Reason::NonceLost | Reason::Timeout);
-        Self { link, header, enrollment, is_retryable, finding: reason.into(), inner: None }
+    pub(super) fn from_reason(request: FailedRequest, reason: Reason) -> Self {
+        let is_retryable = request.enrollment.is_some() && reason.is_retryable();
+        Self { request, is_retryable, finding: reason.into(), inner: None }
     }
 
-    fn seal(self, seed: [u8; 32]) -> (LinkId, ChildRecord) {
-        let audit_key = self.enrollment.as_ref().map(|enrollment| &enrollment.audit_key);
-        let report = seal_report(
-            audit_key,
-            &self.header.attempt_id,
-            &self.finding,
-            self.inner.as_ref(),
-            seed,
-        );
-        let failure = Failure { is_retryable: self.is_retryable, report };
-        (self.link, ChildRecord::Failure { request_id: self.header.request_id, failure })
+    fn seal(&self, seed: [u8; 32]) -> Report {
+        let FailedRequest { header, enrollment, .. } = &self.request;
+        let audit_key = enrollment.as_ref().map(|enrollment| &enrollment.audit_key);
+        seal_report(audit_key, &header.attempt_id, &self.finding, self.inner.as_ref(), seed)
     }
 }
 
@@ -55,13 +67,14 @@ impl UnsealedFailure {
 pub(super) struct Failures {
     queue: VecDeque<UnsealedFailure>,
     job_count: usize,
+    optional_reports: TokenBucket,
     counts: BTreeMap<Option<Reason>, u64>,
 }
 
 impl Failures {
     pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         metrics.extend(self.counts.iter().map(|(reason, &count)| {
-            Metric::new("request_failures_total", "Failures sent to parents", count as f64)
+            Metric::new("request_failures_total", "Requests of parents that failed", count as f64)
                 .with_label("reason", reason.map_or("forwarded", Reason::as_str))
         }));
     }
@@ -73,63 +86,111 @@ impl<T> Parents<T> {
         &mut self,
         request: Request,
         is_retryable: bool,
-        finding: Finding,
-        inner: Option<Report>,
+        mut finding: Finding,
+        mut inner: Option<Report>,
     ) {
-        self.pending_reservations.remove(&request);
-        let Request { link, header, enrollment, account, .. } = request;
-        self.quotas.release(account);
-        let enrollment = Some(enrollment);
-        self.queue_failure(UnsealedFailure {
-            link,
-            header,
-            enrollment,
-            is_retryable,
-            finding,
-            inner,
-        });
+        // Blank slots behind a sealed one would reveal a group (promise 5).
+        if inner.take_if(|report| is_blank_report(report)).is_some() {
+            finding.reason = Some(Reason::NonceLost);
+        }
+        let request = self.release_request(request);
+        self.queue_failure(UnsealedFailure { request, is_retryable, finding, inner });
     }
 
-    /// Answers `request` with a finding about this node. A lost nonce and a timeout are retryable.
+    /// Answers `request` with a finding about this node.
     pub(crate) fn reject_request(&mut self, request: Request, reason: Reason) {
-        self.pending_reservations.remove(&request);
-        let Request { link, header, enrollment, account, .. } = request;
-        self.quotas.release(account);
-        self.queue_failure(UnsealedFailure::from_reason(link, header, Some(enrollment), reason));
+        let request = self.release_request(request);
+        self.queue_failure(UnsealedFailure::from_reason(request, reason));
+    }
+
+    /// Ends `request` without a reply, because its deadline has passed.
+    pub(crate) fn drop_request(&mut self, request: Request) {
+        let link = self.release_request(request).link;
+        self.omit_reply(link);
     }
 
     pub(super) fn queue_failure(&mut self, failure: UnsealedFailure) {
-        *self.failures.counts.entry(failure.finding.reason).or_default() += 1;
-        self.failures.queue.push_back(failure);
+        let Some(now) = self.latest_input_time else { return };
+        let failures = &mut self.failures;
+        *failures.counts.entry(failure.finding.reason).or_default() += 1;
+        let only_needs_retry = failure.finding.reason == Some(Reason::NonceLost)
+            && failure.is_retryable
+            && !failure.request.may_be_reserved;
+        let is_optional = only_needs_retry || failure.finding.reason == Some(Reason::QuotaExceeded);
+        if failures.queue.len() < MAX_QUEUED_REPORTS
+            && (!is_optional || failures.optional_reports.take_token(now, MAX_OPTIONAL_REPORT_RATE))
+        {
+            failures.queue.push_back(failure);
+        } else {
+            self.finish_failure(now, failure, only_needs_retry.then(create_blank_report));
+        }
     }
 
     pub(super) fn start_sealing<M: StateMachine>(
         &mut self,
+        now: Instant,
         actions: &mut Vec<Action<M>>,
         get_parents: fn(&mut M) -> &mut Self,
     ) where
         T: 'static,
     {
-        while self.failures.job_count < MAX_SEALING_JOBS {
-            let batch: Vec<_> = std::iter::from_fn(|| self.failures.queue.pop_front())
-                .filter(|failure| self.links.contains_key(&failure.link))
-                .take(MAX_REPORTS_PER_JOB)
-                .map(|failure| (failure, self.rng.random()))
-                .collect();
-            if batch.is_empty() {
-                return;
-            }
+        while self.failures.job_count < MAX_SEALING_JOBS && !self.failures.queue.is_empty() {
+            let batch = self.take_sealing_batch(now);
+            let seal_batch = move |started_at| {
+                let seal_failure = |(failure, seed): (UnsealedFailure, _)| {
+                    let is_awaited = started_at < failure.request.get_expiry();
+                    (is_awaited.then(|| failure.seal(seed)), failure)
+                };
+                batch.into_iter().map(seal_failure).collect()
+            };
             self.failures.job_count += 1;
-            actions.push(Action::RunJob(create_job(
-                move || batch.into_iter().map(|(failure, seed)| failure.seal(seed)).collect(),
-                move |machine, now, replies: Vec<_>| {
+            actions.push(Action::RunJob(create_timed_job(
+                seal_batch,
+                move |machine, now, results: Vec<_>| {
                     let parents = get_parents(machine);
                     parents.failures.job_count -= 1;
-                    for (link, reply) in replies {
-                        parents.send_reply(now, link, &reply);
+                    for (report, failure) in results {
+                        parents.finish_failure(now, failure, report);
                     }
                 },
             )));
         }
+    }
+
+    /// Returns the oldest failures that a parent still awaits, each with a seed.
+    fn take_sealing_batch(&mut self, now: Instant) -> Vec<(UnsealedFailure, [u8; 32])> {
+        let mut batch = Vec::new();
+        while batch.len() < MAX_REPORTS_PER_JOB
+            && let Some(failure) = self.failures.queue.pop_front()
+        {
+            if now < failure.request.get_expiry() && self.links.contains_key(&failure.request.link)
+            {
+                batch.push((failure, self.rng.random()));
+            } else {
+                self.finish_failure(now, failure, None);
+            }
+        }
+        if self.failures.queue.is_empty() {
+            self.failures.queue.shrink_to_fit();
+        }
+        batch
+    }
+
+    /// Sends `report`. Without one, the request stays unanswered.
+    fn finish_failure(&mut self, now: Instant, failure: UnsealedFailure, report: Option<Report>) {
+        let FailedRequest { link, header, deadline, .. } = failure.request;
+        let Some(report) = report else { return self.omit_reply(link) };
+        let failure = Failure { is_retryable: failure.is_retryable, report };
+        let reply = ChildRecord::Failure { request_id: header.request_id, failure };
+        self.send_reply(now, link, deadline, &reply);
+    }
+
+    /// Returns the nonce quota that `request` holds.
+    fn release_request(&mut self, request: Request) -> FailedRequest {
+        self.pending_reservations.remove(&request);
+        let Request { link, header, deadline, enrollment, account, .. } = request;
+        self.quotas.release(account);
+        let (enrollment, may_be_reserved) = (Some(enrollment), account.is_reserved);
+        FailedRequest { link, header, deadline, enrollment, may_be_reserved }
     }
 }

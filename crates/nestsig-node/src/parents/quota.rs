@@ -22,7 +22,7 @@ pub struct ParentLimits {
     pub max_pooled_nonces: usize,
     /// Reserved nonces over all parents.
     pub max_reserved_nonces: usize,
-    /// Unanswered requests on one link. More are refused, and twice as many close the link.
+    /// Unanswered requests on one link. More are refused.
     pub max_requests_per_link: usize,
 }
 
@@ -140,10 +140,13 @@ impl Quotas {
         self.total[usize::from(is_reserved)]
     }
 
+    pub(super) fn get_quota(&self, is_reserved: bool) -> usize {
+        if is_reserved { self.limits.max_reserved_nonces } else { self.limits.max_pooled_nonces }
+    }
+
     /// Returns how many more nonces `account` may hold.
     pub(super) fn get_available(&self, account: Account) -> usize {
-        let ParentLimits { max_pooled_nonces, max_reserved_nonces, .. } = self.limits;
-        let quota = if account.is_reserved { max_reserved_nonces } else { max_pooled_nonces };
+        let quota = self.get_quota(account.is_reserved);
         let parent_count = self.limits.parent_count.max(1);
         let guarantee = (quota / parent_count).div_ceil(8);
         let free = quota - self.get_total(account.is_reserved);

@@ -31,8 +31,8 @@ pub struct ApprovalId {
 }
 
 /// Asks the driver to consult the approver and call
-/// [`Signer::handle_approval`](super::Signer::handle_approval). Without that call the request is
-/// refused.
+/// [`Signer::handle_approval`](super::Signer::handle_approval). Without that call the request
+/// fails.
 #[derive(Clone, Debug)]
 pub struct ApprovalRequest {
     /// Identifies the request in the answer.
@@ -56,7 +56,7 @@ pub enum Approval {
     Approved,
     /// The approver refuses the request.
     Denied,
-    /// The call failed, which refuses the request unless another call is in progress.
+    /// The call failed, which fails the request unless another call is in progress.
     Unavailable,
 }
 
@@ -87,7 +87,7 @@ impl PendingApprovals {
         task: UnsignedTask,
     ) {
         let (request, context) = (&task.0.request, &task.0.context);
-        // The margin lets the refusal reach the parent before it reports a timeout instead.
+        // The margin lets the failure reach the parent before it reports a timeout instead.
         let deadline = now + timeout.min((request.deadline - now) * 3 / 4);
         self.request_count += 1;
         self.encoding_buffer.clear();

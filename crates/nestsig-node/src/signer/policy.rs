@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashSet;
 
 use crate::enrollment::Enrollments;
+use crate::report::Reason;
+use crate::token_bucket::TokenBucket;
 use crate::wire::KeyBytes;
 
 /// A signer's policy, which applies in addition to the enrollments. A request must satisfy every
@@ -25,22 +27,59 @@ pub struct Policy {
     pub approver_timeout: Option<Duration>,
 }
 
+/// A condition for signing that a request does not meet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rule {
+    Enrollment,
+    Frozen,
+    Trees,
+    Channels,
+    Approver,
+    RateLimit,
+    ApproverUnavailable,
+    AuditLog,
+}
+
+impl Rule {
+    /// Returns the name in the audit log and in metrics.
+    pub(super) fn as_str(self) -> &'static str {
+        match self {
+            Self::Enrollment => "enrollment",
+            Self::Frozen => "frozen",
+            Self::Trees => "trees",
+            Self::Channels => "channels",
+            Self::Approver => "approver",
+            Self::RateLimit => "max_signatures_per_second",
+            Self::ApproverUnavailable => "approver_unavailable",
+            Self::AuditLog => "audit_log",
+        }
+    }
+
+    /// Returns what the parent is told. Only the owner's decisions are final, because another
+    /// replica or a later attempt can meet the other conditions.
+    pub(super) fn get_reason(self) -> Reason {
+        match self {
+            Self::Enrollment | Self::Frozen | Self::Trees | Self::Channels | Self::Approver => {
+                Reason::Refused
+            }
+            Self::RateLimit => Reason::RateLimited,
+            Self::ApproverUnavailable | Self::AuditLog => Reason::Unavailable,
+        }
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Decision {
     Allow,
-    /// Names the rule that the request violates.
-    Refuse(&'static str),
-    AskApprover {
-        timeout: Duration,
-    },
+    Refuse(Rule),
+    AskApprover { timeout: Duration },
 }
 
 /// Evaluates a [`Policy`].
 pub(super) struct PolicyEngine {
     policy: Policy,
     allowed_tree_keys: FxHashSet<KeyBytes>,
-    /// When the rate limit's token bucket will be full again.
-    bucket_full_at: Option<Instant>,
+    rate_limit: TokenBucket,
 }
 
 impl PolicyEngine {
@@ -51,7 +90,7 @@ impl PolicyEngine {
             .flatten()
             .filter_map(|name| enrollments.find_tree_key(name))
             .collect();
-        Self { policy, allowed_tree_keys, bucket_full_at: None }
+        Self { policy, allowed_tree_keys, rate_limit: TokenBucket::default() }
     }
 
     pub(super) fn policy(&self) -> &Policy {
@@ -60,7 +99,7 @@ impl PolicyEngine {
 
     /// Replaces the policy without refilling the token bucket.
     pub(super) fn reload(&mut self, policy: Policy, enrollments: &Enrollments) {
-        *self = Self { bucket_full_at: self.bucket_full_at, ..Self::new(policy, enrollments) };
+        *self = Self { rate_limit: self.rate_limit, ..Self::new(policy, enrollments) };
     }
 
     pub(crate) fn decide_request(
@@ -71,23 +110,21 @@ impl PolicyEngine {
     ) -> Decision {
         let rules = &self.policy;
         if rules.is_frozen {
-            return Decision::Refuse("frozen");
+            return Decision::Refuse(Rule::Frozen);
         }
         if rules.trees.is_some() && !self.allowed_tree_keys.contains(tree_key) {
-            return Decision::Refuse("trees");
+            return Decision::Refuse(Rule::Trees);
         }
         if let Some(ranges) = &rules.channels
             && !channel.is_some_and(|channel| ranges.iter().any(|range| range.contains(&channel)))
         {
-            return Decision::Refuse("channels");
+            return Decision::Refuse(Rule::Channels);
         }
-        if let Some(rate) = rules.max_signatures_per_second {
-            const WINDOW: Duration = Duration::from_secs(1);
-            let full_at = self.bucket_full_at.map_or(now, |at| at.max(now)) + WINDOW / rate.get();
-            if full_at > now + WINDOW {
-                return Decision::Refuse("max_signatures_per_second");
-            }
-            self.bucket_full_at = Some(full_at);
+        if rules
+            .max_signatures_per_second
+            .is_some_and(|rate| !self.rate_limit.take_token(now, rate))
+        {
+            return Decision::Refuse(Rule::RateLimit);
         }
         rules.approver_timeout.map_or(Decision::Allow, |timeout| Decision::AskApprover { timeout })
     }

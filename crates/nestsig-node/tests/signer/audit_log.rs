@@ -23,7 +23,7 @@ fn signature_is_sent_only_after_its_own_entry_is_written() {
     finish_write(&mut network, false);
     assert_eq!(
         ids.map(|id| network.get_reply(id)),
-        [Some(Reply::Signed), Some(REFUSED), Some(REFUSED)]
+        [Some(Reply::Signed), Some(UNAVAILABLE), Some(UNAVAILABLE)]
     );
 }
 

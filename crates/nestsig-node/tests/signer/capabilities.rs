@@ -104,3 +104,14 @@ fn repeat_releases_nothing_before_the_witness_acknowledges() {
     network.run_until_idle();
     assert_eq!(network.get_replies(request_id), [Reply::Signed]);
 }
+
+#[test]
+fn repeat_of_a_commit_request_returns_the_same_nonce() {
+    let mut network = Network::start();
+    let header = network.create_header();
+    network.send_records(&[ParentRecord::Commit { header, is_reserved: true }]);
+    network.send_records(&[ParentRecord::Repeat { request_id: header.request_id }]);
+    let replies = network.get_replies(header.request_id);
+    assert!(matches!(replies[..], [Reply::Nonce(first), Reply::Nonce(second)] if first == second));
+    assert_eq!(read_metric(&network.signer, "issued_nonces", "reserved"), 1.0);
+}

@@ -138,7 +138,7 @@ fn small_refills_in_quick_succession_share_one_job() {
 }
 
 #[test]
-fn excess_requests_are_refused_and_then_close_the_link() {
+fn excess_requests_are_refused() {
     let mut network = Network::start_without_witnesses();
     let headers = [(); LIMITS.max_requests_per_link + 1].map(|()| network.create_header());
     let commits = headers.map(|header| ParentRecord::Commit { header, is_reserved: false });
@@ -146,8 +146,7 @@ fn excess_requests_are_refused_and_then_close_the_link() {
     let replies: Vec<_> =
         headers.iter().filter_map(|header| network.get_reply(header.request_id)).collect();
     assert_eq!(replies, [QUOTA_EXCEEDED]);
-    network.send_records(&commits);
-    assert!(network.close_reasons[&LINK].contains("201 requests are unanswered"));
+    network.deliver_event(Event::InboundClosed { link: LINK });
 
     network.connect_witness(0);
     network.open_link(LinkId(2), "parent");

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use nestsig_musig::KeySelector;
 use nestsig_node::enrollment::Enrollments;
+use nestsig_node::report::Reason;
 use nestsig_node::signer::{Approval, MAX_APPROVER_CALLS, Policy};
 use nestsig_node::wire::ParentRecord;
 
@@ -59,6 +60,7 @@ fn rate_limit_refills_with_time_but_not_with_a_reload() {
         let signed = (0..6).filter(|_| network.sign_with_fresh_nonce(TREE_KEY) == Reply::Signed);
         assert_eq!(signed.count(), expected_count);
     }
+    assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Failed(Some(Reason::RateLimited)));
 }
 
 #[test]
@@ -67,12 +69,12 @@ fn only_a_timely_approval_signs() {
     answer_approval(&mut network, 1, Approval::Approved);
     answer_approval(&mut network, 2, Approval::Denied);
     answer_approval(&mut network, 3, Approval::Unavailable);
-    let expected = [None, Some(Reply::Signed), Some(REFUSED), Some(REFUSED)];
+    let expected = [None, Some(Reply::Signed), Some(REFUSED), Some(UNAVAILABLE)];
     assert_eq!(request_ids.map(|id| network.get_reply(id)), expected);
 
     network.advance_clock(REQUEST_TIMEOUT * 3 / 4);
     answer_approval(&mut network, 0, Approval::Approved);
-    assert_eq!(network.get_reply(request_ids[0]), Some(REFUSED));
+    assert_eq!(network.get_reply(request_ids[0]), Some(UNAVAILABLE));
 }
 
 #[test]
@@ -154,7 +156,7 @@ fn repeat_asks_the_approver_a_bounded_number_of_times_and_the_first_decision_cou
     for (approvals, expected) in [
         ([Unavailable, Approved, Denied], Reply::Signed),
         ([Denied, Approved, Approved], REFUSED),
-        ([Unavailable; 3], REFUSED),
+        ([Unavailable; 3], UNAVAILABLE),
     ] {
         let (mut network, [request_id]) = start_with_pending_approvals();
         network.send_records(&vec![ParentRecord::Repeat { request_id }; 10]);

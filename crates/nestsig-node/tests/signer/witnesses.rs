@@ -1,7 +1,6 @@
 use std::time::Duration;
 
 use nestsig_node::machine::{Event, LinkId, StateMachine};
-use nestsig_node::report::Reason;
 use nestsig_node::signer::{MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT, WitnessAddress};
 use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, ParentRecord, encode_frame};
 use nestsig_node::witness::{MAX_INCARNATIONS_PER_SIGNER, Witness, WitnessRequest};
@@ -25,7 +24,7 @@ fn signer_issues_no_nonce_without_a_witness() {
     let header = network.create_header();
     network.send_records(&[ParentRecord::Commit { header, is_reserved: false }]);
     network.advance_clock(REQUEST_TIMEOUT);
-    assert_eq!(network.get_reply(header.request_id), Some(Reply::Failed(Some(Reason::Timeout))));
+    assert_eq!(network.get_reply(header.request_id), Some(UNAVAILABLE));
     assert!(!network.signer.is_ready());
 }
 
@@ -105,21 +104,22 @@ fn late_acknowledgement_keeps_the_nonces_and_raises_the_failover_timeout() {
 }
 
 #[test]
-fn reserved_request_that_outlasts_its_deadline_at_a_paused_witness_is_a_timeout() {
+fn reserved_request_that_outlasts_its_deadline_at_a_paused_witness_is_dropped() {
     let mut network = Network::start();
     let nonce = network.commit_nonce(true);
     network.witnesses[0].is_paused = true;
     let request_id = network.start_signing(nonce, create_counterparty_selector());
     network.advance_clock(2 * REQUEST_TIMEOUT);
-    assert_eq!(network.get_reply(request_id), Some(Reply::Failed(Some(Reason::Timeout))));
+    assert_eq!(network.get_reply(request_id), None);
+    assert!(network.signer.is_idle());
 }
 
 #[test]
-fn long_pause_of_the_only_witness_fails_requests_and_keeps_reserved_nonces() {
+fn long_pause_of_the_only_witness_drops_requests_and_keeps_reserved_nonces() {
     let (mut network, request_id, reserved) = start_with_paused_witness(true);
     network.disconnect_witness(1);
     network.advance_clock(REQUEST_TIMEOUT);
-    assert_eq!(network.get_reply(request_id), Some(NONCE_LOST));
+    assert_eq!((network.get_reply(request_id), network.signer.is_idle()), (None, true));
     network.advance_clock(Duration::from_hours(1));
     assert_eq!(network.query_nonce(reserved), Reply::State(NonceState::Unknown));
     network.witnesses[0].is_paused = false;
