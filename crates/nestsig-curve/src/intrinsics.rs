@@ -9,6 +9,27 @@ macro_rules! call_intrinsic {
     };
 }
 
+/// Executes instructions that read and write only their register operands.
+///
+/// Every selection by a secret must use this. From an intrinsic, the optimizer may make a masked
+/// load or store, whose timing depends on the mask.
+macro_rules! execute_assembly {
+    (
+        $features:literal, $vector:ty, $($operand:ident: $type:ty = $value:expr),*
+        => $($template:literal),*; $result:ident $($operands:tt)*
+    ) => {{
+        #[inline]
+        #[target_feature(enable = $features)]
+        fn execute($($operand: $type),*) -> $vector {
+            let $result;
+            // SAFETY: the function's target features provide the instructions.
+            unsafe { std::arch::asm!($($template),* $($operands)*, options(nomem, nostack, preserves_flags)) };
+            $result
+        }
+        call_intrinsic!(execute($($value),*))
+    }};
+}
+
 /// Defines `Lanes`, a `$vector` of `LANE_COUNT` 64-bit integers, and `run_with_features`.
 ///
 /// Rust allows `#[target_feature]` neither on operator traits nor with `#[inline(always)]`. The
@@ -84,4 +105,4 @@ macro_rules! define_lanes {
     };
 }
 
-pub(crate) use {call_intrinsic, define_lanes};
+pub(crate) use {call_intrinsic, define_lanes, execute_assembly};

@@ -15,6 +15,7 @@ use super::field::{Field, Loose, Mask};
 use super::group::{Jacobian, scale_coordinates};
 use super::inverse::invert_secret;
 use super::normalize::normalize_points;
+use crate::portable::word::expand_bit;
 use crate::scalar::generate_secret_scalar;
 use crate::tables::{SECRET_ENTRY_COUNT, SECRET_TABLE, SECRET_WINDOW_BITS, compute_secret_offset};
 use crate::{Point, Scalar, declassify_value, derive_public_key};
@@ -138,7 +139,7 @@ fn get_digits<const N: usize>(words: &[[u64; N]; 5], bit_offset: usize) -> ([u64
     let (mut indices, mut negative) = ([0; N], 0);
     for lane in 0..N {
         let value = (low[lane] >> shift) | (high[lane] << 1 << (63 - shift));
-        let ones_if_negative = ((value >> (SECRET_WINDOW_BITS - 1)) & 1).wrapping_sub(1);
+        let ones_if_negative = expand_bit((value >> (SECRET_WINDOW_BITS - 1)) & 1 == 0);
         indices[lane] = (value ^ ones_if_negative) % SECRET_ENTRY_COUNT as u64;
         negative |= ones_if_negative & (1 << lane);
     }

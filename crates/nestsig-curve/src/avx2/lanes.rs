@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use crate::Point;
 use crate::algorithms::field::{Mask, SecretWindow};
-use crate::intrinsics::{call_intrinsic, define_lanes};
+use crate::intrinsics::{call_intrinsic, define_lanes, execute_assembly};
 
 pub(super) const LANE_COUNT: usize = 4;
 
@@ -19,22 +19,12 @@ define_lanes! {
     Shr::shr = _mm256_srlv_epi64,
 }
 
-/// Executes instructions that read and write only their register operands.
-///
-/// From the intrinsics, LLVM emits three multiplications where it has lost track of an operand's
-/// width, reorders the limb products until most are spilled, and turns blends into masked stores.
+/// From the intrinsics, LLVM would also emit three multiplications where it has lost track of an
+/// operand's width, and reorder the limb products until most are spilled.
 macro_rules! execute_instructions {
-    ($($operand:ident),* => $($template:literal),*; $result:ident $($operands:tt)*) => {{
-        #[inline]
-        #[target_feature(enable = "avx2")]
-        fn execute($($operand: __m256i),*) -> __m256i {
-            let $result;
-            // SAFETY: the function's target feature provides the instructions.
-            unsafe { std::arch::asm!($($template),* $($operands)*, options(nomem, nostack, preserves_flags)) };
-            $result
-        }
-        Lanes(call_intrinsic!(execute($($operand.0),*)))
-    }};
+    ($($operand:ident),* => $($assembly:tt)*) => {
+        Lanes(execute_assembly!("avx2", __m256i, $($operand: __m256i = $operand.0),* => $($assembly)*))
+    };
 }
 
 impl Lanes {
@@ -78,7 +68,8 @@ impl Lanes {
     #[inline(always)]
     fn select_from(self, values: Self) -> Self {
         let half_indices = (self << 1) | (self << 33) | (1 << 32);
-        Self(call_intrinsic!(_mm256_permutevar8x32_epi32(values.0, half_indices.0)))
+        execute_instructions!(half_indices, values => "vpermd {}, {}, {}";
+            result, lateout(ymm_reg) result, in(ymm_reg) half_indices, in(ymm_reg) values)
     }
 
     /// Exchanges each lane `i` with lane `i ^ distance`.

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use crate::Point;
 use crate::algorithms::field::{Mask, SecretWindow};
-use crate::intrinsics::{call_intrinsic, define_lanes};
+use crate::intrinsics::{call_intrinsic, define_lanes, execute_assembly};
 
 pub(super) const LANE_COUNT: usize = 8;
 
@@ -52,12 +52,24 @@ impl Lanes {
     /// Takes the lanes in `mask` from `other`.
     #[inline(always)]
     pub(super) fn blend(self, mask: Mask, other: Self) -> Self {
-        Self(call_intrinsic!(_mm512_mask_blend_epi64(mask, self.0, other.0)))
+        Self(execute_assembly!("avx512f", __m512i,
+            mask: u16 = mask.into(), original: __m512i = self.0, other: __m512i = other.0
+            => "vpblendmq {} {{{}}}, {}, {}";
+            result, lateout(zmm_reg) result, in(kreg) mask, in(zmm_reg) original, in(zmm_reg) other))
     }
 
     /// Selects among the 16 values of `low` and `high` by the low 4 bits of each lane.
     #[inline(always)]
     fn select_from(self, low: Self, high: Self) -> Self {
+        Self(execute_assembly!("avx512f", __m512i,
+            low: __m512i = low.0, indices: __m512i = self.0, high: __m512i = high.0
+            => "vpermt2q {}, {}, {}";
+            result, inlateout(zmm_reg) low => result, in(zmm_reg) indices, in(zmm_reg) high))
+    }
+
+    /// [`Self::select_from`] for constant indices, which the optimizer may simplify.
+    #[inline(always)]
+    fn shuffle_lanes(self, low: Self, high: Self) -> Self {
         Self(call_intrinsic!(_mm512_permutex2var_epi64(low.0, self.0, high.0)))
     }
 
@@ -120,8 +132,8 @@ fn exchange_blocks(rows: &mut [Lanes; LANE_COUNT], size: usize, indices: [u64; L
     for index in 0..LANE_COUNT {
         if index & size == 0 {
             let (upper, lower) = (rows[index], rows[index + size]);
-            rows[index] = indices.select_from(upper, lower);
-            rows[index + size] = (indices + size as u64).select_from(upper, lower);
+            rows[index] = indices.shuffle_lanes(upper, lower);
+            rows[index + size] = (indices + size as u64).shuffle_lanes(upper, lower);
         }
     }
 }

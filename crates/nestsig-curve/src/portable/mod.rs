@@ -2,7 +2,7 @@
 
 pub(crate) mod field;
 pub(crate) mod scalar;
-mod word;
+pub(crate) mod word;
 
 use self::field::WordField;
 use crate::algorithms::Operations;

@@ -4,7 +4,7 @@
 
 #![allow(unsafe_code)]
 
-use std::array::from_fn;
+use std::arch::asm;
 
 use crate::Point;
 use crate::algorithms::field::{Mask, SecretWindow};
@@ -43,20 +43,41 @@ pub(super) fn run_in_own_frame<const ALLOWS_BMI2: bool, Output>(
 
 /// Returns all ones if `condition` is true, otherwise zero.
 #[inline(always)]
-pub(super) fn expand_bit(condition: bool) -> Word {
+pub(crate) fn expand_bit(condition: bool) -> Word {
     let mut mask = u64::from(condition).wrapping_neg();
     // SAFETY: the template is a comment. It hides from the compiler that `mask` has two values.
     unsafe {
-        std::arch::asm!("/* {} */", inout(reg) mask, options(pure, nomem, nostack, preserves_flags));
+        asm!("/* {} */", inout(reg) mask, options(pure, nomem, nostack, preserves_flags));
     }
     mask
+}
+
+/// Returns `other` if `left` equals `right`, otherwise `words`.
+#[inline(always)]
+fn select_if_equal(mut words: [Word; 4], [left, right]: [u64; 2], other: [Word; 4]) -> [Word; 4] {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: the instructions write only their register operands and the flags.
+    unsafe {
+        asm!(
+            "cmp {}, {}", "cmove {}, {}", "cmove {}, {}", "cmove {}, {}", "cmove {}, {}",
+            in(reg) left, in(reg) right,
+            inout(reg) words[0], in(reg) other[0], inout(reg) words[1], in(reg) other[1],
+            inout(reg) words[2], in(reg) other[2], inout(reg) words[3], in(reg) other[3],
+            options(pure, nomem, nostack),
+        );
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    {
+        let ones = expand_bit(left == right);
+        words = std::array::from_fn(|index| words[index] ^ ((words[index] ^ other[index]) & ones));
+    }
+    words
 }
 
 /// Returns `other` if bit 0 of `mask` is set, otherwise `words`.
 #[inline(always)]
 pub(super) fn blend_words(words: [Word; 4], mask: Mask, other: [Word; 4]) -> [Word; 4] {
-    let ones = expand_bit(mask & 1 == 1);
-    std::array::from_fn(|index| words[index] ^ ((words[index] ^ other[index]) & ones))
+    select_if_equal(words, [u64::from(mask & 1), 1], other)
 }
 
 #[inline(always)]
@@ -72,17 +93,13 @@ pub(super) fn store_words(x: [Word; 4], y: [Word; 4]) -> [Point; 1] {
 /// Loads every entry of `window`, and returns the words of entry `selected_index`.
 #[inline(always)]
 pub(super) fn select_words(window: &SecretWindow, [selected_index]: [u64; 1]) -> [Word; 8] {
-    let row_masks: [_; 8] = from_fn(|row| expand_bit(row as u64 == selected_index >> 3));
-    let column_masks: [_; 8] = from_fn(|column| expand_bit(column as u64 == selected_index & 7));
-    let mut words = [0; 8];
-    for (word, candidates) in words.iter_mut().zip::<&[[u64; 64]]>(window) {
-        let mut selected_row = [0; 8];
-        for (row, mask) in candidates.as_chunks::<8>().0.iter().zip(&row_masks) {
-            selected_row = from_fn(|column| selected_row[column] | (row[column] & mask));
-        }
-        for (candidate, mask) in selected_row.iter().zip(&column_masks) {
-            *word |= candidate & mask;
+    let mut coordinates = [[0; 4]; 2];
+    for (words, rows) in coordinates.iter_mut().zip(window.as_chunks::<4>().0) {
+        for index in 0..rows[0].len() {
+            let candidate = rows.each_ref().map(|row| row[index]);
+            *words = select_if_equal(*words, [index as u64, selected_index], candidate);
         }
     }
-    words
+    let [x, y] = coordinates;
+    load_words(&[&Point { x, y }])
 }

@@ -59,6 +59,12 @@ pub(crate) const PROGRAMS: &[Program] = &[
     assemble_program!(mask_branch, Ifma, [Branch], "vmovdqu64 ymm17, [rsi]; vpermt2q zmm17, zmm1, zmm2; vptestmq k1, zmm17, zmm17; kortestb k1, k1; jz 2f; nop; 2:"),
     assemble_program!(masked_load, Ifma, [Address], "kmovb k1, [rsi]; vmovdqu64 zmm0 {{k1}}, [rdi]"),
     assemble_program!(merged_lanes, Ifma, [Address], "vmovdqu ymm0, [rsi]; kmovb k1, [rdi]; vpaddq zmm0 {{k1}}, zmm1, zmm1; vpextrb eax, xmm0, 0; mov al, [rdi + rax]"),
+    assemble_program!(gather_index, Avx2, [Address], "vpmovzxbq ymm1, [rsi]; vpcmpeqd ymm2, ymm2, ymm2; vpgatherqq ymm0, [rdi + ymm1], ymm2"),
+    assemble_program!(gather_mask, Ifma, [Address], "vpxor xmm1, xmm1, xmm1; kmovb k1, [rsi]; vpgatherqq zmm0 {{k1}}, [rdi + zmm1]"),
+    assemble_program!(gathered_public_lane, Avx2, [], "mov al, [rsi]; mov [rdi + 99], al; mov byte ptr [rdi + 3], 99; vpmovzxbd xmm1, [rdi]; vpcmpeqd ymm2, ymm2, ymm2; vpgatherdq ymm0, [rdi + xmm1], ymm2; vmovdqu [rdi], ymm0; movzx eax, byte ptr [rdi + 16]; mov al, [rdi + rax]"),
+    assemble_program!(gathered_secret_lane, Avx2, [Address], "mov al, [rsi]; mov [rdi + 99], al; mov byte ptr [rdi + 3], 99; vpmovzxbq ymm1, [rdi]; vpcmpeqd ymm2, ymm2, ymm2; vpgatherqq ymm0, [rdi + ymm1], ymm2; vmovdqu [rdi], ymm0; movzx eax, byte ptr [rdi + 24]; mov al, [rdi + rax]"),
+    assemble_program!(scattered_secret, Ifma, [Address], "mov byte ptr [rdi + 7], 99; vpmovzxbq zmm3, [rdi]; vmovdqa64 zmm19, zmm3; vpbroadcastq zmm0, [rsi]; mov eax, 128; kmovb k2, eax; vpscatterqq [rdi + zmm19] {{k2}}, zmm0; movzx eax, byte ptr [rdi + 99]; mov al, [rdi + rax]"),
+    assemble_program!(scattered_upper_lane, Ifma, [Address], "mov byte ptr [rdi + 5], 99; vpmovzxbq zmm3, [rdi]; vpbroadcastq zmm0, [rsi]; mov eax, 32; kmovb k2, eax; vpscatterqq [rdi + zmm3] {{k2}}, zmm0; movzx eax, byte ptr [rdi + 99]; mov al, [rdi + rax]"),
     assemble_program!(unerased_register, Portable, [UnerasedRegister], "movups xmm9, [rsi]; nop dword ptr [rax + 0x5EC2E703]"),
     Program {
         name: "deep_stack_frame",

@@ -12,12 +12,12 @@ use iced_x86::{
 use super::shadow::{Location, Shadow, Taint};
 
 /// The only instructions that may read a secret, as prefixes of the mnemonic without a leading `v`.
-/// Division, floating-point arithmetic, bit scans, `pdep`, `pext`, gathers, compressions and
+/// Division, floating-point arithmetic, bit scans, `pdep`, `pext`, compressions and
 /// `vmaskmov` are absent because their time depends on their operands on some processors.
-const CONSTANT_TIME_PREFIXES: &str = "adc adox align and blend broadcast bswap cdq cmov cqo cwde \
+const CONSTANT_TIME_PREFIXES: &str = "adc adox align and blend broadcast bswap bzhi cdq cmov cqo cwde \
     dec extract imul inc insert kand kmov knot kor kshift ktest kunpck kxnor kxor lea mov mulx neg \
     not or pack padd palignr pand pblend pbroadcast pcmpeq pcmpgt pcmpq pcmpuq perm pextr pinsr \
-    pmov pop por prol pror pshuf psll psra psrl psub pternlog ptest \
+    pmov pop por prol pror pshld pshrd pshuf psll psra psrl psub pternlog ptest \
     punpck push pxor rol ror sar sbb set sha256 shl shr shuf stos test unpck xchg xor zeroupper";
 /// On some Intel processors, these are constant time only with [`CONSTANT_TIME_MXCSR`].
 const VECTOR_MULTIPLICATION_PREFIXES: &str = "pmadd52 pmuldq pmullq pmuludq";

@@ -7,11 +7,14 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use iced_x86::{Decoder, DecoderOptions, Instruction};
-use nix::libc::user_regs_struct;
+use nix::errno::Errno;
+use nix::libc::{self, user_regs_struct};
 use nix::sys::ptrace;
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::Pid;
+
+use super::gather::VectorRegisters;
 
 const BREAKPOINT_OPCODE: u8 = 0xCC;
 
@@ -56,6 +59,18 @@ impl Tracee {
 
     pub(crate) fn read_mxcsr(&self) -> Result<u32> {
         Ok(ptrace::getregset::<ptrace::regset::NT_PRFPREG>(self.pid)?.mxcsr)
+    }
+
+    pub(crate) fn read_vector_registers(&self) -> Result<VectorRegisters> {
+        const NT_X86_XSTATE: usize = 0x202;
+        let mut bytes = vec![0_u8; std::arch::x86_64::__cpuid_count(0xD, 0).ecx as usize];
+        let mut buffer = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+        let pid = self.pid.as_raw();
+        // SAFETY: the kernel writes at most `iov_len` bytes to `bytes`, and then updates `buffer`.
+        Errno::result(unsafe {
+            libc::ptrace(libc::PTRACE_GETREGSET, pid, NT_X86_XSTATE, &raw mut buffer)
+        })?;
+        Ok(VectorRegisters(bytes))
     }
 
     pub(crate) fn decode_instruction(&self, address: u64) -> Result<Instruction> {

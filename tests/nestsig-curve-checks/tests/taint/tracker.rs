@@ -6,14 +6,16 @@
 
 use std::collections::{BTreeMap, HashMap, btree_map, hash_map};
 use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Result, ensure};
 use iced_x86::{FlowControl, Instruction, Mnemonic, Register};
 use nestsig_curve::TaintMarker;
 use nix::libc::user_regs_struct;
-use nix::sched::{CpuSet, sched_getcpu, sched_setaffinity};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
+use super::gather::propagate_elements;
 use super::semantics::{Leak, Semantics, is_written};
 use super::shadow::{Location, Shadow, Taint};
 use super::tracee::Tracee;
@@ -126,11 +128,7 @@ struct Tracker {
 
 /// Runs `command`, which must use its secrets on its main thread and exit with code 0.
 pub(crate) fn track_taint(command: Command, mode: Mode) -> Result<Report> {
-    // Every stop switches between the two processes, which is much faster on one CPU.
-    let mut cpu_set = CpuSet::new();
-    cpu_set.set(sched_getcpu()?)?;
-    sched_setaffinity(Pid::from_raw(0), &cpu_set)?;
-
+    pin_thread()?;
     let mut tracee = Tracee::spawn(command)?;
     let marker = [&[0x0F, 0x1F, 0x80], &(TaintMarker::Secret as u32).to_le_bytes()[..]].concat();
     tracee.run_until(&tracee.find_code(&marker)?)?;
@@ -143,6 +141,22 @@ pub(crate) fn track_taint(command: Command, mode: Mode) -> Result<Report> {
         tracker.run_block(&mut cache)?;
     }
     Ok(tracker.report)
+}
+
+/// Every stop switches between the two processes, which is much faster on one CPU. The threads of
+/// this process take different CPUs.
+fn pin_thread() -> Result<()> {
+    static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let allowed = sched_getaffinity(Pid::from_raw(0))?;
+    let cpus: Vec<_> =
+        (0..CpuSet::count()).filter(|&cpu| allowed.is_set(cpu) == Ok(true)).collect();
+    if cpus.len() > 1 {
+        let index = std::process::id() as usize + THREAD_COUNT.fetch_add(1, Ordering::Relaxed);
+        let mut cpu_set = CpuSet::new();
+        cpu_set.set(cpus[index % cpus.len()])?;
+        sched_setaffinity(Pid::from_raw(0), &cpu_set)?;
+    }
+    Ok(())
 }
 
 fn parse_marker(instruction: &Instruction) -> Option<TaintMarker> {
@@ -164,6 +178,9 @@ impl Tracker {
                 }
             };
             let (instruction, is_first) = (&semantics.instruction, address == registers.rip);
+            if is_first && instruction.is_vsib() {
+                return self.run_gather(instruction, &known);
+            }
             // A breakpoint within the block would stop the process too early.
             let target = Some(instruction.near_branch_target()).filter(|target| {
                 *target != 0 && !(registers.rip..=instruction.next_ip()).contains(target)
@@ -196,6 +213,17 @@ impl Tracker {
             known.apply_instruction(semantics);
             address = instruction.next_ip();
         }
+    }
+
+    fn run_gather(&mut self, instruction: &Instruction, known: &KnownRegisters) -> Result<()> {
+        let vectors = self.tracee.read_vector_registers()?;
+        let get_value = |register| known.get_value(register);
+        if let Some(leak) = propagate_elements(instruction, &mut self.shadow, &vectors, get_value)?
+        {
+            self.record_leak(leak, instruction.ip(), instruction.to_string())?;
+        }
+        self.report.instruction_count += 1;
+        self.tracee.run_until(&[instruction.next_ip()])
     }
 
     fn apply_marker(&mut self, marker: TaintMarker, registers: &user_regs_struct) -> Result<()> {

@@ -1,8 +1,8 @@
-//! The planted programs and the release binaries, as test cases.
+//! The planted programs and the binaries under test, as test cases.
 
 use std::collections::BTreeSet;
 use std::env;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
@@ -14,6 +14,8 @@ use super::tracker::{Mode, track_taint};
 
 /// Makes this executable run the named planted program instead of the tests.
 const PROGRAM_VARIABLE: &str = "NESTSIG_PLANTED_PROGRAM";
+/// The paths of the binaries to check, separated by colons.
+const BINARIES_VARIABLE: &str = "NESTSIG_CHECKED_BINARIES";
 /// Each signer of `self-test` has one key, and one seed for its nonces.
 const SIGNER_COUNT: usize = 2;
 
@@ -33,13 +35,14 @@ pub(crate) fn list_trials() -> Vec<Trial> {
             Trial::test(format!("planted::{}", program.name), || Ok(check_program(program)?));
         trials.push(trial.with_ignored_flag(!program.backend.is_supported()));
     }
-    let directory = env::var_os("NESTSIG_RELEASE_DIR").map(PathBuf::from);
-    for binary in ["nestsig-signer", "nestsig"] {
+    for path in env::var_os(BINARIES_VARIABLE).iter().flat_map(env::split_paths) {
         for backend in Backend::ALL {
-            let path = directory.clone().unwrap_or_default().join(binary);
-            let name = format!("release::{binary}::{backend:?}").to_lowercase();
+            let (name, path) = (format!("binary::{}::{backend:?}", path.display()), path.clone());
+            if !backend.is_supported() {
+                eprintln!("warning: skipped {name}: this processor lacks the back end");
+            }
             let trial = Trial::test(name, move || Ok(check_binary(&path, backend)?));
-            trials.push(trial.with_ignored_flag(directory.is_none() || !backend.is_supported()));
+            trials.push(trial.with_ignored_flag(!backend.is_supported()));
         }
     }
     trials
