@@ -46,7 +46,11 @@ pub(crate) fn verify_checks(
     checks: &[SignatureCheck<'_>],
     sum_terms: fn(&[(Scalar, Point)]) -> Option<Point>,
 ) -> Vec<bool> {
-    if checks.len() >= MIN_BATCH_SIZE && verify_batch(checks, sum_terms) == Some(true) {
+    // libsecp256k1 computes one side, so a fault in `sum_terms` rejects the batch.
+    if checks.len() >= MIN_BATCH_SIZE
+        && let Some((logarithm, terms)) = combine_signature_checks(checks)
+        && sum_terms(&terms) == Some(derive_public_key(&logarithm))
+    {
         return vec![true; checks.len()];
     }
     let verify_check = |check: &SignatureCheck<'_>| {
@@ -55,12 +59,10 @@ pub(crate) fn verify_checks(
     checks.iter().map(verify_check).collect()
 }
 
-/// BIP-340 `BatchVerify`. libsecp256k1 computes one side of the equation, so a fault in `sum_terms`
-/// rejects the batch instead of accepting it.
-fn verify_batch(
+/// Returns both sides of the equation of BIP-340 `BatchVerify`, unless a check is malformed.
+pub(crate) fn combine_signature_checks(
     checks: &[SignatureCheck<'_>],
-    sum_terms: fn(&[(Scalar, Point)]) -> Option<Point>,
-) -> Option<bool> {
+) -> Option<(Scalar, Vec<(Scalar, Point)>)> {
     let mut transcript = hash::SIGNATURE_BATCH.chain([]);
     let mut scalars = Vec::with_capacity(checks.len());
     for SignatureCheck { key, message, signature, nonce } in checks {
@@ -83,10 +85,10 @@ fn verify_batch(
     let mut terms = Vec::with_capacity(2 * checks.len());
     let mut generator_scalar = Scalar::ZERO;
     for ((check, (challenge, s)), weight) in zip(zip(checks, scalars), weights) {
-        let (key, nonce) = (check.key.point(), check.nonce);
+        let (weight, key, nonce) = (Scalar::from(weight), check.key.point(), check.nonce);
         terms.push((weight, if nonce.has_even_y() { nonce } else { -nonce }));
         terms.push((negate_if(!key.has_even_y(), weight * challenge), key));
         generator_scalar += weight * s;
     }
-    Some(sum_terms(&terms)? == derive_public_key(&generator_scalar))
+    Some((generator_scalar, terms))
 }

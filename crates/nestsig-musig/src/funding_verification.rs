@@ -39,7 +39,7 @@ pub fn verify_funding_signatures(checks: &[FundingCheck<'_>]) -> Vec<bool> {
             RootSession::new(key, selector, check.message, nonce, Scalar::ZERO, Scalar::ONE)
         })
         .collect();
-    compute_challenges(&mut roots);
+    compute_challenges(roots.iter_mut().flatten());
     let partial_checks = checks.iter().zip(roots).map(|(check, root)| {
         let (outer_level, key) = (check.key.outer_level.as_ref().zip(check.key.funding_key()))
             .ok_or(Error::MissingCounterparty)?;

@@ -9,8 +9,8 @@ use nestsig_curve::{
 };
 
 use crate::batch::map_batch;
-use crate::combination::{Combination, HintClaim, SignatureClaim};
-use crate::session::{derive_values, parse_hints};
+use crate::combination::{HintClaim, append_hint_terms, derive_seed, derive_weights};
+use crate::session::{SessionBatch, parse_hints};
 use crate::tweak::negate_if;
 use crate::{
     CheckedPath, Error, GroupNonce, NonceOffset, PublicKey, PublicNonce, Result, SessionInput,
@@ -88,7 +88,7 @@ impl PartialCheck {
 /// A batch of valid claims costs one multi-scalar multiplication. A batch with an invalid claim
 /// passes that step with probability 2^-128, and is otherwise verified item by item.
 pub fn verify_partial_signatures(checks: &[PartialCheck]) -> Vec<bool> {
-    if verify_linear_combination(checks.iter(), &[]) {
+    if is_linear_combination_infinity(&combine_checks(checks.iter(), &[])) {
         vec![true; checks.len()]
     } else {
         verify_each_item(checks)
@@ -119,15 +119,16 @@ pub struct VerifiedSum {
     pub values: SessionValues,
     /// The group's partial signature, or `None` if a child's was wrong.
     pub signature: Option<PartialSignature>,
+    /// Whether the hint was a point other than `R`.
+    pub has_wrong_hint: bool,
 }
 
 /// Derives a group's values for each request, and completes and verifies its partial signature.
 pub fn verify_sums(inputs: &[SumInput<'_>]) -> Vec<Result<VerifiedSum>> {
     let sessions: Vec<_> = inputs.iter().map(|input| input.session).collect();
     let paths: Vec<_> = inputs.iter().map(|input| Ok(*input.path)).collect();
-    let create_checks = |hints: &[Option<Point>]| {
-        let (values, claims) = derive_values(&sessions, &paths, hints);
-        let checks = zip(inputs, values).map(|(input, values)| {
+    let create_checks = |batch: &SessionBatch<'_>| -> Vec<_> {
+        let checks = zip(inputs, batch.compute_values()).map(|(input, values)| {
             let values = values?;
             let term = input.offset.map(|offset| offset.compute_term(input.nonce, &values));
             Ok(PartialCheck {
@@ -137,37 +138,58 @@ pub fn verify_sums(inputs: &[SumInput<'_>]) -> Vec<Result<VerifiedSum>> {
                 signature: input.sum + term.unwrap_or_default(),
             })
         });
-        (checks.collect::<Vec<_>>(), claims)
+        checks.collect()
     };
-    let create_result = |check: PartialCheck, is_valid: bool| {
-        Ok(VerifiedSum { values: check.values, signature: is_valid.then_some(check.signature) })
+    let create_result = |check: PartialCheck, is_valid: bool, has_wrong_hint: bool| {
+        let signature = is_valid.then_some(check.signature);
+        Ok(VerifiedSum { values: check.values, signature, has_wrong_hint })
     };
-    let (checks, claims) =
-        create_checks(&parse_hints(inputs.iter().map(|input| input.final_nonce_hint)));
-    if verify_linear_combination(checks.iter().flatten(), &claims) {
-        return checks.into_iter().map(|check| create_result(check?, true)).collect();
+    let hints = parse_hints(inputs.iter().map(|input| input.final_nonce_hint));
+    let mut batch = SessionBatch::new(&sessions, &paths, &hints);
+    let checks = create_checks(&batch);
+    let terms = combine_checks(checks.iter().flatten(), &batch.collect_hint_claims());
+    if is_linear_combination_infinity(&terms) {
+        return checks.into_iter().map(|check| create_result(check?, true, false)).collect();
     }
-    map_batch(create_checks(&[]).0, |&check| check, verify_each_item, create_result)
+    let wrong_hints = batch.discard_hints();
+    map_batch(
+        zip(create_checks(&batch), &wrong_hints).map(|(check, flag)| Ok((check?, *flag))).collect(),
+        |&(check, _)| check,
+        if wrong_hints.contains(&true) { verify_partial_signatures } else { verify_each_item },
+        |(check, has_wrong_hint), is_valid| create_result(check, is_valid, has_wrong_hint),
+    )
 }
 
-fn verify_linear_combination<'a>(
+/// Returns terms whose sum is infinity if all claims hold, and otherwise with probability 2^-128.
+pub(crate) fn combine_checks<'a>(
     checks: impl Iterator<Item = &'a PartialCheck> + Clone,
     hint_claims: &[HintClaim],
-) -> bool {
+) -> Vec<(Scalar, Point)> {
     let mut transcript = hash::BATCH_VERIFICATION.chain([]);
-    let mut claims = Vec::new();
     for PartialCheck { values, key, nonce, signature } in checks.clone() {
         transcript.chain(values.to_bytes()).chain(key.to_bytes());
         transcript.chain(nonce.to_bytes()).chain(signature.to_bytes());
-        claims.push(SignatureClaim { values, key, nonce });
     }
-    if claims.is_empty() {
-        return true;
+    let seed = derive_seed(transcript, hint_claims);
+    let weights = derive_weights(&seed, hint_claims.len() + checks.clone().count());
+    let (hint_weights, check_weights) = weights.split_at(hint_claims.len());
+
+    let mut terms = Vec::with_capacity(2 * weights.len() + 2);
+    append_hint_terms(&mut terms, hint_claims, hint_weights);
+    let mut shared_terms = vec![(Scalar::ZERO, Point::GENERATOR)];
+    for (check, &weight) in zip(checks, check_weights) {
+        // With the factor 1 on `R1`, its scalar stays at 128 bits, which halves its cost.
+        let (weight, [r1, r2]) = (Scalar::from(weight), *check.nonce.points());
+        terms.extend([(weight, r1), (weight * check.values.binding, r2)]);
+        let (key_factor, generator_factor) = check.compute_factors();
+        shared_terms[0].0 += weight * generator_factor;
+        match shared_terms.last_mut() {
+            Some((scalar, point)) if *point == check.key.point() => *scalar += weight * key_factor,
+            _ => shared_terms.push((weight * key_factor, check.key.point())),
+        }
     }
-    let mut combination = Combination::new(transcript, &claims, hint_claims);
-    let signature = combination.combine_signatures(checks.map(|check| &check.signature.0));
-    combination.terms.push((-signature, Point::GENERATOR));
-    is_linear_combination_infinity(&combination.terms)
+    terms.append(&mut shared_terms);
+    terms
 }
 
 fn verify_each_item(checks: &[PartialCheck]) -> Vec<bool> {

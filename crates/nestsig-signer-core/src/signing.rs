@@ -55,6 +55,8 @@ pub struct SigningOutput<T> {
     pub batch: Option<UnreleasedBatch<T>>,
     /// The other requests.
     pub failures: Vec<(T, SigningFailure)>,
+    /// The number of requests that were signed despite a wrong final nonce hint.
+    pub wrong_hint_count: usize,
 }
 
 impl SigningKey {
@@ -86,11 +88,12 @@ impl SigningKey {
         let secrets = secrets.into_iter().map(|mut numbered| {
             (numbered.secret.take(), numbered.create_extra_input(&incarnation.token))
         });
-        let Ok(SignedSessions { values, signatures }) = sign_sessions(&self.0, &inputs, secrets)
+        let Ok(SignedSessions { values, signatures, wrong_hint_count }) =
+            sign_sessions(&self.0, &inputs, secrets)
         else {
             let requests = published.into_iter().map(|(request, _)| request);
             failures.extend(requests.map(|request| (request, SigningFailure::SelfVerification)));
-            return SigningOutput { batch: None, failures };
+            return SigningOutput { batch: None, failures, wrong_hint_count: 0 };
         };
 
         let mut hasher = create_hasher("nestsig/witness-batch");
@@ -107,6 +110,7 @@ impl SigningKey {
         }
         let digest = hasher.finalize().into();
         let batch = UnreleasedBatch { incarnation, digest, requests, signatures };
-        SigningOutput { batch: Some(batch).filter(|batch| !batch.requests.is_empty()), failures }
+        let batch = Some(batch).filter(|batch| !batch.requests.is_empty());
+        SigningOutput { batch, failures, wrong_hint_count }
     }
 }

@@ -162,6 +162,6 @@ fn compute_root_values(key: &SessionKey, nonce: InternalNonce, message: &[u8]) -
     let selector = KeySelector::default();
     let mut sessions =
         [RootSession::new(key.clone(), &selector, message, nonce, Scalar::ZERO, Scalar::ONE)];
-    compute_challenges(&mut sessions);
+    compute_challenges(sessions.iter_mut().flatten());
     sessions[0].as_ref().unwrap().values
 }

@@ -88,3 +88,29 @@ fn batch_of_complete_signatures_rejects_exactly_the_invalid_ones() {
         }
     }
 }
+
+#[test]
+fn top_node_rejects_one_wrong_item_at_every_index() {
+    let rng = &mut create_rng(25);
+    let tree = Group::generate(rng, 1);
+    let transcripts: Vec<_> = (0..33)
+        .map(|_| {
+            let selector = generate_selector(rng);
+            tree.run_session(rng, selector, b"message")
+        })
+        .collect();
+    for size in [1, 3, 4, 5, 12, 33] {
+        for (wrong_index, changes_message) in (0..size).flat_map(|i| [(i, false), (i, true)]) {
+            let mut items: Vec<_> = transcripts[..size]
+                .iter()
+                .map(|item| (&item.top, item.sum, &b"message"[..]))
+                .collect();
+            match changes_message {
+                true => items[wrong_index].2 = b"other message",
+                false => items[wrong_index].1 += transcripts[0].sum,
+            }
+            let actual: Vec<_> = complete_signatures(&items).iter().map(Result::is_ok).collect();
+            assert_eq!(actual, Vec::from_iter((0..size).map(|index| index != wrong_index)));
+        }
+    }
+}

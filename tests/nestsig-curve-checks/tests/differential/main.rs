@@ -28,6 +28,7 @@ fn main() -> std::process::ExitCode {
         equal_and_opposite_operands_match,
         twice_a_top_window_entry_matches,
         large_linear_combinations_match,
+        sums_of_related_points_match,
         secret_multiples_match_across_reseeds_of_the_blinding,
         encodings_round_trip_and_reject_altered_bytes,
         digests_match_sha2_for_mixed_lengths_and_every_lane_count,
@@ -205,6 +206,35 @@ fn large_linear_combinations_match() {
             let expected = derive_public_key(&logarithm);
             assert_eq!(compute_linear_combination(&terms), expected, "{term_count} terms");
         }
+    }
+}
+
+/// Small multiples of `G` and of its images under the endomorphism make nearly every addition a
+/// doubling, a cancellation or one with infinity, beside regular lanes.
+fn sums_of_related_points_match() {
+    let (rng, lambda) = (&mut ChaCha8Rng::seed_from_u64(7), get_lambda());
+    let mut entries = Vec::new();
+    for base in [Scalar::ONE, lambda, lambda * lambda, generate_scalar(rng)] {
+        for k in [1_u64, 2, 3, 4, 0, 8, 16, 256].map(|factor| base * Scalar::from(factor)) {
+            entries.extend([k, -k].map(|k| (k, derive_public_key(&k))));
+        }
+    }
+    for iteration in 0..180 {
+        let pool = &entries[..[2, 4, 10, 18, 48, 64][iteration % 6]];
+        let weights = [rng.random(), u128::MAX, rng.random::<u64>().into(), u64::MAX.into()];
+        let (mut terms, mut points) = (Vec::new(), Vec::new());
+        let (mut weighted_sum, mut sum) = (Scalar::ZERO, Scalar::ZERO);
+        for _ in 0..rng.random_range(0..[4, 12, 40, 130, 400][iteration % 5]) {
+            let weight = Scalar::from(weights[rng.random_range(0..weights.len())]);
+            let (logarithm, point) = pool[rng.random_range(0..pool.len())];
+            let power = Scalar::from(1_u128 << rng.random_range(0..128));
+            let scalar = [weight, -weight * lambda, logarithm, power][rng.random_range(0..4)];
+            (weighted_sum, sum) = (weighted_sum + scalar * logarithm, sum + logarithm);
+            terms.push((scalar, point));
+            points.push(point);
+        }
+        assert_eq!(sum_point_lists(&[points]), [derive_public_key(&sum)]);
+        assert_eq!(compute_linear_combination(&terms), derive_public_key(&weighted_sum));
     }
 }
 
