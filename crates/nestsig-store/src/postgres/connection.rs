@@ -36,7 +36,10 @@ const CONFIGURE_SESSION: &str = "
     SET idle_in_transaction_session_timeout = '2s';
     SET jit = off;
     SET lock_timeout = '10s';
-    SET plan_cache_mode = force_generic_plan;";
+    SET plan_cache_mode = force_generic_plan;
+    SET tcp_keepalives_idle = 5;
+    SET tcp_keepalives_interval = 1;
+    SET tcp_user_timeout = '10s';";
 
 const SELECT_RECORDS: &str = "SELECT key, value FROM nestsig_records WHERE key = ANY($1)";
 

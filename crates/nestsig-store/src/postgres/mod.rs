@@ -13,6 +13,7 @@ mod schema;
 mod store;
 mod tls;
 mod url;
+mod verifier;
 
 pub use config::PostgresConfig;
 pub use connect_error::ConnectError;

@@ -4,20 +4,16 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use nestsig_tls::{Expiry, PeerExpiries};
-use rustls::client::WebPkiServerVerifier;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use nestsig_tls::Expiry;
+use rustls::ClientConfig;
+use rustls::pki_types::CertificateRevocationListDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
 use rustls::version::{TLS12, TLS13};
-use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
-};
 use tokio_postgres::config::{Host, SslMode};
 
 use super::PostgresConfig;
 use super::url::Options;
+use super::verifier::Verifier;
 
 type Result<T, E = Box<dyn std::error::Error>> = std::result::Result<T, E>;
 
@@ -45,16 +41,14 @@ impl TlsSettings {
             ssl_mode = "verify-full";
         }
         let mut expiries = Vec::new();
-        let mut roots = RootCertStore::empty();
+        let mut roots = Vec::new();
         if uses_system_roots && config.ca_certificate.is_none() {
-            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            roots = rustls_native_certs::load_native_certs().certs;
         } else if let Some(path) = config.ca_certificate.clone().or_else(|| get_path("sslrootcert"))
         {
-            roots = nestsig_tls::read_roots(&path)?;
-            expiries.push((
-                "sslrootcert",
-                Expiry::find_earliest(&nestsig_tls::read_certificates(&path)?),
-            ));
+            nestsig_tls::read_roots(&path)?;
+            roots = nestsig_tls::read_certificates(&path)?;
+            expiries.push(("sslrootcert", Expiry::find_earliest(&roots)));
         }
         let is_server_verified = !roots.is_empty();
         let mode = match (ssl_mode, is_server_verified) {
@@ -69,16 +63,19 @@ impl TlsSettings {
 
         #[allow(deprecated, reason = "ring is the only rustls provider that the workspace builds")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let chain_verifier =
-            WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).with_crls(
-                get_path("sslcrl").map(read_revocation_lists).transpose()?.unwrap_or_default(),
-            );
         let verifier = Verifier {
-            chain_verifier: is_server_verified.then(|| chain_verifier.build()).transpose()?,
+            roots,
+            revocation_lists: get_path("sslcrl")
+                .map(read_revocation_lists)
+                .transpose()?
+                .unwrap_or_default(),
             checks_host_name: !["require", "verify-ca"].contains(&ssl_mode),
-            algorithms: provider.signature_verification_algorithms,
+            provider: provider.clone(),
             expiries: config.expiries.clone(),
         };
+        if is_server_verified {
+            verifier.build_chain_verifier(&verifier.roots)?;
+        }
         let versions = get_choice(
             options,
             "ssl_min_protocol_version",
@@ -140,60 +137,4 @@ fn has_only_local_hosts(server: &tokio_postgres::Config) -> bool {
     };
     server.get_hosts().iter().all(is_local_host)
         && server.get_hostaddrs().iter().all(IpAddr::is_loopback)
-}
-
-#[derive(Debug)]
-struct Verifier {
-    /// `None` for `sslmode=require` without a CA, which accepts any certificate, as in libpq.
-    chain_verifier: Option<Arc<WebPkiServerVerifier>>,
-    checks_host_name: bool,
-    algorithms: WebPkiSupportedAlgorithms,
-    expiries: PeerExpiries,
-}
-
-impl ServerCertVerifier for Verifier {
-    fn verify_server_cert(
-        &self,
-        leaf: &CertificateDer<'_>,
-        intermediates: &[CertificateDer<'_>],
-        name: &ServerName<'_>,
-        ocsp_response: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        if let Some(verifier) = &self.chain_verifier {
-            match verifier.verify_server_cert(leaf, intermediates, name, ocsp_response, now) {
-                // rustls checks the name only after it has verified the chain.
-                Err(rustls::Error::InvalidCertificate(
-                    CertificateError::NotValidForName
-                    | CertificateError::NotValidForNameContext { .. },
-                )) if !self.checks_host_name => {}
-                result => _ = result?,
-            }
-        }
-        let expiry = Expiry::find_earliest([leaf].into_iter().chain(intermediates));
-        self.expiries.record_expiry(&format!("postgresql:{}", name.to_str()), expiry);
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls12_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls13_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.algorithms.supported_schemes()
-    }
 }

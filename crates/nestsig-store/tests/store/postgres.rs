@@ -11,7 +11,9 @@ use nestsig_store::backup::{BackupError, create_backup, import_backup};
 use nestsig_store::testing::{
     PostgresServer, check_expiry, check_status_exchange, generate_entry, run_conformance_suite,
 };
-use nestsig_store::{Consistency, Entry, PostgresConfig, PostgresStore, RecordStore};
+use nestsig_store::{Consistency, Entry, Horizon, PostgresConfig, PostgresStore, RecordStore};
+use tokio::runtime::Builder;
+use tokio_postgres::NoTls;
 
 use crate::support::{
     assert_records_present, erase_record, insert_records, is_value_on_disk, open_store, wait_until,
@@ -324,7 +326,7 @@ async fn timed_out_call_does_not_leave_a_backend_waiting_for_a_lock() {
     let server = start_server_with_store().await;
     let store = connect_minimal_store(server.get_config()).await;
     let (client, connection) =
-        tokio_postgres::connect(&server.get_config().url, tokio_postgres::NoTls).await.unwrap();
+        tokio_postgres::connect(&server.get_config().url, NoTls).await.unwrap();
     tokio::spawn(connection);
     // `VACUUM FULL` takes the same lock.
     client.batch_execute("BEGIN; LOCK TABLE nestsig_records").await.unwrap();
@@ -335,14 +337,33 @@ async fn timed_out_call_does_not_leave_a_backend_waiting_for_a_lock() {
     wait_until("no insert is waiting", async || server.execute_sql(count_query) == "0").await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn tls_verifies_issuer_and_host_name() {
-    let generate_identity = || rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-    let identity = generate_identity();
-    let mut server = PostgresServer::create_primary();
-    let certificate = server.append_to_file("server.crt", &identity.cert.pem());
-    let other_certificate = server.append_to_file("other.crt", &generate_identity().cert.pem());
-    server.append_to_file("server.key", &identity.signing_key.serialize_pem());
+#[test]
+fn store_that_stops_inside_a_horizon_update_does_not_block_another() {
+    let create_runtime = || Builder::new_current_thread().enable_all().build().unwrap();
+    let (runtime, stopped_runtime) = (create_runtime(), create_runtime());
+    let server = runtime.block_on(start_server_with_store());
+    let (client, connection) =
+        runtime.block_on(tokio_postgres::connect(&server.get_config().url, NoTls)).unwrap();
+    runtime.spawn(connection);
+    let lock_horizon = "BEGIN; SELECT pg_advisory_xact_lock_shared(x'6e65737473696748'::bigint)";
+    runtime.block_on(client.batch_execute(lock_horizon)).unwrap();
+    let _stopped_store = stopped_runtime.block_on(async {
+        let store = connect_store(&server).await;
+        let count_query = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        tokio::select! {
+            result = store.expire(Horizon { time_ms: 1, clock_ms: 1 }, vec![]) => panic!("{result:?}"),
+            () = wait_until("the update waits", async || server.execute_sql(count_query) == "1") => {}
+        }
+        store
+    });
+
+    runtime.block_on(async {
+        client.batch_execute("COMMIT").await.unwrap();
+        insert_records(&*connect_store(&server).await, 0..1).await;
+    });
+}
+
+async fn start_with_tls(server: &mut PostgresServer) {
     server.append_setting("ssl = on\nlisten_addresses = '127.0.0.1'");
     // Another process can bind the free port before the server does.
     for attempt in 1.. {
@@ -352,6 +373,68 @@ async fn tls_verifies_issuer_and_host_name() {
         }
         assert!(attempt < 10, "postgres exited during start-up");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tls_follows_the_rules_of_libpq() {
+    const CREATE_FILES: &str = r"
+        create_root() { openssl req -new -x509 -nodes -out $1.crt -keyout $1.key -subj $2; }
+        issue() { name=$1; shift; openssl x509 -req -in csr -CA ca.crt -CAkey ca.key -out $name.crt $@; }
+        create_root ca /CN=ca; create_root other /CN=ca; create_root self /CN=db.test
+        openssl req -new -key self.key -out csr -subj /CN=db.test
+        echo subjectAltName=DNS:alias.test > extensions
+        issue plain; issue expired -days -1; issue named -extfile extensions
+        openssl x509 -in ca.crt -key ca.key -days -1 -out expired-ca.crt
+        touch index; printf '[ca]\ndefault_ca=a\n[a]\ndatabase=index\ndefault_md=sha256\ncrlnumber=n\n' > ca.cnf
+        echo 01 > n; list='openssl ca -config ca.cnf -gencrl -cert ca.crt -keyfile ca.key'
+        $list -crldays 1 -out current.crl
+        $list -crl_lastupdate 20200101000000Z -crl_nextupdate 20200102000000Z -out expired.crl";
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = std::process::Command::new("sh");
+    let output = command.args(["-ec", CREATE_FILES]).current_dir(&directory).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let read_file = |name: &str| std::fs::read_to_string(directory.path().join(name)).unwrap();
+    let mut server = start_server_with_store().await;
+    server.append_to_file("server.key", &read_file("self.key"));
+    for (certificate, options, expected_error) in [
+        ("self", "host=db.test sslrootcert=self.crt", None),
+        ("plain", "host=db.test sslrootcert=ca.crt", None),
+        ("plain", "host=db.test sslmode=require ssl_max_protocol_version=TLSv1.2", None),
+        ("plain", "host=alias.test sslrootcert=ca.crt", Some("not valid for name")),
+        ("plain", "host=db.test sslrootcert=other.crt", Some("check the CA file")),
+        ("plain", "host=db.test sslrootcert=ca.crt sslcrl=current.crl", Some("unlike libpq")),
+        ("expired", "host=db.test sslrootcert=ca.crt", Some("Expired")),
+        ("named", "host=db.test sslrootcert=ca.crt", Some("not valid for name")),
+        ("named", "host=alias.test sslrootcert=ca.crt sslcrl=current.crl", None),
+        ("named", "host=alias.test sslrootcert=ca.crt sslcrl=expired.crl", Some("list expired")),
+        ("named", "host=alias.test sslrootcert=expired-ca.crt", Some("CA certificate is expired")),
+    ] {
+        server.crash_process();
+        let path = server.append_to_file("server.crt", "");
+        std::fs::write(path, read_file(&format!("{certificate}.crt"))).unwrap();
+        start_with_tls(&mut server).await;
+        let url = format!(
+            "hostaddr=127.0.0.1 port={} user=nestsig dbname=postgres {options}",
+            server.port
+        );
+        let base_directory = directory.path().into();
+        let config = PostgresConfig { base_directory, ..PostgresConfig::new(url) };
+        match expected_error {
+            Some(expected) => assert_connect_fails(config, expected).await,
+            None => insert_records(&connect_minimal_store(config).await, 0..1).await,
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tls_verifies_issuer_and_host_name() {
+    let generate_identity = || rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let identity = generate_identity();
+    let mut server = PostgresServer::create_primary();
+    let certificate = server.append_to_file("server.crt", &identity.cert.pem());
+    let other_certificate = server.append_to_file("other.crt", &generate_identity().cert.pem());
+    server.append_to_file("server.key", &identity.signing_key.serialize_pem());
+    start_with_tls(&mut server).await;
     let create_config = |host: &str, ca_certificate: &std::path::Path| PostgresConfig {
         ca_certificate: Some(ca_certificate.into()),
         ..PostgresConfig::new(format!(
@@ -443,7 +526,7 @@ async fn vacuum_full_keeps_erased_value_while_an_older_snapshot_is_open() {
     let store = connect_minimal_store(server.get_config()).await;
     insert_records(&store, 0..10).await;
     let (client, connection) =
-        tokio_postgres::connect(&server.get_config().url, tokio_postgres::NoTls).await.unwrap();
+        tokio_postgres::connect(&server.get_config().url, NoTls).await.unwrap();
     tokio::spawn(connection);
     client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await.unwrap();
     erase_record(&store, 0).await;

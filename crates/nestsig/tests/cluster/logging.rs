@@ -8,6 +8,7 @@ use nestsig_config::files;
 use nestsig_harness::{Cluster, Signal};
 use nestsig_store::testing::PostgresServer;
 
+use crate::store_rollback::run_store_command;
 use crate::support::{
     BINARY, SMALL_TOPOLOGY, build_request, replace_text, sign_and_verify, start_cluster,
 };
@@ -77,8 +78,7 @@ pub(crate) async fn switch_to_postgres(cluster: &Cluster, server: &PostgresServe
         "\"embedded\"\ndirectory = \"store\"",
         "'postgres'\nurl_file = 'url'",
     );
-    let mut command = std::process::Command::new(BINARY);
-    nestsig_harness::run_command(command.args(["store", "init", "--config"]).arg(config_path))
-        .unwrap();
+    run_store_command(cluster, "init --config config.toml");
+    run_store_command(cluster, "recover --config config.toml --accept-data-loss");
     cluster.restart_process("coordinator", 0).await.unwrap();
 }
