@@ -32,6 +32,9 @@ pub(crate) struct Peers {
     pub(crate) store_id: OnceLock<StoreId>,
     /// Whether this process has had a current log, which shows that its disk is not an old one.
     pub(crate) has_been_current: AtomicBool,
+    /// Lets tests observe that the rejoin guard has refused.
+    #[cfg(test)]
+    pub(crate) failed_poll_count: std::sync::atomic::AtomicU64,
     /// `None` on the command line.
     fork_detector: Option<Arc<ForkDetector>>,
 }
@@ -52,6 +55,8 @@ impl Peers {
             replicated_addresses: Mutex::default(),
             store_id: OnceLock::new(),
             has_been_current: AtomicBool::new(false),
+            #[cfg(test)]
+            failed_poll_count: 0.into(),
             fork_detector: None,
         }
     }

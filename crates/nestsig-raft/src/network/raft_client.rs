@@ -1,11 +1,12 @@
 //! The sending side of openraft's RPCs.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -19,7 +20,7 @@ use tokio::time::Instant;
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::message::{Phase, Request, Response, build_sequence_error};
-use super::peers::Peers;
+use super::peers::{Peers, STATUS_TIMEOUT, run_with_timeout};
 use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
 use crate::retention::{ExpiryGuard, ExpiryLock};
@@ -145,6 +146,29 @@ fn defer_commit_notices(
     })
 }
 
+/// Yields an error if fewer than `sent_count` responses have arrived, and none follows for `timeout`.
+///
+/// openraft purges no entry that a stream has in flight, and a member with a blocked disk still
+/// answers the transport's keep-alive. Its stream would keep erased values in the leader's log.
+fn limit_response_time(
+    responses: BoxStream<'static, Result<Response>>,
+    sent_count: Arc<AtomicUsize>,
+    timeout: Duration,
+) -> impl Stream<Item = Result<Response>> {
+    let state = (responses, sent_count, 0);
+    futures::stream::unfold(state, move |(mut responses, sent_count, received_count)| async move {
+        loop {
+            let is_response_due = sent_count.load(Ordering::Relaxed) > received_count;
+            let response = match run_with_timeout(timeout, responses.next().map(Ok)).await {
+                Ok(response) => response?,
+                Err(error) if is_response_due => Err(error),
+                Err(_) => continue,
+            };
+            return Some((response, (responses, sent_count, received_count + 1)));
+        }
+    })
+}
+
 fn parse_append_response(response: Result<Response>) -> RpcResult<AppendResult<Types>> {
     match response? {
         Response::Append(result) => Ok(result.map_err(Into::into)),
@@ -173,9 +197,17 @@ impl RaftNetworkV2<Types> for RaftClient {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let requests = defer_commit_notices(requests).map(Request::Append).boxed();
+        let timeout = self.shared.compaction_interval.max(STATUS_TIMEOUT);
+        let sent_count = Arc::new(AtomicUsize::new(0));
+        let counter = sent_count.clone();
+        let requests = defer_commit_notices(requests).map(move |request| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            Request::Append(request)
+        });
         Box::pin(async move {
-            let responses = self.shared.peers.open_stream(self.target_id, requests, None).await?;
+            let call = self.shared.peers.open_stream(self.target_id, requests.boxed(), None);
+            let responses = run_with_timeout(timeout, call).await?;
+            let responses = limit_response_time(responses, sent_count, timeout);
             Ok(responses.map(parse_append_response).boxed())
         })
     }

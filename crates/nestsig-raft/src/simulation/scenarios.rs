@@ -1,5 +1,6 @@
 //! Fixed sequences of faults that random seeds reach only rarely.
 
+use std::future::pending;
 use std::time::Duration;
 
 use nestsig_store::Consistency;
@@ -9,8 +10,8 @@ use super::network::Network;
 use super::runtime::{run_simulation, sleep_randomly};
 use super::workload::{Call, Workload};
 use super::{CLIENT_PROCESS, enable_logs, start_cluster};
-use crate::MemberId;
 use crate::network::message::Operation;
+use crate::{MemberId, Phase};
 
 const READ: Call = Call::Get(Consistency::Linearizable);
 
@@ -183,4 +184,32 @@ fn calls_take_one_round_trip_through_each_of_three_members() {
         }
     };
     run_simulation(0, measure_calls).unwrap();
+}
+
+#[test]
+fn follower_with_a_lag_within_the_limit_stays_ready_after_a_short_leader_loss() {
+    const ELECTION_TIMEOUT: Duration = Duration::from_secs(4);
+    check_scenario(async || {
+        let mut cluster = Cluster::new(3, Network::new(0), None);
+        cluster.config.election_timeout = ELECTION_TIMEOUT;
+        let workload = start_cluster(&mut cluster).await;
+        let leader_id = cluster.wait_for_leader().await;
+        let follower_id = (leader_id + 1) % 3;
+        let replica = cluster.get_running(follower_id).unwrap().store.member.get_replica().unwrap();
+        cluster.block_links(&[leader_id], &[follower_id]);
+        wait_until("the follower has no leader", || *replica.phase.lock() == Phase::NoLeader).await;
+        tokio::time::sleep(ELECTION_TIMEOUT / 4).await;
+        let block_applies = replica.raft.external_state_machine_request(|_| Box::pin(pending()));
+        block_applies.await.unwrap();
+        complete_call(&cluster, &workload, leader_id, 1, Call::Insert).await;
+        cluster.block_links(&[], &[]);
+
+        // Only the sum of the time without a leader and the lag exceeds `ELECTION_TIMEOUT`.
+        tokio::time::sleep(ELECTION_TIMEOUT * 7 / 8).await;
+        assert!(cluster.get_ready_ids().contains(&follower_id));
+        wait_until("the lag ends the readiness", || {
+            !cluster.get_ready_ids().contains(&follower_id)
+        })
+        .await;
+    });
 }

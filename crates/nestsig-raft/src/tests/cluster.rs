@@ -19,7 +19,7 @@ use crate::simulation::workload::is_tombstone_of;
 use crate::storage::Storage;
 use crate::{AdminClient, MemberId, Phase, ReplicatedStore, ReplicationConfig, initialize_store};
 
-pub(super) const ELECTION_TIMEOUT: Duration = Duration::from_millis(300);
+const ELECTION_TIMEOUT: Duration = Duration::from_millis(300);
 /// Above every term that a test reaches.
 pub(super) const UNUSED_TERM: u64 = 1 << 40;
 

@@ -1,11 +1,13 @@
 //! Restarts with current, old and empty disks.
 
+use std::sync::atomic::Ordering;
+
 use nestsig_store::testing::{generate_entry, wait_for_value, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore, RocksStore};
 use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteRequest};
 use openraft::{EntryPayload, LogIdOptionExt};
 
-use super::cluster::{Cluster, DiskImage, ELECTION_TIMEOUT, UNUSED_TERM};
+use super::cluster::{Cluster, DiskImage, UNUSED_TERM};
 use crate::network::message::{Request, Response};
 use crate::storage::disk::Mutation;
 use crate::types::{LogEntry, LogId, Vote};
@@ -29,7 +31,16 @@ async fn start_stale_majority(cluster: &Cluster, is_disk_empty: bool) {
     cluster.start_member(2).await;
 }
 
-/// Checks that no running member answers or leaves the guard within several election timeouts.
+/// Waits until the guard of the member has refused several polls that started after this call.
+async fn wait_for_refusals(cluster: &Cluster, member_id: MemberId) {
+    let peers = cluster.get_store(member_id).member.peers.clone();
+    let final_count = peers.failed_poll_count.load(Ordering::Relaxed) + 10;
+    let has_refused = async || peers.failed_poll_count.load(Ordering::Relaxed) >= final_count;
+    wait_until("the guard refuses", has_refused).await;
+    assert!(cluster.get_replica(member_id).is_none());
+}
+
+/// Checks that every running member stays in its guard, and answers nothing meanwhile.
 async fn check_no_service(cluster: &Cluster) {
     let key = generate_entry(10).key;
     let calls = cluster.get_running_ids().into_iter().map(async |member_id| {
@@ -39,9 +50,8 @@ async fn check_no_service(cluster: &Cluster) {
             Ok(values) = store.insert_if_absent(vec![Entry::new(key.clone(), "other")]) => {
                 panic!("{values:?}")
             }
-            () = tokio::time::sleep(4 * ELECTION_TIMEOUT) => {}
+            () = wait_for_refusals(cluster, member_id) => {}
         }
-        assert!(cluster.get_replica(member_id).is_none());
     });
     futures::future::join_all(calls).await;
 }
@@ -215,8 +225,7 @@ async fn member_initialized_again_stays_out_of_the_store() {
     initialize_store(&cluster.get_config(0)).unwrap();
     cluster.start_member(0).await;
     cluster.insert_records(1, 10..20).await;
-    tokio::time::sleep(2 * ELECTION_TIMEOUT).await;
-    assert!(cluster.get_replica(0).is_none());
+    wait_for_refusals(&cluster, 0).await;
     cluster.crash_members(&[0]).await;
     cluster.check_records(0..20).await;
     cluster.crash_all().await;

@@ -9,7 +9,6 @@ use nestsig_store::testing::{
 use nestsig_store::{Entry, RecordStore};
 
 use super::cluster::Cluster;
-use crate::Phase;
 
 #[tokio::test]
 async fn leader_and_follower_pass_the_conformance_suite() {
@@ -90,31 +89,6 @@ async fn follower_acknowledges_entries_while_its_apply_is_blocked() {
 }
 
 #[tokio::test]
-async fn follower_with_a_lag_within_the_limit_stays_ready_after_a_short_leader_loss() {
-    const ELECTION_TIMEOUT: Duration = Duration::from_secs(4);
-    let cluster = Cluster::create_with_leader(ELECTION_TIMEOUT).await;
-    let replica = cluster.get_replica(1).unwrap();
-    cluster.network.lock().blocked_links = [(0, 1)].into();
-    wait_until("member 1 has no leader", async || *replica.phase.lock() == Phase::NoLeader).await;
-    tokio::time::sleep(ELECTION_TIMEOUT / 4).await;
-    let (unblock, blocked) = tokio::sync::oneshot::channel::<()>();
-    (replica.raft)
-        .external_state_machine_request(|_| Box::pin(async { blocked.await.unwrap() }))
-        .await
-        .unwrap();
-    cluster.insert_records(0, 0..1).await;
-    cluster.network.lock().blocked_links.clear();
-
-    // Only the sum of the time without a leader and the lag exceeds `ELECTION_TIMEOUT`.
-    tokio::time::sleep(ELECTION_TIMEOUT * 7 / 8).await;
-    let is_ready = cluster.get_store(1).is_ready();
-    unblock.send(()).unwrap();
-    drop(replica);
-    cluster.crash_all().await;
-    assert!(is_ready);
-}
-
-#[tokio::test]
 async fn erased_value_leaves_every_log_and_a_snapshot_carries_its_tombstone() {
     let cluster = Cluster::create_with_short_log().await;
     cluster.crash_members(&[2]).await;
@@ -139,6 +113,25 @@ async fn erased_value_leaves_every_log_and_a_snapshot_carries_its_tombstone() {
             .all(|member_id| !is_on_disk(&cluster.get_config(member_id).database.directory, &value))
     })
     .await;
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn erased_value_leaves_the_leader_while_a_follower_is_blocked() {
+    let cluster = Cluster::create_with_short_log().await;
+    let leader_id = cluster.wait_for_leader().await;
+    let (unblock, blocked) = std::sync::mpsc::channel::<()>();
+    let follower = cluster.get_replica((leader_id + 1) % 3).unwrap().raft.clone();
+    follower.external_request(move |_| _ = blocked.recv()).await.unwrap();
+
+    cluster.insert_records(leader_id, 10..11).await;
+    let (Entry { key, value }, store) = (generate_entry(10), cluster.get_store(leader_id));
+    let erase = async || store.erase(vec![Entry::new(key.clone(), "tombstone")]).await.ok();
+    wait_for_value("the erasure", erase).await;
+    let directory = cluster.get_config(leader_id).database.directory;
+    wait_until("the value leaves the disk", async || !is_on_disk(&directory, &value)).await;
+    drop(unblock);
+    cluster.check_records(0..10).await;
     cluster.crash_all().await;
 }
 
