@@ -105,11 +105,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} on {{ $labels.instance }} refuses requests because its approver does not answer"
       - alert: NestsigReservationsLost
-        expr: increase(nestsig_signer_lost_reservations_total[15m]) > 0
+        expr: >
+          increase(nestsig_signer_lost_reservations_total[15m]) > 0
+          or increase(nestsig_lost_reservations_total[15m]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.node }} erased {{ $value | humanize }} reserved nonces"
-          description: Their channels must reconnect. Check the signer's witnesses.
+          summary: "{{ $labels.node }} reports {{ $value | humanize }} lost reservations"
+          description: Their channels must reconnect. Check for restarts of signers, groups and witnesses.
       - alert: NestsigReplicaStillCordoned
         expr: nestsig_cordoned == 1
         for: 6h

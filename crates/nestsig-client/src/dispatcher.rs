@@ -98,7 +98,12 @@ impl Router {
         let is_sticky =
             matches!(call.submission.request, Request::GetNonceEpoch(_) | Request::GetStatus(_));
         let turn = (!is_sticky).then_some((tag / TURN_LENGTH) as usize);
-        self.coordinators.select_best(call.sent_to, turn)
+        let is_lookup = matches!(
+            call.submission.request,
+            Request::GetSession(_) | Request::GetKey(_) | Request::GetFundingKey(_)
+        );
+        let select_reader = || self.coordinators.select_reader(call.sent_to).filter(|_| is_lookup);
+        self.coordinators.select_best(call.sent_to, turn).or_else(select_reader)
     }
 
     fn send_call(&mut self, index: usize, tag: u64, call: &mut PendingCall) {

@@ -117,6 +117,14 @@ impl Coordinators {
         best_candidates.nth(turn.unwrap_or(0) % candidate_count).map(|(index, _)| index)
     }
 
+    /// Returns a coordinator outside `excluded` whose store takes no writes. It may still serve reads,
+    /// as it does on a full disk.
+    pub(super) fn select_reader(&self, excluded: Mask) -> Option<usize> {
+        let mask = self.build_mask(|state| matches!(state, State::StoreUnavailable)) & !excluded;
+        let indexes = (0..self.entries.len()).filter(|index| mask & (1 << index) != 0);
+        indexes.min_by_key(|index| self.is_backing_off(*index))
+    }
+
     /// Returns a coordinator's `unauthorized`, unless another one has accepted this client.
     pub(super) fn find_refusal(&self) -> Option<&Error> {
         let mut refusal = None;

@@ -227,6 +227,14 @@ fn calls_wait_for_any_coordinator_to_reach_the_store() {
 }
 
 #[test]
+fn lookup_reaches_a_coordinator_whose_store_takes_no_writes() {
+    let mut scenario = Scenario::new(1);
+    scenario.deliver_batch(0, ReplyBatch { store_unavailable: true, ..Default::default() });
+    scenario.submit_request(Request::GetSession(Default::default()));
+    assert_eq!(scenario.sent, [(0, 0, None)]);
+}
+
+#[test]
 fn expiry_distinguishes_sent_from_unsent_calls() {
     let mut scenario = Scenario::new(1);
     let sent_outcome = scenario.submit_call();

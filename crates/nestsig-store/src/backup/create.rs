@@ -42,15 +42,17 @@ pub fn create_backup(store_directory: &Path, output_file: &Path) -> Result<u64, 
     })
 }
 
-/// Like [`create_backup`], but reads and writes only the records that changed after `base_file`.
+/// Like [`create_backup`], but reads and writes only the records that changed after `base_file`,
+/// which it verifies.
 pub fn create_incremental_backup(
     store_directory: &Path,
     base_file: &Path,
     output_file: &Path,
 ) -> Result<u64, BackupError> {
     let create_error = || BackupError::UnusableBase { path: base_file.into() };
-    let header = BackupReader::open(base_file).map_err(BackupError::from_io(base_file))?.header;
-    let base = header.last_change.ok_or_else(create_error)?;
+    let mut reader = BackupReader::open(base_file).map_err(BackupError::from_io(base_file))?;
+    reader.verify_records().map_err(BackupError::from_io(base_file))?;
+    let base = reader.header.last_change.ok_or_else(create_error)?;
     write_backup(store_directory, output_file, Some(base), |view, write_record| {
         write_changes(view, base, write_record)?.then_some(()).ok_or_else(create_error)
     })

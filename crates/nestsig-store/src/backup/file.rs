@@ -21,7 +21,7 @@ use sha2::{Digest, Sha256};
 
 use super::BUFFER_BYTES;
 use crate::rocks::change_log::Change;
-use crate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use crate::{HORIZON_KEY, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 const MAGIC: [u8; 8] = *b"nestsigB";
 const FORMAT_VERSION: u32 = 2;
@@ -112,6 +112,15 @@ impl BackupReader {
             length => Some(self.read_field("value", length, MAX_VALUE_BYTES)?.into()),
         };
         Ok(Some((key.into(), value)))
+    }
+
+    /// Reads the remaining records, verifies the checksum, and returns the number of client records.
+    pub(super) fn verify_records(&mut self) -> io::Result<u64> {
+        let mut record_count = 0;
+        while let Some((key, _)) = self.read_record()? {
+            record_count += u64::from(key != HORIZON_KEY);
+        }
+        Ok(record_count)
     }
 
     fn verify_trailer(&mut self) -> io::Result<()> {

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 
 pub use self::create::{create_backup, create_incremental_backup, visit_records};
-pub use self::restore::{import_backup, restore_backup};
+pub use self::restore::{import_backup, restore_backup, verify_backups};
 use crate::rocks::change_log::CHANGE_LOG_PERIOD;
 use crate::{OpenError, StoreError};
 

@@ -1,52 +1,79 @@
 //! Creates or fills a store from backups.
 
-use std::fs;
+use std::ffi::OsString;
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use super::file::BackupReader;
-use super::{BUFFER_BYTES, BackupError, get_parent_directory};
+use super::{BUFFER_BYTES, BackupError};
 use crate::rocks::change_log::Change;
-use crate::rocks::directory::{create_directory, sync_path};
+use crate::rocks::directory::{
+    RESTORE_PREFIX, create_directory, lock_directory, remove_leftovers, sync_path,
+};
+use crate::rocks::watermark::WATERMARK_FILE_NAME;
 use crate::rocks::{Database, Durability};
-use crate::{Entry, HORIZON_KEY, Horizon, RecordStore, RocksConfig};
+use crate::{Entry, HORIZON_KEY, Horizon, OpenError, RecordStore, RocksConfig};
 
 const IMPORT_BATCH_ENTRIES: usize = 1024;
 
 /// Creates an embedded store from a full backup followed by its incremental ones, and returns the
 /// number of records in those files.
 ///
-/// `store_directory` must be missing or empty. The store appears there atomically, after all files
-/// have been verified, so an interrupted restore cannot be mistaken for a complete one.
+/// `store_directory` must be missing or empty, and may be the root of a volume. The store is built
+/// in a subdirectory, and an interrupted restore cannot be mistaken for a complete one.
 pub fn restore_backup(
     backup_files: &[impl AsRef<Path>],
     store_directory: &Path,
 ) -> Result<u64, BackupError> {
     let convert_error = BackupError::from_io(store_directory);
-    if store_directory.exists()
-        && store_directory.read_dir().map_err(convert_error)?.next().is_some()
-    {
-        return Err(BackupError::OutputExists { path: store_directory.into() });
-    }
     let backup_files: Vec<_> = backup_files.iter().map(AsRef::as_ref).collect();
-    check_chain(&backup_files)?;
-    let parent_directory = get_parent_directory(store_directory);
-    create_directory(parent_directory).map_err(convert_error)?;
-    let temporary_directory = tempfile::Builder::new()
-        .prefix("incomplete-restore-")
-        .tempdir_in(parent_directory)
+    let record_count = verify_backups(&backup_files)?;
+    create_directory(store_directory).map_err(convert_error)?;
+    let output_exists = || BackupError::OutputExists { path: store_directory.into() };
+    let _lock = lock_directory(store_directory).map_err(|error| match error {
+        OpenError::Locked { .. } => output_exists(),
+        error => error.into(),
+    })?;
+    remove_leftovers(store_directory).map_err(convert_error)?;
+    if list_names(store_directory).map_err(convert_error)?.iter().any(|name| name != "lost+found") {
+        return Err(output_exists());
+    }
+    // The root of a volume may belong to another user.
+    let _ = fs::set_permissions(store_directory, Permissions::from_mode(0o700));
+    let staging_directory = tempfile::Builder::new()
+        .prefix(RESTORE_PREFIX)
+        .tempdir_in(store_directory)
         .map_err(convert_error)?;
-    let staging_directory = temporary_directory.path().join("store");
-    let record_count = load_records(&backup_files, &staging_directory)?;
-    // `rename` fails if the destination has gained an entry since the check above.
-    fs::rename(staging_directory, store_directory).map_err(convert_error)?;
-    sync_path(parent_directory).map_err(convert_error)?;
+    load_records(&backup_files, staging_directory.path())?;
+    move_store(staging_directory.path(), store_directory).map_err(convert_error)?;
     Ok(record_count)
 }
 
-fn check_chain(backup_files: &[&Path]) -> Result<(), BackupError> {
-    let mut previous_change: Option<Change> = None;
-    for (index, &path) in backup_files.iter().enumerate() {
-        let header = BackupReader::open(path).map_err(BackupError::from_io(path))?.header;
+fn list_names(directory: &Path) -> io::Result<Vec<OsString>> {
+    fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name())).collect()
+}
+
+/// The watermark goes last, because no store opens without it.
+fn move_store(source: &Path, destination: &Path) -> io::Result<()> {
+    let (watermark, others): (Vec<_>, Vec<_>) =
+        list_names(source)?.into_iter().partition(|name| name == WATERMARK_FILE_NAME);
+    for names in [others, watermark] {
+        names.iter().try_for_each(|name| fs::rename(source.join(name), destination.join(name)))?;
+        sync_path(destination)?;
+    }
+    Ok(())
+}
+
+/// Checks that `backup_files` are an intact full backup followed by its intact incremental ones,
+/// and returns the number of records in them.
+pub fn verify_backups(backup_files: &[impl AsRef<Path>]) -> Result<u64, BackupError> {
+    let (mut previous_change, mut record_count): (Option<Change>, _) = (None, 0);
+    for (index, path) in backup_files.iter().map(AsRef::as_ref).enumerate() {
+        let mut reader = BackupReader::open(path).map_err(BackupError::from_io(path))?;
+        record_count += reader.verify_records().map_err(BackupError::from_io(path))?;
+        let header = reader.header;
         if index == 0 && header.base.is_some() {
             return Err(BackupError::MissingBase { path: path.into() });
         }
@@ -55,7 +82,7 @@ fn check_chain(backup_files: &[&Path]) -> Result<(), BackupError> {
         }
         previous_change = header.last_change;
     }
-    Ok(())
+    Ok(record_count)
 }
 
 /// Resets the retention clock, which would otherwise lag by the age of the backup.
@@ -63,15 +90,13 @@ fn decode_horizon(value: Option<&[u8]>) -> Horizon {
     Horizon { clock_ms: 0, ..Horizon::decode(value) }
 }
 
-fn load_records(backup_files: &[&Path], directory: &Path) -> Result<u64, BackupError> {
+fn load_records(backup_files: &[&Path], directory: &Path) -> Result<(), BackupError> {
     let database = Database::open_or_create(&RocksConfig::new(directory), &[])?;
     let mut batch = database.create_batch();
-    let mut record_count = 0;
     for path in backup_files {
         let convert_error = BackupError::from_io(path);
         let mut reader = BackupReader::open(path).map_err(convert_error)?;
         while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
-            record_count += u64::from(key != HORIZON_KEY);
             match value {
                 _ if key == HORIZON_KEY => batch.expire(decode_horizon(value.as_deref()), &[])?,
                 Some(value) => batch.overwrite(key, value)?,
@@ -85,8 +110,7 @@ fn load_records(backup_files: &[&Path], directory: &Path) -> Result<u64, BackupE
     }
     batch.commit(Durability::Synced)?;
     // It flushes the unlogged writes, and removes the values that a later file has erased.
-    database.purge()?;
-    Ok(record_count)
+    Ok(database.purge()?)
 }
 
 /// Inserts the records of the full backup `backup_file` into `store`, and returns the record count.
@@ -98,18 +122,14 @@ pub async fn import_backup(
     store: &dyn RecordStore,
 ) -> Result<u64, BackupError> {
     let convert_error = BackupError::from_io(backup_file);
-    check_chain(&[backup_file])?;
+    let record_count = verify_backups(&[backup_file])?;
     let mut reader = BackupReader::open(backup_file).map_err(convert_error)?;
-    while reader.read_record().map_err(convert_error)?.is_some() {}
-
-    let mut reader = BackupReader::open(backup_file).map_err(convert_error)?;
-    let (mut entries, mut horizon, mut record_count) = (Vec::new(), None, 0);
+    let (mut entries, mut horizon) = (Vec::new(), None);
     while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
         if key == HORIZON_KEY {
             horizon = Some(decode_horizon(value.as_deref()));
         } else if let Some(value) = value {
             entries.push(Entry { key, value });
-            record_count += 1;
         }
         if entries.len() == IMPORT_BATCH_ENTRIES {
             import_entries(std::mem::take(&mut entries), store).await?;

@@ -60,12 +60,28 @@ fn find_next_key(last_key: &[u8], horizon: Horizon) -> Bytes {
         successor.into()
     } else if let Some((prefix, _)) = split_timed_key(last_key) {
         let present = Uuid::from_u64_pair(horizon.clock_ms << 16, 0).to_string();
-        successor.max([prefix, present.as_bytes()].concat()).into()
+        let mut next_text = present.into_bytes();
+        if let Some(text) = find_next_covered_spelling(&last_key[prefix.len()..], horizon) {
+            next_text = next_text.min(text);
+        }
+        successor.max([prefix, &next_text].concat()).into()
     } else if Position::from_key(last_key).is_some() {
         FIRST_CLIENT_KEY.into()
     } else {
         successor.into()
     }
+}
+
+/// Returns the least text after the UUID `text` that starts one which `horizon` covers. There may be
+/// one although `text` is younger, because upper-case digits precede lower-case ones.
+fn find_next_covered_spelling(text: &[u8], horizon: Horizon) -> Option<Vec<u8>> {
+    const EARLIEST_UUID: &[u8] = b"00000000-0000-7000-8000-000000000000";
+    const TIME_LENGTH: usize = 13;
+    (0..TIME_LENGTH).rev().find_map(|index| {
+        let digits = b"abcdef".iter().filter(|digit| **digit > text[index]);
+        let mut starts = digits.map(|digit| [&text[..index], &[*digit]].concat());
+        starts.find(|start| horizon.covers_key(&[start, &EARLIEST_UUID[index + 1..]].concat()))
+    })
 }
 
 /// Returns the non-empty result of `select_keys` for each of `undecided_keys`.

@@ -17,7 +17,9 @@ use rocksdb::DB;
 use rocksdb::checkpoint::Checkpoint;
 
 use super::change_log::{Change, ChangeEntry, iterate_changes, record_backup};
-use super::directory::{create_directory, list_files, lock_directory, sync_path};
+use super::directory::{
+    create_directory, has_space_for_recovery, list_files, lock_directory, sync_path,
+};
 use super::layout::{RecordIterator, read_value};
 use super::options::DatabaseOptions;
 use super::recovery::open_read_only;
@@ -81,7 +83,7 @@ fn remove_directory_if_present(path: &Path) -> io::Result<()> {
 pub(crate) struct StoreView {
     rocksdb: DB,
     /// The locked request file, or the lock of a store that no process has open.
-    _lock: File,
+    _lock: Option<File>,
 }
 
 impl StoreView {
@@ -89,21 +91,23 @@ impl StoreView {
     pub(crate) fn open(directory: &Path) -> Result<Self, OpenError> {
         let convert_io_error = |error| OpenError::from_io(directory, error);
         let watermark = read_watermark(directory)?;
+        let is_disk_full = || matches!(has_space_for_recovery(directory), Ok(false));
         let (view_directory, lock) = match lock_directory(directory) {
-            Ok(lock) => {
-                // A crashed owner may have left log records in the page cache only.
-                for path in list_files(directory, "log").map_err(convert_io_error)? {
-                    sync_path(&path).map_err(convert_io_error)?;
-                }
-                (directory.to_owned(), lock)
-            }
+            Ok(lock) => (directory.to_owned(), Some(lock)),
+            // The owner cannot create a checkpoint. If it does change a file, the view fails.
+            Err(OpenError::Locked { .. }) if is_disk_full() => (directory.to_owned(), None),
             Err(OpenError::Locked { .. }) => {
-                request_checkpoint(directory).map_err(convert_io_error)?
+                let (path, lock) = request_checkpoint(directory).map_err(convert_io_error)?;
+                (path, Some(lock))
             }
             Err(error) => return Err(error),
         };
         let options = DatabaseOptions::new(VIEW_CACHE_BYTES);
         let rocksdb = open_read_only(&view_directory, &options, watermark)?;
+        // The owner may have left log records in the page cache only.
+        for path in list_files(&view_directory, "log").map_err(convert_io_error)? {
+            sync_path(&path).map_err(convert_io_error)?;
+        }
         Ok(Self { rocksdb, _lock: lock })
     }
 

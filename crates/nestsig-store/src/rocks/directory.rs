@@ -9,6 +9,23 @@ use super::OpenError;
 use super::checkpoint::CHECKPOINT_DIRECTORY;
 use crate::DiskUsage;
 
+/// Starts the name of the subdirectory in which a restore builds the store.
+pub(crate) const RESTORE_PREFIX: &str = "incomplete-restore-";
+/// Starts the name of a subdirectory in which recovery presents a log to RocksDB.
+pub(super) const LOG_COPY_PREFIX: &str = "log-copy-";
+
+/// Deletes what interrupted operations left in the locked `directory`, since no purge reaches it.
+pub(crate) fn remove_leftovers(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let has_prefix = |prefix| entry.file_name().to_string_lossy().starts_with(prefix);
+        if has_prefix(RESTORE_PREFIX) || has_prefix(LOG_COPY_PREFIX) {
+            fs::remove_dir_all(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
 /// Durably creates `directory` and its missing ancestors with mode 0700.
 pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
@@ -25,7 +42,7 @@ pub(crate) fn sync_path(path: &Path) -> io::Result<()> {
 /// Locks `directory` exclusively until the returned handle is dropped.
 ///
 /// RocksDB's own lock covers neither the watermark file nor a read-only open.
-pub(super) fn lock_directory(directory: &Path) -> Result<File, OpenError> {
+pub(crate) fn lock_directory(directory: &Path) -> Result<File, OpenError> {
     let handle = File::open(directory).map_err(|error| OpenError::from_io(directory, error))?;
     match handle.try_lock() {
         Ok(()) => Ok(handle),
@@ -43,15 +60,17 @@ pub(super) fn list_files(directory: &Path, extension: &str) -> io::Result<Vec<Pa
 }
 
 /// Returns whether the file system can hold the table files that recovery creates from the
-/// write-ahead log.
+/// write-ahead logs in `directory` and in a database below it.
 pub fn has_space_for_recovery(directory: &Path) -> io::Result<bool> {
     /// Covers the manifest, the options file and the first writes to the new log.
     const MARGIN_BYTES: u64 = 16 << 20;
 
-    let mut required_bytes = MARGIN_BYTES;
-    for path in list_files(directory, "log")? {
-        required_bytes += path.metadata()?.len();
-    }
+    let entries = fs::read_dir(directory)?.flatten();
+    let subdirectories = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
+    let nested_logs = subdirectories.flat_map(|entry| list_files(&entry.path(), "log")).flatten();
+    let logs = list_files(directory, "log")?.into_iter().chain(nested_logs);
+    let log_bytes: u64 = logs.flat_map(|path| path.metadata()).map(|metadata| metadata.len()).sum();
+    let required_bytes = log_bytes + MARGIN_BYTES;
     Ok(measure_file_system(directory)?.0 >= required_bytes)
 }
 

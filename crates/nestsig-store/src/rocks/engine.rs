@@ -9,7 +9,7 @@ use rocksdb::{ColumnFamily, DB, FlushOptions, IteratorMode, ReadOptions, ReadTie
 
 use super::absent_keys::AbsentKeys;
 use super::change_log::{CHANGES_COLUMN_FAMILY, ChangeLog};
-use super::directory::{create_directory, lock_directory};
+use super::directory::{create_directory, lock_directory, remove_leftovers};
 use super::layout::{
     LocatedValue, RecordIterator, VALUES_COLUMN_FAMILY, get_column_family, resolve_value,
 };
@@ -264,6 +264,7 @@ fn open_rocksdb(
         }
         truncate_invalid_logs(directory).map_err(convert_io_error)?;
     }
+    remove_leftovers(directory).map_err(convert_io_error)?;
     // Recovery writes the replayed log to synced table files. A record that a crashed process
     // wrote but did not sync is therefore durable before the first read.
     let descriptors = options.build_descriptors(column_family_names);

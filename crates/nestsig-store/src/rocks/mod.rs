@@ -17,7 +17,7 @@ mod options;
 mod purge;
 mod recovery;
 mod store;
-mod watermark;
+pub(crate) mod watermark;
 mod write_counter;
 mod writer;
 

@@ -6,13 +6,16 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
+use nix::sys::memfd::{MFdFlags, memfd_create};
 use rocksdb::{DB, Options};
 use tempfile::TempDir;
 
 use super::OpenError;
-use super::directory::list_files;
+use super::directory::{LOG_COPY_PREFIX, list_files};
 use super::options::DatabaseOptions;
 use super::watermark::{COMMIT_NUMBER_KEY, StoredWatermark, read_commit_number};
 use super::write_counter::{WriteCounter, decode_integer};
@@ -37,7 +40,8 @@ pub(super) fn open_read_only(
     let StoredWatermark { synced_commit, has_write_counter } = watermark;
     let log_copies =
         copy_logs_if_invalid(directory).map_err(|error| OpenError::from_io(directory, error))?;
-    let rocksdb = open_with_logs(directory, options, log_copies.as_ref().map(TempDir::path))?;
+    let rocksdb =
+        open_with_logs(directory, options, log_copies.as_ref().map(|(links, _)| links.path()))?;
     check_table_files(&rocksdb, directory)?;
     let recovered_commit = read_commit_number(&rocksdb).map_err(convert_error)?;
     if recovered_commit < synced_commit {
@@ -102,7 +106,7 @@ fn check_first_logged_commit(
     let Some(first_commit) = find_first_logged_commit(directory).map_err(convert_io_error)? else {
         return Ok(());
     };
-    let empty_directory = tempfile::tempdir().map_err(convert_io_error)?;
+    let empty_directory = create_log_directory(directory).map_err(convert_io_error)?;
     let tables = match open_with_logs(directory, options, Some(empty_directory.path())) {
         // The manifest lists a log file that still exists, so it has lost no flush.
         Err(OpenError::Corrupt { .. }) => return Ok(()),
@@ -204,18 +208,29 @@ pub(super) fn truncate_invalid_logs(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns a truncated copy of the log if it has an invalid header.
-fn copy_logs_if_invalid(directory: &Path) -> io::Result<Option<TempDir>> {
+/// Returns a truncated copy of the log if it has an invalid header: a directory of links, and the
+/// files in memory to which they point. The copy thus needs no space, and no crash leaves it behind.
+fn copy_logs_if_invalid(directory: &Path) -> io::Result<Option<(TempDir, Vec<File>)>> {
     let paths = list_logs(directory)?;
     if find_invalid_log(&paths)?.is_none() {
         return Ok(None);
     }
-    let copies = tempfile::Builder::new().prefix("log-copy-").tempdir_in(directory)?;
+    let (links, mut copies) = (create_log_directory(directory)?, Vec::new());
     for path in paths {
-        fs::copy(&path, copies.path().join(path.file_name().unwrap_or_default()))?;
+        let mut copy = File::from(memfd_create("log-copy", MFdFlags::MFD_CLOEXEC)?);
+        io::copy(&mut File::open(&path)?, &mut copy)?;
+        let link_path = links.path().join(path.file_name().unwrap_or_default());
+        symlink(format!("/proc/self/fd/{}", copy.as_raw_fd()), link_path)?;
+        copies.push(copy);
     }
-    truncate_invalid_logs(copies.path())?;
-    Ok(Some(copies))
+    truncate_invalid_logs(links.path())?;
+    Ok(Some((links, copies)))
+}
+
+/// The store's volume may be full, and it may be the only writable one.
+fn create_log_directory(store_directory: &Path) -> io::Result<TempDir> {
+    TempDir::with_prefix(LOG_COPY_PREFIX)
+        .or_else(|_| TempDir::with_prefix_in(LOG_COPY_PREFIX, store_directory))
 }
 
 /// Returns the log files from oldest to newest. Their names are decimal numbers.

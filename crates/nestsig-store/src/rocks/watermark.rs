@@ -21,7 +21,7 @@ use super::directory::{list_files, sync_path};
 use super::write_counter::read_integer;
 use crate::StoreError;
 
-const FILE_NAME: &str = "NESTSIG_WATERMARK";
+pub(crate) const WATERMARK_FILE_NAME: &str = "NESTSIG_WATERMARK";
 const MAGIC: [u8; 8] = *b"nestsigS";
 const FORMAT_VERSION: u64 = 2;
 /// The version without a write counter, whose values are all inline. The first write upgrades it.
@@ -50,7 +50,7 @@ impl Watermark {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(encode_fields(0).as_flattened())?;
         file.as_file().sync_all()?;
-        file.persist(directory.join(FILE_NAME))?;
+        file.persist(directory.join(WATERMARK_FILE_NAME))?;
         sync_path(directory)
     }
 
@@ -58,7 +58,7 @@ impl Watermark {
     pub(super) fn open(rocksdb: &DB) -> io::Result<Self> {
         let commit_number = read_commit_number(rocksdb).map_err(io::Error::other)?;
         Ok(Self {
-            file: File::options().write(true).open(rocksdb.path().join(FILE_NAME))?,
+            file: File::options().write(true).open(rocksdb.path().join(WATERMARK_FILE_NAME))?,
             commit_number: Mutex::new(commit_number),
             is_dirty: AtomicBool::new(true),
         })
@@ -80,7 +80,11 @@ impl Watermark {
         options.set_sync(true);
         rocksdb.write_opt(batch, &options)?;
         self.file.write_all_at(encode_fields(*commit_number).as_flattened(), 0).map_err(
-            |error| StoreError::Unavailable(format!("cannot update file {FILE_NAME}: {error}")),
+            |error| {
+                StoreError::Unavailable(format!(
+                    "cannot update file {WATERMARK_FILE_NAME}: {error}"
+                ))
+            },
         )?;
         self.is_dirty.store(true, Ordering::SeqCst);
         Ok(())
@@ -117,12 +121,14 @@ pub(super) fn contains_store(directory: &Path) -> Result<bool, OpenError> {
 
 /// Checks the format version of the store in `directory` and returns its watermark.
 pub(super) fn read_watermark(directory: &Path) -> Result<StoredWatermark, OpenError> {
-    let content = fs::read(directory.join(FILE_NAME)).map_err(|error| match error.kind() {
-        io::ErrorKind::NotFound => {
-            OpenError::NotAStore { directory: directory.into(), missing_file: FILE_NAME }
-        }
-        _ => OpenError::from_io(directory, error),
-    })?;
+    let content =
+        fs::read(directory.join(WATERMARK_FILE_NAME)).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => OpenError::NotAStore {
+                directory: directory.into(),
+                missing_file: WATERMARK_FILE_NAME,
+            },
+            _ => OpenError::from_io(directory, error),
+        })?;
     match *content.as_chunks().0 {
         [MAGIC, version, ..]
             if ![UNCOUNTED_FORMAT_VERSION, FORMAT_VERSION]
@@ -144,7 +150,7 @@ pub(super) fn read_watermark(directory: &Path) -> Result<StoredWatermark, OpenEr
         }
         _ => Err(OpenError::Corrupt {
             directory: directory.into(),
-            reason: format!("file {FILE_NAME} has invalid content"),
+            reason: format!("file {WATERMARK_FILE_NAME} has invalid content"),
         }),
     }
 }

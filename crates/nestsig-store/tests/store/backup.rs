@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use nestsig_store::backup::{
-    BackupError, create_backup, create_incremental_backup, restore_backup,
+    BackupError, create_backup, create_incremental_backup, restore_backup, verify_backups,
 };
 use nestsig_store::testing::copy_directory;
 use nestsig_store::{Entry, Horizon, OpenError, RecordStore};
@@ -56,8 +56,13 @@ async fn offline_backup_holds_tombstones_but_no_erased_values() {
     assert!(!is_value_on_disk(backup_directory.path(), 0));
     assert!(is_value_on_disk(backup_directory.path(), 1));
 
-    fs::create_dir(&destination).unwrap();
+    // The root of a volume, after an interrupted restore.
+    for name in ["lost+found", "incomplete-restore-1"] {
+        fs::create_dir_all(destination.join(name)).unwrap();
+    }
     restore_backup(&[&backup_file], &destination).unwrap();
+    assert!(destination.join("lost+found").exists());
+    assert!(!destination.join("incomplete-restore-1").exists());
     let restored_store = open_store(&destination);
     assert_eq!(get_record(&restored_store, 0).await.unwrap(), "tombstone");
     assert_records_present(&restored_store, 1..10).await;
@@ -90,7 +95,7 @@ fn backup_refuses_directory_without_store() {
 }
 
 #[tokio::test]
-async fn damaged_backup_restores_nothing() {
+async fn damaged_backup_is_neither_verified_nor_extended_nor_restored() {
     type DamageFunction = fn(&mut Vec<u8>);
     let cases: [(DamageFunction, &str); 6] = [
         (|backup| backup[0] ^= 1, "not a nestsig backup"),
@@ -111,8 +116,14 @@ async fn damaged_backup_restores_nothing() {
         let mut backup = intact_backup.clone();
         damage_backup(&mut backup);
         fs::write(&backup_file, backup).unwrap();
-        let message = restore_backup(&[&backup_file], &destination).unwrap_err().to_string();
-        assert!(message.contains(expected_message), "{message}");
+        for result in [
+            verify_backups(&[&backup_file]),
+            create_incremental_backup(&source, &backup_file, &destination),
+            restore_backup(&[&backup_file], &destination),
+        ] {
+            let message = result.unwrap_err().to_string();
+            assert!(message.contains(expected_message), "{message}");
+        }
         assert_eq!(directory.path().read_dir().unwrap().count(), 2);
     }
 }

@@ -9,6 +9,7 @@ use std::process::{Command, ExitStatus};
 use std::{env, fs};
 
 use futures::future::join_all;
+use nestsig_store::backup::create_backup;
 use nestsig_store::testing::generate_entry;
 use nestsig_store::{Consistency, Entry, RecordStore, RocksConfig, RocksStore};
 use tempfile::{TempDir, tempdir};
@@ -159,16 +160,22 @@ async fn full_disk_serves_reads_and_recovers_when_freed() {
 }
 
 #[tokio::test]
-async fn store_that_starts_on_a_full_disk_serves_reads_and_recovers_when_freed() {
+async fn store_that_starts_on_a_full_disk_serves_reads_and_backups_and_recovers_when_freed() {
     let Some(directory) = get_child_store_directory() else {
         return assert_child_process_succeeds();
     };
     insert_records(&open_store(&directory), 0..10).await;
+    // A power loss can leave zeros at the end of the log.
+    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let log_path = paths.filter(|path| path.extension() == Some("log".as_ref())).max().unwrap();
+    fs::write(&log_path, [fs::read(&log_path).unwrap(), vec![0; 4096]].concat()).unwrap();
 
     let fault = ActiveFault::new(&directory, "disk_full");
     let store = RocksStore::open_for_inspection(RocksConfig::new(&directory)).unwrap();
     store.insert_if_absent(vec![generate_entry(10)]).await.unwrap_err();
     assert!(store.is_readable() && !store.is_ready());
+    let backup_file = directory.with_file_name("backup");
+    assert_eq!(create_backup(&directory, &backup_file).unwrap(), 10);
     assert_records_present(&store, 0..10).await;
 
     drop(fault);

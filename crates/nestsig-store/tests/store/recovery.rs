@@ -1,6 +1,7 @@
 //! Start-up on a damaged directory.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use nestsig_store::rocks::rocksdb::{BottommostLevelCompaction, CompactOptions};
@@ -277,4 +278,23 @@ fn unknown_format_version_stops_start_up() {
         get_open_error(directory.path()),
         Some(OpenError::UnsupportedVersion { expected: 2, actual: 3, .. })
     ));
+}
+
+#[tokio::test]
+async fn start_up_deletes_the_log_copy_of_an_interrupted_one() {
+    let (directory, _) = create_store().await;
+    let copy_directory = directory.path().join("log-copy-1");
+    fs::create_dir(&copy_directory).unwrap();
+    fs::write(copy_directory.join("000004.log"), "erased value").unwrap();
+    assert_records_present(&open_store(directory.path()), 0..RECORD_COUNT).await;
+    assert!(!copy_directory.exists());
+}
+
+#[tokio::test]
+async fn files_reserve_no_space_beyond_their_length() {
+    let (directory, _store) = create_store().await;
+    for entry in directory.path().read_dir().unwrap().map(Result::unwrap) {
+        let metadata = entry.metadata().unwrap();
+        assert!(metadata.blocks() * 512 < metadata.len() + (1 << 20), "{entry:?}");
+    }
 }

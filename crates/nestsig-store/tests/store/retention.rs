@@ -43,3 +43,18 @@ async fn sweep_deletes_exactly_the_selected_keys_below_the_horizon_under_every_p
     assert_eq!(store.get(keys, Consistency::Linearizable).await.unwrap(), expected);
     assert_records_present(&store, 0..2000).await;
 }
+
+#[tokio::test]
+async fn young_upper_case_ids_do_not_hide_expired_lower_case_ones() {
+    let directory = tempdir().unwrap();
+    let store = open_store(directory.path());
+    let upper_case_keys =
+        (0xb100..0xb600).map(|time_ms| build_timed_key("1", time_ms).to_ascii_uppercase().into());
+    let expired_keys = [0xa000, 0xb0ff].map(|time_ms| build_timed_key("1", time_ms));
+    let keys = upper_case_keys.chain(expired_keys.clone());
+    store.insert_if_absent(keys.map(|key| Entry::new(key, "value")).collect()).await.unwrap();
+
+    let horizon = Horizon { time_ms: 0xb100, clock_ms: 0xc000 };
+    sweep_store(&store, horizon, |key, _| Some(vec![Bytes::copy_from_slice(key)])).await.unwrap();
+    assert_eq!(store.get(expired_keys.into(), Consistency::Local).await.unwrap(), [None, None]);
+}

@@ -14,6 +14,7 @@ use nix::sys::signal::Signal;
 
 use crate::store_rollback::run_store_command;
 use crate::support::{SMALL_TOPOLOGY, build_request, replace_text, sign_and_verify, start_cluster};
+use crate::workspace::Workspace;
 
 #[derive(serde::Deserialize)]
 struct ExpectedAnswers {
@@ -108,6 +109,14 @@ async fn backup_is_restored() {
     run_store_command(&cluster, "recover --config config.toml --accept-data-loss");
     cluster.restart_process("coordinator", 0).await.unwrap();
     assert_recorded_answers(&cluster, "embedded").await;
+}
+
+#[test]
+fn store_opens_without_a_temporary_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    copy_directory(&get_fixture_directory("embedded").join("store-0"), directory.path());
+    let script = format!("TMPDIR=missing nestsig store export --directory {:?}", directory.path());
+    assert_eq!(Workspace::new().run_script(".", &script).unwrap().lines().count(), 11);
 }
 
 /// The embedded store's manifest ends with a flush, and the member's with a recovery.

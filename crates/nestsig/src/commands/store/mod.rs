@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_store::backup::{
-    create_backup, create_incremental_backup, import_backup, restore_backup,
+    create_backup, create_incremental_backup, import_backup, restore_backup, verify_backups,
 };
 use nestsig_store::{PostgresConfig, PostgresStore};
 
@@ -38,6 +38,12 @@ pub(crate) enum Command {
     },
     /// Write the records of a running or stopped coordinator to a new file.
     Backup(BackupArguments),
+    /// Check that backup files are intact, and form a chain that `restore` accepts.
+    Verify {
+        /// A full backup, followed by the incremental backups that build on it, in order.
+        #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
+        input: Vec<PathBuf>,
+    },
     /// Create a store from a backup. Sessions recorded after the backup are lost.
     Restore(RestoreArguments),
     /// Print every record as one line of JSON, signatures included.
@@ -91,6 +97,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Init { config } => lifecycle::create_store(&config),
         Command::Recover { config, .. } => lifecycle::accept_loss(&config),
         Command::Backup(arguments) => run_backup(&arguments),
+        Command::Verify { input } => {
+            print_line(format!("Verified {} records.", verify_backups(&input)?))
+        }
         Command::Restore(arguments) => run_restore(arguments),
         Command::Export(source) => run_export(&source),
         Command::Replication(command) => replication::run(command),

@@ -58,6 +58,9 @@ async fn check_retention(coordinator_count: usize) {
     channel.complete_session(&client, &next_exchange).await;
     client.erase_session(&exchange.request.session_id).await.unwrap();
     wait_until_expired(&client, &exchange.request.session_id, &live_nonce_id).await;
+
+    exchange.request.session_id = generate_id();
+    assert_error(client.sign_with_counterparty(exchange.request).await, ErrorCode::NotFound, &[]);
 }
 
 #[tokio::test]
