@@ -91,14 +91,13 @@ impl<'a> Channel<'a> {
         self.sign_local_commitment().await
     }
 
-    /// Publishes our current commitment with its recorded signature, and sweeps our output.
-    pub(crate) async fn force_close(self) -> Result<()> {
+    /// Publishes our current commitment with our copy of its signature, and sweeps our output.
+    pub(crate) fn force_close(self) -> Result<()> {
         let commitment = self.local_commitment.expect("`open` signs the first commitment");
-        let witness = vec![self.node.get_local_commitment().await?.signature().into()];
+        let witness = vec![self.node.get_commitment_signature().into()];
         let txid =
             self.chain.verify_spend(&commitment.build_transaction(&self.funding)?, witness)?;
         println!("Force-closed with commitment {}: {txid}.", self.commitment_number);
-        self.node.release_nonce().await?;
 
         let value = commitment.local_amount - FEE;
         let output = TxOut { value, script_pubkey: self.wallet_script };

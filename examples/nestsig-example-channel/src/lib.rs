@@ -14,7 +14,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use bitcoin::Amount;
-use nestsig_client::{Client, ClientOptions, Role};
+use nestsig_client::{Client, ClientOptions};
 use nestsig_harness::Cluster;
 
 use crate::chain::Chain;
@@ -52,12 +52,12 @@ pub async fn run_example(binary: &Path) -> Result<Summary> {
         }
     }
 
-    println!("Completed {UPDATE_COUNT} updates. Stopping every leaf.");
-    for signer in cluster.file().processes.iter().filter(|process| process.role == Role::Signer) {
-        cluster.kill_process(&signer.name, signer.replica).await?;
+    println!("Completed {UPDATE_COUNT} updates. Stopping every nestsig process.");
+    for process in &cluster.file().processes {
+        cluster.kill_process(&process.name, process.replica).await?;
     }
     let reconnection_count = channel.reconnection_count;
-    channel.force_close().await?;
+    channel.force_close()?;
 
     let verified_count = chain.get_verified_count();
     println!(

@@ -8,7 +8,7 @@ pub(crate) const TREE: &str = "custody";
 /// Longer than the default, because the tests run this example on loaded machines.
 pub(crate) const TIMEOUT_MS: u32 = 30_000;
 
-/// A real node persists `id_count` and `commitment_session_id` with the channel's state.
+/// A real node persists every field but `client` with the channel's state.
 pub(crate) struct Node {
     client: Client,
     channel: u32,
@@ -18,12 +18,22 @@ pub(crate) struct Node {
     nonce_id: String,
     /// The session that recorded the complete signature of our current commitment.
     commitment_session_id: String,
+    /// Our own copy of that signature. After a restore, the record store may hold only a revoked one.
+    commitment_signature: Vec<u8>,
 }
 
 impl Node {
     pub(crate) fn new(client: Client, channel: u32, counterparty_key: [u8; 33]) -> Self {
-        let (nonce_id, commitment_session_id) = Default::default();
-        Self { client, channel, counterparty_key, id_count: 0, nonce_id, commitment_session_id }
+        let (id_count, nonce_id, commitment_session_id, commitment_signature) = Default::default();
+        Self {
+            client,
+            channel,
+            counterparty_key,
+            id_count,
+            nonce_id,
+            commitment_session_id,
+            commitment_signature,
+        }
     }
 
     /// Returns a `next_local_nonce`, with which the counterparty signs our next commitment.
@@ -38,16 +48,19 @@ impl Node {
     }
 
     /// Signs the counterparty's commitment with a fresh nonce, for `partial_signature_with_nonce`.
+    /// The session is erased at once, because a retransmission needs a new one.
     pub(crate) async fn sign_remote_commitment(
         &mut self,
         sighash: [u8; 32],
         counterparty_nonce: [u8; 66],
     ) -> Result<Session, Error> {
         let request = self.build_request(sighash, counterparty_nonce);
-        self.client.sign_with_counterparty(request).await
+        let session = self.client.sign_with_counterparty(request.clone()).await?;
+        self.client.erase_session(&request.session_id).await?;
+        Ok(session)
     }
 
-    /// Completes and records the signature of our own commitment with the reserved nonce, then
+    /// Completes and keeps the signature of our own commitment with the reserved nonce, then
     /// erases that of the previous commitment. Only after this may the previous one be revoked.
     pub(crate) async fn accept_local_commitment(
         &mut self,
@@ -62,6 +75,7 @@ impl Node {
             ..self.build_request(sighash, counterparty_part.public_nonce)
         };
         let session = self.client.sign_with_counterparty(request.clone()).await?;
+        self.commitment_signature = session.signature().into();
         let previous_id = std::mem::replace(&mut self.commitment_session_id, request.session_id);
         if !previous_id.is_empty() {
             self.client.erase_session(&previous_id).await?;
@@ -69,9 +83,9 @@ impl Node {
         Ok(session)
     }
 
-    /// Reads the signature of our current commitment from the record store. It needs no signer.
-    pub(crate) async fn get_local_commitment(&self) -> Result<Session, Error> {
-        self.client.get_session(&self.commitment_session_id).await
+    /// Returns our own copy of the current commitment's signature. It needs no nestsig process.
+    pub(crate) fn get_commitment_signature(&self) -> &[u8] {
+        &self.commitment_signature
     }
 
     fn build_request(
