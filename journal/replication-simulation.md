@@ -55,3 +55,18 @@ leader before its fork was visible, as a quorum of its old membership. The reade
 
 Streaming from `entries_stream` was the first guess, but openraft collects that stream before it applies any
 entry. The member now saves the commit index with the next append, and applies up to it before Raft starts.
+
+## Size of the model check
+
+```sh
+NESTSIG_MODEL_ELECTIONS=2 NESTSIG_MODEL_RESTARTS=2 cargo test --release -p nestsig-raft --test guard_model three
+```
+
+| Initial voters | Elections | Restarts | States | In CI |
+|---|---|---|---|---|
+| Three, with commits by a follower | 1 | 1 | 160,954 | Yes |
+| | 2 | 2 | 58,349,011 | |
+| One, growing to three by joint consensus | 1 | 1 | 2,750,011 | Yes |
+| | 1 | 2 | 145,326,473 | |
+
+At 972cbe9, seeds 0 to 9,999 of the simulation passed, at about 0.25 s each.

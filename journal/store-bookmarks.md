@@ -1,5 +1,7 @@
 # Evidence that a store is complete and current
 
+The rule that a later branch voids bookmarks was replaced by [store-accepting-loss](store-accepting-loss.md).
+
 ## Problem
 
 A truncated manifest, a missing directory, an older copy, a lagging PostgreSQL standby and a second primary

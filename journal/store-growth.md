@@ -106,3 +106,43 @@ With `override` there is no trend, but these runs are too short to prove a plate
 An empty store at 4,000/s had 181 MiB after 210 s, and 174 MiB with a 32 MiB cache, so the cache fills
 slowly at that rate. At 40,000/s with 30 million records, that small cache gave a peak of 295 instead
 of 550 MiB for 17% more CPU, in one run. The default stays at 256 MiB.
+
+## Figures of a large store
+
+The command `load` of the example `store_benchmark` is open loop and verifies
+every result. Its "longest gap" is the outage if the server is restarted during the run.
+`--report-interval-s` prints latency and memory during the run. A filled store can seed three members:
+
+```sh
+cargo run --release -p nestsig-raft --example replication_benchmark -- \
+    --directory MEMBERS --initial-store DIR --rate 40000 --duration-s 51 --report-interval-s 10
+```
+
+Three runs at commit 9d3e81e with 100 million records in the page cache, on a 32-thread AMD EPYC virtual machine with one disk:
+
+| Measurement | Result |
+|---|---|
+| Start-up | 478 to 510 ms |
+| Lookup of a present key | p50 119 to 140 µs, p99 230 to 253 µs |
+| Lookup of an absent key | p50 10 to 13 µs, p99 168 to 182 µs |
+| Three members, 40,000 records/s for 51 s | p50 5.0 to 6.2 ms, p99 22 to 41 ms |
+| 80,000 records/s for 9 s, `--batch-size 32` | p50 6.5 to 9.9 ms, p99 27 to 39 ms |
+| 120,000 records/s, likewise | Held in two runs of three |
+
+```sh
+cargo build --release -p nestsig -p nestsig-signer -p nestsig-store --bins --example store_benchmark
+benchmarks/storage.py fill DIR --records 130000000
+benchmarks/storage.py load DIR --minutes 20
+```
+
+One run at commit e2af253 on a 32-thread AMD EPYC virtual machine, with 4,000 sessions/s on the custody
+tree for each store. The cache was 16 MiB for 186 MiB of filters, and table files were dropped from the page
+cache every second. The four clusters ran at once and shared the cores and one disk, so **every latency is far
+above that of a cluster alone, and only the ratios are informative**. The disk did not hold a billion records.
+
+| Store | p50, ms | p99, ms | p99 against empty | Unsigned or late, of 4.8 million | Memory in minutes 4 to 20, MiB | Disk |
+|---|---|---|---|---|---|---|
+| Empty | 112 | 412 | 1 | 0 | 154 to 197 | grew to 805 MiB |
+| 130 million UUIDv7 IDs | 114 | 437 | 1.06 | 0 | 163 to 207 | 24.6 GiB |
+| 130 million random IDs | 148 | 555 | 1.35 | 2,098 | 195 to 234 | 26.1 GiB |
+| Retention of 120 s, purge delay of 30 s | 112 | 419 | 1.02 | 471 | 142 to 204 | level at 87 to 115 MiB |

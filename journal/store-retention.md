@@ -23,5 +23,5 @@ A wrong horizon is irreversible: a year ahead, it would refuse every new ID for 
 
 ## Measurement
 
-`docs/retention.md` has the figures. Running the four clusters at once was meant to give them equal noise. It
+[store-growth](store-growth.md#figures-of-a-large-store) has the figures. Running the four clusters at once was meant to give them equal noise. It
 also raised the empty store's p99 to 412 ms, which hides any small absolute cost. Runs in sequence would be sharper.

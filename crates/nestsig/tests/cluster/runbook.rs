@@ -67,3 +67,16 @@ async fn owners_replace_the_coordinator_and_a_signer_from_backups() {
     let client = connect_when_signing(&deployment, "custody-2").await;
     sign_and_verify(&client, &build_request("custody")).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn operator_replaces_a_lost_store() {
+    let (mut deployment, client) = start_deployment().await;
+    let request = build_request("custody");
+    let session = sign_and_verify(&client, &request).await;
+    deployment.run_blocks(RUNBOOK, "What to back up");
+    sign_and_verify(&client, &build_request("custody")).await;
+
+    deployment.run_blocks(RUNBOOK, "A lost store");
+    let client = connect_when_signing(&deployment, "custody").await;
+    assert_eq!(sign_and_verify(&client, &request).await, session);
+}
