@@ -34,7 +34,7 @@ def run_replicated_channel_held_rate() -> None:
 
 
 def run_channel_overload() -> None:
-    """Channel updates at `--rate`, with delayed replies. A lost reservation shows as `nonce_lost`."""
+    """Channel updates at `--rate`, with delayed replies. Losses show as `nonce_lost`."""
     with start_cluster(LARGE, LAYOUTS["single"]) as cluster, delay_leaves(cluster, "slow"):
         report = measure_load("updates", cluster, SETTINGS.rate, UPDATES)
         print("signed on time by second:", *(s["signed"] - s["late"] for s in report["seconds"]))

@@ -84,9 +84,10 @@ def measure_load(
         report = future.result()
     steal_ticks, ticks = read_cpu_ticks()
     missed_count = count_missed(report)
+    signed_rate = (report["sent"] - missed_count) / duration_s
     latencies = "/".join(format_latency(report[f"{name}_ms"]) for name in ("p50", "p99", "p999"))
     print(
-        f"{label} @{rate}: {(report['sent'] - missed_count) / duration_s:.0f}/s missed={missed_count}",
+        f"{label} @{rate}: {signed_rate:.0f}/s missed={missed_count}",
         f"ms={latencies}/{format_latency(report['signed_latency']['max_ms'])}",
         f"cpu={report['cpu_ms_per_session'] or math.nan:.3f}",
         f"peer={report['peer_cpu_ms_per_session']:.2f}"
