@@ -33,13 +33,20 @@ pub struct ChildConfig {
 /// What a child has done since the previous report.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Progress {
-    /// Its signing requests that are neither answered nor overdue.
+    /// Its signing and reservation requests that are neither answered nor overdue.
     pub(crate) in_flight_count: usize,
-    /// Its partial signatures that arrived in time.
+    /// Its partial signatures and reserved nonces that arrived in time.
     pub(crate) delivered_count: usize,
     pub(crate) max_latency: Duration,
     /// Whether a replica is connected and has not missed the latest heartbeat tick.
     pub(crate) is_responsive: bool,
+}
+
+impl Progress {
+    pub(super) fn record_delivery(&mut self, latency: Duration) {
+        self.delivered_count += 1;
+        self.max_latency = self.max_latency.max(latency);
+    }
 }
 
 #[derive(Debug)]
