@@ -205,7 +205,7 @@ async fn leaf_and_group_announce_the_same_capabilities_and_repeat_alike() {
         cluster.inject_fault(name, 0, "slow --probability 0.5 --delay-ms 300").await.unwrap();
         let has_repeated = || async {
             sign_and_verify(&client, &build_request("main")).await;
-            check_captures(&cluster, &captures)[name].repeated_signature_count > 0
+            check_captures(&cluster, &captures)[name].repeated_reply_count > 0
         };
         wait_until("the child repeats a partial signature", has_repeated).await.unwrap();
         announcements.extend(read_released_records(&captures, name).into_iter().find_map(

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use anyhow::{Context, Result, bail};
 use bytes::Buf;
 use serde::Serialize;
+use sha2::{Digest, Sha256};
 
 use super::{Check, Report};
 
@@ -28,8 +29,8 @@ pub enum ChildRecordType {
 pub struct Traffic {
     /// Signing requests received.
     pub sign_request_count: u64,
-    /// Partial signatures sent again on request. They are not in `sent_counts`.
-    pub repeated_signature_count: u64,
+    /// Partial signatures and nonces sent again on request. They are not in `sent_counts`.
+    pub repeated_reply_count: u64,
     /// Records sent. Each had the documented size of its type.
     pub sent_counts: BTreeMap<ChildRecordType, u64>,
 }
@@ -48,16 +49,16 @@ pub(super) struct ProcessState {
     unused_nonce_ids: HashSet<u128>,
     /// The link and ID of each unanswered request that was the first to name its nonce.
     first_uses: HashSet<(u64, u64)>,
-    /// The partial signature that answered each link and request ID.
-    signatures: HashMap<(u64, u64), [u8; 32]>,
+    /// The digest of the partial signature or nonce that answered each link and request ID.
+    replies: HashMap<(u64, u64), [u8; 32]>,
     /// The unanswered `Repeat` records for each link and request ID.
     repeat_counts: HashMap<(u64, u64), u32>,
 }
 
 impl ProcessState {
-    /// Returns whether `signature` answered `request` before, and the parent asked for it again.
-    fn consume_repeat(&mut self, request: (u64, u64), signature: &[u8]) -> bool {
-        self.signatures.get(&request).is_some_and(|released| released == signature)
+    /// Returns whether `reply` answered `request` before, and the parent asked for it again.
+    fn consume_repeat(&mut self, request: (u64, u64), reply: [u8; 32]) -> bool {
+        self.replies.insert(request, reply) == Some(reply)
             && (self.repeat_counts.get_mut(&request).filter(|count| **count > 0))
                 .map(|count| *count -= 1)
                 .is_some()
@@ -138,12 +139,13 @@ impl NodeState {
             };
             let mut fields = take_bytes(&mut frame, size - 1)?;
             let request_id = fields.get_u64();
-            if record_type == ChildRecordType::PartialSignature {
-                if process.consume_repeat((link, request_id), fields) {
-                    self.traffic.repeated_signature_count += 1;
-                    continue;
-                }
-                process.signatures.insert((link, request_id), fields.try_into()?);
+            let is_repeatable = record_type == ChildRecordType::PartialSignature
+                || record_type == ChildRecordType::Nonce && request_id != 0;
+            if is_repeatable
+                && process.consume_repeat((link, request_id), Sha256::digest(fields).into())
+            {
+                self.traffic.repeated_reply_count += 1;
+                continue;
             }
             *self.traffic.sent_counts.entry(record_type).or_default() += 1;
             match record_type {
