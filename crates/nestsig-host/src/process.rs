@@ -16,6 +16,7 @@ use tokio::runtime::Builder;
 use tracing::Instrument;
 
 use crate::reload::{ReloadStatus, RunningNode};
+use crate::settings::load_pem_files;
 
 /// The arguments of a role that runs one node.
 #[derive(clap::Args)]
@@ -78,8 +79,8 @@ pub fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
     Ok(WorkerPool::new(config.worker_threads.unwrap_or_else(count_cores))?)
 }
 
-/// Serves the monitoring endpoints and reloads on SIGHUP. On SIGTERM or SIGINT, awaits
-/// `stop_intake` and then drains the nodes.
+/// Serves the monitoring endpoints, follows the TLS files and reloads on SIGHUP. On SIGTERM or SIGINT,
+/// awaits `stop_intake` and then drains the nodes.
 pub async fn serve_nodes<M: StateMachine>(
     mut signals: Signals,
     nodes: &[RunningNode<M>],
@@ -95,6 +96,7 @@ pub async fn serve_nodes<M: StateMachine>(
         monitor.clone().start_server(address).await?;
     }
     for handle in &monitor.nodes {
+        tokio::spawn(handle.get_credentials().clone().follow_files(load_pem_files));
         let listen = handle.get_listen_address().map(tracing::field::display);
         let version = crate::VERSION;
         tracing::info!(node = handle.get_name(), listen, version, "started");

@@ -9,11 +9,15 @@ use zeroize::Zeroizing;
 
 /// Loads the TLS files of a node or client. The key file must be private.
 pub fn load_tls_files(tls: &TlsFiles) -> Result<Credentials> {
-    files::check_secret_mode(&tls.key)?;
     let TlsFiles { ca, certificate, key, revoked_keys } = tls.clone();
-    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
+    let credentials = load_pem_files(&CredentialFiles { ca, certificate, key })?;
     credentials.revoke_keys(revoked_keys.into_iter().map(|pin| pin.0));
     Ok(credentials)
+}
+
+pub(crate) fn load_pem_files(pem_files: &CredentialFiles) -> Result<Credentials> {
+    files::check_secret_mode(&pem_files.key)?;
+    Ok(Credentials::load(pem_files)?)
 }
 
 /// Loads a node's TLS files, whose certificate must name the node.

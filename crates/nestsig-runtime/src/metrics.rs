@@ -36,7 +36,7 @@ pub(crate) fn collect_expiries(credentials: &Credentials, metrics: &mut Vec<Metr
     }
     for (peer, expiry) in credentials.get_peer_expiries().list_expiries() {
         let name = "peer_certificate_expiry_timestamp_seconds";
-        let help = "The expiry of the certificate in a peer's latest handshake.";
+        let help = "The earliest expiry among a peer's open connections and its latest handshake.";
         metrics.push(Metric::new(name, help, expiry.unix_seconds as f64).with_label("peer", peer));
     }
 }

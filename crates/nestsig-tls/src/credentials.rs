@@ -1,5 +1,6 @@
 //! Loading and replacing a node's certificate, key, trusted CAs and revoked keys.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::trust::Trust;
 use crate::{Error, Expiry, Identity, PeerExpiries, PublicKeyPin, Result, Side};
 
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The paths of a node's PEM files.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +31,18 @@ pub struct CredentialFiles {
     pub certificate: PathBuf,
     /// The certificate's private key.
     pub key: PathBuf,
+}
+
+/// The inode and the time of the last change of each of [`CredentialFiles`].
+type FileVersions = [Option<(u64, i64, i64)>; 3];
+
+impl CredentialFiles {
+    fn read_versions(&self) -> FileVersions {
+        [&self.ca, &self.certificate, &self.key].map(|path| {
+            let metadata = path.metadata().ok()?;
+            Some((metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
+        })
+    }
 }
 
 /// A node's TLS credentials. Clones share one state, so a change affects every later handshake of
@@ -42,6 +56,7 @@ pub struct Credentials {
 #[derive(Clone, Debug)]
 pub(crate) struct State {
     files: CredentialFiles,
+    file_versions: FileVersions,
     identity: Identity,
     chain: Vec<CertificateDer<'static>>,
     ca_expiry: Option<Expiry>,
@@ -54,6 +69,7 @@ impl Credentials {
     /// Reads `files`, and checks that the certificate has a node name, is within its validity
     /// period and matches the key.
     pub fn load(files: &CredentialFiles) -> Result<Self> {
+        let file_versions = files.read_versions();
         let chain = read_certificates(&files.certificate)?;
         let identity = Identity::from_chain(&chain).map_err(blame_file(&files.certificate))?;
         let key = read_private_key(&files.key)?;
@@ -98,6 +114,7 @@ impl Credentials {
 
         let state = State {
             files: files.clone(),
+            file_versions,
             identity,
             chain,
             ca_expiry: Expiry::find_earliest(&ca_certificates),
@@ -112,6 +129,44 @@ impl Credentials {
     /// `replacement`.
     pub fn replace(&self, replacement: &Self) {
         self.state.send_replace(replacement.get_state());
+    }
+
+    /// Switches to the result of `load_files` whenever the files change, as when an agent renews the
+    /// certificate. The name and the revoked keys stay. Never returns.
+    pub async fn follow_files<E: From<Error> + std::fmt::Display>(
+        self,
+        load_files: impl Fn(&CredentialFiles) -> std::result::Result<Self, E>,
+    ) {
+        let mut previous_versions = None;
+        loop {
+            tokio::time::sleep(FILE_CHECK_INTERVAL).await;
+            let current = self.get_state();
+            let versions = current.files.read_versions();
+            // Files that have just changed may be incomplete.
+            let is_settled = previous_versions.replace(versions) == Some(versions);
+            if !is_settled || versions == current.file_versions {
+                continue;
+            }
+            let renewed = load_files(&current.files).and_then(|renewed| {
+                renewed.get_identity().check_name(&current.identity.name)?;
+                Ok(renewed.get_state())
+            });
+            let mut state = match renewed {
+                Ok(renewed) => {
+                    tracing::info!(node = &*current.identity.name, "loaded the changed TLS files");
+                    State::clone(&renewed)
+                }
+                Err(error) => {
+                    tracing::error!(error = format!("{error:#}"), "keeping the previous TLS files");
+                    State { file_versions: versions, ..State::clone(&current) }
+                }
+            };
+            state.trust.revoked_keys.clone_from(&current.trust.revoked_keys);
+            // A concurrent reload or revocation takes precedence, and the next check follows it.
+            self.state.send_if_modified(|latest| {
+                Arc::ptr_eq(latest, &current).then(|| *latest = state.into()).is_some()
+            });
+        }
     }
 
     /// Rejects every peer whose own, intermediate or root certificate has a key in `pins`.

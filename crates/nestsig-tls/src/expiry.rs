@@ -1,7 +1,7 @@
 //! When certificates expire, for warnings and metrics.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustls::pki_types::{CertificateDer, UnixTime};
@@ -56,28 +56,70 @@ impl Expiry {
     }
 }
 
-/// The expiry of the certificate in each peer's latest handshake. Clients, approvers and databases
-/// export no such metric of their own. Clones share the entries.
+/// The expiries of the peers' certificates. Clients, approvers and databases export no such metric
+/// of their own. Clones share the entries.
 #[derive(Clone, Debug, Default)]
-pub struct PeerExpiries(Arc<Mutex<BTreeMap<Arc<str>, Expiry>>>);
+pub struct PeerExpiries(Arc<Mutex<BTreeMap<Arc<str>, CertificatesInUse>>>);
+
+/// One peer's certificates: that of its latest handshake, and those of its open connections.
+#[derive(Debug)]
+struct CertificatesInUse {
+    latest: Arc<Expiry>,
+    earlier: Vec<Weak<Expiry>>,
+}
 
 impl PeerExpiries {
-    /// Records `expiry` for `peer`, and logs a warning if it is near.
-    pub fn record_expiry(&self, peer: &str, expiry: Option<Expiry>) {
-        let Some(expiry) = expiry else { return };
+    /// Records `expiry` for `peer`, and logs a warning if it is near. It counts until the peer has
+    /// presented another one and the result is dropped.
+    pub fn record_expiry(&self, peer: &str, expiry: Option<Expiry>) -> Option<Arc<Expiry>> {
+        let expiry = Arc::new(expiry?);
         if let Some(warning) = expiry.get_warning() {
             tracing::warn!(peer, "a peer's certificate {warning}");
         }
-        let mut expiries = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if expiries.len() < MAX_PEER_COUNT || expiries.contains_key(peer) {
-            expiries.insert(peer.into(), expiry);
+        let mut peers = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(CertificatesInUse { latest, earlier }) = peers.get_mut(peer) {
+            earlier.push(Arc::downgrade(latest));
+            let is_equal = |other: &Arc<Expiry>| *other == expiry;
+            *latest = earlier.iter().filter_map(Weak::upgrade).find(is_equal).unwrap_or(expiry);
+            earlier.retain(|other| other.upgrade().is_some_and(|other| other != *latest));
+            return Some(latest.clone());
         }
+        if peers.len() < MAX_PEER_COUNT {
+            peers.insert(
+                peer.into(),
+                CertificatesInUse { latest: expiry.clone(), earlier: Vec::new() },
+            );
+        }
+        Some(expiry)
     }
 
-    /// Returns the entries, after removing the expired ones, whose peers cannot be connected.
+    /// Returns each peer's earliest expiry in use. A peer whose certificates have all expired cannot
+    /// be connected, and is removed.
     pub fn list_expiries(&self) -> BTreeMap<Arc<str>, Expiry> {
-        let mut expiries = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        expiries.retain(|_, expiry| expiry.get_remaining_time().is_some());
-        expiries.clone()
+        let mut expiries = BTreeMap::new();
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).retain(|peer, certificates| {
+            let earlier = certificates.earlier.iter().filter_map(Weak::upgrade);
+            let in_use = earlier.map(|expiry| *expiry).chain([*certificates.latest]);
+            let earliest = in_use.filter(|expiry| expiry.get_remaining_time().is_some()).min();
+            earliest.map(|expiry| expiries.insert(peer.clone(), expiry)).is_some()
+        });
+        expiries
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn earlier_expiry_counts_while_its_connection_is_open() {
+        let expiries = PeerExpiries::default();
+        let [early, late] = [1 << 33, 1 << 34].map(|unix_seconds| Expiry { unix_seconds });
+        let connections =
+            [early, late, early].map(|expiry| expiries.record_expiry("a", Some(expiry)));
+        expiries.record_expiry("a", Some(late));
+        assert_eq!(expiries.list_expiries()["a"], early);
+        drop(connections);
+        assert_eq!(expiries.list_expiries()["a"], late);
     }
 }

@@ -26,6 +26,7 @@ pub struct VerifiedStream<S> {
     stream: S,
     rejection: Arc<Rejection>,
     _watcher: AbortOnDropHandle<()>,
+    _expiry: Option<Arc<Expiry>>,
 }
 
 #[derive(Debug, Default)]
@@ -77,7 +78,7 @@ impl<S: Unpin> VerifiedStream<S> {
             trust.verify_chain(&peer.chain, peer.side)?;
         }
         let expiry = Expiry::find_earliest(&peer.chain);
-        credentials.get_peer_expiries().record_expiry(&peer.name, expiry);
+        let expiry = credentials.get_peer_expiries().record_expiry(&peer.name, expiry);
         let rejection = Arc::<Rejection>::default();
         let (shared, credentials) = (rejection.clone(), credentials.clone());
         let watch_peer = async move {
@@ -88,7 +89,7 @@ impl<S: Unpin> VerifiedStream<S> {
             shared.writer.wake();
         };
         let watcher = AbortOnDropHandle::new(tokio::spawn(watch_peer.in_current_span()));
-        Ok(Self { stream, rejection, _watcher: watcher })
+        Ok(Self { stream, rejection, _watcher: watcher, _expiry: expiry })
     }
 
     fn poll_operation<T>(

@@ -87,6 +87,31 @@ async fn both_ends_close_when_the_peers_certificate_expires() {
     assert!(interrupt_read(&mut connection, || ()).await.contains("certificate expired"));
 }
 
+#[tokio::test(start_paused = true)]
+async fn renewed_files_are_loaded_unless_they_are_incomplete_or_name_another_node() {
+    let authority = TestAuthority::generate();
+    let [files, renewed, other] = ["a", "a", "b"].map(|name| authority.issue_files(name));
+    let credentials = Credentials::load(&files).unwrap();
+    let [old_pin, new_pin] =
+        [&files, &renewed].map(|files| nestsig_tls::read_identity(&files.certificate).unwrap().pin);
+    credentials.revoke_keys([new_pin]);
+    tokio::spawn(credentials.clone().follow_files(Credentials::load));
+    for (certificate, key, expected_pin) in
+        [(&other, &other, old_pin), (&renewed, &other, old_pin), (&renewed, &renewed, new_pin)]
+    {
+        for (source, path) in
+            [(&certificate.certificate, &files.certificate), (&key.key, &files.key)]
+        {
+            std::fs::copy(source, path.with_extension("new")).unwrap();
+            std::fs::rename(path.with_extension("new"), path).unwrap();
+        }
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(credentials.get_identity().pin, expected_pin);
+    }
+    let error = credentials.verify_own_certificate(nestsig_tls::Side::Server).unwrap_err();
+    assert!(error.to_string().contains("revoked"), "{error}");
+}
+
 #[test]
 fn no_certificate_of_a_bundle_is_skipped_silently() {
     let authority = TestAuthority::generate();

@@ -1,4 +1,4 @@
-//! Loads the TLS files again on SIGHUP, because a restart would reset the spending limit.
+//! Loads the TLS files again when they change and on SIGHUP, because a restart would reset the spending limit.
 
 use std::path::PathBuf;
 
@@ -34,5 +34,6 @@ pub(crate) fn watch_credentials(directory: PathBuf) -> Result<Credentials> {
             reload_files().unwrap_or_else(|error| eprintln!("reload failed: {error:#}"));
         }
     });
+    tokio::spawn(credentials.clone().follow_files(Credentials::load));
     Ok(credentials)
 }

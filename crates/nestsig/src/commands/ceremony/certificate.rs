@@ -22,7 +22,7 @@ pub(crate) enum Command {
         #[arg(long)]
         new_key: bool,
     },
-    /// Check a certificate and copy it to the configured path. A running node loads it on SIGHUP.
+    /// Check a certificate and copy it to the configured path. A running node loads it within seconds.
     Install {
         /// The node's or client's directory.
         #[arg(long = "dir", value_name = "DIR")]
