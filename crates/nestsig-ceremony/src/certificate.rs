@@ -105,7 +105,7 @@ impl NodeDirectory {
             ensure!(!has_key, "cannot replace {}: it also contains a private key", path.display());
         }
         if uses_next_key {
-            replace_key(&installed.key, &candidate.key)?;
+            replace_key(&files::resolve_file(&installed.key)?, &candidate.key)?;
         }
         outputs.into_iter().try_for_each(|(path, text)| files::replace_public_file(path, text))?;
         self.update_witness_pin(HexBytes(identity.pin))?;
@@ -154,8 +154,9 @@ pub(crate) fn read_hosts(path: &Path) -> Result<Vec<String>> {
     Ok(hosts.collect())
 }
 
+/// It is beside the target of a link, so that renaming it replaces that target.
 fn get_next_key_path(tls: &TlsFiles) -> PathBuf {
-    tls.key.with_extension("next.key")
+    files::resolve_file(&tls.key).as_ref().unwrap_or(&tls.key).with_extension("next.key")
 }
 
 fn replace_key(key_path: &Path, next_key_path: &Path) -> Result<()> {

@@ -8,6 +8,7 @@ use nestsig_config::{
     CoordinatorConfig, GroupConfig, HexBytes, Name, SignerConfig, Topology, WitnessConfig, files,
     read_enrollments,
 };
+use nestsig_host::audit_log;
 use nestsig_host::settings::load_tls_files;
 
 use crate::certificate::{read_hosts, verify_certificate};
@@ -80,6 +81,7 @@ fn summarize_file(path: &Path, kind: FileKind) -> Result<String> {
         FileKind::Signer => {
             let config = SignerConfig::load(path)?;
             load_credentials(&config.node, &config.tls)?;
+            config.audit_log.iter().try_for_each(audit_log::check_path)?;
             let enrollments = check_enrollments(
                 &config.enrollments,
                 read_public_key(&config.key)?,
@@ -110,6 +112,7 @@ fn summarize_file(path: &Path, kind: FileKind) -> Result<String> {
         FileKind::Coordinator => {
             let config = CoordinatorConfig::load(path)?;
             load_credentials(&config.node, &config.tls)?;
+            config.audit_log.iter().try_for_each(audit_log::check_path)?;
             let audit_key = read_audit_public_key(&config.audit_secret_key)?;
             Ok(format!(
                 "coordinator `{}`, audit key {audit_key}, trees: {}",

@@ -1,9 +1,11 @@
 //! Atomic, durable file writes with explicit modes and owners, and TOML encoding.
+//!
+//! A public file is written through a symbolic link, a pipe or a device. A secret never is.
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -14,6 +16,8 @@ use crate::error::{FileContext, Result, invalid};
 
 const PRIVATE_FILE_MODE: u32 = 0o600;
 const PUBLIC_FILE_MODE: u32 = 0o644;
+/// Linux follows this many links in a path.
+const MAX_LINK_COUNT: usize = 40;
 
 pub(crate) const BYTE_ORDER_MARK: char = '\u{feff}';
 
@@ -87,7 +91,7 @@ pub fn create_secret_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()>
 
 /// Creates a file with mode 0644. Fails if `path` exists.
 pub fn create_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
-    write_atomically(path, contents.as_ref(), PUBLIC_FILE_MODE, false).in_file(path)
+    write_public_file(path, contents.as_ref(), false).in_file(path)
 }
 
 /// Like [`create_public_file`], but also succeeds if `path` already has these contents.
@@ -104,7 +108,7 @@ pub fn replace_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()
     if has_contents(path, contents.as_ref()) {
         return Ok(());
     }
-    write_atomically(path, contents.as_ref(), PUBLIC_FILE_MODE, true).in_file(path)
+    write_public_file(path, contents.as_ref(), true).in_file(path)
 }
 
 /// Deletes a file durably, if it exists.
@@ -137,7 +141,37 @@ pub fn copy_owner(source: &Path, file: &File) -> io::Result<()> {
 }
 
 fn has_contents(path: &Path, contents: &[u8]) -> bool {
-    fs::read(path).is_ok_and(|existing| existing == contents)
+    resolve_file(path).is_ok_and(|file| fs::read(file).is_ok_and(|existing| existing == contents))
+}
+
+/// Follows the links at `path` to a regular file, which need not exist yet.
+pub fn resolve_file(path: &Path) -> Result<PathBuf> {
+    let file = follow_links(path).in_file(path)?;
+    file.ok_or("expected a regular file or a link to one, got a stream or a directory")
+        .in_file(path)
+}
+
+/// Returns `None` if `path` leads to a descriptor, as `/dev/stdout` does, or to no regular file.
+fn follow_links(path: &Path) -> io::Result<Option<PathBuf>> {
+    let mut path = path.to_owned();
+    for _ in 0..MAX_LINK_COUNT {
+        let Ok(target) = fs::read_link(&path) else {
+            return Ok((path.is_file() || !path.exists()).then_some(path));
+        };
+        let directory = fs::canonicalize(get_parent_directory(&path))?;
+        if directory.starts_with("/proc") {
+            return Ok(None);
+        }
+        path = directory.join(target);
+    }
+    Err(io::Error::other(format!("expected at most {MAX_LINK_COUNT} symbolic links")))
+}
+
+fn write_public_file(path: &Path, contents: &[u8], overwrite: bool) -> io::Result<()> {
+    match follow_links(path)? {
+        Some(file) => write_atomically(&file, contents, PUBLIC_FILE_MODE, overwrite),
+        None => File::options().append(true).open(path)?.write_all(contents),
+    }
 }
 
 fn write_atomically(path: &Path, contents: &[u8], mode: u32, overwrite: bool) -> io::Result<()> {

@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nestsig_config::{AuditLogConfig, files};
 use nestsig_node::machine::Metric;
 use nestsig_runtime::Dependency;
@@ -64,6 +64,7 @@ impl<E: Serialize + Send + 'static> AuditLog<E> {
     /// Opens or creates the file, and starts the thread.
     pub fn open(config: &AuditLogConfig) -> Result<Arc<Self>> {
         let mut writer = Writer { config: config.clone(), file: None };
+        check_path(config)?;
         writer
             .prepare_file()
             .with_context(|| format!("audit_log.file {}", config.file.display()))?;
@@ -122,6 +123,14 @@ impl<E: Send + 'static> Dependency for AuditLog<E> {
     }
 }
 
+/// Fails unless the log can be a regular file. A pipe or a device cannot confirm that it has an entry.
+pub fn check_path(config: &AuditLogConfig) -> Result<()> {
+    let path = files::resolve_file(&config.file).context("audit_log.file")?;
+    let directory = files::get_parent_directory(&path);
+    ensure!(directory.is_dir(), "audit_log.file: {} is not a directory", directory.display());
+    Ok(())
+}
+
 struct Writer {
     config: AuditLogConfig,
     /// The open file, with its device and inode numbers.
@@ -165,6 +174,7 @@ impl Writer {
         {
             return Ok((&self.file.insert((file, id)).0, metadata.len()));
         }
+        let path = &files::resolve_file(path).map_err(io::Error::other)?;
         let mut file =
             File::options().read(true).append(true).create(true).mode(0o600).open(path)?;
         File::open(files::get_parent_directory(path))?.sync_all()?;

@@ -194,6 +194,36 @@ fn command_that_cannot_write_its_output_changes_nothing() {
 }
 
 #[test]
+fn outputs_are_written_through_links_and_pipes_and_an_audit_log_needs_a_file() {
+    let script = "mkdir managed; mv a/config.toml a/tls.key managed
+        ln -s ../managed/config.toml ../managed/tls.key a
+        nestsig certificate revoke --dir a --certificate b.crt
+        grep revoked_keys managed/config.toml
+        nestsig certificate request --dir a --new-key
+        nestsig ca issue --dir ca --name a --request a/tls.csr --output /dev/stdout | cat > new.crt
+        nestsig certificate install --dir a --certificate new.crt
+        test -L a/config.toml; test -L a/tls.key
+        mkfifo pipe; cat pipe > copy.toml &
+        nestsig tree create --dir top --name t --child a/descriptor.toml --child b/descriptor.toml --output pipe
+        wait; cmp copy.toml t.toml
+        ln -s managed/audit.jsonl link
+        printf '[audit_log]\\nfile = \"../link\"\\n' >> managed/config.toml
+        nestsig config check a/config.toml
+        sed 's|../link|../pipe|' a/config.toml > a/pipe.toml
+        sed 's|../link|/dev/stdout|' a/config.toml > a/stdout.toml";
+    let workspace = prepare_workspace();
+    workspace.run_script(".", script).unwrap();
+    assert_refusals(
+        &workspace,
+        &[
+            ("nestsig config check a/pipe.toml", "audit_log.file: a/../pipe: expected a regular"),
+            ("nestsig config check a/stdout.toml", "audit_log.file: /dev/stdout: expected a"),
+            ("nestsig signer --config a/stdout.toml", "audit_log.file: /dev/stdout: expected a"),
+        ],
+    );
+}
+
+#[test]
 fn witness_descriptor_has_the_pin_of_a_rotated_key() {
     let script = "nestsig ca issue --dir ca --name w --request w/tls.csr --output w.crt
         nestsig certificate install --dir w --certificate w.crt --ca ca/ca.crt
