@@ -6,7 +6,7 @@ use sha2::{Digest, Sha256};
 use crate::v1::ApproveRequest;
 
 impl ApproveRequest {
-    /// Computes `request_id` from the other fields, as `approver.proto` specifies.
+    /// Computes the `request_id` of the response, as `approver.proto` specifies.
     pub fn compute_request_id(&self) -> Bytes {
         let Self {
             tree,

@@ -108,12 +108,17 @@ impl Approver {
         let mut client = ApproverClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
         let message = encode_request(request);
         let request_id = message.compute_request_id();
-        let call = client.approve(ApproveRequest { request_id: request_id.clone(), ..message });
+        let call = client.approve(message);
         let response = tokio::time::timeout(request.timeout, call).await??.into_inner();
         ensure!(
             !response.is_approved || response.request_id == request_id,
-            "request_id: expected the approver to echo it, got {}",
-            if response.request_id.is_empty() { "none" } else { "that of another request" }
+            "request_id: expected {} as computed from the request's fields, got {}",
+            hex::encode(&request_id),
+            if response.request_id.is_empty() {
+                "none; an approver must compute it, not copy it"
+            } else {
+                "that of another request"
+            }
         );
         Ok(response)
     }

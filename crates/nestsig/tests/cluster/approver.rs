@@ -123,7 +123,8 @@ async fn approver_enforces_a_spending_limit_and_fails_closed() {
     );
 }
 
-/// Approves its first message, and answers any other with a copy of its first response.
+/// Approves its first message. It answers "copy" with the received `request_id`, and any other
+/// message with its first response.
 #[derive(Default)]
 struct ReplayingApprover(OnceLock<ApproveRequest>);
 
@@ -135,14 +136,17 @@ impl Approver for ReplayingApprover {
     ) -> Result<Response<ApproveResponse>, Status> {
         let (request, first) =
             (request.get_ref(), self.0.get_or_init(|| request.get_ref().clone()));
-        let request_id =
-            if request.message == first.message { request } else { first }.request_id.clone();
+        let request_id = match &request.message {
+            message if message == "copy" => request.request_id.clone(),
+            message if *message == first.message => request.compute_request_id(),
+            _ => first.compute_request_id(),
+        };
         Ok(Response::new(ApproveResponse { is_approved: true, reason: String::new(), request_id }))
     }
 }
 
 #[tokio::test]
-async fn approval_of_another_request_does_not_sign() {
+async fn replayed_or_copied_request_id_does_not_sign() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     let client = cluster.connect_client().await.unwrap();
     let config =
@@ -159,5 +163,9 @@ async fn approval_of_another_request_does_not_sign() {
 
     sign_and_verify(&client, &build_request("main")).await;
     assert_refused_by_carol(&client, build_request("main")).await;
-    wait_for_log(&cluster, "request_id: expected the approver to echo it").await;
+    wait_for_log(&cluster, "got that of another request").await;
+    let request =
+        SignRequest { message: "copy".into(), timeout_ms: Some(2000), ..build_request("main") };
+    client.sign(request).await.unwrap_err();
+    wait_for_log(&cluster, "an approver must compute it, not copy it").await;
 }

@@ -35,7 +35,7 @@ impl Approver for LateApprover {
         if rand::random_bool(self.0.probability) {
             tokio::time::sleep(Duration::from_millis(self.0.delay_ms)).await;
         }
-        let request_id = request.into_inner().request_id;
+        let request_id = request.get_ref().compute_request_id();
         Ok(Response::new(ApproveResponse { is_approved: true, reason: String::new(), request_id }))
     }
 }
