@@ -1,4 +1,5 @@
-//! A signer's backup: one age file with its key, configuration, enrollments and TLS identity.
+//! A signer's backup: one age file with its key, configuration, enrollments, TLS identity, freeze
+//! and cordon.
 //!
 //! No nonce is ever on disk, so restoring an old backup, or one backup twice, is safe.
 
@@ -6,12 +7,13 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use nestsig_config::{FormatVersion, KeyProtection, SecretBytes, SignerConfig, files};
+use nestsig_config::{Address, FormatVersion, KeyProtection, SecretBytes, SignerConfig, files};
+use nestsig_host::owner::OwnerRequest::{Cordon, Freeze};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::edit::encode_item;
-use crate::{NodeDirectory, WitnessDescriptor, file_names};
+use crate::{Descriptor, NodeDirectory, WitnessDescriptor, file_names};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,6 +26,10 @@ struct Backup {
     tls_certificate: String,
     tls_key: Zeroizing<String>,
     secret_key: SecretBytes,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_frozen: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_cordoned: bool,
 }
 
 /// What differs between a restored signer and the original.
@@ -32,6 +38,8 @@ pub struct RestoreOptions {
     pub protection: KeyProtection,
     /// Replaces `listen`.
     pub listen: Option<SocketAddr>,
+    /// Is added to the addresses in the descriptor.
+    pub address: Option<Address>,
     /// Replaces `node.metrics_listen`.
     pub metrics_listen: Option<SocketAddr>,
     /// Replaces `witnesses`, unless it is empty.
@@ -57,6 +65,8 @@ impl NodeDirectory {
             tls_certificate: files::read_text(&config.tls.certificate)?,
             tls_key: files::read_secret_text(&config.tls.key)?,
             secret_key: config.key.read_secret_key()?,
+            is_frozen: Freeze.get_marker(&config_path).is_set(),
+            is_cordoned: Cordon.get_marker(&config_path).is_set(),
         };
         let plaintext = Zeroizing::new(serde_json::to_vec(&backup)?);
         Ok(backup_protection.create_encrypted_file(backup_path, &plaintext)?)
@@ -90,6 +100,13 @@ impl NodeDirectory {
             for (file_name, contents) in public_files.into_iter().chain(descriptor) {
                 files::create_public_file(&directory.join(file_name), contents)?;
             }
+            let config_path = directory.join(file_names::CONFIG);
+            for (request, is_set) in [(Freeze, backup.is_frozen), (Cordon, backup.is_cordoned)] {
+                if is_set {
+                    request.get_marker(&config_path).record_request(request)?;
+                }
+            }
+            options.address.iter().try_for_each(|address| directory.publish_address(address))?;
             // The original may have kept these files outside its directory.
             directory.edit_config(|config| {
                 config["enrollments"] = file_names::ENROLLMENTS.into();
@@ -113,7 +130,16 @@ impl NodeDirectory {
                 }
                 Ok(())
             })?;
-            Ok(SignerConfig::load(&directory.join(file_names::CONFIG)).map(drop)?)
+            Ok(SignerConfig::load(&config_path).map(drop)?)
         })
+    }
+
+    fn publish_address(&self, address: &Address) -> Result<()> {
+        let path = self.join(file_names::DESCRIPTOR);
+        let mut descriptor: Descriptor = files::read_toml(&path)?;
+        if !descriptor.addresses.contains(address) {
+            descriptor.addresses.push(address.clone());
+        }
+        Ok(files::replace_public_file(&path, files::encode_toml(&descriptor)?)?)
     }
 }

@@ -11,20 +11,32 @@ use nestsig_config::{
 use crate::descriptor::{compute_group_key, parse_key};
 use crate::directory::read_public_key;
 use crate::file_kind::FileKind;
-use crate::{Invitation, NodeDirectory, file_names, verify_enrollments};
+use crate::{Descriptor, Invitation, NodeDirectory, file_names, verify_enrollments};
+
+/// The owner's choices for an enrollment. An absent one keeps that of an existing enrollment.
+pub struct EnrollmentOptions {
+    /// Whether a signer takes part in sessions with a BIP-327 counterparty.
+    pub allow_counterparty: Option<bool>,
+    /// The recipient of failure reports, instead of the one in the invitation.
+    pub audit_key: Option<HexBytes<32>>,
+}
 
 /// A verified invitation that the node's owner may accept. It holds the directory's lock.
 pub struct Review {
-    /// The invitation.
-    pub invitation: Invitation,
+    /// The enrollment that accepting it writes.
+    pub enrollment: Enrollment,
     /// The invited node's key.
     pub own_key: HexBytes<33>,
     /// The tree key that results from the node's own key and the invitation's path.
     pub tree_key: HexBytes<33>,
+    /// What accepting it changes in an existing enrollment, beyond the owner's options.
+    pub warnings: Vec<String>,
     /// For a group, the invitation to pass to its children.
     child_invitation: Option<Invitation>,
     directory: NodeDirectory,
-    parents: Vec<Name>,
+    /// `None` for a device, which has no configuration.
+    parents: Option<Vec<Name>>,
+    enrollments: Vec<Enrollment>,
     enrollments_path: PathBuf,
     _lock: std::fs::File,
 }
@@ -65,96 +77,134 @@ impl NodeDirectory {
         Ok(changed_count)
     }
 
-    /// Verifies that the path in `invitation` leads from this signer or group to the tree key.
-    pub fn review_invitation(&self, invitation: Invitation) -> Result<Review> {
+    /// Verifies that the path in `invitation` leads from this signer, device or group to the tree key.
+    /// An enrolled tree cannot change its key.
+    pub fn review_invitation(
+        &self,
+        invitation: &Invitation,
+        options: &EnrollmentOptions,
+    ) -> Result<Review> {
         let _lock = self.lock_directory()?;
-        let path = self.join(file_names::CONFIG);
-        let (own_key, parents, enrollments_path, child_invitation) = match FileKind::detect(&path)?
-        {
-            FileKind::Signer => {
-                let config = SignerConfig::load(&path)?;
-                (read_public_key(&config.key)?, config.parents, config.enrollments, None)
-            }
-            FileKind::Group => {
-                let config = GroupConfig::load(&path)?;
-                let keys = config.children.iter().map(|child| child.key);
-                let extended = invitation.extend_path(&config.node.name, keys.clone());
-                (compute_group_key(keys)?, config.parents, config.enrollments, Some(extended))
-            }
-            _ => bail!("{}: expected the configuration of a signer or a group", path.display()),
-        };
-        verify_enrollments(
-            &[invitation.to_enrollment(&own_key, false)?],
-            parse_key(&own_key)?,
-            &parents,
-        )?;
-        let tree_key = HexBytes(invitation.compute_tree_key()?.key().to_bytes());
-        let directory = self.clone();
+        let (path, descriptor_path) =
+            (self.join(file_names::CONFIG), self.join(file_names::DESCRIPTOR));
+        let is_device = !path.exists() && descriptor_path.exists();
+        let (own_key, parents, enrollments_path, mut child_invitation) =
+            match (!is_device).then(|| FileKind::detect(&path)).transpose()? {
+                None => {
+                    let key = files::read_toml::<Descriptor>(&descriptor_path)?.key;
+                    (key, None, self.join(file_names::ENROLLMENTS), None)
+                }
+                Some(FileKind::Signer) => {
+                    let config = SignerConfig::load(&path)?;
+                    (read_public_key(&config.key)?, Some(config.parents), config.enrollments, None)
+                }
+                Some(FileKind::Group) => {
+                    let config = GroupConfig::load(&path)?;
+                    let keys = config.children.iter().map(|child| child.key);
+                    let extended = Some(invitation.extend_path(&config.node.name, keys.clone()));
+                    (compute_group_key(keys)?, Some(config.parents), config.enrollments, extended)
+                }
+                _ => bail!("{}: expected the configuration of a signer or a group", path.display()),
+            };
+        // Counterparties put only secret keys at risk, so a group leaves the decision to its signers.
+        let mut enrollment = invitation.to_enrollment(&own_key, child_invitation.is_some())?;
+        verify_enrollments(std::slice::from_ref(&enrollment), parse_key(&own_key)?, &[])?;
+        let enrollments = read_enrollments(&enrollments_path)?;
+        let existing = enrollments.iter().find(|entry| entry.tree == enrollment.tree);
+        let warnings = apply_options(&mut enrollment, existing, options)?;
+        if let Some(child_invitation) = &mut child_invitation {
+            child_invitation.audit_public_key = enrollment.audit_public_key;
+        }
         Ok(Review {
-            invitation,
+            enrollment,
             own_key,
-            tree_key,
+            tree_key: HexBytes(invitation.compute_tree_key()?.key().to_bytes()),
+            warnings,
             child_invitation,
-            directory,
+            directory: self.clone(),
             parents,
+            enrollments,
             enrollments_path,
             _lock,
         })
     }
 }
 
+/// Applies `options` and the owner's earlier choices to the `proposed` enrollment. Returns a warning
+/// for each other setting of `existing` that it changes.
+fn apply_options(
+    proposed: &mut Enrollment,
+    existing: Option<&Enrollment>,
+    options: &EnrollmentOptions,
+) -> Result<Vec<String>> {
+    let own_audit_key =
+        existing.filter(|old| old.has_own_audit_key).map(|old| old.audit_public_key);
+    if let Some(audit_key) = options.audit_key.or(own_audit_key) {
+        proposed.has_own_audit_key =
+            audit_key != proposed.audit_public_key || options.audit_key.is_none();
+        proposed.audit_public_key = audit_key;
+    }
+    let was_allowed = existing.is_some_and(|old| old.allow_counterparty);
+    proposed.allow_counterparty |= options.allow_counterparty.unwrap_or(was_allowed);
+    let Some(Enrollment { tree, parent, key_path, audit_public_key, .. }) = existing else {
+        return Ok(Vec::new());
+    };
+    ensure!(*key_path == proposed.key_path, "tree `{tree}` is already enrolled with another key");
+    let mut warnings = Vec::new();
+    if *audit_public_key != proposed.audit_public_key && options.audit_key.is_none() {
+        warnings.push(format!(
+            "the invitation replaces the audit key; to keep it, add --audit-key {audit_public_key}"
+        ));
+    }
+    if let Some(parent) = parent.as_ref().filter(|_| *parent != proposed.parent) {
+        warnings.push(format!("the invitation replaces the parent `{parent}`"));
+    }
+    Ok(warnings)
+}
+
 impl Review {
     /// Enrolls the path and authorizes the inviting parent, if the tree key is `expected_tree_key`.
-    /// A repeat replaces the enrollment's options. An enrolled tree cannot change its key.
     ///
     /// A group, and only a group, writes the invitation for its children to `output_path`.
     pub fn accept_invitation(
-        &self,
+        self,
         expected_tree_key: &HexBytes<33>,
-        allow_counterparty: bool,
         output_path: Option<&Path>,
     ) -> Result<()> {
         ensure!(
             self.child_invitation.is_some() == output_path.is_some(),
             "--output is required for a group and not accepted for a signer"
         );
-        let Invitation { tree, parent, .. } = &self.invitation;
+        let Self { enrollment, mut enrollments, .. } = self;
+        let Enrollment { tree, parent, .. } = enrollment.clone();
         ensure!(
             *expected_tree_key == self.tree_key,
             "key of tree `{tree}`: expected {expected_tree_key}, got {}",
             self.tree_key
         );
-        // The mode puts only secret keys at risk, so a group leaves the decision to its signers.
-        let allow_counterparty = allow_counterparty || self.child_invitation.is_some();
-        let enrollment = self.invitation.to_enrollment(&self.own_key, allow_counterparty)?;
-        let mut enrollments = read_enrollments(&self.enrollments_path)?;
-        if let Some(existing) = enrollments.iter_mut().find(|entry| entry.tree == *tree) {
-            ensure!(
-                existing.key_path == enrollment.key_path,
-                "tree `{tree}` is already enrolled with another key"
-            );
-            *existing = enrollment;
-        } else {
-            enrollments.push(enrollment);
+        match enrollments.iter_mut().find(|entry| entry.tree == tree) {
+            Some(existing) => *existing = enrollment,
+            None => enrollments.push(enrollment),
         }
+        let parents = self.parents.as_deref().unwrap_or_default();
         // The inviting parent must not make an implied parent ambiguous.
-        if let [only_parent] = &self.parents[..] {
+        if let [only_parent] = parents {
             assign_parent(&mut enrollments, only_parent, &[]);
         }
-        verify_enrollments(&enrollments, parse_key(&self.own_key)?, &self.parents)?;
+        verify_enrollments(&enrollments, parse_key(&self.own_key)?, parents)?;
         if let Some((invitation, path)) = self.child_invitation.as_ref().zip(output_path) {
             invitation.write_file(path)?;
         }
         files::replace_public_file(&self.enrollments_path, encode_enrollments(&enrollments)?)?;
-        if self.parents.contains(parent) {
-            return Ok(());
+        match parent.zip(self.parents) {
+            Some((parent, parents)) if !parents.contains(&parent) => {
+                self.directory.edit_config(|document| {
+                    let parents = document["parents"].as_array_mut();
+                    parents.context("parents: expected an array")?.push(parent.as_str());
+                    Ok(())
+                })
+            }
+            _ => Ok(()),
         }
-        self.directory.edit_config(|document| {
-            document["parents"]
-                .as_array_mut()
-                .context("parents: expected an array")?
-                .push(parent.as_str());
-            Ok(())
-        })
     }
 }

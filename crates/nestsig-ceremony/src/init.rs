@@ -8,6 +8,7 @@ use nestsig_config::{
 };
 use serde::Serialize;
 
+use crate::descriptor::parse_key;
 use crate::file_names::{CONFIG, DESCRIPTOR, ENROLLMENTS, TLS_REQUEST};
 use crate::{Descriptor, NodeDirectory, WitnessDescriptor, defaults};
 
@@ -37,11 +38,16 @@ impl NodeDirectory {
             // The key is published only after its file has been decrypted once.
             let key = directory.read_signer_public_key(&config.key.protection)?;
             let name = config.node.name.clone();
-            directory.create_child_files(
-                config,
-                Descriptor { version: FormatVersion, name, key, addresses },
-            )
+            let descriptor = Descriptor { version: FormatVersion, name, key, addresses };
+            directory.create_toml_file(CONFIG, config)?;
+            directory.create_child_files(&descriptor).map(|()| descriptor)
         })
+    }
+
+    /// Creates the directory of a signer that is not this program, and whose secret key stays in it.
+    pub fn initialize_device(&self, descriptor: &Descriptor) -> Result<()> {
+        parse_key(&descriptor.key)?;
+        self.create_atomically(|directory| directory.create_child_files(descriptor))
     }
 
     /// Creates the directory of a group of `children` that parents reach at `addresses`.
@@ -55,7 +61,10 @@ impl NodeDirectory {
         let config = defaults::build_group_config(node, listen, children);
         config.validate()?;
         let descriptor = Descriptor::combine(config.node.name.clone(), addresses, children)?;
-        self.create_atomically(|directory| directory.create_child_files(&config, descriptor))
+        self.create_atomically(|directory| {
+            directory.create_toml_file(CONFIG, &config)?;
+            directory.create_child_files(&descriptor).map(|()| descriptor)
+        })
     }
 
     /// Creates the directory of a coordinator, with a new audit key, that clients reach at `hosts`.
@@ -80,16 +89,10 @@ impl NodeDirectory {
         )?)
     }
 
-    fn create_child_files(
-        &self,
-        config: &impl Serialize,
-        descriptor: Descriptor,
-    ) -> Result<Descriptor> {
+    fn create_child_files(&self, descriptor: &Descriptor) -> Result<()> {
         self.create_request_file(&descriptor.name, &[])?;
         files::create_public_file(&self.join(ENROLLMENTS), "")?;
-        self.create_toml_file(CONFIG, config)?;
-        self.create_toml_file(DESCRIPTOR, &descriptor)?;
-        Ok(descriptor)
+        self.create_toml_file(DESCRIPTOR, descriptor)
     }
 
     fn create_toml_file(&self, file_name: &str, value: &impl Serialize) -> Result<()> {

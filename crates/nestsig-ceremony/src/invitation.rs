@@ -75,7 +75,15 @@ impl Invitation {
         );
         let Self { version, tree, parent, audit_public_key, key_path } = self.clone();
         let parent = Some(parent);
-        Ok(Enrollment { version, tree, parent, key_path, audit_public_key, allow_counterparty })
+        Ok(Enrollment {
+            version,
+            tree,
+            parent,
+            key_path,
+            audit_public_key,
+            has_own_audit_key: false,
+            allow_counterparty,
+        })
     }
 
     /// A mistyped `path` could name a key, so a file with other contents is never replaced.

@@ -27,7 +27,7 @@ pub use certificate::NewCertificate;
 pub use check::{CheckReport, check_file};
 pub use descriptor::{Descriptor, WitnessDescriptor};
 pub use directory::{NodeDirectory, file_names};
-pub use enroll::Review;
+pub use enroll::{EnrollmentOptions, Review};
 pub use export::{build_output_descriptor, convert_to_tpub};
 pub use invitation::Invitation;
 use nestsig_host::settings::load_credentials;

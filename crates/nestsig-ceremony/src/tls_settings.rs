@@ -45,7 +45,7 @@ impl TlsSettings {
 }
 
 impl NodeDirectory {
-    /// A directory with neither a configuration nor a cluster file is an approver's.
+    /// A directory with neither a configuration nor a cluster file is an approver's or a device's.
     pub(crate) fn read_tls_settings(&self) -> Result<TlsSettings> {
         let (config_path, cluster_path) = (self.join(CONFIG), self.join(CLUSTER));
         if config_path.exists() {

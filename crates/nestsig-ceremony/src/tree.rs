@@ -13,12 +13,13 @@ use crate::{Descriptor, Invitation, NodeDirectory, file_names};
 impl NodeDirectory {
     /// Adds the tree `name` to a coordinator's configuration and writes the invitation for its
     /// `children` to `output_path`. A repeat updates their addresses. No tree can change its key.
+    /// Also returns a warning for each address that it removes.
     pub fn add_tree(
         &self,
         name: &Name,
         children: &[Descriptor],
         output_path: &Path,
-    ) -> Result<Invitation> {
+    ) -> Result<(Invitation, Vec<String>)> {
         let _lock = self.lock_directory()?;
         let mut config = CoordinatorConfig::load(&self.join(file_names::CONFIG))?;
         let mut child_names: Vec<_> = children.iter().map(|child| child.name.clone()).collect();
@@ -31,6 +32,7 @@ impl NodeDirectory {
                 existing.join(", ")
             );
         }
+        let mut warnings = Vec::new();
         for child in children {
             if let Some(existing) = config.children.iter().find(|entry| entry.name == child.name) {
                 let (expected, actual) = (existing.key, child.key);
@@ -39,6 +41,11 @@ impl NodeDirectory {
                     "key of child `{}`: expected {expected}, got {actual}",
                     child.name
                 );
+                let removed =
+                    existing.addresses.iter().filter(|old| !child.addresses.contains(old));
+                warnings.extend(removed.map(|address| {
+                    format!("removing {address}, which the descriptor of `{}` lacks", child.name)
+                }));
             }
             config.children.retain(|entry| entry.name != child.name);
             config.children.push(child.to_child_config());
@@ -55,7 +62,7 @@ impl NodeDirectory {
                 encode_item(&child_names)?;
             upsert_children(document, children)
         })?;
-        Ok(invitation)
+        Ok((invitation, warnings))
     }
 }
 

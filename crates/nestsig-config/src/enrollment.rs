@@ -28,6 +28,9 @@ pub struct Enrollment {
     pub key_path: Vec<Vec<HexBytes<33>>>,
     /// The X25519 key to which this node seals its failure reports.
     pub audit_public_key: HexBytes<32>,
+    /// Whether the owner chose that key, so that a later invitation does not replace it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_own_audit_key: bool,
     /// Whether a signer takes part in sessions with a BIP-327 counterparty.
     #[serde(default)]
     pub allow_counterparty: bool,

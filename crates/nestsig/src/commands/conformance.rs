@@ -100,6 +100,7 @@ fn encode_enrollment((tree, allow_counterparty): (&SyntheticTree, bool)) -> Resu
         parent: None,
         key_path: tree.iter_levels().map(encode_level).collect(),
         audit_public_key: HexBytes(enrollment.audit_key.to_bytes()),
+        has_own_audit_key: false,
         allow_counterparty,
     })
 }

@@ -130,6 +130,58 @@ fn enrollment_requires_membership_and_the_confirmed_key() {
 }
 
 #[test]
+fn repeated_enrollment_keeps_the_owners_settings_and_names_other_changes() {
+    let script = "nestsig audit create --dir auditor > auditor.hex
+        enroll=\"nestsig enroll --tree-key $(cat t.hex) --invitation\"
+        $enroll t.toml --dir a --allow-counterparty --audit-key $(cat auditor.hex)
+        $enroll t.toml --dir b
+        cp a/enrollments.jsonl expected.jsonl
+        rm other/audit.key; nestsig audit create --dir other > other.hex
+        nestsig tree create --dir other --name t --child a/descriptor.toml --child b/descriptor.toml --output new.toml
+        $enroll new.toml --dir a; cmp a/enrollments.jsonl expected.jsonl
+        $enroll new.toml --dir b 2>&1 | grep 'warning: the invitation replaces the audit key'
+        grep $(cat other.hex) b/enrollments.jsonl
+        $enroll new.toml --dir a --allow-counterparty=false
+        grep \"$(cat auditor.hex).*allow_counterparty.:false\" a/enrollments.jsonl
+        sed -i s/7101/7201/ b/descriptor.toml
+        nestsig tree create --dir top --name t --child a/descriptor.toml --child b/descriptor.toml --output t.toml 2>&1 \\
+            | grep 'warning: .*127.0.0.1:7101'";
+    prepare_workspace().run_script(".", script).unwrap();
+}
+
+#[test]
+fn device_joins_a_tree_with_only_its_public_key() {
+    let init = "nestsig init device --dir d --name d --address 127.0.0.1:7105 --public-key";
+    let workspace = prepare_workspace();
+    assert_refusals(&workspace, &[(&format!("{init} 02{}", "00".repeat(32)), "invalid key")]);
+    let script = format!(
+        "{init} 0279BE667EF9DCBBAC55A06295CE870B07029BFCDB2DCE28D959F2815B16F81798
+        nestsig ca issue --dir ca --name d --request d/tls.csr --output d.crt
+        nestsig certificate install --dir d --certificate d.crt --ca ca/ca.crt
+        nestsig tree create --dir top --name u --child a/descriptor.toml --child d/descriptor.toml --output u.toml > u.hex
+        for name in a d; do nestsig enroll --dir $name --invitation u.toml --tree-key $(cat u.hex); done
+        cmp a/enrollments.jsonl d/enrollments.jsonl"
+    );
+    workspace.run_script(".", &script).unwrap();
+    assert_refusals(
+        &workspace,
+        &[("nestsig enroll --dir d --invitation t.toml", "is not a child")],
+    );
+}
+
+#[test]
+fn replica_from_a_backup_stays_frozen_and_is_in_its_descriptor() {
+    let script = "umask 077; echo words > passphrase; touch a/frozen
+        options='--backup-passphrase-file passphrase --file a.age'
+        nestsig backup create --dir a $options
+        nestsig backup replicate --dir a2 $options --identity-file a.identity \\
+            --witness w/descriptor.toml --listen 127.0.0.1:7111 --address host-2:7111
+        test -e a2/frozen; test ! -e a2/cordoned
+        grep '127.0.0.1:7101.*host-2:7111' a2/descriptor.toml";
+    prepare_workspace().run_script(".", script).unwrap();
+}
+
+#[test]
 fn passphrase_protects_the_signer_key() {
     let workspace = prepare_workspace();
     let script = format!(
@@ -295,6 +347,7 @@ fn test_networks_export_the_same_key_as_a_tpub() {
         let script = format!("nestsig tree export --invitation t.toml --format {options}");
         workspace.run_script(".", &script).unwrap().trim().to_owned()
     };
+    assert!(export_key("descriptor 2>&1").contains("XPUB/0/i"));
     let xpub = export_key("xpub").parse().unwrap();
     let tpub = bitcoin::bip32::Xpub { network: bitcoin::NetworkKind::Test, ..xpub };
     for network in ["testnet", "signet", "regtest"] {

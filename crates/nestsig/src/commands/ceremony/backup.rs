@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use nestsig_ceremony::{NodeDirectory, RestoreOptions};
-use nestsig_config::KeyProtection;
+use nestsig_config::{Address, KeyProtection};
 
 use super::options::{ProtectionOptions, read_descriptors};
 use crate::commands::print_warning;
@@ -30,6 +30,9 @@ pub(crate) struct RestoreArguments {
     /// Replace the address to bind.
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// The address that parents and `freeze` connect to, which is added to descriptor.toml.
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<Address>,
     /// Replace the metrics address.
     #[arg(long, value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,
@@ -58,7 +61,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             backup.directory.create_backup(&backup.file, &passphrase)
         }
         Command::Restore(arguments) | Command::Replicate(arguments) => {
-            let RestoreArguments { backup, protection, listen, metrics_listen, witnesses } =
+            let RestoreArguments { backup, protection, listen, address, metrics_listen, witnesses } =
                 arguments;
             if listen.is_some() && witnesses.is_empty() {
                 print_warning(
@@ -70,9 +73,16 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 witnesses: read_descriptors(&witnesses)?,
                 protection: protection.prepare_protection()?,
                 listen,
+                address,
                 metrics_listen,
             };
-            backup.directory.restore_backup(&backup.file, &passphrase, &options)
+            backup.directory.restore_backup(&backup.file, &passphrase, &options)?;
+            print_warning(
+                "the policy, enrollments, revoked keys, freeze and cordon are those of the backup; \
+                 `freeze` reaches this replica from another one only if that one's descriptor.toml \
+                 lists its address",
+            );
+            Ok(())
         }
     }
 }

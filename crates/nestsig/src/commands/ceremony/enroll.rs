@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use nestsig_ceremony::{Invitation, NodeDirectory, Review};
+use nestsig_ceremony::{EnrollmentOptions, NodeDirectory, Review};
 use nestsig_config::{HexBytes, files};
 
-use crate::commands::print_line;
+use crate::commands::{print_line, print_warning};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// The signer's or group's directory.
+    /// The signer's, device's or group's directory.
     #[arg(long = "dir", value_name = "DIR")]
     directory: NodeDirectory,
     /// The invitation from the parent's owner.
@@ -20,10 +20,10 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "HEX")]
     tree_key: Option<HexBytes<33>>,
     /// Let this signer sign with a BIP-327 counterparty. This lowers the estimated security of its
-    /// key, in every tree, to 86 bits.
-    #[arg(long)]
-    allow_counterparty: bool,
-    /// Seal failure reports to this X25519 public key instead of the one in the invitation.
+    /// key, in every tree, to 86 bits. A repeat keeps the setting unless it is given.
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    allow_counterparty: Option<bool>,
+    /// Seal failure reports to this X25519 public key instead of the one in the invitation. A repeat keeps it.
     #[arg(long, value_name = "HEX")]
     audit_key: Option<HexBytes<32>>,
     /// For a group, the invitation to create for its children's owners.
@@ -32,30 +32,29 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    let mut invitation: Invitation = files::read_toml(&arguments.invitation)?;
-    invitation.audit_public_key = arguments.audit_key.unwrap_or(invitation.audit_public_key);
-    let review = arguments.directory.review_invitation(invitation)?;
+    let Arguments { directory, invitation, tree_key, allow_counterparty, audit_key, output } =
+        arguments;
+    let options = EnrollmentOptions { allow_counterparty, audit_key };
+    let review = directory.review_invitation(&files::read_toml(&invitation)?, &options)?;
     print_review(&review)?;
-    let Some(tree_key) = arguments.tree_key else {
-        print_line(
+    review.warnings.iter().for_each(print_warning);
+    let Some(tree_key) = tree_key else {
+        return print_line(
             "Not enrolled. Compare the tree key with the other owners, then add --tree-key.",
-        )?;
-        return Ok(());
+        );
     };
-    review.accept_invitation(
-        &tree_key,
-        arguments.allow_counterparty,
-        arguments.output.as_deref(),
-    )?;
+    review.accept_invitation(&tree_key, output.as_deref())?;
     print_line("Enrolled. A running node loads the change on SIGHUP.")
 }
 
-fn print_review(Review { invitation, own_key, tree_key, .. }: &Review) -> Result<()> {
-    print_line(format!("tree:      {}", invitation.tree))?;
+fn print_review(Review { enrollment, own_key, tree_key, .. }: &Review) -> Result<()> {
+    let origin = if enrollment.has_own_audit_key { " (your own)" } else { "" };
+    print_line(format!("tree:      {}", enrollment.tree))?;
     print_line(format!("tree key:  {tree_key}"))?;
-    print_line(format!("parent:    {}", invitation.parent))?;
-    print_line(format!("audit key: {}", invitation.audit_public_key))?;
-    for (level, keys) in invitation.key_path.iter().enumerate() {
+    print_line(format!("parent:    {}", enrollment.parent.as_deref().unwrap_or_default()))?;
+    print_line(format!("audit key: {}{origin}", enrollment.audit_public_key))?;
+    print_line(format!("allows counterparty sessions: {}", enrollment.allow_counterparty))?;
+    for (level, keys) in enrollment.key_path.iter().enumerate() {
         print_line(format!("children of level {level}:"))?;
         for key in keys {
             print_line(format!("  {key}{}", if key == own_key { " (this node)" } else { "" }))?;

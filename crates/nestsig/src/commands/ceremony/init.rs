@@ -4,10 +4,11 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use nestsig_ceremony::{NodeDirectory, defaults, file_names};
+use nestsig_ceremony::{Descriptor, NodeDirectory, defaults, file_names};
 use nestsig_client::{ClientTls, ClusterFile, CoordinatorUrls};
 use nestsig_config::{
-    Address, CallKind, ClientConfig, Name, NodeConfig, PolicyConfig, PolicyKind, files,
+    Address, CallKind, ClientConfig, FormatVersion, HexBytes, Name, NodeConfig, PolicyConfig,
+    PolicyKind, files,
 };
 
 use super::options::{ProtectionOptions, read_descriptors};
@@ -42,6 +43,17 @@ pub(crate) enum Command {
         /// The initial policy. Edit config.toml for local rules or an approver.
         #[arg(long)]
         policy: InitialPolicy,
+    },
+    /// A signer that implements the signer interface itself, and keeps its secret key.
+    Device {
+        #[command(flatten)]
+        identity: IdentityOptions,
+        /// The device's public key, 33 bytes in hex.
+        #[arg(long, value_name = "HEX")]
+        public_key: HexBytes<33>,
+        /// The address that parents connect to. Repeat it for each replica.
+        #[arg(long = "address", value_name = "HOST:PORT", required = true)]
+        addresses: Vec<Address>,
     },
     /// A group, from the descriptors of its members.
     Group {
@@ -187,6 +199,11 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 node.identity.directory.initialize_signer(&config, link.addresses)?.key
             ))?;
             node.identity
+        }
+        Command::Device { identity, public_key: key, addresses } => {
+            let (version, name) = (FormatVersion, identity.name.clone());
+            identity.directory.initialize_device(&Descriptor { version, name, key, addresses })?;
+            identity
         }
         Command::Group { node, link, children } => {
             let (listen, children) = (link.get_listen_address()?, read_descriptors(&children)?);

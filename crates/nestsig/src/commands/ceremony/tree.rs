@@ -7,7 +7,7 @@ use nestsig_ceremony::{Invitation, NodeDirectory, build_output_descriptor, conve
 use nestsig_config::{Name, files};
 
 use super::options::read_descriptors;
-use crate::commands::print_line;
+use crate::commands::{print_line, print_warning};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -63,7 +63,9 @@ pub(crate) enum Network {
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { directory, name, children, output } => {
-            let invitation = directory.add_tree(&name, &read_descriptors(&children)?, &output)?;
+            let (invitation, warnings) =
+                directory.add_tree(&name, &read_descriptors(&children)?, &output)?;
+            warnings.iter().for_each(print_warning);
             print_line(invitation.compute_tree_key()?.key())
         }
         Command::Export { invitation, format, network } => {
@@ -71,6 +73,13 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let xpub = tree_key.to_xpub();
             let extended_key =
                 if network == Network::Mainnet { xpub } else { convert_to_tpub(&xpub)? };
+            if !matches!(format, ExportFormat::Key) {
+                print_warning(
+                    "the tree signs only for XPUB/i. Funds at XPUB/0/i or XPUB/1/i, which some \
+                     wallets derive, are unspendable. Before you fund an address, compare its key \
+                     with `nestsig key --channel i --taproot bip86`",
+                );
+            }
             match format {
                 ExportFormat::Key => print_line(tree_key.key()),
                 ExportFormat::Xpub => print_line(extended_key),

@@ -50,6 +50,11 @@ pub(super) fn write_cluster(
     if is_first_run(directory) {
         files::create_private_directory(directory)?;
         files::replace_public_file(&creation_marker, "")?;
+    } else {
+        let directory = directory.display();
+        crate::commands::print_warning(format!(
+            "replacing the configurations and enrollments in {directory}, with any edits"
+        ));
     }
     let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(WRITER_THREAD_COUNT).build()?;
     let membership = thread_pool.install(|| {
