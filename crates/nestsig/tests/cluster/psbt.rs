@@ -1,6 +1,7 @@
 //! `nestsig psbt sign`, between a BDK watch-only wallet and Bitcoin Core's script interpreter.
 
 use bdk_wallet::{KeychainKind, SignOptions, Wallet};
+use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::hashes::Hash;
 use bitcoin::{
     Amount, Network, OutPoint, Psbt, ScriptBuf, TapSighashType, Transaction, TxIn, TxOut, Txid,
@@ -10,7 +11,7 @@ use nestsig_harness::Cluster;
 use serde_json::Value;
 
 use crate::approver::{bind_example_approver, set_approver};
-use crate::support::{SMALL_TOPOLOGY, start_cluster};
+use crate::support::{SMALL_TOPOLOGY, reload_process, replace_text, start_cluster};
 
 const INPUT_SAT: u64 = 10_000;
 const OTHER_KEY: &str = "79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
@@ -132,7 +133,9 @@ async fn key_path_is_signed_for_each_kind_of_output_and_encoding() {
 #[tokio::test]
 async fn unusual_inputs_are_skipped_or_need_an_option() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
-    let mut psbt = build_sweep(&mut create_wallet(&cluster, "tr(XPUB/*)", 2), 500);
+    let mut wallet = create_wallet(&cluster, "tr(XPUB/*)", 2);
+    let funding = wallet.transactions().next().map(|entry| Transaction::clone(&entry.tx_node.tx));
+    let mut psbt = build_sweep(&mut wallet, 500);
     psbt.inputs[0].tap_key_origins.clear();
     let signed: Psbt =
         sign_file(&cluster, psbt.serialize(), "").await.unwrap().trim().parse().unwrap();
@@ -146,8 +149,100 @@ async fn unusual_inputs_are_skipped_or_need_an_option() {
         2
     );
 
+    psbt.inputs[1].non_witness_utxo = funding;
+    psbt.inputs[1].witness_utxo.as_mut().unwrap().value = Amount::ONE_SAT;
+    assert_refused(&cluster, &psbt, "input 1: witness_utxo: expected").await;
     psbt.inputs[0] = Default::default();
     assert_refused(&cluster, &psbt, "input 0: expected a witness_utxo").await;
     let foreign = build_sweep(&mut create_wallet(&cluster, "tr(XPUB/5/*)", 2), 500);
     assert_refused(&cluster, &foreign, "can spend none of the inputs").await;
+}
+
+#[tokio::test]
+async fn more_inputs_than_two_rate_limits_allow_are_signed() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    for name in ["alice", "bob"] {
+        let config_path = cluster.get_process(name, 0).unwrap().data_dir.join("config.toml");
+        replace_text(&config_path, "\"allow-all\"", "'rules'\nmax_signatures_per_second = 20");
+        assert!(reload_process(&cluster, name, 0).await);
+    }
+    let unsigned = build_sweep(&mut create_wallet(&cluster, "tr(XPUB/*)", 90), 7_000);
+    let path = cluster.directory().join("unsigned.psbt");
+    std::fs::write(&path, unsigned.serialize()).unwrap();
+    let arguments = ["psbt", "sign", path.to_str().unwrap(), "--tree", "main", "--finalize"];
+    let signed: Psbt = cluster.run_cli(&arguments).await.unwrap().trim().parse().unwrap();
+    assert_eq!(count_valid_inputs(&unsigned, &signed.extract_tx().unwrap()), 90);
+}
+
+fn encode_map(fields: &[(u8, Vec<u8>)]) -> Vec<u8> {
+    let encode_field =
+        |(key, value): &(u8, Vec<u8>)| [vec![1, *key], consensus::serialize(value)].concat();
+    fields.iter().flat_map(encode_field).chain([0]).collect()
+}
+
+/// Returns `psbt` in version 2, without sequences, and with `lock_times` as further input fields.
+fn encode_version_2(psbt: &Psbt, lock_times: [&[(u8, u32)]; 2]) -> Vec<u8> {
+    let transaction = &psbt.unsigned_tx;
+    let global = encode_map(&[
+        (0x02, consensus::serialize(&transaction.version)),
+        (0x03, consensus::serialize(&7_u32)),
+        (0x04, vec![2]),
+        (0x05, vec![transaction.output.len() as u8]),
+        (0x06, vec![0b11]),
+        (0xfb, consensus::serialize(&2_u32)),
+    ]);
+    let inputs = (0..2).flat_map(|index| {
+        let OutPoint { txid, vout } = transaction.input[index].previous_output;
+        let mut fields = vec![
+            (0x01, consensus::serialize(psbt.inputs[index].witness_utxo.as_ref().unwrap())),
+            (0x0e, consensus::serialize(&txid)),
+            (0x0f, consensus::serialize(&vout)),
+        ];
+        fields.extend(
+            lock_times[index].iter().map(|(key, value)| (*key, consensus::serialize(value))),
+        );
+        encode_map(&fields)
+    });
+    let outputs = transaction.output.iter().flat_map(|TxOut { value, script_pubkey }| {
+        encode_map(&[(0x03, consensus::serialize(value)), (0x04, script_pubkey.to_bytes())])
+    });
+    b"psbt\xff".iter().copied().chain(global).chain(inputs).chain(outputs).collect()
+}
+
+#[tokio::test]
+async fn version_2_is_signed_with_the_lock_time_and_defaults_of_bip_370() {
+    const TIME: u32 = 600_000_000;
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let mut psbt = build_sweep(&mut create_wallet(&cluster, "tr(XPUB/*)", 2), 500);
+    psbt.unsigned_tx.input.iter_mut().for_each(|input| input.sequence = bitcoin::Sequence::MAX);
+    psbt.unsigned_tx
+        .output
+        .push(TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return([1]) });
+    let (height, time, both) =
+        (&[(0x12, 20)][..], &[(0x11, TIME)][..], &[(0x11, TIME + 1), (0x12, 10)][..]);
+    for (lock_times, expected) in
+        [([&[][..], &[]], 7), ([both, &[]], 10), ([both, height], 20), ([time, both], TIME + 1)]
+    {
+        let transaction =
+            sign_and_extract(&cluster, encode_version_2(&psbt, lock_times), "--channel 0,1").await;
+        psbt.unsigned_tx.lock_time = absolute::LockTime::from_consensus(expected);
+        assert_eq!(transaction.compute_txid(), psbt.unsigned_tx.compute_txid());
+        assert_eq!(count_valid_inputs(&psbt, &transaction), 2);
+    }
+    let error = sign_file(&cluster, encode_version_2(&psbt, [height, time]), "").await.unwrap_err();
+    assert!(error.to_string().contains("both a height and a time"), "{error}");
+
+    // The result has version 2, allows no modification, and is accepted again.
+    let signed =
+        sign_file(&cluster, encode_version_2(&psbt, [height; 2]), "--channel 0 --finalize")
+            .await
+            .unwrap();
+    let global_end = b"\x01\x06\x01\0\x01\xfb\x04\x02\0\0\0\0";
+    assert!(
+        BASE64_STANDARD.decode(signed.trim()).unwrap().windows(12).any(|bytes| bytes == global_end)
+    );
+    assert_eq!(
+        count_valid_inputs(&psbt, &sign_and_extract(&cluster, signed, "--channel 1").await),
+        2
+    );
 }

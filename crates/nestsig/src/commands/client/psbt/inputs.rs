@@ -26,6 +26,11 @@ pub(super) fn list_spent_outputs(psbt: &Psbt) -> Result<Vec<TxOut>> {
                 expected == actual,
                 "input {index}: non_witness_utxo: expected {expected}, got {actual}"
             );
+            let output = transaction.tx_out(transaction_input.previous_output.vout as usize);
+            let output = output.with_context(|| format!("input {index}: non_witness_utxo"))?;
+            if let Some(actual) = input.witness_utxo.as_ref().filter(|actual| *actual != output) {
+                bail!("input {index}: witness_utxo: expected {output:?} as in non_witness_utxo, got {actual:?}");
+            }
         }
         output
             .cloned()

@@ -1,20 +1,23 @@
 //! `nestsig psbt`.
 
+mod encoding;
 mod inputs;
+mod pacing;
 mod policy_data;
 
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{
     Psbt, TapSighash, TapSighashType, TxOut, Witness, consensus, psbt, secp256k1, taproot,
 };
-use nestsig_client::{Client, Request, Response, SignRequest};
+use nestsig_client::{Client, SignRequest};
 use serde_json::json;
 
+use self::encoding::{VersionedPsbt, restrict_modifications};
 use self::inputs::{OwnInput, find_own_inputs, list_spent_outputs};
 use self::policy_data::PolicyData;
 use super::{CommonArguments, print_line};
@@ -32,7 +35,7 @@ pub(crate) struct Arguments {
     /// The tree's name.
     #[arg(long, value_name = "NAME")]
     tree: String,
-    /// The PSBT in base64, hex or binary, or `-` for standard input.
+    /// The PSBT, of version 0 or 2, in base64, hex or binary, or `-` for standard input.
     file: PathBuf,
     /// Write the signed PSBT to this file, in binary, instead of printing it in base64.
     #[arg(long, value_name = "FILE")]
@@ -56,45 +59,28 @@ pub(crate) struct Arguments {
 
 pub(super) fn run(Command::Sign(arguments): Command) -> Result<()> {
     let Arguments { common, file, output, .. } = &arguments;
-    let mut psbt =
-        read_psbt(file).with_context(|| format!("cannot read the PSBT {}", file.display()))?;
-    let spent_outputs = list_spent_outputs(&psbt)?;
+    let mut document = VersionedPsbt::read(file)
+        .with_context(|| format!("cannot read the PSBT {}", file.display()))?;
+    let spent_outputs = list_spent_outputs(&document.psbt)?;
     common.run_with_client(async |client| {
-        let signed_inputs = sign_inputs(&client, &arguments, &mut psbt, &spent_outputs).await?;
+        let signed_inputs =
+            sign_inputs(&client, &arguments, &mut document.psbt, &spent_outputs).await?;
+        let bytes = document.serialize()?;
         if let Some(path) = output {
-            nestsig_config::files::replace_public_file(path, psbt.serialize())?;
+            nestsig_config::files::replace_public_file(path, &bytes)?;
         }
+        let (psbt, text) = (document.psbt, BASE64_STANDARD.encode(bytes));
         if common.json {
-            let transaction = (psbt.inputs.iter().all(inputs::is_final)).then(|| {
-                consensus::encode::serialize_hex(&psbt.clone().extract_tx_unchecked_fee_rate())
-            });
-            let psbt = psbt.to_string();
+            let transaction = (psbt.inputs.iter().all(inputs::is_final))
+                .then(|| consensus::encode::serialize_hex(&psbt.extract_tx_unchecked_fee_rate()));
             print_line(
-                json!({ "psbt": psbt, "signed_inputs": signed_inputs, "transaction": transaction }),
+                json!({ "psbt": text, "signed_inputs": signed_inputs, "transaction": transaction }),
             )?;
         } else if output.is_none() {
-            print_line(&psbt)?;
+            print_line(text)?;
         }
         Ok(())
     })
-}
-
-fn read_psbt(path: &Path) -> Result<Psbt> {
-    let mut bytes = Vec::new();
-    match path.to_str() {
-        Some("-") => std::io::stdin().read_to_end(&mut bytes)?,
-        _ => std::fs::File::open(path)?.read_to_end(&mut bytes)?,
-    };
-    if bytes.starts_with(b"psbt\xff") {
-        return Ok(Psbt::deserialize(&bytes)?);
-    }
-    let text: String =
-        String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}').split_whitespace().collect();
-    match text.get(..6) {
-        Some("cHNidP") => Ok(text.parse()?),
-        Some("707362") => Ok(Psbt::deserialize(&hex::decode(text)?)?),
-        _ => bail!("expected the magic bytes of BIP-174, in binary or in base64 or hex as UTF-8"),
-    }
 }
 
 /// Adds the signatures to `psbt`, and describes each of their sessions.
@@ -112,16 +98,13 @@ async fn sign_inputs(
          derivation path that ends in its channel, or --channel"
     );
     let requests = build_requests(arguments, psbt, spent_outputs, &own_inputs)?;
-    let results = client.execute_calls(requests.iter().cloned().map(Request::Sign).collect()).await;
+    let sessions = pacing::run_sessions(client, &requests).await?;
 
     let mut descriptions = Vec::new();
-    for ((own_input, request), result) in own_inputs.into_iter().zip(requests).zip(results) {
+    for ((own_input, (_, request)), session) in own_inputs.into_iter().zip(requests).zip(sessions) {
         let (OwnInput { index, channel, sighash_type, .. }, session_id) =
             (own_input, request.session_id);
-        let response = result.with_context(|| format!("input {index}, session {session_id:?}"))?;
-        let Response::Session(session) = response else {
-            bail!("expected a session, got {response:?}")
-        };
+        restrict_modifications(psbt, sighash_type);
         let signature = secp256k1::schnorr::Signature::from_slice(session.signature())?;
         add_signature(
             &mut psbt.inputs[index],
@@ -138,7 +121,7 @@ fn build_requests(
     psbt: &Psbt,
     spent_outputs: &[TxOut],
     own_inputs: &[OwnInput],
-) -> Result<Vec<SignRequest>> {
+) -> Result<Vec<(usize, SignRequest)>> {
     let policy_data = PolicyData::new(&psbt.unsigned_tx, spent_outputs)?;
     let (mut cache, prevouts) =
         (SighashCache::new(&psbt.unsigned_tx), Prevouts::All(spent_outputs));
@@ -160,18 +143,21 @@ fn build_requests(
                     sighash_type,
                 )
                 .with_context(|| format!("input {index}"))?;
-            Ok(SignRequest {
-                session_id: arguments.id_prefix.clone() + &nestsig_client::generate_id(),
-                tree: arguments.tree.clone(),
-                message: TapSighash::hash(&preimage).to_byte_array().to_vec().into(),
-                channel,
-                taproot: Some(taproot.clone()),
-                expected_public_key: Some(
-                    inputs::get_output_key(&spent_outputs[index]).to_vec().into(),
-                ),
-                timeout_ms: arguments.timeout_ms,
-                policy_data: policy_data.encode_for_input(&preimage),
-            })
+            Ok((
+                index,
+                SignRequest {
+                    session_id: arguments.id_prefix.clone() + &nestsig_client::generate_id(),
+                    tree: arguments.tree.clone(),
+                    message: TapSighash::hash(&preimage).to_byte_array().to_vec().into(),
+                    channel,
+                    taproot: Some(taproot.clone()),
+                    expected_public_key: Some(
+                        inputs::get_output_key(&spent_outputs[index]).to_vec().into(),
+                    ),
+                    timeout_ms: arguments.timeout_ms,
+                    policy_data: policy_data.encode_for_input(&preimage),
+                },
+            ))
         });
     requests.collect()
 }

@@ -1,0 +1,186 @@
+//! Reads and writes PSBTs of version 0 (BIP-174) and version 2 (BIP-370).
+//!
+//! The `bitcoin` crate knows only version 0, and keeps the fields of version 2 as unknown ones. The
+//! versions therefore differ only in the global map: one has the transaction, the other its number.
+//! See `journal/psbt-version-2.md`.
+
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
+use bitcoin::consensus::{self, Decodable};
+use bitcoin::psbt::raw::Key;
+use bitcoin::{
+    OutPoint, Psbt, Sequence, TapSighashType, Transaction, TxIn, TxOut, VarInt, absolute,
+};
+
+const MAGIC: &[u8] = b"psbt\xff";
+const GLOBAL_UNSIGNED_TX: u8 = 0x00;
+const GLOBAL_TX_VERSION: u8 = 0x02;
+const GLOBAL_FALLBACK_LOCKTIME: u8 = 0x03;
+const GLOBAL_INPUT_COUNT: u8 = 0x04;
+const GLOBAL_OUTPUT_COUNT: u8 = 0x05;
+const GLOBAL_TX_MODIFIABLE: u8 = 0x06;
+const GLOBAL_VERSION: u8 = 0xfb;
+const IN_PREVIOUS_TXID: u8 = 0x0e;
+const IN_OUTPUT_INDEX: u8 = 0x0f;
+const IN_SEQUENCE: u8 = 0x10;
+const IN_REQUIRED_TIME_LOCKTIME: u8 = 0x11;
+const IN_REQUIRED_HEIGHT_LOCKTIME: u8 = 0x12;
+const OUT_AMOUNT: u8 = 0x03;
+const OUT_SCRIPT: u8 = 0x04;
+
+/// A PSBT, with the version in which it is written.
+pub(super) struct VersionedPsbt {
+    pub(super) psbt: Psbt,
+    is_version_2: bool,
+}
+
+impl VersionedPsbt {
+    /// Reads binary, base64 or hex from `path`, or from standard input if it is `-`.
+    pub(super) fn read(path: &Path) -> Result<Self> {
+        let mut bytes = Vec::new();
+        match path.to_str() {
+            Some("-") => std::io::stdin().read_to_end(&mut bytes)?,
+            _ => std::fs::File::open(path)?.read_to_end(&mut bytes)?,
+        };
+        if !bytes.starts_with(MAGIC) {
+            let text = String::from_utf8_lossy(&bytes);
+            let text: String = text.trim_start_matches('\u{feff}').split_whitespace().collect();
+            bytes = match text.get(..6) {
+                Some("cHNidP") => BASE64_STANDARD.decode(text)?,
+                Some("707362") => hex::decode(text)?,
+                _ => Vec::new(),
+            };
+        }
+        let mut body = bytes.strip_prefix(MAGIC).context(
+            "expected the magic bytes of BIP-174, in binary or in base64 or hex as UTF-8",
+        )?;
+        let mut global = FieldMap::decode(&mut body)?;
+        match global.get_optional::<u32>(GLOBAL_VERSION)?.unwrap_or(0) {
+            0 => Ok(Self { psbt: Psbt::deserialize(&bytes)?, is_version_2: false }),
+            2 => {
+                let transaction = consensus::serialize(&build_transaction(&global, body)?);
+                let duplicate = global.0.insert(vec![GLOBAL_UNSIGNED_TX], transaction);
+                ensure!(duplicate.is_none(), "version 2 must not have an unsigned transaction");
+                global.0.remove(&[GLOBAL_VERSION][..]);
+                Ok(Self { psbt: Psbt::deserialize(&global.encode_psbt(body))?, is_version_2: true })
+            }
+            version => bail!("expected version 0 or 2, got {version}"),
+        }
+    }
+
+    /// Returns the binary form.
+    pub(super) fn serialize(&self) -> Result<Vec<u8>> {
+        let bytes = self.psbt.serialize();
+        if !self.is_version_2 {
+            return Ok(bytes);
+        }
+        let mut body = &bytes[MAGIC.len()..];
+        let mut global = FieldMap::decode(&mut body)?;
+        global.0.remove(&[GLOBAL_UNSIGNED_TX][..]);
+        global.0.insert(vec![GLOBAL_VERSION], consensus::serialize(&2_u32));
+        Ok(global.encode_psbt(body))
+    }
+}
+
+/// Updates the flags that say which changes keep the signatures valid, as BIP-370 asks of a signer.
+pub(super) fn restrict_modifications(psbt: &mut Psbt, sighash_type: TapSighashType) {
+    const INPUTS_MODIFIABLE: u8 = 1;
+    const OUTPUTS_MODIFIABLE: u8 = 2;
+    const HAS_SIGHASH_SINGLE: u8 = 4;
+    let key = Key { type_value: GLOBAL_TX_MODIFIABLE, key: Vec::new() };
+    let Some([flags]) = psbt.unknown.get_mut(&key).map(Vec::as_mut_slice) else { return };
+    let (is_anyone_can_pay, output_type) = (sighash_type as u8 >= 0x80, sighash_type as u8 & 3);
+    if !is_anyone_can_pay {
+        *flags &= !INPUTS_MODIFIABLE;
+    }
+    if output_type != TapSighashType::None as u8 {
+        *flags &= !OUTPUTS_MODIFIABLE;
+    }
+    if output_type == TapSighashType::Single as u8 {
+        *flags |= HAS_SIGHASH_SINGLE;
+    }
+}
+
+/// Builds the transaction of a version 2 PSBT, whose input and output maps are `body`.
+fn build_transaction(global: &FieldMap, mut body: &[u8]) -> Result<Transaction> {
+    let mut decode_maps = |count_type| {
+        let VarInt(count) = global.get(count_type)?;
+        (0..count).map(|_| FieldMap::decode(&mut body)).collect::<Result<Vec<_>>>()
+    };
+    let (inputs, outputs) = (decode_maps(GLOBAL_INPUT_COUNT)?, decode_maps(GLOBAL_OUTPUT_COUNT)?);
+    let convert_input = |input: &FieldMap| {
+        let previous_output =
+            OutPoint::new(input.get(IN_PREVIOUS_TXID)?, input.get(IN_OUTPUT_INDEX)?);
+        let sequence = input.get_optional(IN_SEQUENCE)?.unwrap_or(Sequence::MAX);
+        Ok(TxIn { previous_output, sequence, ..TxIn::default() })
+    };
+    let convert_output = |output: &FieldMap| {
+        let script = output.0.get(&[OUT_SCRIPT][..]).context("an output lacks its script")?;
+        Ok(TxOut { value: output.get(OUT_AMOUNT)?, script_pubkey: script.clone().into() })
+    };
+    ensure!(!inputs.is_empty(), "expected at least 1 input, got 0");
+    Ok(Transaction {
+        version: global.get(GLOBAL_TX_VERSION)?,
+        lock_time: absolute::LockTime::from_consensus(compute_lock_time(global, &inputs)?),
+        input: inputs.iter().map(convert_input).collect::<Result<_>>()?,
+        output: outputs.iter().map(convert_output).collect::<Result<_>>()?,
+    })
+}
+
+/// BIP-370: the latest lock time of the kind that every input accepts, and a height if both are.
+fn compute_lock_time(global: &FieldMap, inputs: &[FieldMap]) -> Result<u32> {
+    let mut requirements = Vec::new();
+    for input in inputs {
+        let height = input.get_optional(IN_REQUIRED_HEIGHT_LOCKTIME)?;
+        let time = input.get_optional(IN_REQUIRED_TIME_LOCKTIME)?;
+        height.map(absolute::Height::from_consensus).transpose()?;
+        time.map(absolute::Time::from_consensus).transpose()?;
+        requirements.extend(height.or(time).map(|_| [height, time]));
+    }
+    if requirements.is_empty() {
+        return Ok(global.get_optional(GLOBAL_FALLBACK_LOCKTIME)?.unwrap_or(0));
+    }
+    let find_latest = |kind: usize| {
+        requirements.iter().try_fold(0, |latest, values| Some(values[kind]?.max(latest)))
+    };
+    find_latest(0)
+        .or(find_latest(1))
+        .context("the inputs require both a height and a time as lock time")
+}
+
+/// The values of one map by their keys, which start with the field's type.
+struct FieldMap(BTreeMap<Vec<u8>, Vec<u8>>);
+
+impl FieldMap {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let mut fields = BTreeMap::new();
+        let mut decode_bytes = || Vec::<u8>::consensus_decode(bytes).context("a map is truncated");
+        loop {
+            let key = decode_bytes()?;
+            let Some(&field_type) = key.first() else { return Ok(Self(fields)) };
+            let duplicate = fields.insert(key, decode_bytes()?);
+            ensure!(duplicate.is_none(), "a key of type {field_type:#04x} appears twice");
+        }
+    }
+
+    fn get_optional<T: Decodable>(&self, field_type: u8) -> Result<Option<T>> {
+        let value = self.0.get(&[field_type][..]).map(|value| consensus::deserialize(value));
+        value.transpose().with_context(|| format!("invalid field of type {field_type:#04x}"))
+    }
+
+    fn get<T: Decodable>(&self, field_type: u8) -> Result<T> {
+        let value = self.get_optional(field_type)?;
+        value.with_context(|| format!("version 2 requires a field of type {field_type:#04x}"))
+    }
+
+    /// Returns the PSBT with this global map and the input and output maps in `body`.
+    fn encode_psbt(&self, body: &[u8]) -> Vec<u8> {
+        let fields =
+            self.0.iter().flat_map(|(key, value)| [key, value]).flat_map(consensus::serialize);
+        [MAGIC, &Vec::from_iter(fields), &[0], body].concat()
+    }
+}

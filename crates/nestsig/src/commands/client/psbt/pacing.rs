@@ -1,0 +1,53 @@
+//! Runs a transaction's sessions within limits on the rate that the client does not know.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use nestsig_client::{Client, Error, ErrorCode, Request, Response, Session, SignRequest};
+
+/// A signer's `max_signatures_per_second` is replenished in this time.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The command fails after this many consecutive rounds without a signature.
+const MAX_FAILED_ROUND_COUNT: u32 = 5;
+
+/// Returns the session of each request, which is paired with its input's index. After a round that
+/// exceeded a limit, a round has only as many sessions as that one completed.
+pub(super) async fn run_sessions(
+    client: &Client,
+    requests: &[(usize, SignRequest)],
+) -> Result<Vec<Session>> {
+    let mut sessions = vec![None; requests.len()];
+    let (mut round_size, mut failed_round_count) = (requests.len(), 0);
+    while sessions.contains(&None) {
+        let pending = requests.iter().zip(&mut sessions).filter(|(_, session)| session.is_none());
+        let round = Vec::from_iter(pending.take(round_size));
+        let calls = round.iter().map(|((_, request), _)| Request::Sign(request.clone()));
+        let results = client.execute_calls(calls.collect()).await;
+        let signed_count = results.iter().flatten().count();
+        let is_limited = signed_count < round.len();
+        failed_round_count = if signed_count == 0 { failed_round_count + 1 } else { 0 };
+        for (((index, request), session), result) in round.into_iter().zip(results) {
+            match result {
+                Ok(Response::Session(signed)) => *session = Some(signed),
+                Ok(response) => bail!("expected a session, got {response:?}"),
+                Err(error)
+                    if is_over_limit(&error) && failed_round_count < MAX_FAILED_ROUND_COUNT => {}
+                Err(error) => {
+                    let session_id = &request.session_id;
+                    return Err(error)
+                        .with_context(|| format!("input {index}, session {session_id:?}"));
+                }
+            }
+        }
+        if is_limited {
+            round_size = signed_count.max(1);
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+    Ok(sessions.into_iter().flatten().collect())
+}
+
+/// Neither of these is recorded, so the session's ID can be repeated.
+fn is_over_limit(error: &Error) -> bool {
+    matches!(error.code(), ErrorCode::Overloaded | ErrorCode::OutcomeUnknown)
+}
