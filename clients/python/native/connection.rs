@@ -4,7 +4,7 @@ use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestsig_client::{Client, ClientOptions, ClientTls, ClusterFile};
+use nestsig_client::{Client, ClientOptions, ClusterFile};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -18,7 +18,6 @@ use crate::task::{CompletionQueue, Output, Task};
 #[pyclass(frozen)]
 pub(crate) struct Connection {
     pub(crate) client: Client,
-    tls_files: ClientTls,
     /// `None` once closed.
     runtime: Mutex<Option<Runtime>>,
     completions: Arc<CompletionQueue>,
@@ -67,7 +66,6 @@ impl Connection {
         let client = runtime.block_on(Client::connect_with_options(&cluster, &options));
         Ok(Self {
             client: client.map_err(convert_error)?,
-            tls_files: cluster.client_tls,
             runtime: Mutex::new(Some(runtime)),
             completions: Arc::new(CompletionQueue::new()?),
             process_id: std::process::id(),
@@ -129,8 +127,9 @@ impl Connection {
         Ok(self.completions.take_tags()?)
     }
 
-    fn reload_credentials(&self) -> PyResult<()> {
-        self.client.reload_credentials(&self.tls_files).map_err(convert_error)
+    fn reload_credentials(&self, cluster: &str) -> PyResult<()> {
+        let cluster: ClusterFile = serde_json::from_str(cluster).map_err(convert_error)?;
+        self.client.reload_credentials(&cluster.client_tls).map_err(convert_error)
     }
 
     fn list_expiry_warnings(&self) -> Vec<String> {

@@ -1,11 +1,13 @@
 """The package in an application: beside generated stubs, across forks and certificate renewals."""
 
+import asyncio
 import dataclasses
 import os
 import shutil
 import subprocess
 import sys
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -62,3 +64,36 @@ def test_reconnection_reads_the_certificate_again(cluster: DevCluster, tmp_path:
             client.reload_credentials()
         shutil.copy(cluster.config.key, key)
         assert any(is_authorized() for _ in range(1500))
+
+
+def test_reload_applies_a_revocation_in_the_cluster_file(
+    cluster: DevCluster, tmp_path: Path
+) -> None:
+    assert cluster.config.path is not None
+    cluster_path = shutil.copy(cluster.config.path, tmp_path)
+    coordinator = next(entry for entry in cluster.processes if entry["role"] == "coordinator")
+    command = [coordinator["command"][0], "certificate", "revoke", "--dir", tmp_path]
+    with nestsig.Client(nestsig.Cluster.load(cluster_path)) as client:
+        client.sign("trusted", tree="main", message=b"", timeout_ms=TIMEOUT_MS)
+        subprocess.run([*command, f"--certificate={coordinator['data_dir']}/tls.crt"], check=True)
+        client.reload_credentials()
+        # The connection closes in the background.
+        with pytest.raises(nestsig.OutcomeUnknownError):
+            for _ in range(1000):
+                client.sign("trusted", tree="main", message=b"")
+
+
+def test_async_client_serves_other_loops_while_one_is_stopped(cluster: DevCluster) -> None:
+    client, first_loop = nestsig.AsyncClient(cluster.config), asyncio.new_event_loop()
+
+    async def sign_message(session_id: str) -> nestsig.Session:
+        call = client.sign(session_id, tree="main", message=b"", timeout_ms=TIMEOUT_MS)
+        return await asyncio.wait_for(call, 2 * TIMEOUT_MS / 1000)
+
+    first_call = first_loop.create_task(sign_message("loops"))
+    first_loop.run_until_complete(asyncio.sleep(0))
+    with ThreadPoolExecutor(4) as pool:
+        sessions = set(pool.map(lambda _: asyncio.run(sign_message("loops")), range(20)))
+    assert sessions == {first_loop.run_until_complete(first_call)}
+    first_loop.run_until_complete(client.close())
+    first_loop.close()

@@ -10,7 +10,9 @@ import nestsig
 
 def test_offline_keys_equal_those_of_the_coordinator(cluster: DevCluster) -> None:
     config = cluster.config
-    with nestsig.Client(dataclasses.replace(config, trees=None)) as client:
+    with pytest.warns(UserWarning, match="no tree is pinned"):
+        client = nestsig.Client(dataclasses.replace(config, trees=None))
+    with client:
         key = client.get_key("main", channel=7, taproot="bip86")
         funding_key = client.get_funding_key("main", channel=7)
     assert config.derive_key("main", channel=7, taproot="bip86") == key

@@ -42,10 +42,15 @@ impl CredentialSource {
         Ok(Self { credentials: files.load_credentials()?, files: Mutex::new(files.clone()) })
     }
 
-    /// Reads `new_files`, or the current files again. On an error nothing changes.
+    /// Reads `new_files`, or the current files again. After an error only the revocations apply.
     pub(crate) fn reload(&self, new_files: Option<&ClientTls>) -> Result<(), ConnectError> {
         let mut files = self.files.lock().unwrap_or_else(PoisonError::into_inner);
         let new_files = new_files.unwrap_or(&files).clone();
+        self.credentials.revoke_keys(new_files.revoked_keys.iter().map(|hash| hash.0));
+        let revoked_keys =
+            new_files.revoked_keys.iter().filter(|hash| !files.revoked_keys.contains(hash));
+        let revoked_keys = Vec::from_iter(revoked_keys.copied());
+        files.revoked_keys.extend(revoked_keys);
         self.credentials.replace(&new_files.load_credentials()?);
         *files = new_files;
         Ok(())

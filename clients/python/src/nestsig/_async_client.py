@@ -7,7 +7,7 @@ from typing import Self, TypeVar
 
 from . import _models as models
 from . import _native
-from ._cluster import Cluster, encode_cluster
+from ._cluster import Cluster, encode_cluster, read_revocations, resolve_paths
 from ._errors import NestsigError, parse_error
 from ._models import (
     CounterpartySession,
@@ -27,7 +27,7 @@ DEFAULT_TIMEOUT_MS = 2000
 
 
 class AsyncClient:
-    """A client for one asyncio event loop. Concurrent calls share one stream per coordinator.
+    """A client for asyncio. Concurrent calls share one stream per coordinator.
 
     It connects in the background. Calls raise subclasses of `NestsigError`, and cancelling one does
     not stop it. A coordinator that leaves a heartbeat unanswered for `silence_timeout_s` loses its
@@ -35,10 +35,14 @@ class AsyncClient:
     """
 
     def __init__(self, cluster: Cluster, *, silence_timeout_s: float = 0.2) -> None:
-        self._connection = _native.Connection(encode_cluster(cluster), silence_timeout_s)
+        self._cluster = resolve_paths(cluster)
+        self._connection = _native.Connection(encode_cluster(self._cluster), silence_timeout_s)
         self._runner: AsyncRunner | BlockingRunner = AsyncRunner(self._connection)
         for warning in self._connection.list_expiry_warnings():
             warnings.warn(warning, stacklevel=2)
+        if cluster.trees is None:
+            message = "no tree is pinned, so keys from the coordinators are unverified"
+            warnings.warn(f"{message}; see `nestsig pin`", stacklevel=2)
 
     async def __aenter__(self) -> Self:
         return self
@@ -50,9 +54,14 @@ class AsyncClient:
         """Close all connections. Calls in progress raise `OutcomeUnknownError`."""
         self._connection.close()
 
-    def reload_credentials(self) -> None:
-        """Read the PEM files now, and raise their errors. Each reconnection also reads them."""
-        self._connection.reload_credentials()
+    def reload_credentials(self, cluster: Cluster | None = None) -> None:
+        """Read the PEM files and the cluster file's revoked keys now, and raise their errors.
+
+        A given `cluster` replaces the client's PEM paths and revoked keys. Each reconnection also
+        reads the PEM files, but not the cluster file.
+        """
+        self._cluster = read_revocations(resolve_paths(cluster or self._cluster))
+        self._connection.reload_credentials(encode_cluster(self._cluster))
 
     async def get_key(
         self, tree: str, *, channel: int | None = None, taproot: Taproot | None = None

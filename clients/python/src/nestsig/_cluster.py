@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Self
 
@@ -23,6 +23,8 @@ class Cluster:
     """Each tree's top-level keys in hex. With `None`, the client trusts the coordinators' keys."""
     revoked_keys: Sequence[str] = ()
     """The hashes, in hex, of the TLS keys that no coordinator may use any more."""
+    path: Path | None = field(default=None, compare=False)
+    """The cluster file, from which `reload_credentials` reads further revoked keys."""
 
     def __post_init__(self) -> None:
         if not self.grpc_urls or not all(url.startswith("https://") for url in self.grpc_urls):
@@ -33,7 +35,8 @@ class Cluster:
         """Read a cluster file. A relative path in it starts at the file's directory."""
         document = json.loads(_native.load_cluster(path))
         grpc_urls = [coordinator["grpc_url"] for coordinator in document["coordinators"]]
-        return cls(grpc_urls, trees=document.get("trees"), **document["client_tls"])
+        trees, tls = document.get("trees"), document["client_tls"]
+        return cls(grpc_urls, trees=trees, path=Path(path).absolute(), **tls)
 
     def derive_key(
         self, tree: str, *, channel: int | None = None, taproot: Taproot | None = None
@@ -55,10 +58,24 @@ class Cluster:
         return parse_result(result)
 
 
+def resolve_paths(cluster: Cluster) -> Cluster:
+    """Return `cluster` with PEM paths that stay valid if the working directory changes."""
+    ca, certificate, key = (
+        Path(path).absolute() for path in (cluster.ca, cluster.certificate, cluster.key)
+    )
+    return replace(cluster, ca=ca, certificate=certificate, key=key)
+
+
+def read_revocations(cluster: Cluster) -> Cluster:
+    """Return `cluster` with the keys that its file now revokes."""
+    file_keys = Cluster.load(cluster.path).revoked_keys if cluster.path else ()
+    return replace(cluster, revoked_keys=sorted({*cluster.revoked_keys, *file_keys}))
+
+
 def encode_cluster(cluster: Cluster) -> str:
     """Return `cluster` in the format of a cluster file."""
     names = ("ca", "certificate", "key")
-    paths = {name: str(Path(getattr(cluster, name)).absolute()) for name in names}
+    paths = {name: str(getattr(cluster, name)) for name in names}
     document = {
         "coordinators": [{"grpc_url": url, "http_url": ""} for url in cluster.grpc_urls],
         "client_tls": {**paths, "revoked_keys": list(cluster.revoked_keys)},

@@ -1,7 +1,9 @@
 """The two ways to wait for a task of the Rust client: on an asyncio loop, or by blocking."""
 
 import asyncio
+import contextlib
 import itertools
+from collections import Counter
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -23,29 +25,43 @@ class BlockingRunner:
 
 
 class AsyncRunner:
+    """Each loop with a pending call reads the connection's completions, on behalf of all loops."""
+
     def __init__(self, connection: _native.Connection) -> None:
         self._connection = connection
         self._tags = itertools.count()
         self._futures: dict[int, asyncio.Future[None]] = {}
+        self._call_counts: Counter[asyncio.AbstractEventLoop] = Counter()
 
     async def run_task(self, starter: TaskStarter) -> Json:
         loop, tag = asyncio.get_running_loop(), next(self._tags)
-        task = start_task(starter, tag)
-        if not self._futures:
-            loop.add_reader(self._connection.fileno(), self._complete_futures)
+        if not self._call_counts[loop]:
+            loop.add_reader(self._connection.fileno(), self._complete_futures, loop)
+        self._call_counts[loop] += 1
         future = self._futures[tag] = loop.create_future()
         try:
+            task = start_task(starter, tag)
             await future
         finally:
             del self._futures[tag]
-            if not self._futures:
+            self._call_counts[loop] -= 1
+            if not self._call_counts[loop]:
+                del self._call_counts[loop]
                 loop.remove_reader(self._connection.fileno())
         return parse_result(task.take_result())
 
-    def _complete_futures(self) -> None:
-        for tag in self._connection.take_tags():
-            if (future := self._futures.get(tag)) and not future.done():
-                future.set_result(None)
+    def _complete_futures(self, running_loop: asyncio.AbstractEventLoop) -> None:
+        for future in filter(None, map(self._futures.get, self._connection.take_tags())):
+            if future.get_loop() is running_loop:
+                complete_future(future)
+            else:
+                with contextlib.suppress(RuntimeError):  # The future's loop is closed.
+                    future.get_loop().call_soon_threadsafe(complete_future, future)
+
+
+def complete_future(future: asyncio.Future[None]) -> None:
+    if not future.done():
+        future.set_result(None)
 
 
 def start_task(starter: TaskStarter, tag: int | None) -> _native.Task:

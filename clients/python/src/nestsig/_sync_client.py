@@ -35,9 +35,9 @@ class Client:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def reload_credentials(self) -> None:
-        """Read the PEM files now, and raise their errors. Each reconnection also reads them."""
-        self._async_client.reload_credentials()
+    def reload_credentials(self, cluster: Cluster | None = None) -> None:
+        """See `AsyncClient.reload_credentials`."""
+        self._async_client.reload_credentials(cluster)
 
     close = wrap_method(AsyncClient.close)
     get_key = wrap_method(AsyncClient.get_key)

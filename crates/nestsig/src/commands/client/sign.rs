@@ -84,12 +84,12 @@ struct Output {
     session_id: String,
     #[serde(flatten)]
     session: Session,
-    /// Absent for the partial signature of a tree without a pin.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    /// Whether the result was checked under a key that does not come from the coordinator.
     verified: bool,
 }
 
 pub(super) fn run(arguments: Arguments) -> Result<()> {
+    let has_expected_key = arguments.expected_public_key.is_some();
     let session_id = arguments
         .session_id
         .unwrap_or_else(|| arguments.id_prefix + &nestsig_client::generate_id());
@@ -114,7 +114,8 @@ pub(super) fn run(arguments: Arguments) -> Result<()> {
             anyhow::bail!("expected a session, got {response:?}")
         };
         warn_unless_pinned(&client, &arguments.selector.tree);
-        let verified = session.signature.is_some() || client.is_pinned(&arguments.selector.tree);
+        let verified = (has_expected_key && session.signature.is_some())
+            || client.is_pinned(&arguments.selector.tree);
         arguments.common.print_fields(Output { session_id, verified, session })
     })
 }
