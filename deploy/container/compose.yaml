@@ -1,5 +1,5 @@
 # The tree of topologies/custody.toml, with one container per process. One user holds every key, so
-# use it only to try nestsig. docs/deployment.md has the commands.
+# use it only to try nestsig. docs/test-clusters.md has the commands.
 name: nestsig
 
 x-container: &container

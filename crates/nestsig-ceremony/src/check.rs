@@ -15,14 +15,15 @@ use crate::certificate::{read_hosts, verify_certificate};
 use crate::descriptor::{compute_group_key, parse_key};
 use crate::directory::{read_audit_public_key, read_public_key};
 use crate::file_kind::FileKind;
-use crate::tls_settings::TlsSettings;
-use crate::{load_credentials, verify_enrollments};
+use crate::tls_settings::{TlsSettings, read_json};
+use crate::{checklist, load_credentials, verify_enrollments};
 
 /// What [`check_file`] found in a valid file.
+#[derive(Default)]
 pub struct CheckReport {
     /// One line that describes the file.
     pub summary: String,
-    /// What will fail soon, or may fail depending on other nodes.
+    /// What will or may fail, and the unmet items of the production checklist.
     pub warnings: Vec<String>,
     /// The configuration if it is a coordinator's, whose trees and store the caller checks.
     pub coordinator: Option<CoordinatorConfig>,
@@ -31,26 +32,18 @@ pub struct CheckReport {
 /// Validates a role's configuration, a topology or the TLS files of a cluster file.
 pub fn check_file(path: &Path) -> Result<CheckReport> {
     if path.extension().is_some_and(|extension| extension == "json") {
-        let warnings = check_tls_files(path, &TlsSettings::read_cluster_file(path)?)?;
+        let mut warnings = check_tls_files(path, &TlsSettings::read_cluster_file(path)?)?;
+        warnings.extend(checklist::review_cluster_file(&read_json(path)?));
         return Ok(CheckReport {
             summary: "client credentials".into(),
             warnings,
             coordinator: None,
         });
     }
-    let kind = FileKind::detect(path)?;
-    let summary = summarize_file(path, kind)?;
-    let mut report = CheckReport { summary, warnings: Vec::new(), coordinator: None };
+    let (kind, mut report) = (FileKind::detect(path)?, CheckReport::default());
+    report.summary = summarize_file(path, kind, &mut report)?;
     if !matches!(kind, FileKind::Topology) {
-        report.warnings = check_tls_files(path, &TlsSettings::read_config(path)?)?;
-    }
-    if let FileKind::Coordinator = kind {
-        let certificate =
-            &report.coordinator.insert(CoordinatorConfig::load(path)?).tls.certificate;
-        if read_hosts(certificate)?.is_empty() {
-            let certificate = certificate.display();
-            report.warnings.push(format!("{certificate} lists no host for clients' URLs"));
-        }
+        report.warnings.extend(check_tls_files(path, &TlsSettings::read_config(path)?)?);
     }
     Ok(report)
 }
@@ -75,13 +68,14 @@ fn check_tls_files(config_path: &Path, settings: &TlsSettings) -> Result<Vec<Str
     Ok(warnings)
 }
 
-/// Loads the file as its node does, and returns one line that describes it.
-fn summarize_file(path: &Path, kind: FileKind) -> Result<String> {
+/// Loads the file as its node does, adds its findings to `report`, and returns one line that describes it.
+fn summarize_file(path: &Path, kind: FileKind, report: &mut CheckReport) -> Result<String> {
     match kind {
         FileKind::Signer => {
             let config = SignerConfig::load(path)?;
             load_credentials(&config.node, &config.tls)?;
             config.audit_log.iter().try_for_each(audit_log::check_path)?;
+            report.warnings = checklist::review_signer(path, &config);
             let enrollments = check_enrollments(
                 &config.enrollments,
                 read_public_key(&config.key)?,
@@ -110,9 +104,14 @@ fn summarize_file(path: &Path, kind: FileKind) -> Result<String> {
             ))
         }
         FileKind::Coordinator => {
-            let config = CoordinatorConfig::load(path)?;
+            let config = report.coordinator.insert(CoordinatorConfig::load(path)?);
             load_credentials(&config.node, &config.tls)?;
             config.audit_log.iter().try_for_each(audit_log::check_path)?;
+            report.warnings = checklist::review_coordinator(path, config);
+            if read_hosts(&config.tls.certificate)?.is_empty() {
+                let certificate = config.tls.certificate.display();
+                report.warnings.push(format!("{certificate} lists no host for clients' URLs"));
+            }
             let audit_key = read_audit_public_key(&config.audit_secret_key)?;
             Ok(format!(
                 "coordinator `{}`, audit key {audit_key}, trees: {}",

@@ -8,6 +8,7 @@ mod authority;
 mod backup;
 mod certificate;
 mod check;
+mod checklist;
 pub mod defaults;
 mod descriptor;
 mod directory;

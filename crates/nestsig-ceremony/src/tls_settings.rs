@@ -100,6 +100,6 @@ impl NodeDirectory {
     }
 }
 
-fn read_json(path: &Path) -> Result<serde_json::Value> {
+pub(crate) fn read_json(path: &Path) -> Result<serde_json::Value> {
     serde_json::from_str(&files::read_text(path)?).with_context(|| path.display().to_string())
 }

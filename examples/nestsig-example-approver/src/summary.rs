@@ -1,5 +1,5 @@
 //! Reads the summary that stands for a transaction whose PSBT exceeds `policy_data`.
-//! `docs/wallets.md` defines its format.
+//! `docs/clients.md` defines its format.
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::consensus::{self, Decodable};

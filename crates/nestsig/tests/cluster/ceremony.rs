@@ -356,3 +356,25 @@ fn test_networks_export_the_same_key_as_a_tpub() {
         assert!(descriptor.starts_with(&format!("tr({tpub}/*)#")), "{descriptor}");
     }
 }
+
+#[test]
+fn config_check_warns_about_each_unmet_item_of_the_checklist() {
+    let script = r#"nestsig ca issue --dir ca --name top --host h --request top/tls.csr --output top.crt
+        nestsig certificate install --dir top --certificate top.crt --ca ca/ca.crt
+        printf '[[clients]]\nname = "node"\ncalls = ["counterparty"]\n' >> top/config.toml
+        sed -i '/^clients = /d' top/config.toml
+        echo '{"client_tls": {"ca": "ca.crt", "certificate": "tls.crt", "key": "tls.key"}}' > c/cluster.json
+        cp a.identity a; sed -i 's|^identity_file.*|identity_file = "a.identity"|' a/config.toml
+        sed -i 's/"allow-all"/"rules"\ntrees = []/; s/127.0.0.1:7100/w1:7100/' b/config.toml
+        printf '[[witnesses]]\nname = "w2"\naddress = "w2:7100"\npin = "%064d"\n' 0 >> b/config.toml
+        printf '[audit_log]\nfile = "audit.jsonl"\n' >> b/config.toml
+        nestsig config check a/config.toml b/config.toml top/config.toml c/cluster.json 2>&1"#;
+    let output = prepare_workspace().run_script(".", script).unwrap();
+    let signer = ["policy", "at least 2", "signer's host", "audit_log", "key.protection"];
+    let coordinator = ["at least 3", "bookmark_file", "audit_log", "`erase`"];
+    let expected =
+        [&signer[..], &["signer `a`", "signer `b`"], &coordinator, &["`top`", "pin", "client"]]
+            .concat();
+    assert_eq!(output.lines().count(), expected.len(), "{output}");
+    assert!(output.lines().zip(expected).all(|(line, text)| line.contains(text)), "{output}");
+}

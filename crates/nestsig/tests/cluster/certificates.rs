@@ -105,7 +105,9 @@ fn rotation_keeps_hosts_owner_and_mode_and_warns_about_expiry() {
         nestsig config check top/config.toml 2>&1";
     let workspace = prepare_workspace();
     let output = workspace.run_script(".", script).unwrap();
-    let warnings = Vec::from_iter(output.lines().filter(|line| line.starts_with("warning: ")));
+    let warnings = Vec::from_iter(
+        output.lines().filter(|line| line.starts_with("warning: ") && !line.contains("checklist")),
+    );
     let expected =
         ["2.crt: a certificate expires", "lacks the host ::1", "tls.crt: a certificate expires"];
     assert_eq!(warnings.len(), expected.len(), "{output}");

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs;
 
-use nestsig_client::{Client, ClusterFile, ErrorCode};
+use nestsig_client::{Client, ClusterFile};
 use nestsig_harness::{fetch_text, wait_until};
 use nestsig_tls::{CredentialFiles, Credentials, Target};
 use tokio::sync::oneshot;
@@ -84,7 +84,7 @@ pub(crate) async fn connect_client(workspace: &Workspace, cluster_path: &str) ->
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn owners_sign_restore_rotate_and_refuse() {
+async fn owners_sign_rotate_and_add_a_tree_and_a_replica() {
     let mut deployment = Deployment::new();
     assert!(deployment.run_section("The ceremony").contains("\ntr(xpub"));
     let client = connect_client(&deployment.workspace, "operator/client/cluster.json").await;
@@ -92,19 +92,7 @@ async fn owners_sign_restore_rotate_and_refuse() {
     let tree_key = deployment.workspace.read_file("public/custody.hex");
     assert_eq!(hex::encode(&session.public_key).as_bytes(), &tree_key[2..66]);
 
-    deployment.run_section("Back up and restore a signer");
-    sign_and_verify(&client, &build_request("custody")).await;
-
     deployment.rotate_certificate_under_load(client.clone()).await;
-
-    deployment.run_section("Change a policy");
-    let is_refused = || async { client.sign(build_request("custody")).await.is_err() };
-    wait_until("the freeze takes effect", is_refused).await.unwrap();
-    let error = client.sign(build_request("custody")).await.unwrap_err();
-    assert_eq!(error.code(), ErrorCode::Failed);
-    let [culprit] = &error.culprits[..] else { panic!("expected one culprit: {error:?}") };
-    assert_eq!(culprit.path, ["compliance", "carol"]);
-    assert_eq!(culprit.reason, "refused");
 
     deployment.run_section("Add a tree");
     let client = connect_client(&deployment.workspace, "operator/client/cluster.json").await;

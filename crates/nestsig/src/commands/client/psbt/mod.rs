@@ -57,6 +57,12 @@ pub(crate) struct Arguments {
     timeout_ms: Option<u32>,
 }
 
+impl Arguments {
+    fn generate_id(&self) -> String {
+        self.id_prefix.clone() + &nestsig_client::generate_id()
+    }
+}
+
 pub(super) fn run(Command::Sign(arguments): Command) -> Result<()> {
     let Arguments { common, file, output, .. } = &arguments;
     let mut document = VersionedPsbt::read(file)
@@ -97,8 +103,8 @@ async fn sign_inputs(
         "tree {tree:?} can spend none of the inputs that are not final; an input needs a \
          derivation path that ends in its channel, or --channel"
     );
-    let requests = build_requests(arguments, psbt, spent_outputs, &own_inputs)?;
-    let sessions = pacing::run_sessions(client, &requests).await?;
+    let mut requests = build_requests(arguments, psbt, spent_outputs, &own_inputs)?;
+    let sessions = pacing::run_sessions(client, &mut requests, || arguments.generate_id()).await?;
 
     let mut descriptions = Vec::new();
     for ((own_input, (_, request)), session) in own_inputs.into_iter().zip(requests).zip(sessions) {
@@ -146,7 +152,7 @@ fn build_requests(
             Ok((
                 index,
                 SignRequest {
-                    session_id: arguments.id_prefix.clone() + &nestsig_client::generate_id(),
+                    session_id: arguments.generate_id(),
                     tree: arguments.tree.clone(),
                     message: TapSighash::hash(&preimage).to_byte_array().to_vec().into(),
                     channel,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use nestsig_client::{Client, Error, ErrorCode, Request, Response, Session, SignRequest};
+use nestsig_node::report::Reason;
 
 /// A signer's `max_signatures_per_second` is replenished in this time.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -11,15 +12,17 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_FAILED_ROUND_COUNT: u32 = 5;
 
 /// Returns the session of each request, which is paired with its input's index. After a round that
-/// exceeded a limit, a round has only as many sessions as that one completed.
+/// exceeded a limit, a round has only as many sessions as that one completed. A recorded failure is
+/// repeated under a new ID.
 pub(super) async fn run_sessions(
     client: &Client,
-    requests: &[(usize, SignRequest)],
+    requests: &mut [(usize, SignRequest)],
+    generate_id: impl Fn() -> String,
 ) -> Result<Vec<Session>> {
     let mut sessions = vec![None; requests.len()];
     let (mut round_size, mut failed_round_count) = (requests.len(), 0);
     while sessions.contains(&None) {
-        let pending = requests.iter().zip(&mut sessions).filter(|(_, session)| session.is_none());
+        let pending = requests.iter_mut().zip(&mut sessions).filter(|(_, session)| session.is_none());
         let round = Vec::from_iter(pending.take(round_size));
         let calls = round.iter().map(|((_, request), _)| Request::Sign(request.clone()));
         let results = client.execute_calls(calls.collect()).await;
@@ -30,8 +33,11 @@ pub(super) async fn run_sessions(
             match result {
                 Ok(Response::Session(signed)) => *session = Some(signed),
                 Ok(response) => bail!("expected a session, got {response:?}"),
-                Err(error)
-                    if is_over_limit(&error) && failed_round_count < MAX_FAILED_ROUND_COUNT => {}
+                Err(error) if is_over_limit(&error) && failed_round_count < MAX_FAILED_ROUND_COUNT => {
+                    if error.code() == ErrorCode::Failed {
+                        request.session_id = generate_id();
+                    }
+                }
                 Err(error) => {
                     let session_id = &request.session_id;
                     return Err(error)
@@ -47,7 +53,7 @@ pub(super) async fn run_sessions(
     Ok(sessions.into_iter().flatten().collect())
 }
 
-/// Neither of these is recorded, so the session's ID can be repeated.
 fn is_over_limit(error: &Error) -> bool {
-    matches!(error.code(), ErrorCode::Overloaded | ErrorCode::OutcomeUnknown)
+    error.code() == ErrorCode::Overloaded
+        || error.culprits.iter().any(|culprit| culprit.reason == Reason::RateLimited.as_str())
 }

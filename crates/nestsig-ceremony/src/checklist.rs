@@ -1,0 +1,92 @@
+//! The items of `docs/checklist.md` that a configuration shows. Each function lists the unmet ones.
+
+use std::net::IpAddr;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use nestsig_config::{
+    Address, CallKind, CoordinatorConfig, PolicyConfig, SignerConfig, StoreConfig, files,
+};
+
+use crate::{Descriptor, file_names};
+
+const CHANNEL_CALLS: [CallKind; 4] =
+    [CallKind::GetKey, CallKind::GetSession, CallKind::Counterparty, CallKind::Erase];
+
+fn list_unmet_items<const N: usize>(items: [(bool, &str); N]) -> Vec<String> {
+    let unmet = items.into_iter().filter(|(is_unmet, _)| *is_unmet);
+    unmet.map(|(_, text)| format!("checklist: {text}")).collect()
+}
+
+pub(crate) fn review_signer(path: &Path, config: &SignerConfig) -> Vec<String> {
+    let directory = files::get_parent_directory(path);
+    let descriptor = files::read_toml::<Descriptor>(&directory.join(file_names::DESCRIPTOR));
+    let own_addresses = descriptor.map(|descriptor| descriptor.addresses).unwrap_or_default();
+    // With several replicas, the descriptor does not say which host is this one's.
+    let is_local = |address: &Address| {
+        let host = get_host(address);
+        host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback() || ip == config.listen.ip())
+            || host == "localhost"
+            || matches!(&own_addresses[..], [own] if get_host(own) == host)
+    };
+    let secret_directory = files::get_parent_directory(config.key.protection.get_path());
+    let has_no_rule = config.policy == PolicyConfig::new(config.policy.kind);
+    list_unmet_items([
+        (has_no_rule, "policy has no rule or approver, so this signer signs any message"),
+        (config.witnesses.len() < 2, "witnesses: expected at least 2, got 1"),
+        (
+            config.witnesses.iter().any(|witness| is_local(&witness.address)),
+            "witnesses: one is on the signer's host, where a rollback of both can leak the key",
+        ),
+        (config.audit_log.is_none(), "there is no audit_log"),
+        (
+            tempfile::tempfile_in(directory).is_err(),
+            "the configuration's directory is not writable, so a restart undoes a freeze",
+        ),
+        (
+            secret_directory.canonicalize().ok() == directory.canonicalize().ok(),
+            "key.protection names a file in the signer's own directory",
+        ),
+    ])
+}
+
+pub(crate) fn review_coordinator(path: &Path, config: &CoordinatorConfig) -> Vec<String> {
+    let (store_directory, is_replicated) = match &config.store {
+        StoreConfig::Embedded { directory, .. } => (Some(directory), false),
+        StoreConfig::Replicated { directory, members, .. } => (Some(directory), members.len() >= 3),
+        StoreConfig::Postgres { .. } => (None, true),
+    };
+    let bookmark_path = config.bookmark_file.as_deref().unwrap_or(path);
+    let has_incomplete_calls = |calls: &[CallKind]| {
+        calls.contains(&CallKind::Counterparty)
+            && CHANNEL_CALLS.iter().any(|call| !calls.contains(call))
+    };
+    list_unmet_items([
+        (!is_replicated, "store: expected at least 3 replicated members, or PostgreSQL"),
+        (
+            store_directory.is_some_and(|store| find_device(store) == find_device(bookmark_path)),
+            "bookmark_file is on the store's volume, where one snapshot rolls back both",
+        ),
+        (config.audit_log.is_none(), "there is no audit_log"),
+        (
+            config.clients.iter().any(|client| has_incomplete_calls(&client.calls)),
+            "clients: one with `counterparty` in its calls lacks `get-key`, `get-session` or `erase`",
+        ),
+    ])
+}
+
+pub(crate) fn review_cluster_file(cluster: &serde_json::Value) -> Vec<String> {
+    let has_no_pin = cluster["trees"].as_object().is_none_or(|trees| trees.is_empty());
+    list_unmet_items([(has_no_pin, "no tree is pinned; see `nestsig pin`")])
+}
+
+fn get_host(address: &Address) -> String {
+    let host = address.rsplit_once(':').unwrap_or_default().0;
+    host.trim_matches(['[', ']']).to_ascii_lowercase()
+}
+
+/// Returns the file system of `path`, which need not exist yet.
+fn find_device(path: &Path) -> Option<u64> {
+    let path = std::path::absolute(path).ok()?;
+    path.ancestors().find_map(|path| Some(path.metadata().ok()?.dev()))
+}
