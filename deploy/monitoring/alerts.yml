@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect every nestsig process in a scrape job named "nestsig".
-# docs/runbook.md has the responses, and alerts.test.yml the tests.
+# docs/runbook.md has a response to each, and alerts.test.yml the tests.
 groups:
   - name: nestsig-safety
     rules:
@@ -10,27 +10,21 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} saw a witness conflict"
-          description: >
-            A signer was restored from a memory snapshot or cloned. The witness stopped it from
-            reusing a nonce, but the copy contains the secret key. Find out who made it.
       - alert: NestsigChildQuarantined
         expr: nestsig_child_quarantined == 1 or increase(nestsig_quarantines_total[15m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} quarantined {{ $labels.child }} at {{ $labels.address }}"
-          description: The replica sent an invalid value, which no honest node does. Contact its owner.
       - alert: NestsigSignerFaulty
         expr: increase(nestsig_signer_faulty_batches_total[15m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} on {{ $labels.instance }} computed an invalid partial signature"
-          description: It withheld the batch. Suspect the machine's memory or processor.
       - alert: NestsigRecordsMissing
         expr: nestsig_store_refused == 1 or nestsig_raft_diverged == 1
         labels: { severity: critical }
         annotations:
           summary: "The record store of {{ $labels.instance }} lacks or contradicts acknowledged records"
-          description: It answers no session until an operator acts. The log names the cause.
       - alert: NestsigFaultInjectionBuild
         expr: nestsig_build_info{fault_injection="true"}
         labels: { severity: warning }
@@ -51,14 +45,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} cannot serve requests"
-          description: Check the links to its witnesses or children.
       - alert: NestsigStoreUnavailable
         expr: nestsig_store_ready == 0 or increase(nestsig_store_failed_syncs_total[5m]) > 0
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "The record store of {{ $labels.instance }} cannot commit"
-          description: Check free disk space and, if the store is replicated, the other members.
       - alert: NestsigSessionsFailing
         expr: >
           sum(rate(nestsig_sessions_total{outcome="failed"}[5m]))
@@ -67,7 +59,6 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanizePercentage }} of signing sessions fail"
-          description: Each failure names its culprits. Run `nestsig status`.
       - alert: NestsigLatencyObjectiveMissed
         expr: >
           1 - sum(rate(nestsig_session_duration_seconds_bucket{outcome="signed", le=~"2(\\.0)?"}[5m]))
@@ -76,7 +67,6 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanizePercentage }} of signing calls get no signature within 2 s"
-          description: See "A slow leaf" in the runbook.
       # The second clause covers a series that appears with its first error.
       - alert: NestsigOutcomeUnknown
         expr: >
@@ -86,7 +76,6 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.client }} got outcome_unknown from {{ $labels.instance }}"
-          description: The client must repeat those IDs. Check the record store first.
       - alert: NestsigSignerFrozen
         expr: min by (node) (nestsig_signer_frozen) == 1
         labels: { severity: warning }
@@ -111,7 +100,6 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} reports {{ $value | humanize }} lost reservations"
-          description: Their channels must reconnect. Check for restarts of signers, groups and witnesses.
       - alert: NestsigReplicaStillCordoned
         expr: nestsig_cordoned == 1
         for: 6h
@@ -123,7 +111,6 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log"
-          description: See "A full disk" in the runbook.
       - alert: NestsigNoLeader
         expr: nestsig_raft_leader_id == -1
         for: 30s
@@ -158,7 +145,6 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} rejected its configuration"
-          description: It runs on its previous settings and may fail to restart. The log names the cause.
       - alert: NestsigLogBlocked
         expr: increase(nestsig_log_lines_dropped_total[15m]) > 0
         labels: { severity: warning }
@@ -186,7 +172,6 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.peer }} expires in {{ $value | humanizeDuration }}"
-          description: After a renewal, this resolves when the peer has reconnected.
 
   - name: nestsig-capacity
     rules:
@@ -196,9 +181,6 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write its bookmark file"
-          description: >
-            After a restart of all nodes, an older store would go unnoticed. Repair the volume of
-            bookmark_file; the coordinator's log has the error.
       - alert: NestsigStoreDiskFilling
         expr: >
           nestsig_store_free_bytes / nestsig_store_capacity_bytes < 0.1
@@ -207,7 +189,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The store's disk on {{ $labels.instance }} is 90% full, or will be full within 4 days"
-          description: See "A full disk" in the runbook.
+      - alert: NestsigReservationQuotaFilling
+        expr: nestsig_issued_nonces{kind="reserved"} > 0.9 * nestsig_nonce_quota{kind="reserved"}
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} on {{ $labels.instance }} has used 90% of its quota of reserved nonces"
       - alert: NestsigOverloaded
         expr: rate(nestsig_answers_total{code="overloaded"}[1m]) > 0
         for: 5m
@@ -220,7 +207,6 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Sessions need {{ $value | humanize }} hedges each"
-          description: A signer is often slow. Follow the overdue replicas down the tree.
       - alert: NestsigSlowSyncs
         expr: histogram_quantile(0.99, rate(nestsig_store_sync_duration_seconds_bucket[5m])) > 0.1
         for: 10m

@@ -18,7 +18,8 @@ use nestsig_proto::v1::{ApproveRequest, ApproveResponse};
 use tonic::{Request, Response, Status};
 
 use crate::support::{
-    SMALL_TOPOLOGY, build_request, reload_process, sign_and_verify, start_cluster,
+    SMALL_TOPOLOGY, assert_unavailable, build_request, reload_process, sign_and_verify,
+    start_cluster,
 };
 
 /// Returns a request to spend a 1,000,000 sat output, of which all but `spent_sat` is change.
@@ -114,13 +115,11 @@ async fn approver_enforces_a_spending_limit_and_fails_closed() {
     sign_and_verify(&client, &build_spend(20_000)).await;
 
     tokio::task::spawn_blocking(|| drop(approver_runtime)).await.unwrap();
-    assert_refused_by_carol(&client, build_spend(20_000)).await;
+    assert_unavailable(&client, build_spend(20_000), "pair/carol").await;
     wait_for_approver_health(&cluster, 0.0).await;
     let labels = [("rule", "approver_unavailable")];
-    assert_eq!(
-        cluster.read_metric("carol", 0, "nestsig_signer_refusals_total", &labels).await.unwrap(),
-        1.0
-    );
+    let refusal_count = cluster.read_metric("carol", 0, "nestsig_signer_refusals_total", &labels);
+    assert!(refusal_count.await.unwrap() >= 1.0);
 }
 
 /// Approves its first message. It answers "copy" with the received `request_id`, and any other
@@ -162,10 +161,9 @@ async fn replayed_or_copied_request_id_does_not_sign() {
     set_approver(&cluster, address).await;
 
     sign_and_verify(&client, &build_request("main")).await;
-    assert_refused_by_carol(&client, build_request("main")).await;
+    assert_unavailable(&client, build_request("main"), "pair/carol").await;
     wait_for_log(&cluster, "got that of another request").await;
-    let request =
-        SignRequest { message: "copy".into(), timeout_ms: Some(2000), ..build_request("main") };
-    client.sign(request).await.unwrap_err();
+    let request = SignRequest { message: "copy".into(), ..build_request("main") };
+    assert_unavailable(&client, request, "pair/carol").await;
     wait_for_log(&cluster, "an approver must compute it, not copy it").await;
 }

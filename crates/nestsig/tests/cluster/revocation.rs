@@ -8,8 +8,8 @@ use nestsig_harness::{Cluster, Signal, run_command, wait_until};
 use nestsig_tls::Listener;
 
 use crate::support::{
-    BINARY, SMALL_TOPOLOGY, assert_culprit, build_request, replace_text, sign_and_verify,
-    start_cluster,
+    BINARY, SMALL_TOPOLOGY, assert_culprit, assert_unavailable, build_request, replace_text,
+    sign_and_verify, start_cluster,
 };
 
 fn get_directory(cluster: &Cluster, name: &str, replica: usize) -> PathBuf {
@@ -104,9 +104,8 @@ async fn revoked_approver_loses_its_call() {
             }
         });
     };
-    let (result, ()) = tokio::join!(client.sign(build_request("main")), async {
+    tokio::join!(assert_unavailable(&client, build_request("main"), "alice"), async {
         receive_call.await;
         disconnect_peer(&cluster, "alice", 0, tls.certificate.parent().unwrap()).await;
     });
-    assert_culprit(&result.unwrap_err(), "alice", "refused");
 }

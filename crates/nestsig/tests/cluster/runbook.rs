@@ -80,3 +80,17 @@ async fn operator_replaces_a_lost_store() {
     let client = connect_when_signing(&deployment, "custody").await;
     assert_eq!(sign_and_verify(&client, &request).await, session);
 }
+
+#[test]
+fn runbook_has_a_response_to_exactly_the_existing_alerts() {
+    let rules = include_str!("../../../../deploy/monitoring/alerts.yml").lines();
+    let mut expected =
+        Vec::from_iter(rules.filter_map(|line| line.split("- alert: Nestsig").nth(1)));
+    let section = RUNBOOK.split("\n## ").find(|section| section.starts_with("Alerts")).unwrap();
+    let cells = section.lines().filter_map(|row| row.strip_prefix("| `")?.split_once("` | "));
+    let mut actual = Vec::from_iter(cells.flat_map(|(names, _)| names.split("`, `")));
+    expected.sort_unstable();
+    actual.sort_unstable();
+    assert!(!expected.is_empty());
+    assert_eq!(actual, expected);
+}

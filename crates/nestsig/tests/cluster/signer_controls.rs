@@ -12,8 +12,8 @@ use nestsig_harness::{Cluster, run_command, wait_until};
 use serde_json::{Value, json};
 
 use crate::support::{
-    BINARY, SMALL_TOPOLOGY, assert_culprit, build_request, reload_process, replace_text,
-    sign_and_verify, start_cluster, wait_until_signing,
+    BINARY, SMALL_TOPOLOGY, assert_culprit, assert_unavailable, build_request, reload_process,
+    replace_text, sign_and_verify, start_cluster, wait_until_signing,
 };
 
 fn get_path(cluster: &Cluster, name: &str, replica: usize, file_name: &str) -> PathBuf {
@@ -243,7 +243,7 @@ async fn signer_releases_only_what_its_audit_log_has() {
     replace_text(&get_file("config.toml"), "[node]", "[audit_log]\nfile = 'logs/audit'\n[node]");
     cluster.restart_process("bob", 0).await.unwrap();
     fs::remove_dir_all(get_file("logs")).unwrap();
-    assert_refused(&client, "pair/bob").await;
+    assert_unavailable(&client, build_request("main"), "pair/bob").await;
 
     fs::create_dir(get_file("logs")).unwrap();
     let request = SignRequest { channel: Some(7), message: "ab".into(), ..build_request("main") };

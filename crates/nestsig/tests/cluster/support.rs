@@ -67,6 +67,14 @@ pub(crate) fn assert_culprit(error: &Error, path: &str, reason: &str) {
     assert_eq!((error.code(), &error.culprits), (ErrorCode::Failed, &vec![culprit]), "{error}");
 }
 
+/// Asserts that `request` gets no signature because a dependency of the signer at `path` fails.
+pub(crate) async fn assert_unavailable(client: &Client, request: SignRequest, path: &str) {
+    // The coordinator may retry until the deadline.
+    let error = client.sign(SignRequest { timeout_ms: Some(8000), ..request }).await.unwrap_err();
+    let culprits = Vec::from_iter(error.culprits.iter().map(ToString::to_string));
+    assert_eq!(culprits, [format!("{path}: unavailable")], "{error}");
+}
+
 /// Sends SIGHUP, and returns whether the reload succeeded.
 pub(crate) async fn reload_process(cluster: &Cluster, name: &str, replica: usize) -> bool {
     let read_metric = async |metric| cluster.read_metric(name, replica, metric, &[]).await.unwrap();

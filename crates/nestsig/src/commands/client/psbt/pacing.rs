@@ -22,7 +22,8 @@ pub(super) async fn run_sessions(
     let mut sessions = vec![None; requests.len()];
     let (mut round_size, mut failed_round_count) = (requests.len(), 0);
     while sessions.contains(&None) {
-        let pending = requests.iter_mut().zip(&mut sessions).filter(|(_, session)| session.is_none());
+        let pending =
+            requests.iter_mut().zip(&mut sessions).filter(|(_, session)| session.is_none());
         let round = Vec::from_iter(pending.take(round_size));
         let calls = round.iter().map(|((_, request), _)| Request::Sign(request.clone()));
         let results = client.execute_calls(calls.collect()).await;
@@ -33,7 +34,9 @@ pub(super) async fn run_sessions(
             match result {
                 Ok(Response::Session(signed)) => *session = Some(signed),
                 Ok(response) => bail!("expected a session, got {response:?}"),
-                Err(error) if is_over_limit(&error) && failed_round_count < MAX_FAILED_ROUND_COUNT => {
+                Err(error)
+                    if is_over_limit(&error) && failed_round_count < MAX_FAILED_ROUND_COUNT =>
+                {
                     if error.code() == ErrorCode::Failed {
                         request.session_id = generate_id();
                     }
