@@ -146,3 +146,19 @@ above that of a cluster alone, and only the ratios are informative**. The disk d
 | 130 million UUIDv7 IDs | 114 | 437 | 1.06 | 0 | 163 to 207 | 24.6 GiB |
 | 130 million random IDs | 148 | 555 | 1.35 | 2,098 | 195 to 234 | 26.1 GiB |
 | Retention of 120 s, purge delay of 30 s | 112 | 419 | 1.02 | 471 | 142 to 204 | level at 87 to 115 MiB |
+
+### The 2,098 unsigned sessions
+
+They did not recur with one cluster on cores of its own. One run of 972cbe9 had 20 million random IDs, a cache of 2 MiB for about 29 MiB
+of filters, table files dropped from the page cache every second, and 4,000 sessions/s for 90 s. It signed all 359,677 sessions, with p50
+23 ms, p99 34 ms and a maximum of 60 ms. No commit took more than 25 ms.
+
+The likely cause is therefore the four clusters' contention for the cores and the disk: their empty store had a p99 of 412 ms, and the
+store of about 100 MiB also missed 471 sessions. This is not proven. The new store was a sixth of the size, and the run too short for a
+compaction of the last level.
+
+## Preallocation
+
+RocksDB preallocates 35 MiB per log, and ext4 keeps what a failed `fallocate` has taken, so a member refilled the space that an operator
+had freed. It is now off. Three alternating runs of `store_benchmark load --rate 4000 --duration-s 4`, in a development build on a busy
+machine, show no cost: p50 was 1.58, 1.56 and 1.63 ms with it, and 1.75, 1.61 and 1.49 ms without.
