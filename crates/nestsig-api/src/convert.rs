@@ -205,7 +205,7 @@ fn convert_error(error: CallError) -> v1::Error {
 }
 
 fn convert_culprit(Culprit { path, reason, sealed_report }: Culprit) -> v1::Culprit {
-    v1::Culprit { path, reason, sealed_report }
+    v1::Culprit { path, reason: reason.to_string(), sealed_report }
 }
 
 fn convert_tree(tree: TreeStatus) -> v1::TreeStatus {

@@ -35,8 +35,8 @@ pub enum PlantedBug {
     NoGroupVerification,
     /// A coordinator's timers fire 300 ms late.
     LateTimers,
-    /// A parent does not send its signing requests, and blames a child for the timeout.
-    LostRequests,
+    /// A parent sends no heartbeats, and takes their missing answers for a child's silence.
+    LostHeartbeats,
     /// A signer omits the dummy slots of its failure reports.
     VariableSizeReport,
     /// A group reports a timeout that has already passed.
@@ -79,7 +79,7 @@ impl Simulation {
                         && let SessionOutcome::Failed(culprits) = &record.outcome
                         && culprits
                             .iter()
-                            .any(|culprit| culprit.reason == "invalid_partial_signature")
+                            .any(|culprit| culprit.reason.as_str() == "invalid_partial_signature")
                     {
                         *value = encode_record(&SessionRecord {
                             outcome: SessionOutcome::Signed([1; 64]),
@@ -138,7 +138,7 @@ impl Simulation {
                 *frame = rewrite_frame(frame, |record| match (bug, &record) {
                     (PlantedBug::NoRelease, ParentRecord::Release { .. })
                     | (PlantedBug::NoCancellation, ParentRecord::Cancel { .. }) => Vec::new(),
-                    (PlantedBug::LostRequests, ParentRecord::Sign(_)) => Vec::new(),
+                    (PlantedBug::LostHeartbeats, ParentRecord::Query { .. }) => Vec::new(),
                     _ => vec![record],
                 });
             }

@@ -99,6 +99,7 @@ impl Simulation {
         };
         simulation.reconfigure_cluster(|_| {});
         simulation.check_keepalives();
+        simulation.exchange_peer_statuses();
         simulation.wait_until_ready();
         simulation
     }

@@ -2,7 +2,17 @@
 
 use std::time::Duration;
 
-use super::parameters::{LEVEL_MARGIN, MARGIN_BASE_TIMEOUT, RECORDING_MARGIN};
+/// Margins grow in proportion to timeouts above this.
+const MARGIN_BASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time that the coordinator keeps for recording an outcome.
+const RECORDING_MARGIN: Duration = Duration::from_millis(200);
+/// The margin between a node's deadline and that of a child without latency.
+const LEVEL_MARGIN: Duration = Duration::from_millis(40);
+/// A child that had less time than this is not named for missing the deadline.
+pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
+/// The least time of a retry or a hedge. Each level keeps at most a tenth, so the deepest one gets
+/// [`MIN_BLAME_TIMEOUT`].
+pub(crate) const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// Returns the part of a call's `timeout` that its tree gets.
 pub(crate) fn compute_tree_timeout(timeout: Duration) -> Duration {

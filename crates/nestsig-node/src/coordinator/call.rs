@@ -3,11 +3,12 @@
 //! The API servers parse and authorize. The coordinator checks IDs, lengths, ranges and names.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nestsig_musig::{KeySelector, PartialSignature, PublicKey};
 
+use crate::report::{Reason, UNDISCLOSED};
 use crate::wire::{AttemptId, Epoch};
 
 /// The timeout of a call that gives none.
@@ -149,10 +150,65 @@ pub enum ReservationState {
 pub struct Culprit {
     /// Node names from a child of the top node downwards. Empty for the counterparty.
     pub path: Vec<String>,
-    /// The reason's name in the API, such as `timeout`.
-    pub reason: String,
+    /// What it did or failed to do.
+    pub reason: CulpritReason,
     /// With the reason `undisclosed`: the rest of the report, for the last node's own auditor.
     pub sealed_report: Option<Bytes>,
+}
+
+impl Culprit {
+    pub(super) fn new(path: Vec<String>, reason: impl Into<CulpritReason>) -> Self {
+        Self { path, reason: reason.into(), sealed_report: None }
+    }
+}
+
+/// Why a call names a culprit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CulpritReason {
+    /// What the node or its parent found.
+    Reported(Reason),
+    /// The call waited for it, and there is no evidence of a fault.
+    Late,
+    /// It has used its part of the reserved nonce for an earlier run of the session, which left no record.
+    Interrupted,
+    /// It has sealed its finding to another auditor, or sent a malformed report.
+    Undisclosed,
+    /// The counterparty's partial signature does not verify.
+    InvalidCounterpartySignature,
+}
+
+impl CulpritReason {
+    /// Returns the name in the API and in records.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Reported(reason) => reason.as_str(),
+            Self::Late => "late",
+            Self::Interrupted => "interrupted",
+            Self::Undisclosed => UNDISCLOSED,
+            Self::InvalidCounterpartySignature => "invalid_counterparty_partial_signature",
+        }
+    }
+}
+
+impl From<Reason> for CulpritReason {
+    fn from(reason: Reason) -> Self {
+        Self::Reported(reason)
+    }
+}
+
+/// Parses a recorded name. One that only a later version knows is undisclosed.
+impl From<&str> for CulpritReason {
+    fn from(name: &str) -> Self {
+        let mut reasons =
+            Reason::ALL.map(Self::Reported).into_iter().chain([Self::Late, Self::Interrupted]);
+        reasons.find(|reason| reason.as_str() == name).unwrap_or(Self::Undisclosed)
+    }
+}
+
+impl std::fmt::Display for CulpritReason {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.as_str())
+    }
 }
 
 /// The class of a call's error.
@@ -168,7 +224,7 @@ pub enum ErrorCode {
     Expired,
     /// The ID is recorded for another request.
     Conflict,
-    /// The store did not answer by the deadline.
+    /// The store did not answer by the deadline, or a subtree was late. The ID may be repeated.
     OutcomeUnknown,
     /// No record has this ID.
     NotFound,
@@ -216,13 +272,27 @@ impl CallError {
         Self { code, message: message.into(), culprits: Vec::new() }
     }
 
+    /// Creates an error whose message names `culprits` after `summary`.
+    pub(super) fn blame_culprits(code: ErrorCode, summary: &str, culprits: Vec<Culprit>) -> Self {
+        let details = culprits
+            .iter()
+            .map(|culprit| format!("; {}: {}", culprit.path.join("/"), culprit.reason));
+        Self { code, message: std::iter::once(summary.into()).chain(details).collect(), culprits }
+    }
+
+    /// Ends a call that has waited for `culprit` without evidence of a fault. Nothing is recorded.
+    pub(super) fn report_lateness(culprit: Option<Culprit>) -> Self {
+        let summary =
+            "the signers did not finish within timeout_ms; repeat the call with the same ID";
+        Self::blame_culprits(ErrorCode::OutcomeUnknown, summary, Vec::from_iter(culprit))
+    }
+
     /// Rejects a wrong counterparty partial signature. Nothing is recorded or consumed.
     pub fn blame_counterparty() -> Self {
         let message = "counterparty_partial_signature does not verify for this key, message and \
                        pair of nonces";
-        let reason = "invalid_counterparty_partial_signature".into();
         Self {
-            culprits: vec![Culprit { path: Vec::new(), reason, sealed_report: None }],
+            culprits: vec![Culprit::new(Vec::new(), CulpritReason::InvalidCounterpartySignature)],
             ..Self::new(ErrorCode::InvalidRequest, message)
         }
     }
@@ -244,6 +314,24 @@ pub struct Request {
     pub timeout: Duration,
     /// Receives the answer.
     pub respond: Responder,
+}
+
+/// Identifies a call in progress. Never reused.
+pub(super) type TaskId = u64;
+
+/// Who made an accepted call, and when.
+#[derive(Clone)]
+pub(super) struct Origin {
+    pub(super) caller: Arc<Caller>,
+    pub(super) opened_at: Instant,
+    /// When the tree must have answered.
+    pub(super) round_deadline: Instant,
+}
+
+impl Origin {
+    pub(super) fn get_tree_timeout(&self) -> Duration {
+        self.round_deadline - self.opened_at
+    }
 }
 
 /// The health of one tree.

@@ -119,6 +119,14 @@ impl SessionOutcome {
     pub(crate) fn has_result(&self) -> bool {
         matches!(self, Self::Signed(_) | Self::PartiallySigned(_))
     }
+
+    /// Returns the partial signature that the counterparty's has yet to complete.
+    pub(super) fn get_incomplete(&self) -> Option<&PartialOutcome> {
+        match self {
+            Self::PartiallySigned(partial) if !partial.is_complete => Some(partial),
+            _ => None,
+        }
+    }
 }
 
 /// The result of a counterparty session.
@@ -166,6 +174,11 @@ impl ReservationRecord {
     /// Returns the funding key, unless it must be derived from `tree_key` and `channel`.
     pub fn get_funding_key(&self) -> Option<KeyBytes> {
         Some(self.reservation.funding_key).filter(|key| *key != [0; _])
+    }
+
+    /// Returns the record without its parts, for a reservation that can no longer sign.
+    pub(super) fn create_finished(&self) -> Self {
+        Self { tree: self.tree.clone(), owner: self.owner.clone(), parts: Vec::new(), ..*self }
     }
 
     /// Zeroes the fields that are redundant once every part has signed.
@@ -294,7 +307,7 @@ impl Record for SessionOutcome {
 impl Record for Culprit {
     fn encode(&self, buffer: &mut BytesMut) {
         put_list(buffer, &self.path, |name, buffer| put_bytes(buffer, name.as_bytes()));
-        put_bytes(buffer, self.reason.as_bytes());
+        put_bytes(buffer, self.reason.as_str().as_bytes());
         put_bytes(buffer, self.sealed_report.as_deref().unwrap_or_default());
     }
 

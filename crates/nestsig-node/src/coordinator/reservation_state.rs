@@ -1,18 +1,15 @@
-//! Calls that query or release a reservation.
+//! Queries or releases a reservation.
 
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::call::{Answer, CallError, ErrorCode, ReservationState};
-use super::context::{Context, Owner, Round};
-use super::lookup::check_owner;
-use super::operation::{Operation, OperationEvent, Progress, StepResult};
-use super::pending_calls::CallContext;
+use super::access::{authorize_reservation, check_owner};
+use super::call::{Answer, CallError, ErrorCode, Origin, ReservationState};
 use super::records::{Consumption, ConsumptionRecord, ReservationRecord, SessionRecord};
-use super::reservation::{authorize_reservation, restore_nonces, restore_reservation};
-use super::trees::Tree;
-use crate::control::admission::Stage;
-use crate::fanout::Outcome;
+use super::reservation::restore_reservation;
+use super::store_queue::{StoreReply, StoreRequest};
+use super::task::{Command, Commands, Counter, Event, Step, Task, TreeCommand};
+use super::trees::{Tree, Trees};
 use crate::wire::NonceState;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,7 +18,7 @@ pub(super) enum Intent {
     Release,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 enum State {
     Querying,
     /// It follows the signers' answer. A session writes its consumption before it signs, so a nonce
@@ -34,152 +31,142 @@ enum State {
     ReadingSession,
 }
 
-/// A call that waits for the reservation's record.
-struct Reading {
-    call: CallContext,
-    nonce_id: String,
+pub(super) struct ReservationCall {
+    origin: Origin,
+    nonce_id: Arc<str>,
     intent: Intent,
-}
-
-/// A call that has the reservation's record.
-struct Resolving {
-    call: CallContext,
-    nonce_id: String,
-    tree: Arc<Tree>,
-    record: ReservationRecord,
+    trees: Arc<Trees>,
+    /// `None` until the record is read.
+    reservation: Option<(Arc<Tree>, Arc<ReservationRecord>)>,
     state: State,
 }
 
-pub(super) fn start_reservation_call(
-    call: CallContext,
-    nonce_id: String,
-    intent: Intent,
-    context: &mut Context,
-) {
-    context.store.get_record::<ReservationRecord>(Owner::Operation(call.id), &nonce_id, true);
-    context.operations.insert(call.id, Box::new(Reading { call, nonce_id, intent }));
-}
-
-impl Operation for Reading {
-    fn handle_event(
-        &mut self,
-        now: Instant,
-        event: OperationEvent,
-        context: &mut Context,
-    ) -> StepResult {
-        let OperationEvent::Stored(reply) = event else {
-            unreachable!("a read of a reservation received {event:?}")
-        };
-        let (call, nonce_id) = (self.call.clone(), std::mem::take(&mut self.nonce_id));
-        let result = authorize_reservation(&context.trees, &call.caller, &nonce_id, reply);
-        if self.intent == Intent::Release
-            && result
-                .as_ref()
-                .is_err_and(|error| matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired))
-        {
-            context.cancel_attempt_family(now, None, &call.caller.name, &nonce_id);
-        }
-        let (tree, record) = result?;
-        let nonces = if self.intent == Intent::Release {
-            check_owner(&call.caller, &record.owner, &nonce_id)?;
-            Err(Consumption::Released)
-        } else if tree.key_bytes == record.tree_key {
-            restore_nonces(context.fanout.replicas(), &tree, &record).map_err(Consumption::Lost)
-        } else {
-            Err(Consumption::Lost(tree.name.clone()))
-        };
-        let (call_id, deadline) = (call.id, call.round_deadline);
-        let mut resolving = Resolving { call, nonce_id, tree, record, state: State::Querying };
-        match nonces {
-            Ok(nonces) => {
-                context.calls.change_stage(call_id, Some(Stage::Reservations));
-                context.fanout.start_query(now, deadline, &nonces, Round::Operation(call_id))
+impl Task for ReservationCall {
+    fn handle_event(&mut self, _: Instant, event: Event, commands: &mut Commands) -> Step<Answer> {
+        let Some((tree, record)) = self.reservation.clone() else {
+            match event {
+                Event::Stored(reply) => self.begin_resolution(reply, commands)?,
+                _ => commands
+                    .push(StoreRequest::read_record::<ReservationRecord>(&self.nonce_id).into()),
             }
-            Err(consumption) => resolving.end_reservation(consumption, context),
-        }
-        context.operations.insert(call_id, Box::new(resolving));
-        Ok(Progress::Finished)
-    }
-}
-
-impl Resolving {
-    fn end_reservation(&mut self, consumption: Consumption, context: &mut Context) {
-        let claim = ConsumptionRecord { consumption, attempt_id: self.record.attempt_id };
-        context.store.insert_record(Owner::Operation(self.call.id), &self.nonce_id, &claim);
-        self.state = State::Ending;
-    }
-
-    fn discard_nonce(&self, now: Instant, context: &mut Context) {
-        context.fanout.cancel_reservation(now, &self.tree.child_ids, self.record.attempt_id);
-        context.cancel_attempt_family(now, Some(&self.tree), &self.record.owner, &self.nonce_id);
-        context.store.finish_reservation(&self.nonce_id, &self.record);
-    }
-
-    fn create_answer(&self, state: ReservationState) -> Result<Answer, CallError> {
-        let reservation = restore_reservation(&self.tree, &self.record)?;
-        Ok(Answer::ReservationState(
-            reservation,
-            state,
-            (self.record.tree.clone(), self.record.channel),
-        ))
-    }
-}
-
-impl Operation for Resolving {
-    fn handle_event(
-        &mut self,
-        now: Instant,
-        event: OperationEvent,
-        context: &mut Context,
-    ) -> StepResult {
-        use OperationEvent::{RoundFinished, Stored};
-
-        let owner = Owner::Operation(self.call.id);
+            return Ok(None);
+        };
+        let create_answer = |state| {
+            let reservation = restore_reservation(&tree, &record)?;
+            Ok(Answer::ReservationState(reservation, state, (record.tree.clone(), record.channel)))
+        };
+        let discard_nonce = |commands: &mut Commands| {
+            commands.push(TreeCommand::Cancel(tree.clone(), record.attempt_id).into());
+            let finished = (!record.is_finished()).then(|| record.create_finished());
+            finish_reservation(&tree, &record.owner, &self.nonce_id, finished.as_ref(), commands);
+        };
         match (self.state, event) {
-            (State::Querying, RoundFinished(Outcome::Queried(nonce_state, lost_subtree))) => {
-                context.calls.change_stage(self.call.id, Some(Stage::Store));
-                if let Some(subtree) = lost_subtree {
-                    self.end_reservation(Consumption::Lost(subtree), context);
-                } else {
-                    context.store.get_record::<ConsumptionRecord>(owner, &self.nonce_id, true);
-                    self.state = State::ReadingConsumption(nonce_state);
-                }
-                Ok(Progress::Pending)
+            (State::Querying, Event::Queried(_, Some(subtree))) => {
+                self.end_reservation(Consumption::Lost(subtree), &record, commands)
             }
-            (State::ReadingConsumption(nonce_state), Stored(reply)) => {
+            (State::Querying, Event::Queried(nonce_state, None)) => {
+                commands
+                    .push(StoreRequest::read_record::<ConsumptionRecord>(&self.nonce_id).into());
+                self.state = State::ReadingConsumption(nonce_state);
+            }
+            (State::ReadingConsumption(nonce_state), Event::Stored(reply)) => {
                 let state = match (reply.decode_read()?, nonce_state) {
                     (Some(stored), _) => describe_consumption(&stored),
                     (None, NonceState::Live) => ReservationState::Live,
                     (None, _) => ReservationState::Unknown,
                 };
-                Ok(self.create_answer(state)?.into())
+                return create_answer(state).map(Some);
             }
-            (State::Ending, Stored(reply)) => {
+            (State::Ending, Event::Stored(reply)) => {
                 let stored: ConsumptionRecord = reply.decode_write()?;
-                let is_new_loss = matches!(stored.consumption, Consumption::Lost(_))
-                    && !self.record.is_finished();
-                context.lost_reservation_count += u64::from(is_new_loss);
-                let answer = self.create_answer(describe_consumption(&stored))?;
-                let Consumption::Session(session_id) = &stored.consumption else {
-                    self.discard_nonce(now, context);
-                    return Ok(answer.into());
-                };
-                context.calls.answer_call(self.call.id, Ok(answer));
-                context.store.get_record::<SessionRecord>(owner, session_id, true);
-                self.state = State::ReadingSession;
-                Ok(Progress::Pending)
-            }
-            (State::ReadingSession, Stored(reply)) => {
-                if reply.decode_read::<SessionRecord>()?.is_some() {
-                    self.discard_nonce(now, context);
+                if matches!(stored.consumption, Consumption::Lost(_)) && !record.is_finished() {
+                    commands.push(Command::Count(Counter::LostReservations));
                 }
-                Ok(Progress::Finished)
+                let answer = create_answer(describe_consumption(&stored));
+                let Consumption::Session(session_id) = &stored.consumption else {
+                    discard_nonce(commands);
+                    return answer.map(Some);
+                };
+                commands.push(Command::Answer(Box::new(answer)));
+                commands.push(StoreRequest::read_record::<SessionRecord>(session_id).into());
+                self.state = State::ReadingSession;
             }
-            (state, event) => {
-                unreachable!("a reservation's call in state {state:?} received {event:?}")
+            (State::ReadingSession, Event::Stored(reply)) => {
+                if reply.decode_read::<SessionRecord>()?.is_some() {
+                    discard_nonce(commands);
+                }
+                return create_answer(ReservationState::Unknown).map(Some);
             }
+            _ => {}
+        }
+        Ok(None)
+    }
+}
+
+impl ReservationCall {
+    pub(super) fn new(origin: Origin, nonce_id: &str, intent: Intent, trees: Arc<Trees>) -> Self {
+        Self {
+            origin,
+            nonce_id: nonce_id.into(),
+            intent,
+            trees,
+            reservation: None,
+            state: State::Querying,
         }
     }
+
+    fn begin_resolution(
+        &mut self,
+        reply: StoreReply,
+        commands: &mut Commands,
+    ) -> Result<(), CallError> {
+        let caller = &self.origin.caller;
+        let (tree, record) = authorize_reservation(&self.trees, caller, &self.nonce_id, reply)
+            .inspect_err(|error| {
+                if self.intent == Intent::Release
+                    && matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired)
+                {
+                    let (owner, nonce_id) = (caller.name.clone(), self.nonce_id.clone());
+                    commands.push(TreeCommand::CancelFamily { tree: None, owner, nonce_id }.into());
+                }
+            })?;
+        let record = Arc::new(record);
+        if self.intent == Intent::Release {
+            check_owner(caller, &record.owner, &self.nonce_id)?;
+            self.end_reservation(Consumption::Released, &record, commands);
+        } else {
+            commands.push(
+                TreeCommand::Query(tree.clone(), record.clone(), self.origin.round_deadline).into(),
+            );
+        }
+        self.reservation = Some((tree, record));
+        Ok(())
+    }
+
+    fn end_reservation(
+        &mut self,
+        consumption: Consumption,
+        record: &ReservationRecord,
+        commands: &mut Commands,
+    ) {
+        let claim = ConsumptionRecord { consumption, attempt_id: record.attempt_id };
+        commands.push(StoreRequest::insert_record(&self.nonce_id, &claim).into());
+        self.state = State::Ending;
+    }
+}
+
+/// Cancels every attempt to reserve `nonce_id`, and replaces its record with the smaller `finished` one.
+/// A failure of that write only costs space.
+pub(super) fn finish_reservation(
+    tree: &Arc<Tree>,
+    owner: &Arc<str>,
+    nonce_id: &Arc<str>,
+    finished: Option<&ReservationRecord>,
+    commands: &mut Commands,
+) {
+    commands.extend(finished.map(|record| StoreRequest::erase_record(nonce_id, record).into()));
+    let (tree, owner, nonce_id) = (Some(tree.clone()), owner.clone(), nonce_id.clone());
+    commands.push(TreeCommand::CancelFamily { tree, owner, nonce_id }.into());
 }
 
 fn describe_consumption(record: &ConsumptionRecord) -> ReservationState {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use super::replica::Health;
 use super::replica_set::ReplicaSet;
 use super::round::{Fault, Reply};
-use crate::control::parameters::MIN_BLAME_TIMEOUT;
+use crate::control::margins::MIN_BLAME_TIMEOUT;
 use crate::machine::PeerId;
 use crate::report::{Finding, Reason};
 use crate::wire::Failure;

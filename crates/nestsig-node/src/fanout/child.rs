@@ -38,8 +38,6 @@ pub(crate) struct Progress {
     /// Its partial signatures and reserved nonces that arrived in time.
     pub(crate) delivered_count: usize,
     pub(crate) max_latency: Duration,
-    /// Whether a replica is connected and has not missed the latest heartbeat tick.
-    pub(crate) is_responsive: bool,
 }
 
 impl Progress {

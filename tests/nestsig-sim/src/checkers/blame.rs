@@ -25,16 +25,18 @@ impl Simulation {
         else {
             return;
         };
-        // A session that used its reserved nonce without recording a result has lost it by itself.
-        let is_lost_by_earlier_run =
-            error.code == ErrorCode::NonceLost && self.has_unrecorded_run(index);
         assert!(
-            !error.culprits.is_empty() || is_lost_by_earlier_run,
+            !error.culprits.is_empty(),
             "promise 4: call {index} failed without a culprit: {error}"
         );
         let has_reservation =
             matches!(&self.calls[index].call, Call::Sign(call) if call.nonce_id.is_some());
         for Culprit { path, reason, .. } in &error.culprits {
+            let reason = reason.as_str();
+            assert!(
+                reason != "interrupted" || self.has_unrecorded_run(index),
+                "promise 4: call {index} ran only once, but returned {error}"
+            );
             assert!(
                 self.cluster.paths[tree].values().any(|known| known == path),
                 "promise 4: call {index} blames {path:?}, which is not a path of tree {tree}"
@@ -96,12 +98,15 @@ impl Simulation {
                 continue;
             };
             let expected = [(path, reason)];
+            let code = if reason == "late" { ErrorCode::OutcomeUnknown } else { ErrorCode::Failed };
             let is_expected = match &entry.result {
                 Some(Ok(_)) => may_succeed,
                 Some(Err(error)) => {
-                    let actual =
-                        error.culprits.iter().map(|culprit| (&culprit.path, &*culprit.reason));
-                    error.code == ErrorCode::Failed && actual.eq(expected)
+                    let actual = error
+                        .culprits
+                        .iter()
+                        .map(|culprit| (&culprit.path, culprit.reason.as_str()));
+                    error.code == code && actual.eq(expected)
                 }
                 None => false,
             };

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, CallError, Culprit, ErrorCode};
+use nestsig_node::coordinator::call::{Call, CallError, Culprit};
 
 use crate::cluster::Role;
 use crate::{COORDINATOR, CallIndex, Fault, Simulation, WITNESS};
@@ -52,30 +52,25 @@ impl FaultHistory {
 
 /// Returns whether a parent with `fault` cannot tell it from a fault of its child.
 fn affects_links(fault: Fault) -> bool {
-    use Fault::{LinkReset, OneWayPartition, Partition, SilentLink, SlowNetwork, UnreliableLinks};
-    matches!(
-        fault,
-        Partition | OneWayPartition | SilentLink | LinkReset | UnreliableLinks | SlowNetwork(_)
-    )
+    use Fault::{LinkReset, OneWayPartition, Partition, SilentLink, SlowNetwork};
+    matches!(fault, Partition | OneWayPartition | SilentLink | LinkReset | SlowNetwork(_))
 }
 
 impl Simulation {
     pub(super) fn check_timeout_culprits(&self, index: CallIndex, error: &CallError) {
         let Some(tree) = self.calls[index].get_tree() else { return };
         for Culprit { path, reason, .. } in &error.culprits {
-            let (Some(culprit), "timeout" | "deadline_too_short") = (path.last(), reason.as_str())
-            else {
+            let (Some(culprit), "timeout") = (path.last(), reason.as_str()) else {
                 continue;
             };
             let started_at = self.find_first_submission(index);
             let faults: Vec<_> = (self.checkers.faults.periods.iter())
                 .filter(|period| period.ends_at.is_none_or(|ends_at| started_at <= ends_at))
                 .collect();
-            let is_recorded = error.code != ErrorCode::OutcomeUnknown;
             let mut subtree =
                 self.cluster.paths[tree].values().filter(|path| path.contains(culprit));
             assert!(
-                subtree.any(|path| self.is_impaired(path, &faults, is_recorded)),
+                subtree.any(|path| self.is_impaired(path, &faults)),
                 "promise 4: call {index} blames the healthy subtree {path:?} for {reason}: {error}"
             );
         }
@@ -95,7 +90,7 @@ impl Simulation {
     }
 
     /// Returns whether one of `faults` can keep the last node of `path` from answering its parent.
-    fn is_impaired(&self, path: &[String], faults: &[&FaultPeriod], is_recorded: bool) -> bool {
+    fn is_impaired(&self, path: &[String], faults: &[&FaultPeriod]) -> bool {
         let Some((node, ancestors)) = path.split_last() else { return false };
         let parent = ancestors.last().map_or(COORDINATOR, String::as_str);
         let coordinator_count = self.cluster.spec.count_replicas(COORDINATOR);
@@ -109,11 +104,9 @@ impl Simulation {
             Fault::Dishonest(_) | Fault::AbandonedNonces => {
                 name == COORDINATOR || self.cluster.is_ancestor(name, node)
             }
-            Fault::Partition | Fault::OneWayPartition
-                if name == COORDINATOR && has_healthy_coordinator && is_recorded =>
-            {
-                false
-            }
+            // Only a lost frame looks like a dropped reply. A peer contradicts any other fault of a link.
+            Fault::UnreliableLinks => name == parent,
+            _ if name == COORDINATOR && has_healthy_coordinator => false,
             _ => name == parent && affects_links(*fault),
         })
     }

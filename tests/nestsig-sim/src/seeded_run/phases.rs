@@ -89,10 +89,15 @@ impl Simulation {
         if is_masked {
             self.check_success(earlier_calls.start..later_calls.end);
         } else {
-            let reason = if let Impact::Failure(reason) | Impact::Refusal(reason) = impact {
-                reason
-            } else {
-                "timeout"
+            // A stall is a verdict if every replica is silent, or if one admits a reply that it has dropped.
+            let is_evident = match fault {
+                Fault::Dishonest(_) => !self.cluster.spec.unannounced_nodes.contains(&name),
+                _ => !has_other_replica,
+            };
+            let reason = match impact {
+                Impact::Failure(reason) | Impact::Refusal(reason) => reason,
+                _ if is_evident => "timeout",
+                _ => "late",
             };
             let has_valid_pool = matches!(
                 fault,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode, MIN_TIMEOUT};
-use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Misbehavior, WITNESS};
+use nestsig_sim::{COORDINATOR, Capacity, ClusterSpec, Fault, Misbehavior, WITNESS};
 
 use crate::support::*;
 
@@ -105,7 +105,10 @@ fn assert_held_calls_are_repeatable(simulation: &mut nestsig_sim::Simulation) {
         .map(|call| simulation.submit_call(call, MIN_TIMEOUT).expect("a coordinator is running"));
     for index in indexes {
         let error = simulation.wait_for_result(index).expect_err("the call times out");
-        assert_eq!((error.code, error.culprits), (ErrorCode::OutcomeUnknown, Vec::new()));
+        assert_eq!(
+            (error.code, error.culprits[0].reason.as_str()),
+            (ErrorCode::OutcomeUnknown, "late")
+        );
     }
     simulation.clear_faults(COORDINATOR, 0);
     for call in calls {
@@ -168,17 +171,59 @@ fn silent_leaf_at_depth_8_is_named_within_the_minimum_timeout() {
         "signers = ['top', 'leaf']\ntrees.deep = ['top', 'g1']\n[groups]\ng7 = ['leaf']\n{groups}"
     );
     let simulation = &mut start_simulation(ClusterSpec::new(&topology));
-    let run_load = |simulation: &mut nestsig_sim::Simulation| {
-        simulation.run_load(100, Duration::from_secs(2), |simulation| {
-            let call = Call::Sign(simulation.create_sign_call("deep"));
-            simulation.submit_call(call, MIN_TIMEOUT);
-        })
-    };
-    let calls = run_load(simulation);
+    let calls = run_sessions_with_timeout(simulation, "deep", 100, 2000, MIN_TIMEOUT);
     simulation.check_success(calls);
     simulation.inject_fault("leaf", 0, Fault::Pause);
-    let calls = run_load(simulation);
-    assert_all_failed(&simulation.wait_for_calls(calls), "g1/g2/g3/g4/g5/g6/g7/leaf", "timeout");
+    // Silence takes 500 ms to establish.
+    let phases =
+        [(300, Some("late")), (400, None), (1300, Some("timeout"))].map(|(duration_ms, reason)| {
+            (run_sessions_with_timeout(simulation, "deep", 100, duration_ms, MIN_TIMEOUT), reason)
+        });
+    for (calls, reason) in phases {
+        for entry in simulation.wait_for_calls(calls) {
+            let is_recorded =
+                count_results(std::slice::from_ref(&entry), Some(ErrorCode::Failed)) == 1;
+            let reason = reason.unwrap_or(if is_recorded { "timeout" } else { "late" });
+            assert_all_failed(&[entry], "g1/g2/g3/g4/g5/g6/g7/leaf", reason);
+        }
+    }
+}
+
+#[test]
+fn leaf_that_does_not_sign_is_recorded_only_on_evidence() {
+    let [withholding, evasive] =
+        [Misbehavior::WithheldSignatures, Misbehavior::EvasiveWithholding].map(Fault::Dishonest);
+    for (fault, is_announced, reason) in [
+        (withholding, true, "timeout"),
+        (withholding, false, "late"),
+        (evasive, true, "late"),
+        (Fault::Dishonest(Misbehavior::CorruptSignatures), true, "invalid_partial_signature"),
+        (Fault::Freeze, true, "refused"),
+    ] {
+        let mut spec = create_spec().with_replicas(COORDINATOR, 3);
+        spec.unannounced_nodes.extend((!is_announced).then(|| "team-1".into()));
+        let simulation = &mut start_simulation(spec);
+        simulation.set_cluster_capacity(Capacity::from_rate(400, 1));
+        run_successful_sessions(simulation, "custody", 200, 1500);
+        simulation.inject_fault("team-1", 0, fault);
+        simulation.run_for(Duration::from_millis(1));
+        let calls = run_sessions(simulation, "custody", 200, 5000);
+        assert_all_failed(&simulation.wait_for_calls(calls), LEAF_PATH, reason);
+    }
+}
+
+#[test]
+fn silent_child_is_recorded_only_if_every_coordinator_lacks_it() {
+    for (cut_count, reason) in [(1, "late"), (2, "late"), (3, "timeout")] {
+        let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 3));
+        run_successful_sessions(simulation, "custody", 100, 500);
+        (0..cut_count).for_each(|replica| simulation.cut_link(COORDINATOR, replica, "desk"));
+        let calls = run_sessions(simulation, "custody", 100, 6000);
+        let mut entries = simulation.wait_for_calls(calls);
+        assert_eq!(count_results(&entries, None) > 100, cut_count < 3);
+        entries.retain(|entry| matches!(entry.result, Some(Err(_))));
+        assert_all_failed(&entries, "desk", reason);
+    }
 }
 
 #[test]

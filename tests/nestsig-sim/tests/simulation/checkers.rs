@@ -2,14 +2,15 @@
 
 use nestsig_sim::{Options, PlantedBug, run_seed};
 
-/// Asserts that `checker` reports `bug` with `detail`. In other seeds, another checker may fire first.
+/// Asserts that `checker` reports `bug` with `detail`, in a seed that passes without it. In other
+/// seeds, another checker may fire first.
 #[track_caller]
 fn assert_detected(bug: PlantedBug, checker: &str, detail: &str) {
     let options = Options { planted_bug: Some(bug), ..Options::default() };
     let is_detected = |seed| {
         run_seed(seed, options).is_err_and(|message| {
             message.starts_with(&format!("seed {seed}: {checker}: ")) && message.contains(detail)
-        })
+        }) && run_seed(seed, Options::default()).is_ok()
     };
     assert!((0..200).any(is_detected), "expected `{checker}` to detect {bug:?}");
 }
@@ -41,7 +42,7 @@ fn late_timers_violate_promise_4() {
 
 #[test]
 fn timeout_of_a_healthy_child_violates_promise_4() {
-    assert_detected(PlantedBug::LostRequests, "promise 4", "blames the healthy subtree");
+    assert_detected(PlantedBug::LostHeartbeats, "promise 4", "blames the healthy subtree");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nestsig_node::coordinator::HedgingPolicy;
 use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
-use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Misbehavior, WITNESS};
+use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Misbehavior, RecordDelay, WITNESS};
 
 use crate::support::*;
 
@@ -67,19 +67,26 @@ fn skipped_reply_is_hedged_after_one_round_trip() {
 }
 
 #[test]
-fn exhausted_hedge_budget_fails_no_session_that_has_a_healthy_replica() {
-    let simulation = &mut start_simulation(create_spec().with_replicas("team-1", 2));
-    simulation.inject_fault("ops-1", 0, Fault::Dishonest(Misbehavior::WithheldSignatures));
-    let calls = run_sessions(simulation, "custody", 50, 2000);
-    simulation.wait_for_calls(calls);
+fn exhausted_hedge_budget_leaves_each_session_one_hedge() {
+    let mut spec = ClusterSpec { hedging: HedgingPolicy::Doubling, ..create_spec() };
+    spec.limits.max_pooled_nonces = 16_384;
+    let simulation = &mut start_simulation(spec);
+    let delay = RecordDelay { percent: 70, delay: Duration::from_secs(5) };
+    simulation.inject_fault("ops-1", 0, Fault::HeldRequests(delay));
+    run_sessions(simulation, "custody", 500, 2000);
+    let delay = RecordDelay { percent: 100, ..delay };
+    simulation.inject_fault("ops-1", 0, Fault::HeldRequests(delay));
+    let calls = run_sessions(simulation, "custody", 10_000, 5);
+    simulation.run_for(Duration::from_millis(10));
     simulation.clear_faults("ops-1", 0);
-    for replica in 0..2 {
-        simulation.run_for(Duration::from_secs(6));
-        simulation.inject_fault("team-1", replica, Fault::Pause);
-        let calls = run_sessions(simulation, "custody", 10_000, 3);
-        simulation.check_success(calls);
-        simulation.clear_faults("team-1", replica);
-    }
+    // One session overtakes the held ones, and earns a token that is too few for them.
+    run_sessions(simulation, "custody", 1, 1);
+    simulation.check_success(calls.clone());
+    let latency = find_max_latency(&simulation.wait_for_calls(calls));
+    assert!(
+        latency > Duration::from_millis(900),
+        "the budget allowed every hedge within {latency:?}"
+    );
 }
 
 #[test]

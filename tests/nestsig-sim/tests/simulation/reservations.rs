@@ -5,7 +5,7 @@ use std::time::Duration;
 use nestsig_node::coordinator::call::{
     Answer, Call, ErrorCode, MIN_TIMEOUT, Reservation, ReservationState, SessionResult,
 };
-use nestsig_sim::{COORDINATOR, Fault, Simulation};
+use nestsig_sim::{COORDINATOR, Fault, Simulation, StoreFault};
 
 use crate::support::*;
 
@@ -41,20 +41,69 @@ fn reservation_is_usable_once_right_after_the_coordinator_restarts() {
 }
 
 #[test]
-fn call_held_during_a_store_outage_keeps_its_reserved_nonce() {
+fn call_that_a_store_outage_leaves_little_time_keeps_its_reserved_nonce() {
+    // The outage holds either the lookup or the claim.
+    for lead_time in [Duration::ZERO, Duration::from_micros(2500)] {
+        let simulation = &mut start_simulation(create_spec());
+        reserve_nonce(simulation, "n");
+        simulation.run_for(Duration::from_secs(1));
+        let call = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
+        simulation.inject_fault(COORDINATOR, 0, Fault::SlowNetwork(2 * MIN_TIMEOUT));
+        simulation.inject_fault(COORDINATOR, 0, Fault::SlowJobs(lead_time * 40));
+        let index = simulation.submit_to_replica(0, call.clone());
+        simulation.run_for(lead_time);
+        simulation.set_store_fault(Some(StoreFault::Outage));
+        simulation.run_for(Duration::from_millis(1650));
+        simulation.set_store_fault(None);
+        let error = simulation.wait_for_result(index).unwrap_err();
+        assert_eq!((error.code, error.culprits), (ErrorCode::OutcomeUnknown, Vec::new()));
+        simulation.clear_faults(COORDINATOR, 0);
+        simulation.execute_call(call).unwrap();
+    }
+}
+
+#[test]
+fn coordinator_without_a_link_claims_no_nonce_that_a_peer_can_use() {
+    let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 3));
+    reserve_nonce(simulation, "n");
+    simulation.cut_link(COORDINATOR, 0, "desk");
+    simulation.run_for(Duration::from_secs(5));
+    let call = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
+    let index = simulation.submit_to_replica(0, call.clone());
+    assert_culprit(&simulation.wait_for_result(index), ErrorCode::OutcomeUnknown, "desk", "late");
+    let index = simulation.submit_to_replica(1, call);
+    simulation.wait_for_result(index).unwrap();
+}
+
+#[test]
+fn spent_nonce_is_recorded_with_the_late_leaf() {
+    for coordinator_pause_ms in [0, 100, 200] {
+        let simulation = &mut start_simulation(create_spec());
+        reserve_nonce(simulation, "n");
+        simulation.inject_fault("team-1", 0, Fault::Pause);
+        let call = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
+        let index = simulation.submit_call(call.clone(), 4 * MIN_TIMEOUT).unwrap();
+        simulation.run_for(Duration::from_millis(20));
+        simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
+        simulation.run_for(Duration::from_millis(coordinator_pause_ms));
+        simulation.clear_faults(COORDINATOR, 0);
+        let result = simulation.wait_for_result(index);
+        assert_culprit(&result, ErrorCode::NonceLost, LEAF_PATH, "late");
+        assert_eq!(simulation.execute_call(call), result);
+    }
+}
+
+#[test]
+fn nonce_that_a_crashed_coordinator_has_spent_is_recorded_as_interrupted() {
     let simulation = &mut start_simulation(create_spec());
     reserve_nonce(simulation, "n");
-    simulation.set_store_ready(0, false);
-    simulation.run_for(Duration::from_secs(3));
-    simulation.set_store_ready(0, true);
-    // Simulated jobs use no capacity, so this delay stands for the queuing behind other held calls.
-    simulation.inject_fault(COORDINATOR, 0, Fault::SlowNetwork(2 * MIN_TIMEOUT));
+    simulation.inject_fault("desk", 0, Fault::SlowNetwork(MIN_TIMEOUT));
     let call = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
-    let index = simulation.submit_call(call.clone(), 2 * MIN_TIMEOUT).unwrap();
-    let error = simulation.wait_for_result(index).unwrap_err();
-    assert_eq!((error.code, error.culprits), (ErrorCode::OutcomeUnknown, Vec::new()));
+    simulation.submit_to_replica(0, call.clone());
+    simulation.run_for(MIN_TIMEOUT);
+    simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
     simulation.clear_faults(COORDINATOR, 0);
-    simulation.execute_call(call).unwrap();
+    assert_culprit(&simulation.execute_call(call), ErrorCode::NonceLost, "ops", "interrupted");
 }
 
 #[test]
@@ -132,7 +181,7 @@ fn reservation_beyond_the_quota_is_refused_and_evicts_nothing() {
     let simulation = &mut start_simulation(spec);
     let reservations = ["a", "b"].map(|nonce_id| (nonce_id, reserve_nonce(simulation, nonce_id)));
     let error = simulation.execute_call(create_reservation_call("c")).unwrap_err();
-    assert_eq!(error.culprits[0].reason, "quota_exceeded");
+    assert_eq!(error.culprits[0].reason.as_str(), "quota_exceeded");
     simulation.run_for(Duration::from_secs(3600));
     for (nonce_id, reservation) in reservations {
         let state = simulation.execute_call(Call::GetNonce { nonce_id: nonce_id.into() });

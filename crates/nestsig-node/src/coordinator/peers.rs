@@ -1,0 +1,82 @@
+//! The agreement between coordinators on which replicas are silent.
+//!
+//! A coordinator that lacks a link cannot tell whose fault that is. Each therefore publishes a status: a
+//! version byte, its calls per second in 4 bytes, and for each replica that misses heartbeats a 4-byte tag
+//! and the number of missed ticks in 2.
+
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::fanout::Fanout;
+use crate::hash::hash_parts;
+
+/// How often the driver must exchange statuses.
+pub const PEER_STATUS_INTERVAL: Duration = Duration::from_millis(50);
+/// An older status counts as no answer.
+const STATUS_LIFETIME: Duration = Duration::from_millis(200);
+const FORMAT_VERSION: u8 = 1;
+const ENTRY_BYTES: usize = 6;
+/// Keeps a status within every store's limit. A replica that is left out is not blamed.
+const MAX_ENTRY_COUNT: usize = 640;
+
+/// The entries of each peer's latest status, and when they expire.
+#[derive(Default)]
+pub(super) struct PeerStatuses(Vec<(Instant, Bytes)>);
+
+impl PeerStatuses {
+    /// Replaces the statuses with `statuses`, each of which has its age. Returns the sum of their rates.
+    pub(super) fn set_statuses(&mut self, now: Instant, statuses: Vec<(Duration, Bytes)>) -> f64 {
+        let mut total_rate = 0.0;
+        self.0.clear();
+        for (age, mut status) in statuses {
+            if let (Ok(FORMAT_VERSION), Ok(rate)) = (status.try_get_u8(), status.try_get_u32())
+                && age < STATUS_LIFETIME
+            {
+                total_rate += f64::from(rate);
+                self.0.push((now + (STATUS_LIFETIME - age), status));
+            }
+        }
+        total_rate
+    }
+
+    /// Returns whether a peer misses a replica, and so needs this coordinator to watch idle links too.
+    pub(super) fn has_missing_replica(&self, now: Instant) -> bool {
+        self.list_current(now).any(|entries| !entries.is_empty())
+    }
+
+    /// Tells `fanout` what each peer has last observed.
+    pub(super) fn report_statuses<T>(&self, now: Instant, fanout: &mut Fanout<T>) {
+        for entries in self.list_current(now) {
+            fanout.record_peer_report(|child_name, index| {
+                let (tag, (entries, _)) =
+                    (compute_tag(child_name, index), entries.as_chunks::<ENTRY_BYTES>());
+                let entry = entries.iter().find(|entry| entry.starts_with(&tag));
+                entry.map_or(0, |[.., high, low]| u16::from_be_bytes([*high, *low]).into())
+            });
+        }
+    }
+
+    fn list_current(&self, now: Instant) -> impl Iterator<Item = &Bytes> {
+        self.0.iter().filter(move |(expires_at, _)| now < *expires_at).map(|(_, entries)| entries)
+    }
+}
+
+pub(super) fn create_status<T>(rate: f64, fanout: &Fanout<T>) -> Bytes {
+    let mut status = vec![FORMAT_VERSION];
+    status.put_u32(rate as u32);
+    for (child_name, index, tick_count) in fanout.list_missed_ticks().take(MAX_ENTRY_COUNT) {
+        status.put_slice(&compute_tag(child_name, index));
+        status.put_u16(tick_count.try_into().unwrap_or(u16::MAX));
+    }
+    status.into()
+}
+
+/// Coordinators may reach one replica under different addresses, so the tag has none.
+fn compute_tag(child_name: &str, replica_index: usize) -> [u8; 4] {
+    let digest = hash_parts(
+        "nestsig/peer-status",
+        &[&(replica_index as u32).to_be_bytes(), child_name.as_bytes()],
+    );
+    std::array::from_fn(|index| digest[index])
+}

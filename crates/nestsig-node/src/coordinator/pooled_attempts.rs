@@ -1,0 +1,183 @@
+//! The attempts of a session with pooled nonces: the first one, its hedges and its retries.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use super::attempt::{NewAttempt, SessionRequest};
+use super::blame::{Blame, Evidence, Inquiry};
+use super::call::CallError;
+use super::records::SessionOutcome;
+use super::task::{
+    Command, Commands, Demand, Denial, Event, Need, Step, TreeCommand, compute_retry_delay,
+};
+use crate::control::hedging::{HedgeTimer, MAX_ATTEMPTS};
+use crate::fanout::ChildId;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// It waits for a slot.
+    Waiting,
+    /// Attempts are in flight, and further ones may start.
+    Signing,
+    /// No attempt is in flight, and a timer starts the next.
+    BackingOff,
+    /// It fails unless an attempt in flight succeeds.
+    Closing,
+}
+
+pub(super) struct PooledAttempts {
+    request: Arc<SessionRequest>,
+    state: State,
+    started_count: usize,
+    active_count: usize,
+    /// How often all attempts in flight have failed.
+    failure_count: u32,
+    hedge_timer: HedgeTimer,
+    evidence: Option<Box<Evidence>>,
+    blocker: Option<ChildId>,
+}
+
+impl PooledAttempts {
+    pub(super) fn start(request: Arc<SessionRequest>, commands: &mut Commands) -> Self {
+        let mut attempts = Self {
+            hedge_timer: HedgeTimer::new(request.origin.opened_at, request.origin.round_deadline),
+            request,
+            state: State::Waiting,
+            started_count: 0,
+            active_count: 0,
+            failure_count: 0,
+            evidence: None,
+            blocker: None,
+        };
+        attempts.acquire_slot(commands);
+        attempts
+    }
+
+    /// Returns the outcome to record, once it is decided.
+    pub(super) fn handle_event(
+        &mut self,
+        now: Instant,
+        event: Event,
+        commands: &mut Commands,
+    ) -> Step<SessionOutcome> {
+        let set_hedge_timer = |due_at| Command::from(TreeCommand::SetHedgeTimer(due_at));
+        match event {
+            Event::Granted(nonces, _) if self.state == State::Closing => {
+                commands.push(TreeCommand::ReturnNonces(nonces).into())
+            }
+            Event::Granted(nonces, latency) => {
+                let is_sibling =
+                    std::mem::replace(&mut self.state, State::Signing) == State::Signing;
+                self.started_count += 1;
+                self.active_count += 1;
+                let (request, number) = (self.request.clone(), self.started_count);
+                let due_at = self.hedge_timer.record_attempt(now, number, latency, is_sibling);
+                commands.extend(due_at.map(set_hedge_timer));
+                commands.push(Command::Prepare(
+                    NewAttempt { request, number, nonces },
+                    self.active_count > 1,
+                ));
+            }
+            Event::Prepared(Ok(attempt), nonces) => {
+                commands.push(TreeCommand::Send(attempt, nonces).into())
+            }
+            Event::Prepared(Err(error), nonces) => {
+                commands.push(TreeCommand::ReturnNonces(nonces).into());
+                return Err(error);
+            }
+            Event::Overtaken(number) => commands
+                .extend(self.hedge_timer.record_overtaking(now, number).map(set_hedge_timer)),
+            Event::HedgeDue if self.state == State::Signing => {
+                if let Some(hedge) = self.hedge_timer.take_request(now) {
+                    self.state = State::Waiting;
+                    commands.push(TreeCommand::Hedge(self.create_demand(), hedge).into());
+                }
+            }
+            Event::Answered(attempt, signed) => {
+                self.hedge_timer.cancel_request();
+                commands.push(Command::Verify(attempt, signed));
+            }
+            Event::Verified(outcome) => return Ok(Some(*outcome)),
+            Event::Failed(number, evidence) => self.record_failure(now, number, evidence, commands),
+            Event::TimerFired => self.acquire_slot(commands),
+            Event::Denied(_) if self.state == State::Closing => {}
+            Event::Denied(Denial::Postponed) => {
+                self.state = State::Signing;
+                commands.push(set_hedge_timer(self.hedge_timer.postpone_request(now)));
+            }
+            Event::Denied(Denial::Overloaded(error)) => return Err(error),
+            Event::Denied(Denial::Verdict(culprit)) if self.active_count == 0 => {
+                return Ok(Some(SessionOutcome::Failed(vec![culprit])));
+            }
+            Event::Denied(denial) => {
+                if let Denial::Expired(blocker) = denial {
+                    self.blocker = blocker;
+                }
+                self.stop_attempts(commands);
+            }
+            Event::Blamed(Blame::Verdict(culprit)) => {
+                return Ok(Some(SessionOutcome::Failed(vec![culprit])));
+            }
+            Event::Blamed(Blame::Awaited(culprit)) => {
+                return Err(CallError::report_lateness(culprit));
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn create_demand(&self) -> Demand {
+        let SessionRequest { call, tree, origin, .. } = &*self.request;
+        Demand {
+            tree: tree.clone(),
+            origin: origin.clone(),
+            need: Need::PooledNonces(1),
+            payload_bytes: call.count_payload_bytes(),
+            is_first: self.started_count == 0,
+        }
+    }
+
+    fn acquire_slot(&mut self, commands: &mut Commands) {
+        self.state = State::Waiting;
+        commands.push(TreeCommand::Acquire(self.create_demand()).into());
+    }
+
+    fn record_failure(
+        &mut self,
+        now: Instant,
+        number: usize,
+        evidence: Box<Evidence>,
+        commands: &mut Commands,
+    ) {
+        self.active_count -= 1;
+        let is_retryable = evidence.fault.is_retryable && self.started_count < MAX_ATTEMPTS;
+        if self.evidence.as_ref().is_none_or(|earlier| evidence.supersedes(earlier)) {
+            self.evidence = Some(evidence);
+        }
+        let retry_at = now + compute_retry_delay(self.failure_count + 1);
+        match self.state {
+            State::Waiting if is_retryable => {}
+            State::Signing if is_retryable && self.active_count > 0 => {
+                let due_at = self.hedge_timer.record_overtaking(now, number);
+                commands.extend(due_at.map(|due_at| TreeCommand::SetHedgeTimer(due_at).into()));
+            }
+            State::Signing if is_retryable && retry_at < self.request.origin.round_deadline => {
+                self.failure_count += 1;
+                self.state = State::BackingOff;
+                commands.push(Command::SetTimer(retry_at));
+            }
+            _ => self.stop_attempts(commands),
+        }
+    }
+
+    /// Starts no more attempts, and asks for the culprit once none is in flight.
+    fn stop_attempts(&mut self, commands: &mut Commands) {
+        self.state = State::Closing;
+        if self.active_count == 0 {
+            let (tree, opened_at) = (self.request.tree.clone(), self.request.origin.opened_at);
+            let inquiry =
+                Inquiry { tree, opened_at, evidence: self.evidence.take(), blocker: self.blocker };
+            commands.push(TreeCommand::Blame(inquiry).into());
+        }
+    }
+}

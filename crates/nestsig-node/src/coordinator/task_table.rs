@@ -1,0 +1,220 @@
+//! The tasks in memory and their calls. Each call is answered exactly once, by its deadline.
+
+use std::collections::hash_map::Entry as MapEntry;
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, RandomState};
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+
+use super::call::{Answer, CallError, Culprit, ErrorCode, Responder, TaskId};
+use super::task::Task;
+use super::timer_batches::TimerBatches;
+use crate::control::memory::{MemoryBudget, Permit};
+use crate::machine::Metric;
+use crate::wire::AttemptId;
+
+/// A call may expire this much before its deadline, so that the calls of a batch share a timer.
+const DEADLINE_TOLERANCE: Duration = Duration::from_millis(2);
+
+/// A call that is not yet answered.
+pub(super) struct PendingCall {
+    pub(super) respond: Responder,
+    pub(super) connection_id: u64,
+    pub(super) deadline: Instant,
+}
+
+struct Entry {
+    task: Box<dyn Task>,
+    /// `None` once answered. A task may outlive its call.
+    call: Option<PendingCall>,
+    permit: Permit,
+    culprits: Vec<Culprit>,
+    attempt_ids: Vec<AttemptId>,
+    role: Role,
+}
+
+/// Of the calls with one session ID, only one runs at a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Independent,
+    /// It runs the session whose ID has this hash.
+    Leader(u64),
+    /// It starts when the leader has ended.
+    Follower,
+}
+
+#[derive(Default)]
+pub(super) struct TaskTable {
+    entries: FxHashMap<TaskId, Entry>,
+    last_id: TaskId,
+    /// The followers of each leader, by the hash of their session ID. A collision only delays a call.
+    followers: FxHashMap<u64, VecDeque<TaskId>>,
+    /// Clients choose session IDs, so their hash is keyed.
+    id_hasher: RandomState,
+    deadlines: TimerBatches,
+    pub(super) memory: MemoryBudget,
+    call_count: usize,
+    answer_counts: BTreeMap<&'static str, u64>,
+}
+
+impl TaskTable {
+    pub(super) fn hash_session_id(&self, session_id: &str) -> u64 {
+        self.id_hasher.hash_one(session_id)
+    }
+
+    /// Adds a task, and returns its ID unless it must wait for an earlier one with its `session_hash`.
+    pub(super) fn insert_task(
+        &mut self,
+        task: Box<dyn Task>,
+        call: PendingCall,
+        permit: Permit,
+        session_hash: Option<u64>,
+    ) -> Option<TaskId> {
+        self.last_id += 1;
+        let id = self.last_id;
+        let role = match session_hash.map(|hash| self.followers.entry(hash)) {
+            None => Role::Independent,
+            Some(MapEntry::Vacant(entry)) => {
+                Role::Leader(*entry.insert_entry(VecDeque::new()).key())
+            }
+            Some(MapEntry::Occupied(entry)) => {
+                let followers = entry.into_mut();
+                while followers.pop_front_if(|id| !self.entries.contains_key(id)).is_some() {}
+                followers.push_back(id);
+                Role::Follower
+            }
+        };
+        self.deadlines.insert_timer(call.deadline, DEADLINE_TOLERANCE, id);
+        self.call_count += 1;
+        let (call, culprits, attempt_ids) = (Some(call), Vec::new(), Vec::new());
+        self.entries.insert(id, Entry { task, call, permit, culprits, attempt_ids, role });
+        (role != Role::Follower).then_some(id)
+    }
+
+    pub(super) fn contains_task(&self, id: TaskId) -> bool {
+        self.entries.contains_key(&id)
+    }
+
+    pub(super) fn get_task_mut(&mut self, id: TaskId) -> Option<&mut Box<dyn Task>> {
+        self.entries.get_mut(&id).map(|entry| &mut entry.task)
+    }
+
+    /// Removes a task, answers its call with `result`, and returns the followers that must now start: all
+    /// if they will find a record, and otherwise the next leader.
+    pub(super) fn finish_task(
+        &mut self,
+        id: TaskId,
+        result: Result<Answer, CallError>,
+    ) -> VecDeque<TaskId> {
+        let Some(mut entry) = self.entries.remove(&id) else { return VecDeque::new() };
+        let is_recorded = result.as_ref().err().is_none_or(|error| {
+            matches!(error.code, ErrorCode::Failed | ErrorCode::NonceLost | ErrorCode::Erased)
+        });
+        if let Some(call) = entry.call.take() {
+            self.answer_pending_call(call, result, entry.culprits, &entry.attempt_ids);
+        }
+        self.memory.release_permit(entry.permit);
+        let Role::Leader(hash) = entry.role else { return VecDeque::new() };
+        let mut started = self.followers.remove(&hash).unwrap_or_default();
+        started.retain(|id| self.entries.contains_key(id));
+        let role = if is_recorded { Role::Independent } else { Role::Leader(hash) };
+        if !is_recorded && !started.is_empty() {
+            self.followers.insert(hash, started.split_off(1));
+        }
+        for id in &started {
+            self.entries.entry(*id).and_modify(|entry| entry.role = role);
+        }
+        started
+    }
+
+    /// Answers the call of the task `id`, unless it is answered. Only a follower ends with its call.
+    pub(super) fn answer_call(&mut self, id: TaskId, result: Result<Answer, CallError>) {
+        match self.entries.get_mut(&id) {
+            Some(Entry { role: Role::Follower, .. }) => drop(self.finish_task(id, result)),
+            Some(entry) => {
+                let Some(call) = entry.call.take() else { return };
+                let (culprits, attempt_ids) = (entry.culprits.clone(), entry.attempt_ids.clone());
+                self.answer_pending_call(call, result, culprits, &attempt_ids);
+            }
+            None => {}
+        }
+    }
+
+    /// Answers a call that has no task.
+    pub(super) fn send_answer(
+        &mut self,
+        respond: Responder,
+        result: Result<Answer, CallError>,
+        attempt_ids: &[AttemptId],
+    ) {
+        let code = result.as_ref().map_or_else(|error| error.code.as_str(), |_| "ok");
+        *self.answer_counts.entry(code).or_default() += 1;
+        respond(result, attempt_ids);
+    }
+
+    pub(super) fn set_culprits(&mut self, id: TaskId, culprits: Vec<Culprit>) {
+        self.entries.entry(id).and_modify(|entry| entry.culprits = culprits);
+    }
+
+    pub(super) fn record_attempt(&mut self, id: TaskId, attempt_id: AttemptId) {
+        self.entries.entry(id).and_modify(|entry| entry.attempt_ids.push(attempt_id));
+    }
+
+    pub(super) fn cancel_followers(&mut self, connection_id: u64) {
+        let is_affected = |id: &TaskId| {
+            let call = self.entries.get(id).and_then(|entry| entry.call.as_ref());
+            call.is_some_and(|call| call.connection_id == connection_id)
+        };
+        let ids: Vec<_> = self.followers.values().flatten().copied().filter(is_affected).collect();
+        for id in ids {
+            let error = CallError::new(ErrorCode::OutcomeUnknown, "the client's connection closed");
+            self.answer_call(id, Err(error));
+        }
+    }
+
+    pub(super) fn expire_calls(&mut self, now: Instant) {
+        self.deadlines.drop_unneeded(|id| self.entries.contains_key(&id));
+        while let Some(ids) = self.deadlines.pop_due_batch(now) {
+            for id in ids {
+                let message =
+                    "the record store confirmed no outcome; repeat the call with the same ID";
+                self.answer_call(id, Err(CallError::new(ErrorCode::OutcomeUnknown, message)));
+            }
+        }
+    }
+
+    pub(super) fn count_calls(&self) -> usize {
+        self.call_count
+    }
+
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
+        self.deadlines.get_next_timeout()
+    }
+
+    pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        metrics.push(Metric::new(
+            "pending_calls",
+            "Calls that await their answers.",
+            self.call_count as f64,
+        ));
+        metrics.extend(self.answer_counts.iter().map(|(code, count)| {
+            Metric::new("answers_total", "Answers to clients.", *count as f64)
+                .with_label("code", code)
+        }));
+    }
+
+    fn answer_pending_call(
+        &mut self,
+        call: PendingCall,
+        mut result: Result<Answer, CallError>,
+        culprits: Vec<Culprit>,
+        attempt_ids: &[AttemptId],
+    ) {
+        if let Err(error @ CallError { code: ErrorCode::OutcomeUnknown, .. }) = &mut result {
+            error.culprits.extend(culprits);
+        }
+        self.call_count -= 1;
+        self.send_answer(call.respond, result, attempt_ids);
+    }
+}
