@@ -4,7 +4,8 @@ use super::digits::Digits;
 use super::field::Field;
 use super::group::{Jacobian, Selection};
 use super::inverse::invert_public;
-use super::list_sums::{PointLists, compute_sums};
+use super::list_layout::PointLists;
+use super::list_sums::compute_sums;
 use super::normalize::normalize_points;
 use crate::tables::{PUBLIC_TABLE, PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_COUNT};
 use crate::{Point, Scalar};
@@ -19,8 +20,8 @@ const PREFETCH_COUNT: usize = 40;
 pub(crate) fn add_generator_multiples<F: Field<N>, const N: usize>(
     items: &[(Point, Scalar)],
 ) -> Vec<Point> {
-    // The measured crossover. With eight lanes, the lists cost more than their additions save.
-    if N < 8 && items.len() >= 8 * N {
+    // The measured crossover.
+    if items.len() >= 8 * N {
         return compute_sums::<F, N>(&items);
     }
     let mut sums = vec![Jacobian::<F, N>::INFINITY; items.len().div_ceil(N)];

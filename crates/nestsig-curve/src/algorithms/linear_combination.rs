@@ -1,56 +1,43 @@
-//! Multi-scalar multiplication for public inputs: the bucket method as three rounds of list sums.
+//! Multi-scalar multiplication for public inputs: the bucket method as two passes of list sums.
 //!
 //! Scalars are decomposed into 128-bit halves, and those into signed windows.
 //!
 //! 1. Each window has one bucket per digit magnitude, which sums the points with that digit.
-//! 2. The buckets of a window form a matrix, by the high and low bits of their magnitude. The sums
-//!    of its rows and columns replace them, which costs two additions per bucket.
-//! 3. Each of those is added to one list per set bit of its weight.
+//! 2. Each bucket is added to one list per digit of the non-adjacent form of its magnitude.
 //!
 //! That leaves one point per power of two, for Horner's rule.
+
+use std::hint::select_unpredictable;
+use std::iter::zip;
+use std::ops::Range;
 
 use super::digits::{BETA, HALF_SCALAR_BITS, decompose_scalar};
 use super::field::{Field, Loose};
 use super::group::{Jacobian, Selection};
 use super::inverse::invert_public;
-use super::list_sums::{PointLists, compute_sums};
+use super::list_layout::PointLists;
+use super::list_sums::compute_sums;
 use super::normalize::normalize_points;
 use crate::portable::PortableField;
 use crate::{Point, Scalar};
 
 /// Signed digits need one bit more than a half has.
 const DIGIT_BITS: usize = HALF_SCALAR_BITS + 1;
-/// Windows of at most this many bits have too few buckets to gain from step 2.
-const MAX_DIRECT_WINDOW_BITS: usize = 4;
+/// The same for a short half, which fits in a `u64`.
+const SHORT_DIGIT_BITS: usize = u64::BITS as usize + 1;
 const MAX_WINDOW_BITS: usize = 13;
-
-/// The coefficient `magnitude * 2^bit_offset` of a partial sum.
-#[derive(Clone, Copy)]
-struct Weight {
-    magnitude: usize,
-    bit_offset: usize,
-}
 
 #[derive(Clone, Copy)]
 struct Window {
     bit_offset: usize,
     bit_count: usize,
+    /// The number of halves that reach this window.
+    half_count: usize,
 }
 
 impl Window {
     fn count_buckets(&self) -> usize {
         1 << (self.bit_count - 1)
-    }
-
-    /// Excludes column 0 and row 0, whose weight is zero.
-    fn count_columns_and_rows(&self) -> (usize, usize) {
-        ((1 << (self.bit_count / 2)) - 1, self.count_buckets() >> (self.bit_count / 2))
-    }
-
-    /// Returns the weights of the magnitudes `step`, `2 * step`, ..., `count * step`.
-    fn iterate_weights(self, step: usize, count: usize) -> impl Iterator<Item = Weight> {
-        let bit_offset = self.bit_offset;
-        (1..count + 1).map(move |index| Weight { magnitude: index * step, bit_offset })
     }
 }
 
@@ -58,122 +45,117 @@ impl Window {
 pub(crate) fn compute_linear_combination<F: Field<N>, const N: usize>(
     terms: &[(Scalar, Point)],
 ) -> Point {
-    let (scalars, points) = decompose_terms::<F, N>(terms);
-    let windows = choose_windows(points.len());
-    let buckets = compute_sums::<F, N>(&Buckets::new(&scalars, &points, &windows));
-    let (sums, weights) = if windows[0].bit_count <= MAX_DIRECT_WINDOW_BITS {
-        let weights =
-            windows.iter().flat_map(|window| window.iterate_weights(1, window.count_buckets()));
-        (buckets, weights.collect())
-    } else {
-        let weights = windows.iter().flat_map(|window| {
-            let (column_count, row_count) = window.count_columns_and_rows();
-            window
-                .iterate_weights(1, column_count)
-                .chain(window.iterate_weights(column_count + 1, row_count))
-        });
-        (
-            compute_sums::<F, N>(&ColumnsAndRows { buckets: &buckets, windows: &windows }),
-            weights.collect::<Vec<_>>(),
-        )
+    let (mut halves, lambda_bases) = decompose_terms::<F, N>(terms);
+    halves.sort_by_key(Half::is_short);
+    let long_count = halves.partition_point(|half| !half.is_short());
+    let mut windows = Vec::with_capacity(DIGIT_BITS / 2);
+    append_windows(&mut windows, 0..SHORT_DIGIT_BITS, halves.len());
+    append_windows(&mut windows, SHORT_DIGIT_BITS..DIGIT_BITS, long_count);
+    let get_base = |half: &Half| match half.base_index.checked_sub(terms.len()) {
+        None => &terms[half.base_index].1,
+        Some(index) => &lambda_bases[index],
     };
-    evaluate_powers::<F, N>(&compute_sums::<F, N>(&Powers { points: &sums, weights: &weights }))
+    let buckets = compute_sums::<F, N>(&Buckets {
+        points: halves.iter().map(get_base).collect(),
+        digits: extract_digits(&halves, &windows),
+        windows: &windows,
+    });
+    evaluate_powers::<F, N>(&compute_sums::<F, N>(&Powers { buckets: &buckets, windows: &windows }))
 }
 
-/// The halves of the scalars, in arrays from which the compiler extracts digits in vectors.
-struct Halves {
-    /// Element `[i][j]` has the 64 bits of half `j` from bit `48 * i - 1`, and so every window that
-    /// starts within 48 bits from there, with the bit below it.
-    chunks: [Vec<u64>; 3],
-    signs: Vec<u16>,
+/// A term with a finite point and a nonzero scalar of at most [`HALF_SCALAR_BITS`] bits.
+#[derive(Clone, Copy)]
+struct Half {
+    magnitude: u128,
+    is_negative: bool,
+    /// An index into the terms, followed by the second result of [`decompose_terms`].
+    base_index: usize,
 }
 
-impl Halves {
-    #[inline(always)]
-    fn set_half(&mut self, index: usize, magnitude: u128, is_negative: bool) {
-        for (chunks, bits) in
-            self.chunks.iter_mut().zip([magnitude << 1, magnitude >> 47, magnitude >> 95])
-        {
-            chunks[index] = bits as u64;
-        }
-        self.signs[index] = is_negative.into();
-    }
-
-    /// Writes the Booth digit of each half as `2 * magnitude + is_negative`.
-    #[inline(always)]
-    fn extract_digits(&self, Window { bit_offset, bit_count }: Window, digits: &mut [u16]) {
-        for ((digit, chunk), sign) in
-            digits.iter_mut().zip(&self.chunks[bit_offset / 48]).zip(&self.signs)
-        {
-            let bits = (chunk >> (bit_offset % 48)) as i16;
-            let value = (((bits << (15 - bit_count)) >> (15 - bit_count)) + 1) >> 1;
-            *digit = 2 * value.unsigned_abs() + (u16::from(value < 0) ^ sign);
-        }
+impl Half {
+    fn is_short(&self) -> bool {
+        self.magnitude >> u64::BITS == 0
     }
 }
 
-/// Returns equivalent terms with finite points and nonzero scalars of half the size.
+/// Returns the halves, and `lambda` times each point whose scalar has a second half.
 #[inline(always)]
-fn decompose_terms<F: Field<N>, const N: usize>(terms: &[(Scalar, Point)]) -> (Halves, Vec<Point>) {
-    let mut scalars = Halves {
-        chunks: std::array::from_fn(|_| vec![0; 2 * terms.len()]),
-        signs: vec![0; 2 * terms.len()],
+fn decompose_terms<F: Field<N>, const N: usize>(
+    terms: &[(Scalar, Point)],
+) -> (Vec<Half>, Vec<Point>) {
+    let mut halves = Vec::with_capacity(2 * terms.len());
+    let mut bases = Vec::with_capacity(terms.len() + N);
+    for (index, (scalar, base)) in terms.iter().enumerate() {
+        let parts = decompose_scalar(scalar);
+        for ((magnitude, is_negative), base_index) in zip(parts, [index, terms.len() + bases.len()])
+        {
+            if magnitude != 0 && !base.is_infinity() {
+                halves.push(Half { magnitude, is_negative, base_index });
+            }
+        }
+        if parts[1].0 != 0 {
+            bases.push(*base);
+        }
+    }
+    bases.resize(bases.len().next_multiple_of(N), Point::INFINITY);
+    for chunk in bases.as_chunks_mut::<N>().0 {
+        let (x, y) = F::load_coordinates(&chunk.each_ref());
+        *chunk = F::store_points(&(x * F::splat(BETA)).carry(), &y);
+    }
+    (halves, bases)
+}
+
+/// Divides `bits` into the windows of almost equal sizes that minimize the cost for `half_count`
+/// halves. A bucket costs about a third of a point per bit of its window.
+fn append_windows(windows: &mut Vec<Window>, bits: Range<usize>, half_count: usize) {
+    let compute_cost = |window_count: &usize| {
+        let (bit_count, wide_count) = (bits.len() / window_count, bits.len() % window_count);
+        let bucket_count = (window_count + wide_count) << (bit_count - 1);
+        let digit_count = window_count * half_count;
+        3 * (digit_count - (digit_count >> bit_count)) + bit_count * bucket_count
     };
-    let mut points = Vec::with_capacity(2 * terms.len());
-    for chunk in terms.chunks(N) {
-        let bases = Selection::from_points(chunk.iter().map(|(_, base)| base)).load_affine::<F>();
-        let lambda_bases = F::store_points(&(bases.x * F::splat(BETA)).carry(), &bases.y);
-        for ((scalar, base), lambda_base) in chunk.iter().zip(&lambda_bases) {
-            for (&(magnitude, is_negative), point) in
-                decompose_scalar(scalar).iter().zip([base, lambda_base])
-            {
-                if magnitude != 0 && !base.is_infinity() {
-                    scalars.set_half(points.len(), magnitude, is_negative);
-                    points.push(*point);
-                }
+    let window_counts = (2..=MAX_WINDOW_BITS).map(|bit_count| bits.len().div_ceil(bit_count));
+    let count = window_counts.min_by_key(compute_cost).expect("there are window sizes");
+    let get_offset = |index| bits.start + index * bits.len() / count;
+    windows.extend((0..count).map(|index| {
+        let bit_offset = get_offset(index);
+        Window { bit_offset, bit_count: get_offset(index + 1) - bit_offset, half_count }
+    }));
+}
+
+/// Returns the Booth digits of each window in turn, as `2 * magnitude + is_negative`.
+#[inline(always)]
+fn extract_digits(halves: &[Half], windows: &[Window]) -> Vec<u16> {
+    /// A chunk has the sign in bit 0, and then the 63 bits from `CHUNK_STEP * index - 1`. That
+    /// includes every window that starts within the step, with the bit below it.
+    const CHUNK_STEP: usize = 48;
+    let mut digits = Vec::with_capacity(windows.iter().map(|window| window.half_count).sum());
+    let mut chunks = vec![0; halves.len()];
+    for group in windows.chunk_by(|a, b| a.bit_offset / CHUNK_STEP == b.bit_offset / CHUNK_STEP) {
+        let start = group[0].bit_offset / CHUNK_STEP * CHUNK_STEP;
+        for (chunk, half) in zip(&mut chunks, halves) {
+            let bits = if start == 0 { half.magnitude << 1 } else { half.magnitude >> (start - 1) };
+            *chunk = ((bits as u64) << 1) | u64::from(half.is_negative);
+        }
+        for &Window { bit_offset, bit_count, half_count } in group {
+            // The compiler vectorizes this loop.
+            let first_index = digits.len();
+            digits.resize(first_index + half_count, 0);
+            for (digit, &chunk) in zip(&mut digits[first_index..], &chunks) {
+                let bits = (chunk >> (bit_offset - start + 1)) as i16;
+                let value = (((bits << (15 - bit_count)) >> (15 - bit_count)) + 1) >> 1;
+                *digit = 2 * value.unsigned_abs() + (u16::from(value < 0) ^ (chunk as u16 & 1));
             }
         }
     }
-    (scalars, points)
-}
-
-/// Returns the windows of almost equal sizes that minimize the cost for `half_count` halves. A
-/// bucket costs about as much as two points.
-fn choose_windows(half_count: usize) -> Vec<Window> {
-    let split_bits = |window_count: usize| {
-        let (bit_count, wide_count) = (DIGIT_BITS / window_count, DIGIT_BITS % window_count);
-        let bucket_count = (window_count + wide_count) << (bit_count - 1);
-        let digit_count = window_count * half_count;
-        let nonzero_count = digit_count - (digit_count >> bit_count);
-        (nonzero_count + 2 * bucket_count, window_count)
-    };
-    let costs = (2..=MAX_WINDOW_BITS).map(|bit_count| split_bits(DIGIT_BITS / bit_count));
-    let (_, window_count) = costs.min().expect("the range of window sizes is not empty");
-    let get_offset = |index| index * DIGIT_BITS / window_count;
-    let build_window = |index| Window {
-        bit_offset: get_offset(index),
-        bit_count: get_offset(index + 1) - get_offset(index),
-    };
-    (0..window_count).map(build_window).collect()
+    digits
 }
 
 /// Step 1.
 struct Buckets<'a> {
-    points: &'a [Point],
-    windows: &'a [Window],
-    /// The results of [`Halves::extract_digits`] for each window.
+    points: Vec<&'a Point>,
     digits: Vec<u16>,
-}
-
-impl<'a> Buckets<'a> {
-    #[inline(always)]
-    fn new(scalars: &Halves, points: &'a [Point], windows: &'a [Window]) -> Self {
-        let mut digits = vec![0; windows.len() * points.len()];
-        for (index, &window) in windows.iter().enumerate() {
-            scalars.extract_digits(window, &mut digits[index * points.len()..][..points.len()]);
-        }
-        Self { points, windows, digits }
-    }
+    windows: &'a [Window],
 }
 
 impl<'a> PointLists<'a> for Buckets<'a> {
@@ -183,13 +165,14 @@ impl<'a> PointLists<'a> for Buckets<'a> {
 
     #[inline(always)]
     fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
-        let mut first_index = 0;
-        for (index, window) in self.windows.iter().enumerate() {
-            for (&digit, point) in self.digits[index * self.points.len()..].iter().zip(self.points)
-            {
-                if digit >= 2 {
-                    visit(first_index + usize::from(digit / 2) - 1, point, digit % 2 == 1);
-                }
+        let (list_count, mut first_index, mut remaining) =
+            (self.count_lists(), 0, &self.digits[..]);
+        for window in self.windows {
+            let digits;
+            (digits, remaining) = remaining.split_at(window.half_count);
+            for (&digit, point) in zip(digits, &self.points) {
+                let index = (first_index + usize::from(digit / 2)).wrapping_sub(1);
+                visit(select_unpredictable(digit < 2, list_count, index), point, digit % 2 == 1);
             }
             first_index += window.count_buckets();
         }
@@ -197,44 +180,9 @@ impl<'a> PointLists<'a> for Buckets<'a> {
 }
 
 /// Step 2.
-struct ColumnsAndRows<'a> {
+struct Powers<'a> {
     buckets: &'a [Point],
     windows: &'a [Window],
-}
-
-impl<'a> PointLists<'a> for ColumnsAndRows<'a> {
-    fn count_lists(&self) -> usize {
-        self.windows
-            .iter()
-            .map(Window::count_columns_and_rows)
-            .map(|(columns, rows)| columns + rows)
-            .sum()
-    }
-
-    #[inline(always)]
-    fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
-        let (mut buckets, mut first_index) = (self.buckets.iter(), 0);
-        for window in self.windows {
-            let (column_count, row_count) = window.count_columns_and_rows();
-            let buckets = (1..window.count_buckets() + 1).zip(&mut buckets);
-            for (magnitude, bucket) in buckets.filter(|(_, bucket)| !bucket.is_infinity()) {
-                let (column, row) = (magnitude & column_count, magnitude >> (window.bit_count / 2));
-                if column != 0 {
-                    visit(first_index + column - 1, bucket, false);
-                }
-                if row != 0 {
-                    visit(first_index + column_count + row - 1, bucket, false);
-                }
-            }
-            first_index += column_count + row_count;
-        }
-    }
-}
-
-/// Step 3.
-struct Powers<'a> {
-    points: &'a [Point],
-    weights: &'a [Weight],
 }
 
 impl<'a> PointLists<'a> for Powers<'a> {
@@ -244,11 +192,22 @@ impl<'a> PointLists<'a> for Powers<'a> {
 
     #[inline(always)]
     fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
-        for (point, weight) in self.points.iter().zip(self.weights) {
-            let mut bits = if point.is_infinity() { 0 } else { weight.magnitude };
-            while bits != 0 {
-                visit(weight.bit_offset + bits.trailing_zeros() as usize, point, false);
-                bits &= bits - 1;
+        let mut buckets = self.buckets.iter();
+        for window in self.windows {
+            for (magnitude, bucket) in zip(1..window.count_buckets() + 1, &mut buckets) {
+                // The non-adjacent form of `m` is the bitwise difference of `3m` and `m`, halved.
+                let (mut bits, negative_bits) =
+                    (((3 * magnitude) ^ magnitude) >> 1, magnitude >> 1);
+                while bits != 0 {
+                    let bit = bits.trailing_zeros() as usize;
+                    let index = select_unpredictable(
+                        bucket.is_infinity(),
+                        DIGIT_BITS,
+                        window.bit_offset + bit,
+                    );
+                    visit(index, bucket, (negative_bits >> bit) & 1 == 1);
+                    bits &= bits - 1;
+                }
             }
         }
     }

@@ -12,6 +12,7 @@ mod group;
 mod inverse;
 mod joint_digits;
 mod linear_combination;
+mod list_layout;
 mod list_sums;
 mod normalize;
 pub(crate) mod parse;

@@ -1,0 +1,102 @@
+//! The assignment of point lists to lanes. Lists of similar length share the vectors of a bundle.
+
+use super::affine::Affine;
+use super::field::{Field, Mask};
+use crate::Point;
+
+const FINITE: u8 = 1;
+const NEGATIVE: u8 = 2;
+
+/// Lists of signed, finite points, which can be enumerated more than once.
+pub(super) trait PointLists<'a> {
+    fn count_lists(&self) -> usize;
+
+    /// Calls `visit(list_index, point, is_negative)` for every point, in any order. The index
+    /// [`count_lists`](Self::count_lists) discards the point, which saves the caller a branch.
+    fn visit_points(&self, visit: impl FnMut(usize, &'a Point, bool));
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct List {
+    pub(super) index: u32,
+    pub(super) length: u32,
+}
+
+/// The points of all lists, by bundle, then by index within the list, then by lane.
+pub(super) struct Layout<'a, const N: usize> {
+    /// The lists that are not empty, by descending length. Each `N` of them form a bundle.
+    pub(super) lists: Vec<List>,
+    points: Vec<&'a Point>,
+    /// `FINITE` and `NEGATIVE` for each of `points`.
+    flags: Vec<u8>,
+}
+
+impl<'a, const N: usize> Layout<'a, N> {
+    // Not inlined, because vector features would turn the loops into slow gathers.
+    #[inline(never)]
+    pub(super) fn new(source: &impl PointLists<'a>) -> Self {
+        let list_count = source.count_lists();
+        let lengths = &mut vec![0; list_count + 1][..];
+        source.visit_points(|list_index, _, _| lengths[list_index] += 1);
+        let lists = sort_lists(&lengths[..list_count]);
+        let (cursors, mut point_count) = (lengths, 0);
+        for bundle in lists.chunks(N) {
+            for (lane, list) in bundle.iter().enumerate() {
+                cursors[list.index as usize] = point_count + lane;
+            }
+            point_count += N * bundle[0].length as usize;
+        }
+        // One further slot takes the discarded points.
+        cursors[list_count] = point_count;
+        let mut points = vec![&Point::INFINITY; point_count + 1];
+        let mut flags = vec![0; point_count + 1];
+        let (point_slots, flag_slots) = (&mut points[..=point_count], &mut flags[..=point_count]);
+        source.visit_points(|list_index, point, is_negative| {
+            let index = cursors[list_index].min(point_count);
+            cursors[list_index] += N;
+            point_slots[index] = point;
+            flag_slots[index] = FINITE | (NEGATIVE * u8::from(is_negative));
+        });
+        Self { lists, points, flags }
+    }
+
+    pub(super) fn count_vectors(&self) -> usize {
+        (self.points.len() - 1) / N
+    }
+
+    #[inline(always)]
+    pub(super) fn load_vector<F: Field<N>>(&self, index: usize) -> Affine<F, N> {
+        let (x, y) = F::load_coordinates(&self.points.as_chunks().0[index]);
+        let flags = &self.flags.as_chunks::<N>().0[index];
+        let (negative, finite) = (collect_mask(flags, NEGATIVE), collect_mask(flags, FINITE));
+        Affine { x, y, negative, finite }
+    }
+}
+
+/// A counting sort.
+fn sort_lists(lengths: &[usize]) -> Vec<List> {
+    let mut ends = vec![0; lengths.iter().max().unwrap_or(&0) + 1];
+    for &length in lengths {
+        ends[length] += 1;
+    }
+    for length in (1..ends.len()).rev() {
+        ends[length - 1] += ends[length];
+    }
+    let mut lists = vec![List::default(); lengths.len()];
+    for (index, &length) in lengths.iter().enumerate().rev() {
+        ends[length] -= 1;
+        lists[ends[length]] = List { index: index as u32, length: length as u32 };
+    }
+    lists.truncate(ends[0]);
+    lists
+}
+
+/// Returns the lanes in which `flag` is set.
+#[inline(always)]
+fn collect_mask<const N: usize>(flags: &[u8; N], flag: u8) -> Mask {
+    let mut bytes = [0; 8];
+    bytes[..N].copy_from_slice(flags);
+    let bits = (u64::from_le_bytes(bytes) >> flag.ilog2()) & 0x0101_0101_0101_0101;
+    // Moves bit `8 * lane` to bit `56 + lane`.
+    (bits.wrapping_mul(0x0102_0408_1020_4080) >> 56) as Mask
+}
