@@ -2,7 +2,8 @@
 
 use crate::backend::{get_operations, iterate_backends};
 use crate::{
-    Backend, Point, PointError, Scalar, is_vector_nonce_generation_active, library, run_and_erase,
+    Backend, Point, PointError, PointTable, Scalar, SecretScalar,
+    is_vector_nonce_generation_active, library, run_and_erase,
 };
 
 /// Returns [`Point::from_raw`] of each encoding.
@@ -33,8 +34,13 @@ pub fn multiply_points(items: &[(Scalar, Point)]) -> Vec<Point> {
     add_point_multiples(&items)
 }
 
+/// Returns `k*Q` for each public `(k, table of Q)`.
+pub fn multiply_tables(items: &[(Scalar, &PointTable)]) -> Vec<Point> {
+    (get_operations().multiply_tables)(items)
+}
+
 /// Returns the sum of `k*Q` over all public `(k, Q)`. A scalar below 2^128 costs half as much as
-/// a full one.
+/// a full one, and one below 2^64 a quarter.
 pub fn compute_linear_combination(terms: &[(Scalar, Point)]) -> Point {
     (get_operations().compute_linear_combination)(terms)
 }
@@ -55,7 +61,7 @@ pub fn is_linear_combination_infinity(terms: &[(Scalar, Point)]) -> bool {
 ///
 /// The results are treated as public. Uses libsecp256k1 if
 /// [vector nonce generation](crate::set_vector_nonce_generation) is off.
-pub fn multiply_generator_secret(scalars: &[Scalar]) -> Vec<Point> {
+pub fn multiply_generator_secret(scalars: &[SecretScalar]) -> Vec<Point> {
     let operations =
         if is_vector_nonce_generation_active() { get_operations() } else { library::OPERATIONS };
     run_and_erase(|| (operations.multiply_generator_secret)(scalars))

@@ -19,8 +19,10 @@ mod library;
 #[cfg(target_arch = "x86_64")]
 mod limbs;
 mod point;
+mod point_table;
 mod portable;
 mod scalar;
+mod secret_scalar;
 mod secrets;
 mod sha256;
 #[cfg(target_arch = "x86_64")]
@@ -35,11 +37,14 @@ pub use backend::{
 pub use batch::{
     add_generator_multiples, add_point_multiples, compute_linear_combination,
     compute_linear_combination_on_second_backend, is_linear_combination_infinity,
-    multiply_generator_secret, multiply_points, parse_raw_points, sum_point_lists,
+    multiply_generator_secret, multiply_points, multiply_tables, parse_raw_points, sum_point_lists,
 };
-pub use k256::Scalar;
 pub use library::ffi::{derive_public_key, verify_bip340, verify_bip340_with_point};
 pub use point::{Point, PointError};
-pub use scalar::{parse_scalar, reduce_public_scalar, reduce_scalar, serialize_scalar};
+pub use point_table::PointTable;
+pub use scalar::{Scalar, parse_scalar, reduce_scalar, serialize_scalar};
+pub use secret_scalar::{
+    SecretScalar, parse_secret_scalar, reduce_secret_scalar, serialize_secret_scalar,
+};
 pub use secrets::{TaintMarker, declassify_value, mark_secret, run_and_erase};
 pub use sha256::BatchHasher;

@@ -1,11 +1,5 @@
 //! Field elements as four 64-bit words, the form in which points store their coordinates.
 
-use k256::Secp256k1;
-use k256::elliptic_curve::hazmat::FieldArithmetic;
-
-/// k256's element of the base field.
-pub(crate) type FieldElement = <Secp256k1 as FieldArithmetic>::FieldElement;
-
 /// A 256-bit integer, least significant word first.
 pub type Words = [u64; 4];
 
@@ -28,15 +22,6 @@ pub(crate) fn serialize_words(words: &Words) -> [u8; 32] {
     bytes
 }
 
-/// Converts `words`, which must be below `p`, in constant time.
-pub(crate) fn convert_to_element(words: &Words) -> FieldElement {
-    FieldElement::from_bytes(&serialize_words(words).into()).unwrap_or(FieldElement::ZERO)
-}
-
-pub(crate) fn convert_to_words(element: &FieldElement) -> Words {
-    parse_words(&element.to_bytes().into())
-}
-
 /// Whether `words` is below `p`.
 #[inline(always)]
 pub(crate) fn is_reduced(&[w0, w1, w2, w3]: &Words) -> bool {
@@ -45,11 +30,22 @@ pub(crate) fn is_reduced(&[w0, w1, w2, w3]: &Words) -> bool {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use k256::elliptic_curve::hazmat::FieldArithmetic;
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
     use crate::portable::field::subtract_words;
+
+    type FieldElement = <k256::Secp256k1 as FieldArithmetic>::FieldElement;
+
+    pub(crate) fn convert_to_element(words: &Words) -> FieldElement {
+        FieldElement::from_bytes(&serialize_words(words).into()).expect("the element is below p")
+    }
+
+    pub(crate) fn convert_to_words(element: &FieldElement) -> Words {
+        parse_words(&element.to_bytes().into())
+    }
 
     /// Returns elements near 0, `p` and each power of two, with long runs of equal bits, and random.
     pub(crate) fn generate_edge_elements() -> Vec<Words> {

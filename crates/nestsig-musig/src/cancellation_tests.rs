@@ -4,8 +4,8 @@
 use std::array::from_fn;
 
 use nestsig_curve::{
-    Point, Scalar, add_generator_multiples, compute_linear_combination, derive_public_key,
-    is_linear_combination_infinity, parse_scalar, reduce_scalar, serialize_scalar,
+    Point, Scalar, SecretScalar, add_generator_multiples, compute_linear_combination,
+    derive_public_key, is_linear_combination_infinity, parse_scalar, serialize_scalar,
 };
 
 use crate::bip340::{SignatureCheck, combine_signature_checks};
@@ -15,7 +15,7 @@ use crate::verification::combine_checks;
 use crate::*;
 
 fn create_scalar(index: usize) -> Scalar {
-    reduce_scalar(&[index as u8 + 1; 32]).square()
+    hash::NONCE.chain(index.to_be_bytes()).finalize_scalar()
 }
 
 fn create_key() -> SecretKey {
@@ -33,20 +33,21 @@ fn choose_errors(terms: &[(Scalar, Point)], first_index: usize) -> [Scalar; 2] {
 
 /// Two valid partial signatures of one signer, with valid hints.
 struct Batch {
-    scalars: [[Scalar; 2]; 2],
+    scalars: [[SecretScalar; 2]; 2],
     checks: [PartialCheck; 2],
     hints: [HintClaim; 2],
 }
 
 impl Batch {
     fn new() -> Self {
-        let scalars = from_fn(|index| [10, 20].map(|offset| create_scalar(offset + index)));
+        let scalars = from_fn(|index| [10, 20].map(|offset| create_scalar(offset + index).into()));
         let checks = from_fn(|index| {
-            let [binding, challenge, coefficient] = [30, 40, 50].map(|i| create_scalar(i + index));
+            let [binding, challenge] = [30, 40].map(|offset| create_scalar(offset + index));
+            let coefficient = create_scalar(50);
             let (negates_nonce, negates_key) = (false, false);
             let values =
                 SessionValues { negates_nonce, binding, challenge, coefficient, negates_key };
-            let (key, pair): (_, [Scalar; 2]) = (create_key(), scalars[index]);
+            let (key, pair): (_, [SecretScalar; 2]) = (create_key(), scalars[index]);
             let nonce = PublicNonce::from_points(pair.each_ref().map(derive_public_key));
             let signature = signer::sign_with_scalars(&key, pair.into(), &values);
             let (nonce, signature) = nonce.ok().zip(signature.ok()).expect("the nonce is valid");
@@ -60,12 +61,12 @@ impl Batch {
         Self { scalars, checks, hints }
     }
 
-    fn create_own_claims(&self) -> ([OwnClaim<'_>; 2], [Scalar; 2]) {
+    fn create_own_claims(&self) -> ([OwnClaim<'_>; 2], [SecretScalar; 2]) {
         let claims = from_fn(|index| {
             let PartialCheck { values, nonce, .. } = &self.checks[index];
             OwnClaim { values, nonce, scalars: &self.scalars[index] }
         });
-        (claims, self.checks.map(|check| check.signature.0))
+        (claims, self.checks.map(|check| check.signature.0.into()))
     }
 
     fn is_accepted_by_signer(&self) -> bool {
@@ -106,10 +107,10 @@ fn signer_weights_depend_on_its_secret_key() {
 /// Each fault is consistent: the signature is computed from the faulty value.
 #[test]
 fn signer_rejects_each_faulty_secret() {
-    let faults: [fn(&mut [Scalar; 2], &SessionValues) -> Scalar; 3] = [
+    let faults: [fn(&mut [SecretScalar; 2], &SessionValues) -> Scalar; 3] = [
         |_, _| Scalar::ONE,
         |[_, k2], values| {
-            *k2 += Scalar::ONE;
+            *k2 += SecretScalar::ONE;
             values.binding
         },
         |_, values| values.compute_key_factor(),
@@ -138,9 +139,7 @@ fn group_rejects_signatures_nonces_and_challenges_that_cancel() {
             check.nonce = PublicNonce::from_points([shift_point(r1, error), r2])
                 .expect("both points are finite");
         },
-        |PartialCheck { values, .. }, error| {
-            values.challenge += error * values.coefficient.invert().expect("A is not zero");
-        },
+        |check, error| check.values.challenge += error,
     ];
     for alter_check in alterations {
         let mut batch = Batch::new();

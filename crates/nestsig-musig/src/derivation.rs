@@ -5,11 +5,13 @@ use std::sync::Arc;
 use nestsig_curve::Scalar;
 
 use crate::batch::{map_batch, update_batch};
-use crate::funding::{FundingKey, derive_funding_keys};
+use crate::funding::{FundingKey, derive_funding_keys, get_funding_keys};
 use crate::key_aggregation::{KeyCoefficients, aggregate_key_lists};
-use crate::key_cache::{self, CacheKey};
+use crate::key_cache::{CacheKey, SharedKeyCache};
 use crate::tweak::{Tweak, TweakedKey, apply_tweaks, encode_xpub};
 use crate::{GroupKey, KeySelector, PublicKey, Result};
+
+static CACHE: SharedKeyCache<SessionKey> = SharedKeyCache::new();
 
 /// The key that a selector selects, with the values of its derivation that signing needs.
 #[derive(Clone, Debug)]
@@ -22,8 +24,7 @@ pub struct SessionKey {
 /// The tree as one signer of an outer 2-of-2. The cache holds one per channel, so it is compact.
 #[derive(Debug)]
 pub(crate) struct OuterLevel {
-    /// Compressed, because only the top node needs its y coordinate.
-    funding_key: [u8; 33],
+    pub(crate) funding_key: PublicKey,
     /// With `second_child_index`, the [`KeyCoefficients`] of the funding key.
     list_hash: [u8; 32],
     /// `None` if BIP-327's second key is the channel participant's.
@@ -40,13 +41,8 @@ impl OuterLevel {
         let KeyCoefficients { list_hash, second_key } = aggregate.coefficients;
         let second_child_index = std::iter::zip(0..2, top.child_keys())
             .find_map(|(index, key)| (key.to_bytes() == second_key).then_some(index));
-        let funding_key = aggregate.key.to_bytes();
+        let funding_key = aggregate.key;
         Self { funding_key, list_hash, second_child_index, participant_term, coefficient }
-    }
-
-    pub(crate) fn get_x_only_funding_key(&self) -> [u8; 32] {
-        let [_parity, x_only_key @ ..] = self.funding_key;
-        x_only_key
     }
 
     fn restore_coefficients(&self, top: &GroupKey) -> KeyCoefficients {
@@ -63,9 +59,9 @@ impl SessionKey {
         self.output.key
     }
 
-    /// The tree's key in the outer 2-of-2, if the selector has a counterparty. Costs a square root.
+    /// The tree's key in the outer 2-of-2, if the selector has a counterparty.
     pub fn funding_key(&self) -> Option<PublicKey> {
-        PublicKey::from_bytes(&self.outer_level.as_ref()?.funding_key).ok()
+        Some(self.outer_level.as_ref()?.funding_key)
     }
 
     /// Returns the product `A` of the key coefficients between this key and a child of `top`.
@@ -89,7 +85,7 @@ impl GroupKey {
 
     /// Returns the key that the counterparty of `channel` aggregates with its own.
     pub fn derive_funding_key(&self, channel: u32) -> Result<PublicKey> {
-        Ok(derive_funding_keys(&[(self, channel)]).remove(0)?.aggregate.key)
+        get_funding_keys(&[(self, channel)]).remove(0)
     }
 
     /// Returns the BIP-328 extended public key, whose child `m/i` is the key of channel `i`.
@@ -108,7 +104,7 @@ struct Derivation<'a> {
 pub fn derive_keys(requests: &[(&GroupKey, &KeySelector)]) -> Vec<Result<SessionKey>> {
     let cache_keys: Vec<_> =
         requests.iter().map(|(group_key, selector)| CacheKey::new(group_key, selector)).collect();
-    let mut derivations: Vec<_> = std::iter::zip(requests, key_cache::get_keys(&cache_keys))
+    let mut derivations: Vec<_> = std::iter::zip(requests, CACHE.get_values(&cache_keys))
         .map(|(&(group_key, selector), cached_key)| {
             selector.validate()?;
             if let Some(key) = cached_key {
@@ -137,7 +133,7 @@ pub fn derive_keys(requests: &[(&GroupKey, &KeySelector)]) -> Vec<Result<Session
         Some(Tweak::from_taproot(key, &selector.taproot?))
     });
 
-    key_cache::insert_keys(std::iter::zip(cache_keys, &derivations).filter_map(
+    CACHE.insert_values(std::iter::zip(cache_keys, &derivations).filter_map(
         |(cache_key, derivation)| {
             let Derivation { key, request } = derivation.as_ref().ok()?;
             request.map(|_| (cache_key, key.clone()))

@@ -2,11 +2,11 @@
 
 use nestsig_curve::{Scalar, sum_point_lists};
 
-use crate::batch::map_batch;
 use crate::root::{RootSession, compute_challenges};
+use crate::verification::verify_created_checks;
 use crate::{
     Counterparty, Error, InternalNonce, KeySelector, PartialCheck, PartialSignature, PublicNonce,
-    SessionKey, verify_partial_signatures,
+    SessionKey,
 };
 
 /// The claim that `signature` is the funding key's part of a signature of a 2-of-2.
@@ -41,17 +41,11 @@ pub fn verify_funding_signatures(checks: &[FundingCheck<'_>]) -> Vec<bool> {
         .collect();
     compute_challenges(roots.iter_mut().flatten());
     let partial_checks = checks.iter().zip(roots).map(|(check, root)| {
-        let (outer_level, key) = (check.key.outer_level.as_ref().zip(check.key.funding_key()))
-            .ok_or(Error::MissingCounterparty)?;
+        let outer_level = check.key.outer_level.as_ref().ok_or(Error::MissingCounterparty)?;
+        let key = outer_level.funding_key;
         let values =
             root?.values.get_participant_values(&check.key, Scalar::ONE, outer_level.coefficient);
         Ok(PartialCheck { values, key, nonce: check.nonce, signature: check.signature })
     });
-    let results = map_batch(
-        partial_checks.collect(),
-        |&check| check,
-        verify_partial_signatures,
-        |_, is_valid| Ok(is_valid),
-    );
-    results.into_iter().map(|result| result.unwrap_or(false)).collect()
+    verify_created_checks(partial_checks.collect())
 }

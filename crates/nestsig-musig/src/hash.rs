@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use nestsig_curve::{BatchHasher, Scalar, reduce_public_scalar, reduce_scalar};
+use nestsig_curve::{BatchHasher, Scalar, SecretScalar, reduce_scalar, reduce_secret_scalar};
 use sha2::{Digest, Sha256};
 
 pub(crate) static CHALLENGE: Tag = Tag::new("BIP0340/challenge");
@@ -61,7 +61,7 @@ impl Tag {
         items: &[Item],
         append_input: impl Fn(&Item, &mut Vec<u8>),
     ) -> Vec<Scalar> {
-        self.hash_items(items, append_input).iter().map(reduce_public_scalar).collect()
+        self.hash_items(items, append_input).iter().map(reduce_scalar).collect()
     }
 
     fn compute_prefix(&self) -> [u8; 64] {
@@ -94,5 +94,10 @@ impl TaggedHash {
     #[inline]
     pub(crate) fn finalize_scalar(&mut self) -> Scalar {
         reduce_scalar(&self.finalize())
+    }
+
+    #[inline]
+    pub(crate) fn finalize_secret_scalar(&mut self) -> SecretScalar {
+        reduce_secret_scalar(&self.finalize())
     }
 }

@@ -1,9 +1,14 @@
 //! BIP-327 `KeyAgg`, and the key of one aggregating node.
 
+use std::iter::zip;
 use std::sync::Arc;
 
-use nestsig_curve::{Point, Scalar, multiply_points, sum_point_lists};
+use nestsig_curve::{
+    Point, PointTable, Scalar, add_generator_multiples, multiply_points, multiply_tables,
+    sum_point_lists,
+};
 
+use crate::child_tables::ChildTables;
 use crate::{Error, PublicKey, Result, hash};
 
 /// The inputs of BIP-327 `KeyAggCoeff` that all keys of one list share.
@@ -15,12 +20,19 @@ pub(crate) struct KeyCoefficients {
 
 impl KeyCoefficients {
     pub(crate) fn new(keys: &[PublicKey]) -> Self {
-        let encoded_keys = keys.iter().map(PublicKey::to_bytes);
-        let second_key = keys.iter().find(|&key| Some(key) != keys.first());
-        Self {
-            list_hash: hash::KEY_LIST.chain([]).chain_all(encoded_keys).finalize(),
-            second_key: second_key.map_or([0; 33], PublicKey::to_bytes),
-        }
+        Self::from_lists(&[keys])[0]
+    }
+
+    pub(crate) fn from_lists(lists: &[impl AsRef<[PublicKey]>]) -> Vec<Self> {
+        let list_hashes = hash::KEY_LIST.hash_items(lists, |keys, input| {
+            keys.as_ref().iter().for_each(|key| input.extend_from_slice(&key.to_bytes()));
+        });
+        let coefficients =
+            zip(lists.iter().map(AsRef::as_ref), list_hashes).map(|(keys, list_hash)| {
+                let second_key = keys.iter().find(|&key| Some(key) != keys.first());
+                Self { list_hash, second_key: second_key.map_or([0; 33], PublicKey::to_bytes) }
+            });
+        coefficients.collect()
     }
 
     pub(crate) fn compute_coefficient(&self, key: &PublicKey) -> Scalar {
@@ -39,38 +51,62 @@ pub(crate) struct AggregateKey {
     pub(crate) coefficients: KeyCoefficients,
 }
 
+/// What is known about a key that makes its multiplication faster.
+#[derive(Clone, Copy)]
+pub(crate) enum KeyShortcut<'a> {
+    Table(&'a PointTable),
+    /// Its discrete logarithm, which must be public.
+    Logarithm(Scalar),
+}
+
 /// Runs BIP-327 `KeyAgg` on each list, in the given key order.
 pub(crate) fn aggregate_key_lists<List: AsRef<[PublicKey]>>(
     lists: &[List],
 ) -> Vec<Result<AggregateKey>> {
-    let mut terms = Vec::new();
-    let mut term_list_indices = Vec::new();
-    let mut summands: Vec<Vec<Point>> = Vec::with_capacity(lists.len());
-    let mut list_coefficients = Vec::with_capacity(lists.len());
-    for (list_index, keys) in lists.iter().map(AsRef::as_ref).enumerate() {
-        let coefficients = KeyCoefficients::new(keys);
-        let mut points = Vec::with_capacity(keys.len());
-        for key in keys {
-            let coefficient = coefficients.compute_coefficient(key);
-            if coefficient == Scalar::ONE {
-                points.push(key.point());
-            } else {
-                terms.push((coefficient, key.point()));
-                term_list_indices.push(list_index);
+    aggregate_with_shortcuts(lists, |_, _| None)
+}
+
+/// Like [`aggregate_key_lists`]. `find_shortcut` gets the index of a list and that of a key in it.
+pub(crate) fn aggregate_with_shortcuts<'a, List: AsRef<[PublicKey]>>(
+    lists: &[List],
+    find_shortcut: impl Fn(usize, usize) -> Option<KeyShortcut<'a>>,
+) -> Vec<Result<AggregateKey>> {
+    let list_coefficients = KeyCoefficients::from_lists(lists);
+    // Each key, until its product replaces it. Each term has an index into them.
+    let mut summands = Vec::with_capacity(lists.iter().map(|keys| keys.as_ref().len()).sum());
+    let (mut point_terms, mut table_terms, mut generator_terms) =
+        <(Terms<_>, Terms<_>, Terms<_>)>::default();
+    for (list_index, (keys, coefficients)) in zip(lists, &list_coefficients).enumerate() {
+        for (key_index, key) in keys.as_ref().iter().enumerate() {
+            let (index, coefficient) = (summands.len(), coefficients.compute_coefficient(key));
+            summands.push(key.point());
+            match find_shortcut(list_index, key_index) {
+                _ if coefficient == Scalar::ONE => {}
+                None => point_terms.extend([(index, (coefficient, key.point()))]),
+                Some(KeyShortcut::Table(table)) => {
+                    table_terms.extend([(index, (coefficient, table))])
+                }
+                Some(KeyShortcut::Logarithm(logarithm)) => {
+                    generator_terms.extend([(index, (Point::INFINITY, coefficient * logarithm))]);
+                }
             }
         }
-        summands.push(points);
-        list_coefficients.push(coefficients);
     }
-    for (list_index, product) in term_list_indices.into_iter().zip(multiply_points(&terms)) {
-        summands[list_index].push(product);
-    }
-    std::iter::zip(sum_point_lists(&summands), list_coefficients)
+    zip(point_terms.0, multiply_points(&point_terms.1))
+        .chain(zip(table_terms.0, multiply_tables(&table_terms.1)))
+        .chain(zip(generator_terms.0, add_generator_multiples(&generator_terms.1)))
+        .for_each(|(index, product)| summands[index] = product);
+    let mut remaining = summands.as_slice();
+    let point_lists = lists.iter().filter_map(|keys| remaining.split_off(..keys.as_ref().len()));
+    zip(sum_point_lists(&Vec::from_iter(point_lists)), list_coefficients)
         .map(|(sum, coefficients)| {
             Ok(AggregateKey { key: PublicKey::from_point(sum)?, coefficients })
         })
         .collect()
 }
+
+/// The index of each product, and its operands.
+type Terms<Operands> = (Vec<usize>, Vec<Operands>);
 
 /// The sorted child keys of a group or a top node, and their aggregate. Clones share their memory.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -80,6 +116,7 @@ pub struct GroupKey(Arc<GroupKeyData>);
 struct GroupKeyData {
     aggregate: AggregateKey,
     child_keys: Vec<PublicKey>,
+    child_tables: ChildTables,
 }
 
 impl GroupKey {
@@ -94,7 +131,11 @@ impl GroupKey {
         }
         sort_distinct_keys(&mut child_keys)?;
         let aggregate = aggregate_key_lists(&[&child_keys]).remove(0)?;
-        Ok(Self(Arc::new(GroupKeyData { aggregate, child_keys })))
+        Ok(Self(Arc::new(GroupKeyData {
+            aggregate,
+            child_keys,
+            child_tables: ChildTables::default(),
+        })))
     }
 
     /// The untweaked aggregate key, which is this node's key at its parent.
@@ -109,6 +150,11 @@ impl GroupKey {
 
     pub(crate) fn coefficients(&self) -> &KeyCoefficients {
         &self.0.aggregate.coefficients
+    }
+
+    /// Returns one table per child key once this was called often enough, and otherwise none.
+    pub(crate) fn get_child_tables(&self) -> &[PointTable] {
+        self.0.child_tables.get_tables(self.child_keys())
     }
 
     /// A collision-resistant identifier of the child keys.

@@ -9,13 +9,28 @@ use std::sync::{LazyLock, PoisonError, RwLock};
 
 use foldhash::quality::RandomState;
 
-use crate::{GroupKey, KeySelector, SessionKey, Taproot, hash};
+use crate::{GroupKey, KeySelector, Taproot, hash};
 
 /// The most derived keys that a process caches. An evicted key is derived again on its next use.
 pub const KEY_CACHE_CAPACITY: usize = 122_880;
 
-static CACHE: LazyLock<RwLock<KeyCache<SessionKey, KEY_CACHE_CAPACITY>>> =
-    LazyLock::new(RwLock::default);
+/// A cache for a `static`, which allocates nothing until its first use.
+pub(crate) struct SharedKeyCache<V>(LazyLock<RwLock<KeyCache<V, KEY_CACHE_CAPACITY>>>);
+
+impl<V: Clone> SharedKeyCache<V> {
+    pub(crate) const fn new() -> Self {
+        Self(LazyLock::new(RwLock::default))
+    }
+
+    pub(crate) fn get_values(&self, cache_keys: &[CacheKey]) -> Vec<Option<V>> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner).get_values(cache_keys)
+    }
+
+    pub(crate) fn insert_values(&self, entries: impl Iterator<Item = (CacheKey, V)>) {
+        let mut cache = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        entries.for_each(|(cache_key, value)| cache.insert_value(cache_key, value));
+    }
+}
 
 /// Identifies a derivation. It is collision resistant because a parent chooses the selector.
 #[derive(Clone, Copy, Eq, Hash, PartialEq)]
@@ -95,15 +110,6 @@ impl<V: Clone, const CAPACITY: usize> KeyCache<V, CAPACITY> {
         }
         self.indexes.insert(self.compute_fingerprint(&cache_key), index as u32);
     }
-}
-
-pub(crate) fn get_keys(cache_keys: &[CacheKey]) -> Vec<Option<SessionKey>> {
-    CACHE.read().unwrap_or_else(PoisonError::into_inner).get_values(cache_keys)
-}
-
-pub(crate) fn insert_keys(entries: impl Iterator<Item = (CacheKey, SessionKey)>) {
-    let mut cache = CACHE.write().unwrap_or_else(PoisonError::into_inner);
-    entries.for_each(|(cache_key, key)| cache.insert_value(cache_key, key));
 }
 
 #[cfg(test)]

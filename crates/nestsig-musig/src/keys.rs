@@ -5,7 +5,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use nestsig_curve::{
-    Point, Scalar, derive_public_key, mark_secret, parse_scalar, serialize_scalar,
+    Point, SecretScalar, derive_public_key, mark_secret, parse_secret_scalar,
+    serialize_secret_scalar,
 };
 use zeroize::Zeroizing;
 
@@ -88,7 +89,7 @@ impl fmt::Debug for PublicKey {
 /// A signer's secret key, stored inline with its public key and zeroized on drop.
 #[derive(Clone)]
 pub struct SecretKey {
-    scalar: Zeroizing<Scalar>,
+    scalar: Zeroizing<SecretScalar>,
     public_key: PublicKey,
 }
 
@@ -105,15 +106,15 @@ impl SecretKey {
     pub fn from_bytes(bytes: &[u8; 32]) -> Result<Self> {
         let mut bytes = Zeroizing::new(*bytes);
         mark_secret(&mut *bytes);
-        let scalar = Zeroizing::new(parse_scalar(&bytes).ok_or(Error::InvalidSecretKey)?);
-        let public_key = PublicKey::from_point(derive_public_key(&scalar))
+        let scalar = Zeroizing::new(parse_secret_scalar(&bytes).ok_or(Error::InvalidSecretKey)?);
+        let public_key = PublicKey::from_point(derive_public_key(&*scalar))
             .map_err(|_| Error::InvalidSecretKey)?;
         Ok(Self { scalar, public_key })
     }
 
     /// Returns the big-endian encoding.
     pub fn to_bytes(&self) -> Zeroizing<[u8; 32]> {
-        Zeroizing::new(serialize_scalar(&self.scalar))
+        Zeroizing::new(serialize_secret_scalar(&self.scalar))
     }
 
     /// The corresponding public key.
@@ -121,7 +122,7 @@ impl SecretKey {
         self.public_key
     }
 
-    pub(crate) fn scalar(&self) -> &Scalar {
+    pub(crate) fn scalar(&self) -> &SecretScalar {
         &self.scalar
     }
 }

@@ -2,7 +2,7 @@
 
 use nestsig_curve::{Point, PointError, Scalar};
 
-use crate::{Error, PublicKey, Result, hash};
+use crate::{Error, Result, hash};
 
 /// The nonce that a signer or a group gives to its parent: two points, neither at infinity.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -65,16 +65,6 @@ impl InternalNonce {
             input.push(prefix);
             input.extend_from_slice(&x);
         }
-    }
-
-    /// Runs [`compute_group_bindings`] for this nonce alone.
-    pub(crate) fn compute_group_binding(&self, key: &PublicKey) -> Scalar {
-        self.compute_x_only_binding(key.to_x_only_bytes())
-    }
-
-    /// [`Self::compute_group_binding`] from the key's x coordinate.
-    pub(crate) fn compute_x_only_binding(&self, x_only_key: [u8; 32]) -> Scalar {
-        compute_group_bindings(&[(self, x_only_key)])[0]
     }
 }
 

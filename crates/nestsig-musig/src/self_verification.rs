@@ -16,7 +16,7 @@
 use std::iter::zip;
 
 use nestsig_curve::{
-    Point, Scalar, compute_linear_combination, declassify_value, derive_public_key,
+    Point, Scalar, SecretScalar, compute_linear_combination, declassify_value, derive_public_key,
     serialize_scalar,
 };
 use zeroize::Zeroizing;
@@ -32,7 +32,7 @@ pub(crate) struct OwnClaim<'a> {
     /// The nonce that the signer published.
     pub(crate) nonce: &'a PublicNonce,
     /// `[k1, k2]`.
-    pub(crate) scalars: &'a [Scalar; 2],
+    pub(crate) scalars: &'a [SecretScalar; 2],
 }
 
 /// Verifies signatures that are still secret: a second one under the same nonce may be released
@@ -41,20 +41,20 @@ pub(crate) struct OwnClaim<'a> {
 pub(crate) fn verify_own_signatures(
     secret_key: &SecretKey,
     claims: &[OwnClaim<'_>],
-    signatures: &[Scalar],
+    signatures: &[SecretScalar],
     hint_claims: &[HintClaim],
 ) -> bool {
     let (logarithm, terms) = combine_claims(secret_key, claims, signatures, hint_claims);
-    derive_public_key(&logarithm) == compute_linear_combination(&terms)
+    derive_public_key(&*logarithm) == compute_linear_combination(&terms)
 }
 
 /// Returns the secret and the public side of the weighted sum of all claims.
 pub(crate) fn combine_claims(
     secret_key: &SecretKey,
     claims: &[OwnClaim<'_>],
-    signatures: &[Scalar],
+    signatures: &[SecretScalar],
     hint_claims: &[HintClaim],
-) -> (Zeroizing<Scalar>, Vec<(Scalar, Point)>) {
+) -> (Zeroizing<SecretScalar>, Vec<(Scalar, Point)>) {
     // A parent chooses only the request, whose every field is hashed into `B`, and the hint.
     let mut transcript = hash::SELF_VERIFICATION.chain(secret_key.to_bytes());
     transcript.chain_all(claims.iter().map(|claim| serialize_scalar(&claim.values.binding)));
@@ -68,14 +68,15 @@ pub(crate) fn combine_claims(
     append_hint_terms(&mut terms, hint_claims, hint_weights);
     let [mut key_weight, _]: [Scalar; 2] = split_weight(own_weights[0]);
     terms.push((key_weight, secret_key.public_key().point()));
-    let mut logarithm = Zeroizing::new(Scalar::ZERO);
+    let mut logarithm = Zeroizing::new(SecretScalar::ZERO);
     for ((claim, signature), &bits) in zip(zip(claims, signatures), &own_weights[1..]) {
         let (OwnClaim { values, nonce, scalars: [_, k2] }, [u, v]) = (claim, split_weight(bits));
         terms.extend(zip([u, v], *nonce.points()));
         let signed_u = negate_if(values.negates_nonce, u);
-        *logarithm += signed_u * signature + (v - u * values.binding) * k2;
+        *logarithm += *signature * SecretScalar::from(signed_u)
+            + *k2 * SecretScalar::from(v - u * values.binding);
         key_weight -= signed_u * values.compute_key_factor();
     }
-    *logarithm += key_weight * secret_key.scalar();
+    *logarithm += SecretScalar::from(key_weight) * secret_key.scalar();
     (logarithm, terms)
 }

@@ -88,11 +88,18 @@ impl PartialCheck {
 /// A batch of valid claims costs one multi-scalar multiplication. A batch with an invalid claim
 /// passes that step with probability 2^-128, and is otherwise verified item by item.
 pub fn verify_partial_signatures(checks: &[PartialCheck]) -> Vec<bool> {
-    if is_linear_combination_infinity(&combine_checks(checks.iter(), &[])) {
+    if checks.is_empty() || is_linear_combination_infinity(&combine_checks(checks.iter(), &[])) {
         vec![true; checks.len()]
     } else {
         verify_each_item(checks)
     }
+}
+
+/// [`verify_partial_signatures`], where a check that could not be created is invalid.
+pub(crate) fn verify_created_checks(checks: Vec<Result<PartialCheck>>) -> Vec<bool> {
+    let results =
+        map_batch(checks, |&check| check, verify_partial_signatures, |_, is_valid| Ok(is_valid));
+    results.into_iter().map(|result| result.unwrap_or(false)).collect()
 }
 
 /// What a group has once all of its children have answered a request.

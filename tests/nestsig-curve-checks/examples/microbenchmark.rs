@@ -60,7 +60,8 @@ fn main() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let scalars: Vec<_> = (0..INPUT_COUNT + 2).map(|_| reduce_scalar(&rng.random())).collect();
     let weights: Vec<_> = scalars.iter().map(|_| Scalar::from(rng.random::<u128>())).collect();
-    let points = multiply_generator_secret(&scalars);
+    let secrets: Vec<_> = scalars.iter().copied().map(SecretScalar::from).collect();
+    let points = multiply_generator_secret(&secrets);
     let encodings: Vec<_> = points.iter().map(Point::to_raw).collect();
     let lists: Vec<_> = points.windows(3).collect();
     let pairs: Vec<_> = lists.iter().zip(&scalars).map(|(list, k)| (list[1], *k)).collect();
@@ -76,11 +77,11 @@ fn main() {
         ("sum of 3 points", &|range| sum_point_lists(&lists[range])),
         ("P + k*G", &|range| add_generator_multiples(&pairs[range])),
         ("P + k*Q", &|range| add_point_multiples(&triples[range])),
-        // Two 128-bit and two full coefficients per item, as in a signer's self-verification.
+        // Two 128-bit and two full coefficients per item, as in a group's verification.
         ("linear combination", &|range| {
             vec![compute_linear_combination(&terms[4 * range.start..4 * range.end])]
         }),
-        ("secret k*G", &|range| multiply_generator_secret(&scalars[range])),
+        ("secret k*G", &|range| multiply_generator_secret(&secrets[range])),
         ("parse x || y", &|range| {
             parse_raw_points(&Vec::from_iter(&encodings[range])).into_iter().flatten().collect()
         }),

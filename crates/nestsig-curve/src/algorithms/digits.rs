@@ -1,17 +1,13 @@
 //! Variable-time recoding of public scalars: signed digits and the GLV decomposition.
 
-use k256::U256;
-
 use crate::Scalar;
 use crate::portable::field::subtract_words;
-use crate::portable::scalar::split_scalar;
+use crate::portable::scalar::{GROUP_ORDER, split_scalar};
 use crate::words::Words;
 
 /// The cube root of unity for which `lambda * (x, y) = (BETA * x, y)`.
 pub(super) const BETA: Words =
     [0xC1396C28719501EE, 0x9CF0497512F58995, 0x6E64479EAC3434E9, 0x7AE96A2B657C0710];
-
-const GROUP_ORDER: Words = [0xBFD25E8CD0364141, 0xBAAEDCE6AF48A03B, u64::MAX - 1, u64::MAX];
 
 /// Both parts of a decomposed scalar have a magnitude below `2^HALF_SCALAR_BITS`.
 pub(super) const HALF_SCALAR_BITS: usize = 128;
@@ -25,7 +21,7 @@ pub(super) fn decompose_scalar(scalar: &Scalar) -> [(u128, bool); 2] {
         let ones = join_words(sign, sign);
         ((join_words(low, high) ^ ones).wrapping_sub(ones), sign != 0)
     };
-    let value = U256::from(scalar).to_words();
+    let value = scalar.0;
     match (value, subtract_words(GROUP_ORDER, value).0) {
         ([low, high, 0, 0], _) => [(join_words(low, high), false), (0, false)],
         (_, [low, high, 0, 0]) => [(join_words(low, high), true), (0, false)],
@@ -47,7 +43,7 @@ impl Digits {
     pub(super) const ZERO: Self = Self { bytes: [0; 36] };
 
     pub(super) fn from_scalar(scalar: &Scalar) -> Self {
-        let (mut bytes, words) = ([0; 36], U256::from(scalar).to_words());
+        let (mut bytes, words) = ([0; 36], scalar.0);
         bytes[1..33].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
         Self { bytes }
     }

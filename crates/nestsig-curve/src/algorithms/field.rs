@@ -11,6 +11,16 @@ pub use crate::words::{FOLD_256, Words};
 /// One bit per lane. In a mask of points at infinity, the bits beyond the last lane are set.
 pub type Mask = u8;
 
+/// Bit 0 of each byte.
+pub(super) const BYTE_ONES: u64 = 0x0101_0101_0101_0101;
+
+/// Returns the lanes whose byte in `bytes` has bit 0 set, in constant time.
+#[inline(always)]
+pub(super) fn collect_mask(bytes: u64) -> Mask {
+    // Moves bit `8 * lane` to bit `56 + lane`.
+    ((bytes & BYTE_ONES).wrapping_mul(0x0102_0408_1020_4080) >> 56) as Mask
+}
+
 /// `N` elements modulo `p`, one per lane, not necessarily below `p`. `N` is 1, 2, 4 or 8.
 ///
 /// Every method runs in constant time.

@@ -1,4 +1,4 @@
-//! `P + k*G` for public `k`: one table entry per window, and no doubling.
+//! `P + k*Q` for public `k` and a table of `Q`: one entry per window, and no doubling.
 
 use super::digits::Digits;
 use super::field::Field;
@@ -7,50 +7,87 @@ use super::inverse::invert_public;
 use super::list_layout::PointLists;
 use super::list_sums::compute_sums;
 use super::normalize::normalize_points;
-use crate::tables::{PUBLIC_TABLE, PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_COUNT};
-use crate::{Point, Scalar};
-
-// The windows of a single item must fill whole vectors.
-const _: () = assert!(PUBLIC_WINDOW_COUNT.is_multiple_of(8));
+use crate::tables::{PUBLIC_ENTRY_COUNT, PUBLIC_TABLE};
+use crate::{Point, PointTable, Scalar, point_table};
 
 /// The number of table entries that are prefetched ahead of the additions.
 const PREFETCH_COUNT: usize = 40;
+const MAX_WINDOW_COUNT: usize = 40;
+
+/// The operands of `P + k*Q`, with `ENTRY_COUNT` multiples of `Q` per window.
+pub(crate) trait TableItem<const ENTRY_COUNT: usize> {
+    const WINDOW_BITS: usize = ENTRY_COUNT.ilog2() as usize + 1;
+    const WINDOW_COUNT: usize = 257_usize.div_ceil(Self::WINDOW_BITS);
+
+    fn get_operands(&self) -> (&Point, &Scalar, &[[Point; ENTRY_COUNT]]);
+}
+
+impl TableItem<PUBLIC_ENTRY_COUNT> for (Point, Scalar) {
+    #[inline(always)]
+    fn get_operands(&self) -> (&Point, &Scalar, &[[Point; PUBLIC_ENTRY_COUNT]]) {
+        (&self.0, &self.1, PUBLIC_TABLE)
+    }
+}
+
+impl TableItem<{ point_table::ENTRY_COUNT }> for (Scalar, &PointTable) {
+    #[inline(always)]
+    fn get_operands(&self) -> (&Point, &Scalar, &[[Point; point_table::ENTRY_COUNT]]) {
+        (&Point::INFINITY, &self.0, &self.1.windows)
+    }
+}
 
 #[inline(always)]
 pub(crate) fn add_generator_multiples<F: Field<N>, const N: usize>(
     items: &[(Point, Scalar)],
 ) -> Vec<Point> {
-    // The measured crossover.
-    if items.len() >= 8 * N {
-        return compute_sums::<F, N>(&items);
+    add_table_multiples::<F, N, _, _>(items)
+}
+
+#[inline(always)]
+pub(crate) fn multiply_tables<F: Field<N>, const N: usize>(
+    items: &[(Scalar, &PointTable)],
+) -> Vec<Point> {
+    add_table_multiples::<F, N, _, _>(items)
+}
+
+#[inline(always)]
+fn add_table_multiples<F: Field<N>, const N: usize, Item: TableItem<E>, const E: usize>(
+    items: &[Item],
+) -> Vec<Point> {
+    // The measured crossover. With eight lanes, the lists cost more than their additions save.
+    if N < 8 && items.len() >= 8 * N {
+        return compute_sums::<F, N>(&EntryLists::<_, E>(items));
     }
     let mut sums = vec![Jacobian::<F, N>::INFINITY; items.len().div_ceil(N)];
     for (sum, chunk) in sums.iter_mut().zip(items.chunks(N)) {
         match chunk.len() {
-            1 if N > 1 => accumulate_chunk::<F, N, 1>(sum, chunk),
-            2 if N > 2 => accumulate_chunk::<F, N, 2>(sum, chunk),
-            3 | 4 if N > 4 => accumulate_chunk::<F, N, 4>(sum, chunk),
-            _ => accumulate_chunk::<F, N, N>(sum, chunk),
+            1 if N > 1 => accumulate_chunk::<F, N, 1, _, _>(sum, chunk),
+            2 if N > 2 => accumulate_chunk::<F, N, 2, _, _>(sum, chunk),
+            3 | 4 if N > 4 => accumulate_chunk::<F, N, 4, _, _>(sum, chunk),
+            _ => accumulate_chunk::<F, N, N, _, _>(sum, chunk),
         }
     }
     normalize_points(&mut sums, items.len(), invert_public)
 }
 
 /// Each item's list has its addend and its table entries.
-impl<'a> PointLists<'a> for &'a [(Point, Scalar)] {
+struct EntryLists<'a, Item, const E: usize>(&'a [Item]);
+
+impl<'a, Item: TableItem<E>, const E: usize> PointLists<'a> for EntryLists<'a, Item, E> {
     fn count_lists(&self) -> usize {
-        self.len()
+        self.0.len()
     }
 
     #[inline(always)]
     fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
-        for (index, (addend, scalar)) in self.iter().enumerate() {
+        for (index, (addend, scalar, windows)) in self.0.iter().map(Item::get_operands).enumerate()
+        {
             if !addend.is_infinity() {
                 visit(index, addend, false);
             }
             let digits = Digits::from_scalar(scalar);
-            for (window, multiples) in PUBLIC_TABLE.iter().enumerate() {
-                let digit = digits.get_digit(window * PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_BITS);
+            for (window, multiples) in windows.iter().enumerate() {
+                let digit = digits.get_digit(window * Item::WINDOW_BITS, Item::WINDOW_BITS);
                 if digit != 0 {
                     let entry = &multiples[digit.unsigned_abs() as usize - 1];
                     prefetch_point(entry);
@@ -64,24 +101,32 @@ impl<'a> PointLists<'a> for &'a [(Point, Scalar)] {
 /// Spreads the windows of item `i` over the lanes `i`, `i + STRIDE`, ..., so that a short chunk
 /// still uses all lanes.
 #[inline(always)]
-fn accumulate_chunk<F: Field<N>, const N: usize, const STRIDE: usize>(
+fn accumulate_chunk<F, const N: usize, const STRIDE: usize, Item, const E: usize>(
     sum: &mut Jacobian<F, N>,
-    chunk: &[(Point, Scalar)],
-) {
-    let mut digits = [Digits::ZERO; STRIDE];
-    for (digits, (_, scalar)) in digits.iter_mut().zip(chunk) {
-        *digits = Digits::from_scalar(scalar);
+    chunk: &[Item],
+) where
+    F: Field<N>,
+    Item: TableItem<E>,
+{
+    let mut operands = [(Digits::ZERO, chunk[0].get_operands().2); STRIDE];
+    for (operands, (_, scalar, windows)) in
+        operands.iter_mut().zip(chunk.iter().map(Item::get_operands))
+    {
+        *operands = (Digits::from_scalar(scalar), windows);
     }
-    *sum = Selection::from_points(chunk.iter().map(|(addend, _)| addend)).load_points();
-    let steps = &mut [Selection::EMPTY; PUBLIC_WINDOW_COUNT][..PUBLIC_WINDOW_COUNT * STRIDE / N];
+    *sum = Selection::from_points(chunk.iter().map(|item| item.get_operands().0)).load_points();
+    let step_count = (Item::WINDOW_COUNT * STRIDE).div_ceil(N);
+    let steps = &mut [Selection::EMPTY; MAX_WINDOW_COUNT][..step_count];
     let distance = steps.len().min(PREFETCH_COUNT / N);
     for index in 0..steps.len() + distance {
         if let Some(step) = steps.get_mut(index) {
             for lane in 0..N {
-                let window = index * (N / STRIDE) + lane / STRIDE;
-                let digit = digits[lane % STRIDE]
-                    .get_digit(window * PUBLIC_WINDOW_BITS, PUBLIC_WINDOW_BITS);
-                prefetch_point(step.set_multiple(lane, &PUBLIC_TABLE[window], digit));
+                let (window, (digits, windows)) =
+                    (index * (N / STRIDE) + lane / STRIDE, &operands[lane % STRIDE]);
+                if let Some(multiples) = windows.get(window) {
+                    let digit = digits.get_digit(window * Item::WINDOW_BITS, Item::WINDOW_BITS);
+                    prefetch_point(step.set_multiple(lane, multiples, digit));
+                }
             }
         }
         if index >= distance {

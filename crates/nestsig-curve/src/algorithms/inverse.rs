@@ -7,7 +7,8 @@ use std::hint::select_unpredictable;
 
 use super::field::Field;
 use crate::portable::PortableField;
-use crate::words::{FIELD_PRIME, FOLD_256, Words, convert_to_element, convert_to_words};
+use crate::portable::field::WordField;
+use crate::words::{FIELD_PRIME, FOLD_256, Words};
 
 const LIMB_MASK: u64 = (1 << 52) - 1;
 /// Halvings per round. The two coefficients of a row then fit in the halves of an `i64`.
@@ -19,10 +20,29 @@ const MINUS_PRIME_INVERSE: u64 = 0x1225_3531;
 /// An integer in 52-bit limbs, of which only the last is signed.
 type Limbs = [i64; 5];
 
-/// Inverts an element below `p` in constant time. Zero gives zero.
+/// Inverts an element below `p` in constant time, as its power `p - 2`. Zero gives zero.
 pub(crate) fn invert_secret(words: &Words) -> Words {
-    let element = convert_to_element(words);
-    convert_to_words(&element.invert().unwrap_or(element))
+    /// Returns `base^(2^bit_count) * factor`.
+    #[inline(never)]
+    fn append_bits(
+        base: WordField<true>,
+        bit_count: usize,
+        factor: WordField<true>,
+    ) -> WordField<true> {
+        (0..bit_count).fold(base, |power, _| power.square()) * factor
+    }
+    // The exponent of `ones_k` is `k` one bits.
+    let ones_1 = WordField::splat(*words);
+    let ones_2 = append_bits(ones_1, 1, ones_1);
+    let ones_5 = append_bits(append_bits(ones_2, 2, ones_2), 1, ones_1);
+    let ones_11 = append_bits(append_bits(ones_5, 5, ones_5), 1, ones_1);
+    let ones_22 = append_bits(ones_11, 11, ones_11);
+    let ones_220 = (1..10).fold(ones_22, |power, _| append_bits(power, 22, ones_22));
+    // `p - 2` is 223 ones, a zero, 22 ones, and `0000101101`.
+    let runs = [(2, ones_2), (1, ones_1), (23, ones_22), (5, ones_1), (3, ones_2), (2, ones_1)];
+    let power =
+        runs.into_iter().fold(ones_220, |power, (count, run)| append_bits(power, count, run));
+    power.get_first_lane()
 }
 
 /// Inverts an element below `p` in variable time. Zero gives zero.
@@ -140,9 +160,12 @@ fn apply_row(row: [i64; 2], left: &Limbs, right: &Limbs) -> Limbs {
 }
 
 #[test]
-fn binary_gcd_matches_k256() {
-    for words in crate::words::tests::generate_edge_elements() {
+fn both_inversions_match_k256() {
+    use crate::words::tests::*;
+    for words in generate_edge_elements() {
         let inverse = run_binary_gcd(&words);
+        let element = convert_to_element(&words);
+        assert_eq!(inverse, convert_to_words(&element.invert().unwrap_or(element)), "{words:x?}");
         assert_eq!(inverse, invert_secret(&words), "{words:x?}");
         assert_eq!(run_binary_gcd(&inverse), words);
     }

@@ -4,8 +4,6 @@
 //! powers of `-lambda`, which maps `(x, y)` to `(BETA * x, -y)`. Up to a unit there are only 11
 //! nonzero residues modulo 8, so 11 multiples of a point cover 6 scalar bits per addition.
 
-use k256::U256;
-
 use super::digits::HALF_SCALAR_BITS;
 use crate::Scalar;
 use crate::portable::scalar::split_scalar;
@@ -74,9 +72,9 @@ const fn find_digit([a, b]: [i8; 2]) -> JointDigit {
 #[inline(always)]
 pub(super) fn recode_scalar(scalar: &Scalar) -> impl Iterator<Item = JointDigit> {
     // The magnitudes are below 2^128, so all bits but the lowest fit in an `i128`.
-    let mut halves = split_scalar(U256::from(scalar).to_words()).map(|half| {
-        let [w0, w1, ..] = U256::from_words(half).shr_vartime(1).to_words();
-        (i128::from(w0) | (i128::from(w1) << 64), half[0] as usize)
+    let mut halves = split_scalar(scalar.0).map(|[w0, w1, w2, _]| {
+        let upper = i128::from(w0 >> 1) | (i128::from(w1) << 63) | (i128::from(w2) << 127);
+        (upper, w0 as usize)
     });
     let mut carries = 0;
     (0..DIGIT_COUNT).map(move |_| {

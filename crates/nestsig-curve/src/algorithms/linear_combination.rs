@@ -1,9 +1,11 @@
-//! Multi-scalar multiplication for public inputs: the bucket method as two passes of list sums.
+//! Multi-scalar multiplication for public inputs: the bucket method as three rounds of list sums.
 //!
 //! Scalars are decomposed into 128-bit halves, and those into signed windows.
 //!
 //! 1. Each window has one bucket per digit magnitude, which sums the points with that digit.
-//! 2. Each bucket is added to one list per digit of the non-adjacent form of its magnitude.
+//! 2. The buckets of a window form a matrix, by the high and low bits of their magnitude. The sums
+//!    of its rows and columns replace them, which costs two additions per bucket.
+//! 3. Each of those is added to one list per digit of the non-adjacent form of its weight.
 //!
 //! That leaves one point per power of two, for Horner's rule.
 
@@ -25,7 +27,16 @@ use crate::{Point, Scalar};
 const DIGIT_BITS: usize = HALF_SCALAR_BITS + 1;
 /// The same for a short half, which fits in a `u64`.
 const SHORT_DIGIT_BITS: usize = u64::BITS as usize + 1;
+/// Windows of at most this many bits have too few buckets to gain from step 2.
+const MAX_DIRECT_WINDOW_BITS: usize = 4;
 const MAX_WINDOW_BITS: usize = 13;
+
+/// The coefficient `magnitude * 2^bit_offset` of a partial sum.
+#[derive(Clone, Copy)]
+struct Weight {
+    magnitude: usize,
+    bit_offset: usize,
+}
 
 #[derive(Clone, Copy)]
 struct Window {
@@ -38,6 +49,17 @@ struct Window {
 impl Window {
     fn count_buckets(&self) -> usize {
         1 << (self.bit_count - 1)
+    }
+
+    /// Excludes column 0 and row 0, whose weight is zero.
+    fn count_columns_and_rows(&self) -> (usize, usize) {
+        ((1 << (self.bit_count / 2)) - 1, self.count_buckets() >> (self.bit_count / 2))
+    }
+
+    /// Returns the weights of the magnitudes `step`, `2 * step`, ..., `count * step`.
+    fn iterate_weights(self, step: usize, count: usize) -> impl Iterator<Item = Weight> {
+        let bit_offset = self.bit_offset;
+        (1..count + 1).map(move |index| Weight { magnitude: index * step, bit_offset })
     }
 }
 
@@ -60,7 +82,24 @@ pub(crate) fn compute_linear_combination<F: Field<N>, const N: usize>(
         digits: extract_digits(&halves, &windows),
         windows: &windows,
     });
-    evaluate_powers::<F, N>(&compute_sums::<F, N>(&Powers { buckets: &buckets, windows: &windows }))
+    let (sums, weights) = if windows.iter().all(|window| window.bit_count <= MAX_DIRECT_WINDOW_BITS)
+    {
+        let weights =
+            windows.iter().flat_map(|window| window.iterate_weights(1, window.count_buckets()));
+        (buckets, weights.collect())
+    } else {
+        let weights = windows.iter().flat_map(|window| {
+            let (column_count, row_count) = window.count_columns_and_rows();
+            window
+                .iterate_weights(1, column_count)
+                .chain(window.iterate_weights(column_count + 1, row_count))
+        });
+        (
+            compute_sums::<F, N>(&ColumnsAndRows { buckets: &buckets, windows: &windows }),
+            weights.collect::<Vec<_>>(),
+        )
+    };
+    evaluate_powers::<F, N>(&compute_sums::<F, N>(&Powers { points: &sums, weights: &weights }))
 }
 
 /// A term with a finite point and a nonzero scalar of at most [`HALF_SCALAR_BITS`] bits.
@@ -106,13 +145,14 @@ fn decompose_terms<F: Field<N>, const N: usize>(
 }
 
 /// Divides `bits` into the windows of almost equal sizes that minimize the cost for `half_count`
-/// halves. A bucket costs about a third of a point per bit of its window.
+/// halves. A bucket costs about as much as two points.
 fn append_windows(windows: &mut Vec<Window>, bits: Range<usize>, half_count: usize) {
+    let compute_window_cost =
+        |bit_count: usize| half_count - (half_count >> bit_count) + (1 << bit_count);
     let compute_cost = |window_count: &usize| {
         let (bit_count, wide_count) = (bits.len() / window_count, bits.len() % window_count);
-        let bucket_count = (window_count + wide_count) << (bit_count - 1);
-        let digit_count = window_count * half_count;
-        3 * (digit_count - (digit_count >> bit_count)) + bit_count * bucket_count
+        (window_count - wide_count) * compute_window_cost(bit_count)
+            + wide_count * compute_window_cost(bit_count + 1)
     };
     let window_counts = (2..=MAX_WINDOW_BITS).map(|bit_count| bits.len().div_ceil(bit_count));
     let count = window_counts.min_by_key(compute_cost).expect("there are window sizes");
@@ -180,9 +220,44 @@ impl<'a> PointLists<'a> for Buckets<'a> {
 }
 
 /// Step 2.
-struct Powers<'a> {
+struct ColumnsAndRows<'a> {
     buckets: &'a [Point],
     windows: &'a [Window],
+}
+
+impl<'a> PointLists<'a> for ColumnsAndRows<'a> {
+    fn count_lists(&self) -> usize {
+        self.windows
+            .iter()
+            .map(Window::count_columns_and_rows)
+            .map(|(columns, rows)| columns + rows)
+            .sum()
+    }
+
+    #[inline(always)]
+    fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
+        let (mut buckets, mut first_index) = (self.buckets.iter(), 0);
+        for window in self.windows {
+            let (column_count, row_count) = window.count_columns_and_rows();
+            let buckets = (1..window.count_buckets() + 1).zip(&mut buckets);
+            for (magnitude, bucket) in buckets.filter(|(_, bucket)| !bucket.is_infinity()) {
+                let (column, row) = (magnitude & column_count, magnitude >> (window.bit_count / 2));
+                if column != 0 {
+                    visit(first_index + column - 1, bucket, false);
+                }
+                if row != 0 {
+                    visit(first_index + column_count + row - 1, bucket, false);
+                }
+            }
+            first_index += column_count + row_count;
+        }
+    }
+}
+
+/// Step 3.
+struct Powers<'a> {
+    points: &'a [Point],
+    weights: &'a [Weight],
 }
 
 impl<'a> PointLists<'a> for Powers<'a> {
@@ -192,22 +267,14 @@ impl<'a> PointLists<'a> for Powers<'a> {
 
     #[inline(always)]
     fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
-        let mut buckets = self.buckets.iter();
-        for window in self.windows {
-            for (magnitude, bucket) in zip(1..window.count_buckets() + 1, &mut buckets) {
-                // The non-adjacent form of `m` is the bitwise difference of `3m` and `m`, halved.
-                let (mut bits, negative_bits) =
-                    (((3 * magnitude) ^ magnitude) >> 1, magnitude >> 1);
-                while bits != 0 {
-                    let bit = bits.trailing_zeros() as usize;
-                    let index = select_unpredictable(
-                        bucket.is_infinity(),
-                        DIGIT_BITS,
-                        window.bit_offset + bit,
-                    );
-                    visit(index, bucket, (negative_bits >> bit) & 1 == 1);
-                    bits &= bits - 1;
-                }
+        for (point, weight) in self.points.iter().zip(self.weights) {
+            // The non-adjacent form of `m` is the bitwise difference of `3m` and `m`, halved.
+            let magnitude = if point.is_infinity() { 0 } else { weight.magnitude };
+            let (mut bits, negative_bits) = (((3 * magnitude) ^ magnitude) >> 1, magnitude >> 1);
+            while bits != 0 {
+                let bit = bits.trailing_zeros() as usize;
+                visit(weight.bit_offset + bit, point, (negative_bits >> bit) & 1 == 1);
+                bits &= bits - 1;
             }
         }
     }

@@ -1,7 +1,7 @@
 //! The assignment of point lists to lanes. Lists of similar length share the vectors of a bundle.
 
 use super::affine::Affine;
-use super::field::{Field, Mask};
+use super::field::{Field, collect_mask};
 use crate::Point;
 
 const FINITE: u8 = 1;
@@ -67,8 +67,10 @@ impl<'a, const N: usize> Layout<'a, N> {
     #[inline(always)]
     pub(super) fn load_vector<F: Field<N>>(&self, index: usize) -> Affine<F, N> {
         let (x, y) = F::load_coordinates(&self.points.as_chunks().0[index]);
-        let flags = &self.flags.as_chunks::<N>().0[index];
-        let (negative, finite) = (collect_mask(flags, NEGATIVE), collect_mask(flags, FINITE));
+        let mut flags = [0; 8];
+        flags[..N].copy_from_slice(&self.flags.as_chunks::<N>().0[index]);
+        let flags = u64::from_le_bytes(flags);
+        let (negative, finite) = (collect_mask(flags / u64::from(NEGATIVE)), collect_mask(flags));
         Affine { x, y, negative, finite }
     }
 }
@@ -89,14 +91,4 @@ fn sort_lists(lengths: &[usize]) -> Vec<List> {
     }
     lists.truncate(ends[0]);
     lists
-}
-
-/// Returns the lanes in which `flag` is set.
-#[inline(always)]
-fn collect_mask<const N: usize>(flags: &[u8; N], flag: u8) -> Mask {
-    let mut bytes = [0; 8];
-    bytes[..N].copy_from_slice(flags);
-    let bits = (u64::from_le_bytes(bytes) >> flag.ilog2()) & 0x0101_0101_0101_0101;
-    // Moves bit `8 * lane` to bit `56 + lane`.
-    (bits.wrapping_mul(0x0102_0408_1020_4080) >> 56) as Mask
 }

@@ -22,7 +22,7 @@ mod variable_base;
 
 use self::field::Field;
 use crate::sha256::{CompressFunction, compress_serially};
-use crate::{Point, PointError, Scalar};
+use crate::{Point, PointError, PointTable, Scalar, SecretScalar};
 
 type ParseFunction = fn(&[&[u8; 64]]) -> Vec<Result<Point, PointError>>;
 type BatchFunction<Item> = fn(&[Item]) -> Vec<Point>;
@@ -34,8 +34,9 @@ pub struct Operations {
     pub sum_point_lists: fn(&[&[Point]]) -> Vec<Point>,
     pub add_generator_multiples: BatchFunction<(Point, Scalar)>,
     pub add_point_multiples: BatchFunction<(Point, Scalar, Point)>,
+    pub multiply_tables: fn(&[(Scalar, &PointTable)]) -> Vec<Point>,
     pub compute_linear_combination: fn(&[(Scalar, Point)]) -> Point,
-    pub multiply_generator_secret: BatchFunction<Scalar>,
+    pub multiply_generator_secret: BatchFunction<SecretScalar>,
     pub compress_messages: CompressFunction,
 }
 
@@ -57,6 +58,7 @@ impl Operations {
             sum_point_lists: instantiate!(sum::sum_point_lists),
             add_generator_multiples: instantiate!(fixed_base::add_generator_multiples),
             add_point_multiples: instantiate!(variable_base::add_point_multiples),
+            multiply_tables: instantiate!(fixed_base::multiply_tables),
             compute_linear_combination: instantiate!(
                 linear_combination::compute_linear_combination
             ),

@@ -8,17 +8,16 @@
 use std::any::Any;
 use std::cell::Cell;
 
-use k256::U256;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use super::field::{Field, Loose, Mask};
+use super::field::{BYTE_ONES, Field, Loose, Mask, collect_mask};
 use super::group::{Jacobian, scale_coordinates};
 use super::inverse::invert_secret;
 use super::normalize::normalize_points;
-use crate::portable::word::expand_bit;
-use crate::scalar::generate_secret_scalar;
+use crate::portable::word::hide_value;
+use crate::secret_scalar::generate_secret_scalar;
 use crate::tables::{SECRET_ENTRY_COUNT, SECRET_TABLE, SECRET_WINDOW_BITS, compute_secret_offset};
-use crate::{Point, Scalar, declassify_value, derive_public_key};
+use crate::{Point, Scalar, SecretScalar, declassify_value, derive_public_key};
 
 /// The number of vectors after which the blinding is drawn again. In between it is doubled.
 const BLINDING_RESEED_INTERVAL: usize = 256;
@@ -40,7 +39,7 @@ struct Blinding<F: Field<N>, const N: usize> {
 
 #[inline(always)]
 pub(crate) fn multiply_generator_secret<F: Field<N>, const N: usize>(
-    scalars: &[Scalar],
+    scalars: &[SecretScalar],
 ) -> Vec<Point> {
     let blinding = BLINDING.take().and_then(|blinding| blinding.downcast().ok());
     let mut blinding = match blinding {
@@ -84,7 +83,7 @@ impl<F: Field<N>, const N: usize> Blinding<F, N> {
             self.randomize_coordinates();
             let scalars = [(); N].map(|()| generate_secret_scalar());
             self.points = self.multiply_chunk(&scalars);
-            self.scalars = scalars.map(|scalar| -scalar);
+            self.scalars = scalars.map(|scalar| -Scalar::from(scalar));
             self.remaining_uses = BLINDING_RESEED_INTERVAL;
         }
         self.remaining_uses -= 1;
@@ -97,7 +96,7 @@ impl<F: Field<N>, const N: usize> Blinding<F, N> {
     /// Multiplies `z` by a random factor, without changing the points.
     #[inline(always)]
     fn randomize_coordinates(&mut self) {
-        let [w0, w1, w2, w3] = U256::from(generate_secret_scalar()).to_words();
+        let [w0, w1, w2, w3] = Scalar::from(generate_secret_scalar()).0;
         // An odd integer of at most `n` is not zero modulo `p`.
         let factor = F::splat([w0 | 1, w1, w2, w3]);
         let Jacobian { x, y, z, .. } = &mut self.points;
@@ -107,15 +106,15 @@ impl<F: Field<N>, const N: usize> Blinding<F, N> {
 
     /// Returns `k*G` for each of up to `N` scalars. The other lanes multiply zero.
     #[inline(always)]
-    fn multiply_chunk(&self, scalars: &[Scalar]) -> Jacobian<F, N> {
+    fn multiply_chunk(&self, scalars: &[SecretScalar]) -> Jacobian<F, N> {
         F::run_with_features(
             #[inline(always)]
             || {
                 let mut words = [[0; N]; 5];
                 for (lane, blinding) in self.scalars.iter().enumerate() {
-                    let blinded = scalars.get(lane).unwrap_or(&Scalar::ZERO) + blinding;
-                    let blinded = U256::from(blinded + self.offset);
-                    for (row, word) in words.iter_mut().zip(blinded.to_words()) {
+                    let scalar = scalars.get(lane).map_or(Scalar::ZERO, |&scalar| scalar.into());
+                    let blinded = scalar + blinding + self.offset;
+                    for (row, word) in words.iter_mut().zip(blinded.0) {
                         row[lane] = word;
                     }
                 }
@@ -136,12 +135,14 @@ impl<F: Field<N>, const N: usize> Blinding<F, N> {
 #[inline(always)]
 fn get_digits<const N: usize>(words: &[[u64; N]; 5], bit_offset: usize) -> ([u64; N], Mask) {
     let (low, high, shift) = (words[bit_offset / 64], words[bit_offset / 64 + 1], bit_offset % 64);
-    let (mut indices, mut negative) = ([0; N], 0);
+    let mut bytes = [0; 8];
     for lane in 0..N {
-        let value = (low[lane] >> shift) | (high[lane] << 1 << (63 - shift));
-        let ones_if_negative = expand_bit((value >> (SECRET_WINDOW_BITS - 1)) & 1 == 0);
-        indices[lane] = (value ^ ones_if_negative) % SECRET_ENTRY_COUNT as u64;
-        negative |= ones_if_negative & (1 << lane);
+        bytes[lane] = ((low[lane] >> shift) | (high[lane] << 1 << (63 - shift))) as u8;
     }
-    (indices, negative as Mask)
+    // One byte per lane, so that no comparison is left for the optimizer to make a selection from.
+    let (values, index_mask) = (u64::from_le_bytes(bytes), SECRET_ENTRY_COUNT as u64 - 1);
+    let negative = hide_value((!values >> (SECRET_WINDOW_BITS - 1)) & BYTE_ONES);
+    let indices = (values ^ negative.wrapping_mul(index_mask)) & (BYTE_ONES * index_mask);
+    let indices = indices.to_le_bytes();
+    (std::array::from_fn(|lane| indices[lane].into()), collect_mask(negative))
 }

@@ -69,7 +69,7 @@ impl Lanes {
     fn select_from(self, values: Self) -> Self {
         let half_indices = (self << 1) | (self << 33) | (1 << 32);
         execute_instructions!(half_indices, values => "vpermd {}, {}, {}";
-            result, lateout(ymm_reg) result, in(ymm_reg) half_indices, in(ymm_reg) values)
+            result, lateout(ymm_reg) result, in(ymm_reg) half_indices, in(ymm_reg) values, options(pure))
     }
 
     /// Exchanges each lane `i` with lane `i ^ distance`.

@@ -55,7 +55,7 @@ impl Lanes {
         Self(execute_assembly!("avx512f", __m512i,
             mask: u16 = mask.into(), original: __m512i = self.0, other: __m512i = other.0
             => "vpblendmq {} {{{}}}, {}, {}";
-            result, lateout(zmm_reg) result, in(kreg) mask, in(zmm_reg) original, in(zmm_reg) other))
+            result, lateout(zmm_reg) result, in(kreg) mask, in(zmm_reg) original, in(zmm_reg) other, options(pure)))
     }
 
     /// Selects among the 16 values of `low` and `high` by the low 4 bits of each lane.
@@ -64,7 +64,7 @@ impl Lanes {
         Self(execute_assembly!("avx512f", __m512i,
             low: __m512i = low.0, indices: __m512i = self.0, high: __m512i = high.0
             => "vpermt2q {}, {}, {}";
-            result, inlateout(zmm_reg) low => result, in(zmm_reg) indices, in(zmm_reg) high))
+            result, inlateout(zmm_reg) low => result, in(zmm_reg) indices, in(zmm_reg) high, options(pure)))
     }
 
     /// [`Self::select_from`] for constant indices, which the optimizer may simplify.

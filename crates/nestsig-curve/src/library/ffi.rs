@@ -11,8 +11,10 @@ use std::sync::LazyLock;
 use secp256k1::ffi;
 use zeroize::Zeroizing;
 
-use crate::scalar::generate_secret_scalar;
-use crate::{Point, Scalar, declassify_value, serialize_scalar};
+use crate::secret_scalar::generate_secret_scalar;
+use crate::{
+    Point, Scalar, SecretScalar, declassify_value, serialize_scalar, serialize_secret_scalar,
+};
 
 struct SharedContext(NonNull<ffi::Context>);
 
@@ -25,7 +27,7 @@ unsafe impl Sync for SharedContext {}
 /// Returns the process's context, which is never freed.
 fn get_context() -> *const ffi::Context {
     static CONTEXT: LazyLock<SharedContext> = LazyLock::new(|| {
-        let seed = Zeroizing::new(serialize_scalar(&generate_secret_scalar()));
+        let seed = Zeroizing::new(serialize_secret_scalar(&generate_secret_scalar()));
         // SAFETY: the flags are valid, the new context is not shared yet, and `seed` has 32 bytes.
         unsafe {
             let context = ffi::secp256k1_context_create(ffi::SECP256K1_START_NONE);
@@ -82,8 +84,14 @@ pub(crate) fn decompress_point(bytes: &[u8; 33]) -> Option<Point> {
 /// Returns `secret*G` in constant time, always with libsecp256k1. Zero gives infinity.
 ///
 /// The result is treated as public.
-pub fn derive_public_key(secret: &Scalar) -> Point {
-    let bytes = Zeroizing::new(serialize_scalar(secret));
+pub fn derive_public_key(secret: &(impl Copy + Into<SecretScalar>)) -> Point {
+    multiply_generator(&(*secret).into())
+}
+
+// Neither inlined nor generic, so that every caller runs the code that the taint check covers.
+#[inline(never)]
+fn multiply_generator(secret: &SecretScalar) -> Point {
+    let bytes = Zeroizing::new(serialize_secret_scalar(secret));
     // SAFETY: `bytes` has 32 bytes, and `key` is read only if the call initialized it.
     unsafe {
         let mut key = ffi::PublicKey::new();

@@ -10,6 +10,9 @@ pub(crate) const OPERATIONS: Operations = Operations {
     sum_point_lists: |lists| lists.iter().copied().map(ffi::sum_points).collect(),
     add_generator_multiples: |items| items.iter().map(ffi::add_generator_multiple).collect(),
     add_point_multiples: |items| items.iter().map(ffi::add_point_multiple).collect(),
+    multiply_tables: |items| {
+        items.iter().map(|(scalar, table)| ffi::multiply_point(scalar, &table.base)).collect()
+    },
     compute_linear_combination,
     multiply_generator_secret: |scalars| scalars.iter().map(ffi::derive_public_key).collect(),
     compress_messages: crate::sha256::compress_serially,

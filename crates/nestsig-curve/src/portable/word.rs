@@ -41,15 +41,18 @@ pub(super) fn run_in_own_frame<const ALLOWS_BMI2: bool, Output>(
     operation()
 }
 
+/// Returns `value`, about which the optimizer then knows nothing.
+#[inline(always)]
+pub(crate) fn hide_value(mut value: u64) -> u64 {
+    // SAFETY: the template is a comment.
+    unsafe { asm!("/* {} */", inout(reg) value, options(pure, nomem, nostack, preserves_flags)) };
+    value
+}
+
 /// Returns all ones if `condition` is true, otherwise zero.
 #[inline(always)]
-pub(crate) fn expand_bit(condition: bool) -> Word {
-    let mut mask = u64::from(condition).wrapping_neg();
-    // SAFETY: the template is a comment. It hides from the compiler that `mask` has two values.
-    unsafe {
-        asm!("/* {} */", inout(reg) mask, options(pure, nomem, nostack, preserves_flags));
-    }
-    mask
+pub(super) fn expand_bit(condition: bool) -> Word {
+    hide_value(u64::from(condition).wrapping_neg())
 }
 
 /// Returns `other` if `left` equals `right`, otherwise `words`.

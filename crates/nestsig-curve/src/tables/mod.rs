@@ -9,8 +9,6 @@ mod layout;
 
 pub(crate) use layout::*;
 
-use k256::elliptic_curve::{Field, PrimeField};
-
 use crate::{Point, Scalar};
 
 #[repr(C, align(64))]
@@ -43,6 +41,6 @@ pub(crate) static SECRET_TABLE: &SecretTable = include_table!(SecretTable, "secr
 /// The window values `u_i` of a scalar `u` select the multiples `(2u_i - (2^w - 1)) * 2^(wi) * G/2`,
 /// whose sum is `(u - offset) * G`. These digits are odd, so no window is a special case.
 pub(crate) fn compute_secret_offset() -> Scalar {
-    let bit_count = (SECRET_WINDOW_BITS * SECRET_WINDOW_COUNT) as u64;
-    (Scalar::from(2_u64).pow_vartime([bit_count]) - Scalar::ONE) * Scalar::TWO_INV
+    let bit_count = SECRET_WINDOW_BITS * SECRET_WINDOW_COUNT;
+    (0..bit_count).fold(Scalar::ZERO, |sum, _| sum + sum + Scalar::HALF)
 }

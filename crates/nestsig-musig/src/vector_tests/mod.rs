@@ -10,7 +10,7 @@ mod taproot;
 use std::iter::zip;
 use std::path::Path;
 
-use nestsig_curve::{Point, Scalar, parse_scalar};
+use nestsig_curve::{Point, Scalar, SecretScalar, parse_secret_scalar};
 use serde_json::Value;
 use zeroize::Zeroizing;
 
@@ -117,11 +117,14 @@ fn parse_internal_nonce(bytes: &[u8; 66]) -> Result<InternalNonce> {
 
 /// Parses `k1 || k2 || pk`. `sign` hashes the signer's own key into `k1` and `k2`, so a secret
 /// nonce of another key has no representation.
-fn parse_secret_nonce(value: &Value, key: PublicKey) -> Result<Zeroizing<[Scalar; 2]>, Failure> {
+fn parse_secret_nonce(
+    value: &Value,
+    key: PublicKey,
+) -> Result<Zeroizing<[SecretScalar; 2]>, Failure> {
     let bytes = decode_hex(value);
     let (scalars, _) = bytes.as_chunks();
     let is_erased = bytes.iter().all(|&byte| byte == 0);
-    match (parse_scalar(&scalars[0]), parse_scalar(&scalars[1])) {
+    match (parse_secret_scalar(&scalars[0]), parse_secret_scalar(&scalars[1])) {
         (Some(k1), Some(k2)) if is_erased || bytes[64..] == key.to_bytes() => {
             Ok(Zeroizing::new([k1, k2]))
         }

@@ -79,7 +79,8 @@ impl Tree<'_> {
     }
 
     fn compute_binding(&self, path: &str) -> Result<Scalar, Failure> {
-        Ok(self.compute_internal_nonce(path)?.compute_group_binding(&self.compute_key(path)?))
+        let (nonce, key) = (self.compute_internal_nonce(path)?, self.compute_key(path)?);
+        Ok(crate::nonce::compute_group_bindings(&[(&nonce, key.to_x_only_bytes())])[0])
     }
 
     fn compute_external_nonce(&self, path: &str) -> Result<PublicNonce, Failure> {

@@ -92,3 +92,19 @@ fn key_cache_distinguishes_every_tree_and_selector_field() {
     }
     assert_eq!(cached.iter().flatten().collect::<HashSet<_>>().len(), 2 * (3 + 2 + 2) * 4);
 }
+
+/// A busy top node switches to precomputed tables of its child keys, and a new one has none.
+#[test]
+fn funding_keys_of_a_busy_tree_equal_those_of_a_new_one() {
+    let rng = &mut create_rng(36);
+    let child_keys = [(); 3].map(|()| generate_key(rng));
+    let (busy_top, counterparty) = (GroupKey::new(child_keys).unwrap(), generate_counterparty(rng));
+    let selectors = (0..400).map(|channel| create_counterparty_selector(channel, counterparty));
+    let selectors: Vec<_> = selectors.collect();
+    let keys = derive_keys(&Vec::from_iter(selectors.iter().map(|item| (&busy_top, item))));
+    for (channel, key) in std::iter::zip(0.., keys) {
+        let expected = GroupKey::new(child_keys).unwrap().derive_funding_key(channel).unwrap();
+        assert_eq!(key.unwrap().funding_key(), Some(expected));
+        assert_eq!(busy_top.derive_funding_key(channel), Ok(expected));
+    }
+}

@@ -166,7 +166,14 @@ fn counterparty_signs_in_every_parity_combination() {
         let expected = session.partial_sig_agg(&[&convert_signature(ours), &theirs]);
         let expected = expected.verify(&cache.agg_pk(), &message).unwrap().to_byte_array();
         let theirs = PartialSignature::from_bytes(&theirs.serialize()).unwrap();
-        assert!(transcript.top.verify_counterparty(theirs));
+        let (top, message_bytes) = (&transcript.top, &message[..]);
+        assert!(top.verify_counterparty(theirs));
+        assert_eq!(verify_counterparties(&[(top, ours), (top, theirs)]), [false, true]);
+        let mut items = [(top, ours, theirs, message_bytes); 5];
+        assert_eq!(complete_counterparty_signatures(&items), [Ok(expected); 5]);
+        items[4].2 = ours;
+        let results = complete_counterparty_signatures(&items);
+        assert_eq!(results[3..], [Ok(expected), Err(Error::InvalidSignature)]);
         let (prepared, output_key) =
             (transcript.top.prepare_combination(ours), cache.agg_pk().to_byte_array());
         assert_eq!(combine_signatures(&prepared, theirs, &output_key, &message), Ok(expected));

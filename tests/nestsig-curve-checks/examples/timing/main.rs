@@ -10,7 +10,7 @@ use std::hint::black_box;
 use anyhow::{Context, ensure};
 use nestsig_curve::*;
 
-type Secrets = [Scalar; 8];
+type Secrets = [SecretScalar; 8];
 type Operation = fn(&Secrets);
 
 fn multiply_secrets(secrets: &Secrets) {
@@ -19,7 +19,7 @@ fn multiply_secrets(secrets: &Secrets) {
 
 /// Spends one more scalar multiplication on each even secret.
 fn multiply_with_branch_leak(secrets: &Secrets) {
-    for secret in secrets.iter().filter(|secret| serialize_scalar(secret)[31] & 1 == 0) {
+    for secret in secrets.iter().filter(|secret| serialize_secret_scalar(secret)[31] & 1 == 0) {
         black_box(black_box(secret).square());
     }
     multiply_secrets(secrets);

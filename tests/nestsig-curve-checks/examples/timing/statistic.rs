@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use nestsig_curve::{Scalar, reduce_scalar};
+use nestsig_curve::{SecretScalar, reduce_secret_scalar};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -19,8 +19,8 @@ type Sample = (bool, f64);
 pub(crate) fn measure_leak(operation: Operation, sample_count: usize) -> f64 {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let generate_input = |_| match rng.random() {
-        true => (true, [Scalar::ONE; _]),
-        false => (false, std::array::from_fn(|_| reduce_scalar(&rng.random()))),
+        true => (true, [SecretScalar::ONE; _]),
+        false => (false, std::array::from_fn(|_| reduce_secret_scalar(&rng.random()))),
     };
     let inputs: Vec<(bool, Secrets)> = (0..sample_count).map(generate_input).collect();
     let samples = inputs.iter().map(|(is_fixed, secrets)| {

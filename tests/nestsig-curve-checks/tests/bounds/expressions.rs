@@ -61,14 +61,15 @@ thread_local! {
 
 pub(crate) fn collect_expressions() -> BTreeSet<Expression> {
     let operations = Operations::new::<Operand, 8>();
-    let (point, scalar) = (Point::GENERATOR, reduce_scalar(&[0x5A; 32]).square());
+    let (point, scalar) =
+        (Point::GENERATOR, reduce_scalar(&[0x5A; 32]) * reduce_scalar(&[0xC3; 32]));
     for count in [1, 64] {
         (operations.parse_raw_points)(&vec![&point.to_raw(); count]);
         (operations.sum_point_lists)(&vec![&[point; 9][..]; count]);
         (operations.add_generator_multiples)(&vec![(point, scalar); count]);
         (operations.add_point_multiples)(&vec![(point, scalar, point); count]);
         (operations.compute_linear_combination)(&vec![(scalar, point); count]);
-        (operations.multiply_generator_secret)(&vec![scalar; count]);
+        (operations.multiply_generator_secret)(&vec![scalar.into(); count]);
     }
     EXPRESSIONS.take()
 }

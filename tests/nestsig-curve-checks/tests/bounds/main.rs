@@ -52,6 +52,10 @@ fn get_prime() -> BigInt {
     BigInt::from_bytes_be(Sign::Plus, &secp256k1::constants::FIELD_SIZE)
 }
 
+fn get_order() -> BigInt {
+    BigInt::from_bytes_be(Sign::Plus, &secp256k1::constants::CURVE_ORDER)
+}
+
 /// Returns an arbitrary element and its value.
 fn create_element<F: Subject<N>, const N: usize>() -> (F, Integer) {
     let mut element = F::ZERO;
@@ -201,6 +205,24 @@ fn prove_zero_filter<F: Subject<N>, const N: usize>() -> Result<()> {
     })
 }
 
+/// Proves that `operation` returns `specify` modulo the group order, for all operands or, with
+/// `needs_reduced_operands`, for those below the group order.
+fn prove_scalar_operation(
+    operation: fn([Word; 4], [Word; 4]) -> [Word; 4],
+    specify: fn(Integer, Integer) -> Integer,
+    needs_reduced_operands: bool,
+) -> Result<()> {
+    prove_on_all_paths(|| {
+        let [a, b] = [(); 2].map(|()| [u64::MAX; 4].map(Word::create_input));
+        for operand in [a, b].into_iter().filter(|_| needs_reduced_operands) {
+            assume_range(evaluate_words(operand), BigInt::ZERO, get_order() - 1);
+        }
+        let actual = evaluate_words(operation(a, b));
+        prove_range(&actual, &BigInt::ZERO, &(get_order() - 1))?;
+        prove_congruence(actual, specify(evaluate_words(a), evaluate_words(b)), &get_order())
+    })
+}
+
 /// Proves that `split` subtracts from `(value, 0)` the lattice point with the coordinates that
 /// `round` returns, and that both differences have at most 128 bits.
 fn prove_decomposition(
@@ -208,7 +230,7 @@ fn prove_decomposition(
     split: fn([Word; 4]) -> [[Word; 4]; 2],
     round: fn([Word; 4]) -> [[Word; 4]; 2],
 ) -> Result<()> {
-    let order = BigInt::from_bytes_be(Sign::Plus, &secp256k1::constants::CURVE_ORDER);
+    let order = get_order();
     let lambda = BigInt::parse_bytes(LAMBDA, 16).context("LAMBDA is not hexadecimal")?;
     prove_on_all_paths(|| {
         let [a1, minus_b1, a2, b2] = basis.map(|words| evaluate_words(words.map(Word::Constant)));

@@ -193,6 +193,21 @@ pub(crate) mod portable {
     }
 
     #[test]
+    fn scalar_operations_are_exact_and_fully_reduce() -> anyhow::Result<()> {
+        use scalar::*;
+        crate::prove_scalar_operation(|a, _| reduce_words(a), |x, _| x, false)?;
+        crate::prove_scalar_operation(add_scalars, |x, y| x + y, true)?;
+        crate::prove_scalar_operation(subtract_scalars, |x, y| x - y, true)?;
+        crate::prove_scalar_operation(multiply_scalars, |x, y| x * y, false)
+    }
+
+    #[test]
+    fn scalar_sum_of_unreduced_operands_is_rejected() {
+        crate::prove_scalar_operation(scalar::add_scalars, |x, y| x + y, false)
+            .expect_err("the operands must be below n");
+    }
+
+    #[test]
     fn scalar_halves_are_congruent_and_below_128_bits() -> anyhow::Result<()> {
         use scalar::*;
         crate::prove_decomposition([A1, MINUS_B1, A2, B2], split_scalar, |value| {

@@ -27,6 +27,7 @@ fn main() -> std::process::ExitCode {
         every_joint_digit_matches_in_the_first_and_last_windows,
         equal_and_opposite_operands_match,
         twice_a_top_window_entry_matches,
+        table_multiples_match,
         large_linear_combinations_match,
         sums_of_related_points_match,
         secret_multiples_match_across_reseeds_of_the_blinding,
@@ -78,14 +79,14 @@ fn generate_point(rng: &mut ChaCha8Rng) -> Point {
 /// Returns scalars around each power of two, n/2 and lambda, with extreme digits in every window,
 /// and at the boundary of the GLV decomposition.
 fn generate_edge_scalars() -> Vec<Scalar> {
-    let powers: Vec<_> = successors(Some(Scalar::ONE), |k| Some(k + k)).take(257).collect();
-    let (half, lambda) = (powers[1].invert().expect("2 is invertible"), get_lambda());
+    let powers: Vec<_> = successors(Some(Scalar::ONE), |k| Some(*k + k)).take(257).collect();
+    let (half, lambda) = (Scalar::HALF, get_lambda());
     let mut centers = vec![half, lambda, lambda * lambda, powers[252] * Scalar::from(30_u64)];
     centers.extend([half * lambda, half * lambda * lambda]);
     for window_bits in [3, 4, 5, 6, 7, 8, 11, 13] {
         for bit_count in [125, 128, 256] {
             let top_bits: Scalar =
-                powers[window_bits - 1..bit_count].iter().step_by(window_bits).sum();
+                powers[window_bits - 1..bit_count].iter().step_by(window_bits).copied().sum();
             centers.extend([top_bits, top_bits * lambda, top_bits + top_bits * lambda]);
         }
     }
@@ -163,7 +164,7 @@ fn equal_and_opposite_operands_match() {
 /// Blinding does not protect the last addition: its operands are `k*G - T` and `T` for one of the
 /// few entries `T` of the top window.
 fn twice_a_top_window_entry_matches() {
-    let top_weight = Scalar::from(1_u128 << 126).square();
+    let top_weight = Scalar::from(1_u128 << 126) * Scalar::from(1_u128 << 126);
     let scalars = (0..128_u64).map(|digit| -(top_weight * Scalar::from(digit)));
     let items: Vec<_> = scalars.cycle().take(1024).map(|k| (G, k, G)).collect();
     check_batches(&items, &[32]);
@@ -187,6 +188,20 @@ fn encodings_round_trip_and_reject_altered_bytes() {
     }
     assert_eq!(Point::from_compressed(&[0; 33]), Err(PointError::InvalidPrefix(0)));
     assert_eq!(parse_scalar(&secp256k1::constants::CURVE_ORDER), None);
+}
+
+fn table_multiples_match() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(8);
+    let tables =
+        [generate_point(rng), Point::INFINITY, G].map(|base| (base, PointTable::new(base)));
+    let random_scalars: Vec<_> = (0..1200).map(|_| generate_scalar(rng)).collect();
+    let scalars = [generate_edge_scalars(), random_scalars].concat();
+    let (items, expected): (Vec<_>, Vec<_>) = (scalars.into_iter().zip(tables.iter().cycle()))
+        .map(|(scalar, (base, table))| ((scalar, table), compute_expected(&[(scalar, *base)])))
+        .unzip();
+    for batch_size in [1, 2, 4, 13, 200] {
+        assert!(items.chunks(batch_size).flat_map(multiply_tables).eq(expected.iter().copied()));
+    }
 }
 
 /// Every window size, with distinct points and with buckets full of equal and opposite ones.
@@ -240,7 +255,7 @@ fn sums_of_related_points_match() {
 
 fn secret_multiples_match_across_reseeds_of_the_blinding() {
     let rng = &mut ChaCha8Rng::seed_from_u64(6);
-    let scalars: Vec<_> = (0..4200).map(|_| generate_scalar(rng)).collect();
+    let scalars: Vec<_> = (0..4200).map(|_| SecretScalar::from(generate_scalar(rng))).collect();
     let expected: Vec<_> = scalars.iter().map(derive_public_key).collect();
     assert_eq!(multiply_generator_secret(&scalars), expected);
 }

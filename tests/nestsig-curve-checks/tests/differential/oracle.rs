@@ -47,7 +47,8 @@ pub(crate) fn check_batch(items: &[(Point, Scalar, Point)]) {
     let scalars: Vec<_> = items.iter().map(|&(_, k, _)| k).collect();
     check_results("P + k*Q", add_point_multiples(items), |p, k, q| vec![(ONE, p), (k, q)]);
     check_results("P + k*G", add_generator_multiples(&pairs), |p, k, _| vec![(ONE, p), (k, G)]);
-    check_results("secret k*G", multiply_generator_secret(&scalars), |_, k, _| vec![(k, G)]);
+    let secrets: Vec<_> = scalars.iter().copied().map(SecretScalar::from).collect();
+    check_results("secret k*G", multiply_generator_secret(&secrets), |_, k, _| vec![(k, G)]);
 
     let mut encodings: Vec<_> = items.iter().map(|(p, ..)| p.to_raw()).collect();
     for (raw, [.., index, bits]) in encodings.iter_mut().zip(scalars.iter().map(serialize_scalar)) {
