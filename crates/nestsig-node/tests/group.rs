@@ -9,10 +9,11 @@ use nestsig_node::enrollment::{Enrollment, Enrollments};
 use nestsig_node::group::{Group, GroupConfig};
 use nestsig_node::machine::{Action, Event, LinkId, PeerId, StateMachine};
 use nestsig_node::outbox::MAX_DEFERRAL;
-use nestsig_node::parents::ParentLimits;
+use nestsig_node::parents::{MAX_OPTIONAL_REPORT_RATE, ParentLimits};
+use nestsig_node::report::{create_blank_report, has_indistinguishable_slots, is_blank_report};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticTree};
 use nestsig_node::wire::{
-    ChildRecord, ParentRecord, RequestHeader, SignRequest, decode_frame, encode_frame,
+    ChildRecord, Failure, ParentRecord, RequestHeader, SignRequest, decode_frame, encode_frame,
 };
 
 const LINK: LinkId = LinkId(1);
@@ -215,4 +216,33 @@ fn parent_cannot_cancel_or_claim_the_reservation_of_another() {
         matches!(record, ParentRecord::Commit { .. } | ParentRecord::Cancel { .. })
     });
     assert_eq!(fixture.sent_to_first_child, [cancel]);
+}
+
+/// A signer has the same two kinds of report at the same rates (promise 5).
+#[test]
+fn blank_report_of_a_child_is_replaced_up_to_the_report_rate_and_never_partly_forwarded() {
+    let (mut fixture, sealed_count) =
+        (Fixture::start_group(), MAX_OPTIONAL_REPORT_RATE.get() as u64);
+    for request_id in 1..=sealed_count + 10 {
+        let (timeout, tree_key) = (Duration::from_secs(2), fixture.tree.tree_key());
+        let header = RequestHeader { request_id, timeout, attempt_id: [1; 16], tree_key };
+        fixture.sent_to_first_child.clear();
+        fixture.send_parent_records(vec![ParentRecord::Commit { header, is_reserved: false }]);
+        let forwarded_id = fixture.sent_to_first_child.iter().find_map(|record| match record {
+            ParentRecord::Commit { header, .. } => Some(header.request_id),
+            _ => None,
+        });
+        let failure = Failure { is_retryable: true, report: create_blank_report() };
+        let reply = ChildRecord::Failure { request_id: forwarded_id.unwrap(), failure };
+        fixture.send_child_record(PEERS[0], reply);
+        let Some(ChildRecord::Failure { failure, .. }) = fixture.sent_to_parent.pop() else {
+            panic!("expected a failure for request {request_id}")
+        };
+        let is_sealed = request_id <= sealed_count;
+        let Failure { is_retryable, report } = failure;
+        assert_eq!(
+            (is_retryable, has_indistinguishable_slots(&report), is_blank_report(&report)),
+            (true, is_sealed, !is_sealed)
+        );
+    }
 }

@@ -7,6 +7,8 @@ const FAILURE_TYPE: u8 = 5;
 const BOOKMARK_TYPE: u8 = 8;
 /// A failure's header and first slot. The later slots may be a child's.
 const OWN_FAILURE_BYTES: usize = 10 + 114;
+/// A failure's type and request ID.
+const FAILURE_HEADER_BYTES: usize = 9;
 /// No field but a request ID has a structure, so a longer run of one byte is visible padding.
 const MAX_EQUAL_BYTES: usize = 16;
 
@@ -24,8 +26,12 @@ pub(super) fn check_record_sizes(address: &str, mut frame: &[u8], may_forward_pa
         };
         let is_forwarded = may_forward_padding && record_type == FAILURE_TYPE;
         let own_bytes = if is_forwarded { &record[..OWN_FAILURE_BYTES] } else { record };
+        // A blank report is one constant, so it cannot depend on its sender. Its flag must be set.
+        let is_blank = record_type == FAILURE_TYPE
+            && matches!(&record[FAILURE_HEADER_BYTES..], [1, report @ ..] if report.iter().all(|byte| *byte == 0));
         assert!(
             record_type == BOOKMARK_TYPE
+                || is_blank
                 || own_bytes.chunk_by(u8::eq).all(|run| run.len() <= MAX_EQUAL_BYTES),
             "promise 5: {address} sent visible padding in record type {record_type}"
         );
