@@ -1,0 +1,158 @@
+//! Decides when a node starts the signing requests that it has received.
+//!
+//! A batch costs frames and arithmetic at every node below, nearly whatever its size. Under load, a few
+//! stragglers therefore wait for the next batch, and one parent's batch waits briefly for those of the
+//! other busy parents. See `journal/batch-gathering.md`.
+
+use std::time::{Duration, Instant};
+
+use crate::machine::LinkId;
+
+/// The longest wait for the batch of another parent.
+const MAX_MERGE_DELAY: Duration = Duration::from_millis(2);
+/// A stream of batches has no longer intervals.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(25);
+/// A parent is busy if its latest batch had this many requests. A lone call is not followed by another.
+const MIN_BUSY_SIZE: usize = 2;
+/// Requests are stragglers if the mean batch is more than this many times as large.
+const STRAGGLER_RATIO: f64 = 6.0;
+/// This many requests gain nothing from waiting.
+const FULL_SIZE: usize = 192;
+/// A request waits for at most this part of its timeout.
+const TIMEOUT_DIVISOR: u32 = 32;
+/// The weight of the latest batch in the means.
+const SMOOTHING_FACTOR: f64 = 0.125;
+
+#[derive(Debug)]
+struct Source {
+    link: LinkId,
+    /// Its requests in the current batch.
+    request_count: usize,
+    busy_until: Option<Instant>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Gathering {
+    /// The links that are busy or have requests in the current batch.
+    sources: Vec<Source>,
+    /// The time by which the timeouts require the batch to start. `None` without requests.
+    latest_start: Option<Instant>,
+    /// When the wait for other parents ends.
+    merge_deadline: Option<Instant>,
+    due_at: Option<Instant>,
+    previous_start: Option<Instant>,
+    mean_size: f64,
+    mean_interval: Duration,
+}
+
+impl Gathering {
+    pub(super) fn record_request(&mut self, now: Instant, link: LinkId, timeout: Duration) {
+        match self.sources.iter_mut().rfind(|source| source.link == link) {
+            Some(source) => source.request_count += 1,
+            None => self.sources.push(Source { link, request_count: 1, busy_until: None }),
+        }
+        let latest_start = now + timeout / TIMEOUT_DIVISOR;
+        self.latest_start = Some(self.latest_start.unwrap_or(latest_start).min(latest_start));
+    }
+
+    /// Returns false while the recorded requests should wait for more, and otherwise ends their batch.
+    pub(super) fn release_batch(&mut self, now: Instant) -> bool {
+        let Some(latest_start) = self.latest_start else { return true };
+        let size = self.sources.iter().map(|source| source.request_count).sum();
+        let due_at = self.compute_due_time(now, size).map(|due_at| due_at.min(latest_start));
+        self.due_at = due_at.filter(|due_at| now < *due_at);
+        if self.due_at.is_none() {
+            self.finish_batch(now, size);
+        }
+        self.due_at.is_none()
+    }
+
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
+        self.due_at
+    }
+
+    fn compute_due_time(&mut self, now: Instant, size: usize) -> Option<Instant> {
+        if size >= FULL_SIZE {
+            return None;
+        }
+        if size as f64 * STRAGGLER_RATIO < self.mean_size && self.mean_interval < MAX_BATCH_INTERVAL
+        {
+            return Some(self.previous_start? + self.mean_interval * 3 / 2);
+        }
+        let is_awaited =
+            |source: &Source| source.request_count == 0 && source.busy_until > Some(now);
+        let needs_merge = self.sources.iter().any(is_awaited);
+        needs_merge.then(|| *self.merge_deadline.get_or_insert(now + MAX_MERGE_DELAY))
+    }
+
+    fn finish_batch(&mut self, now: Instant, size: usize) {
+        self.sources.retain_mut(|source| {
+            match std::mem::take(&mut source.request_count) {
+                0 => {}
+                count => {
+                    source.busy_until = (count >= MIN_BUSY_SIZE).then(|| now + MAX_BATCH_INTERVAL)
+                }
+            }
+            source.busy_until > Some(now)
+        });
+        let interval = self.previous_start.replace(now).map_or(Duration::MAX, |time| now - time);
+        self.mean_interval = self.mean_interval.mul_f64(1.0 - SMOOTHING_FACTOR)
+            + interval.min(2 * MAX_BATCH_INTERVAL).mul_f64(SMOOTHING_FACTOR);
+        self.mean_size += SMOOTHING_FACTOR * (size as f64 - self.mean_size);
+        (self.latest_start, self.merge_deadline) = (None, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    const INTERVAL: Duration = Duration::from_millis(8);
+
+    /// Returns whether the node starts its requests after `count` more from `link`.
+    fn send_requests(gathering: &mut Gathering, now: Instant, link: u64, count: usize) -> bool {
+        (0..count).for_each(|_| gathering.record_request(now, LinkId(link), TIMEOUT));
+        gathering.release_batch(now)
+    }
+
+    /// Returns the state after batches of `size` from each of `link_count` links, and the next batch's time.
+    fn run_streams(link_count: u64, size: usize) -> (Gathering, Instant) {
+        let (mut gathering, mut now) = (Gathering::default(), Instant::now());
+        for _ in 0..50 {
+            (0..link_count).for_each(|link| _ = send_requests(&mut gathering, now, link, size));
+            assert!(gathering.release_batch(now + MAX_MERGE_DELAY));
+            now += INTERVAL;
+        }
+        (gathering, now)
+    }
+
+    #[test]
+    fn batches_of_busy_parents_start_together_or_after_the_merge_delay() {
+        let (mut gathering, now) = run_streams(3, 10);
+        let is_started = [0, 1, 2].map(|link| send_requests(&mut gathering, now, link, 10));
+        assert_eq!(is_started, [false, false, true]);
+        assert!(!send_requests(&mut gathering, now + INTERVAL, 0, 10));
+        assert_eq!(gathering.get_next_timeout(), Some(now + INTERVAL + MAX_MERGE_DELAY));
+        assert!(gathering.release_batch(now + INTERVAL + MAX_MERGE_DELAY));
+        assert!(send_requests(&mut gathering, now + MAX_BATCH_INTERVAL, 0, 10));
+    }
+
+    #[test]
+    fn lone_calls_and_a_single_stream_never_wait() {
+        for (link_count, size) in [(3, 1), (1, 40)] {
+            let (mut gathering, now) = run_streams(link_count, size);
+            assert!(send_requests(&mut gathering, now, 0, size));
+        }
+    }
+
+    #[test]
+    fn straggler_waits_for_the_next_batch_unless_the_stream_has_ended_or_its_timeout_is_short() {
+        let (mut gathering, now) = run_streams(1, 40);
+        assert!(!send_requests(&mut gathering, now - INTERVAL / 2, 0, 1));
+        assert!(send_requests(&mut gathering, now, 0, 40));
+        gathering.record_request(now, LinkId(0), Duration::from_millis(32));
+        assert!(gathering.release_batch(now + Duration::from_millis(1)));
+        assert!(send_requests(&mut gathering, now + 2 * INTERVAL, 0, 1));
+    }
+}
