@@ -16,7 +16,10 @@ use nestsig_signer_core::{
 
 use super::Signer;
 use super::signing::SigningTask;
-use super::witness_peer::{ErasureCause, ReleasedTasks, WitnessAddress, WitnessPeer};
+use super::witness_peer::{
+    ErasureCause, MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT, ReleasedTasks, WitnessAddress,
+    WitnessPeer,
+};
 use crate::machine::{Action, Metric, PeerId};
 use crate::wire::decode_frame;
 
@@ -37,8 +40,7 @@ impl Erasure {
 
 /// What the signer must do next.
 pub(super) enum WitnessOutcome {
-    /// Withdraw the pooled nonces. A failover is likely, and would cost a sealed report for each
-    /// request that has arrived by then.
+    /// Withdraw the pooled nonces, because no witness answers.
     Stalled,
     /// Erase these nonces.
     Erased(Erasure),
@@ -53,6 +55,8 @@ pub(super) struct Witnesses {
     peers: BTreeMap<PeerId, WitnessPeer>,
     peer_count: u32,
     active_id: Option<PeerId>,
+    /// Whether the active witness is overdue, so that the others are asked to take over.
+    is_probing: bool,
     is_stalled: bool,
     conflict_count: u64,
     released_tasks: ReleasedTasks,
@@ -91,7 +95,7 @@ impl Witnesses {
 
     /// Returns whether the incarnation `id` can sign now.
     pub(super) fn is_responsive(&self, now: Instant, id: IncarnationId) -> bool {
-        self.find_holder(id).is_some_and(|peer| peer.is_responsive(now))
+        self.find_holder(id).is_some_and(|peer| peer.is_responsive(now, MIN_STALL_TIMEOUT))
     }
 
     /// Returns whether there is an active incarnation and its witness is connected.
@@ -100,13 +104,14 @@ impl Witnesses {
     }
 
     pub(super) fn has_pending_batches(&self) -> bool {
-        self.get_active().and_then(WitnessPeer::get_acknowledgement_deadline).is_some()
+        self.get_active().is_some_and(WitnessPeer::has_pending_batches)
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
         let issuing = self.get_active().filter(|_| !self.is_stalled);
-        let stall_time = issuing.and_then(WitnessPeer::get_acknowledgement_deadline);
-        self.peers.values().filter_map(WitnessPeer::get_next_timeout).chain(stall_time).min()
+        let min_timeout = if self.is_probing { MIN_STALL_TIMEOUT } else { MIN_FAILOVER_TIMEOUT };
+        let deadline = issuing.and_then(|peer| peer.get_acknowledgement_deadline(min_timeout));
+        self.peers.values().filter_map(WitnessPeer::get_next_timeout).chain(deadline).min()
     }
 
     pub(super) fn pop_outcome(&mut self) -> Option<WitnessOutcome> {
@@ -182,7 +187,7 @@ impl Witnesses {
     pub(super) fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Signer>>) {
         let mut candidate_id = None;
         for (&id, peer) in &mut self.peers {
-            if peer.take_probe_answer() && peer.is_responsive(now) {
+            if peer.take_probe_answer() && peer.is_responsive(now, MIN_FAILOVER_TIMEOUT) {
                 candidate_id.get_or_insert(id);
             }
             let expired = peer.expire_tasks(now);
@@ -190,8 +195,10 @@ impl Witnesses {
                 self.outcomes.push_back(WitnessOutcome::Withdrawn(expired));
             }
         }
-        let needs_witness = !self.get_active().is_some_and(|peer| peer.is_responsive(now));
-        let is_stalled = needs_witness && candidate_id.is_none();
+        let [needs_witness, is_long_overdue] = [MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT]
+            .map(|timeout| !self.get_active().is_some_and(|peer| peer.is_responsive(now, timeout)));
+        self.is_probing = needs_witness && candidate_id.is_none();
+        let is_stalled = self.is_probing && is_long_overdue;
         if !std::mem::replace(&mut self.is_stalled, is_stalled) && is_stalled {
             self.outcomes.push_back(WitnessOutcome::Stalled);
         }
@@ -200,7 +207,7 @@ impl Witnesses {
         }
         actions.append(&mut self.link_actions);
         for (&id, peer) in &mut self.peers {
-            if is_stalled && self.active_id != Some(id) {
+            if self.is_probing && self.active_id != Some(id) {
                 peer.send_probe(now);
             }
             peer.flush_link(now, id, actions);

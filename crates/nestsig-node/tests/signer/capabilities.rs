@@ -115,3 +115,16 @@ fn repeat_of_a_commit_request_returns_the_same_nonce() {
     assert!(matches!(replies[..], [Reply::Nonce(first), Reply::Nonce(second)] if first == second));
     assert_eq!(read_metric(&network.signer, "issued_nonces", "reserved"), 1.0);
 }
+
+#[test]
+fn wrong_hint_is_counted_and_does_not_affect_the_signature() {
+    let mut network = Network::start();
+    let nonces = [(); 32].map(|()| network.commit_nonce(false));
+    let mut requests = nonces.map(|nonce| network.create_sign_request(nonce, TREE_KEY));
+    let hint = network.tree.tree_key();
+    let hint = nestsig_musig::PublicKey::from_bytes(&hint).unwrap().to_uncompressed();
+    requests.iter_mut().for_each(|request| request.context.final_nonce_hint = Some(hint));
+    network.send_records(&requests.clone().map(ParentRecord::Sign));
+    assert_eq!(network.get_reply(requests[0].header.request_id), Some(Reply::Signed));
+    assert_eq!(read_metric(&network.signer, "wrong_hints_total", ""), 32.0);
+}

@@ -1,7 +1,9 @@
 use std::time::Duration;
 
 use nestsig_node::machine::{Event, LinkId, StateMachine};
-use nestsig_node::signer::{MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT, WitnessAddress};
+use nestsig_node::signer::{
+    MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT, WitnessAddress,
+};
 use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, ParentRecord, encode_frame};
 use nestsig_node::witness::{MAX_INCARNATIONS_PER_SIGNER, Witness, WitnessRequest};
 
@@ -74,7 +76,9 @@ fn stalled_witness_withdraws_pooled_nonces_and_suspends_refills() {
         network.iter_records().filter(|record| matches!(record, ChildRecord::Notice { .. })).count()
     };
     let initial_count = count_notices(&network);
-    network.advance_clock(MIN_FAILOVER_TIMEOUT);
+    network.advance_clock(MIN_STALL_TIMEOUT - MILLISECOND);
+    assert_eq!(count_notices(&network), initial_count);
+    network.advance_clock(MILLISECOND);
     assert_eq!(count_notices(&network), initial_count + 1);
     network.send_records(&[ParentRecord::Refill { count: 3, is_urgent: true }]);
     assert_eq!(network.count_pooled_nonces(), 0);
