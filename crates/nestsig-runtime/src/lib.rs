@@ -19,6 +19,7 @@ mod monitoring;
 mod network;
 mod owner;
 pub mod process;
+mod timeline;
 mod timer;
 mod workers;
 

@@ -1,13 +1,13 @@
-//! The plain HTTP endpoints `/metrics`, `/health` and `/ready` of a process.
+//! The plain HTTP endpoints `/metrics`, `/health`, `/ready` and `/timeline` of a process.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::{Json, Router};
 use futures::future::try_join_all;
 use http::StatusCode;
 use hyper::server::conn::http1;
@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 
 use crate::driver::Driver;
 use crate::error::describe_failure;
+use crate::timeline::TimelineEvent;
 use crate::{Handle, metrics, process};
 
 /// A node whose I/O thread does not answer within this time is unhealthy.
@@ -26,6 +27,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The port is unauthenticated, so it must not use up the file descriptors that links need.
 const MAX_CONNECTIONS: usize = 128;
 const REQUEST_HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+
+const TIMELINE_DURATION: Duration = Duration::from_millis(500);
 
 /// A part of a process that is not a state machine, such as a record store.
 pub trait Dependency: Send + Sync + 'static {
@@ -73,7 +76,8 @@ impl<M: StateMachine> Monitor<M> {
         let router = Router::new()
             .route("/metrics", get(Self::get_metrics))
             .route("/health", get(Self::get_health))
-            .route("/ready", get(Self::get_readiness));
+            .route("/ready", get(Self::get_readiness))
+            .route("/timeline", get(Self::record_timeline));
         #[cfg(feature = "fault-injection")]
         let router = router.merge(crate::fault::create_router());
         tokio::spawn(serve_connections(listener, router.with_state(self)));
@@ -85,7 +89,7 @@ impl<M: StateMachine> Monitor<M> {
     ) -> Result<impl IntoResponse, Unavailable> {
         let mut samples = process::collect_metrics();
         crate::logging::collect_metrics(&mut samples);
-        for (name, node_samples) in monitor.query_nodes(Driver::collect_metrics).await? {
+        for (name, node_samples) in monitor.query_nodes(|driver| driver.collect_metrics()).await? {
             samples.extend(node_samples.into_iter().map(|metric| metric.with_label("node", name)));
         }
         monitor.dependencies.iter().for_each(|dependency| dependency.collect_metrics(&mut samples));
@@ -99,7 +103,7 @@ impl<M: StateMachine> Monitor<M> {
     }
 
     async fn get_readiness(State(monitor): State<Arc<Self>>) -> Result<&'static str, Unavailable> {
-        let mut states = monitor.query_nodes(Driver::is_ready).await?;
+        let mut states = monitor.query_nodes(|driver| driver.is_ready()).await?;
         states.extend(monitor.dependencies.iter().map(|part| (part.get_name(), part.is_ready())));
         let names: Vec<_> =
             states.into_iter().filter_map(|(name, is_ready)| (!is_ready).then_some(name)).collect();
@@ -109,10 +113,27 @@ impl<M: StateMachine> Monitor<M> {
         Err((StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {}\n", names.join(", "))))
     }
 
+    async fn record_timeline(
+        State(monitor): State<Arc<Self>>,
+    ) -> Result<Json<Vec<TimelineEvent>>, Unavailable> {
+        monitor
+            .query_nodes(|driver| {
+                driver
+                    .network
+                    .timeline
+                    .start_recording(driver.handle.name.clone(), TIMELINE_DURATION)
+            })
+            .await?;
+        tokio::time::sleep(TIMELINE_DURATION).await;
+        let recordings =
+            monitor.query_nodes(|driver| driver.network.timeline.take_events()).await?;
+        Ok(Json(recordings.into_iter().flat_map(|(_, events)| events).collect()))
+    }
+
     /// Returns each node's name with the result of `query`.
     async fn query_nodes<T: Send + 'static>(
         &self,
-        query: fn(&Driver<M>) -> T,
+        query: fn(&mut Driver<M>) -> T,
     ) -> Result<Vec<(&str, T)>, Unavailable> {
         let mut queries = Vec::new();
         for node in &self.nodes {

@@ -28,6 +28,7 @@ pub struct Target {
     address: Arc<str>,
     name: Option<Arc<str>>,
     pin: Option<PublicKeyPin>,
+    protocol: Option<&'static [u8]>,
 }
 
 impl Target {
@@ -38,12 +39,17 @@ impl Target {
 
     /// The certificate must list the host name or IP address in `address`, as in HTTPS.
     pub fn for_host(address: &str) -> Self {
-        Self { address: address.into(), name: None, pin: None }
+        Self { address: address.into(), name: None, pin: None, protocol: None }
     }
 
     /// Also requires the certificate's public key to have the hash `pin`.
     pub fn with_pin(self, pin: PublicKeyPin) -> Self {
         Self { pin: Some(pin), ..self }
+    }
+
+    /// Offers the application protocol `protocol` (ALPN) before HTTP/2.
+    pub fn with_protocol(self, protocol: &'static [u8]) -> Self {
+        Self { protocol: Some(protocol), ..self }
     }
 
     fn split_address(&self) -> Result<(&str, u16)> {
@@ -102,7 +108,11 @@ async fn connect_address(
     let server_name = target.get_server_name()?;
     let socket = crate::prepare_socket(connect_socket(address).await?)?;
     let state = credentials.get_state();
-    let handshake = TlsConnector::from(state.client_config.clone()).connect(server_name, socket);
+    let mut config = state.client_config.clone();
+    if let Some(protocol) = target.protocol {
+        Arc::make_mut(&mut config).alpn_protocols.insert(0, protocol.into());
+    }
+    let handshake = TlsConnector::from(config).connect(server_name, socket);
     let stream = Stage::Handshake.run_operation(address, handshake).await?;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
     target.check_peer(&chain)?;

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ pub struct Listener {
     socket: TcpListener,
     local_address: SocketAddr,
     credentials: Credentials,
+    protocol: Option<&'static [u8]>,
     handshakes: JoinSet<(SocketAddr, Result<Connection>)>,
 }
 
@@ -46,8 +48,14 @@ impl Listener {
             local_address: socket.local_addr()?,
             socket,
             credentials: credentials.clone(),
+            protocol: None,
             handshakes: JoinSet::new(),
         })
+    }
+
+    /// Prefers the application protocol `protocol` (ALPN) to HTTP, for a client that offers it.
+    pub fn with_protocol(self, protocol: &'static [u8]) -> Self {
+        Self { protocol: Some(protocol), ..self }
     }
 
     /// Returns the bound address.
@@ -68,7 +76,7 @@ impl Listener {
                 },
                 accepted = self.socket.accept(), if has_capacity => match accepted {
                     Ok((socket, address)) => {
-                        let handshake = perform_handshake(self.credentials.clone(), socket, address).in_current_span();
+                        let handshake = perform_handshake(self.credentials.clone(), self.protocol, socket, address).in_current_span();
                         self.handshakes.spawn(async move { (address, handshake.await) });
                     }
                     Err(error) => {
@@ -101,12 +109,17 @@ impl Listener {
 
 async fn perform_handshake(
     credentials: Credentials,
+    protocol: Option<&'static [u8]>,
     socket: TcpStream,
     remote_address: SocketAddr,
 ) -> Result<Connection> {
     let socket = crate::socket::prepare_accepted_socket(socket)?;
     let state = credentials.get_state();
-    let acceptor = TlsAcceptor::from(state.server_config.clone());
+    let mut config = state.server_config.clone();
+    if let Some(protocol) = protocol {
+        Arc::make_mut(&mut config).alpn_protocols.insert(0, protocol.into());
+    }
+    let acceptor = TlsAcceptor::from(config);
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket))
         .await
         .map_err(|_| Error::HandshakeTimeout)??;

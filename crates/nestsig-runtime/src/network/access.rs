@@ -5,6 +5,8 @@ use std::collections::{HashMap, HashSet};
 use nestsig_tls::{PublicKeyPin, Target};
 use tonic::Status;
 
+use crate::link::STREAM_PROTOCOL;
+
 /// The identities that a node accepts, beyond a certificate from a trusted CA.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AccessPolicy {
@@ -27,7 +29,7 @@ impl AccessPolicy {
 
     /// Returns what the server at `address` must prove, or `None` if it may not be dialed.
     pub(super) fn get_target(&self, name: &str, address: &str) -> Option<Target> {
-        let target = Target::for_node(name, address);
+        let target = Target::for_node(name, address).with_protocol(STREAM_PROTOCOL);
         match &self.outbound_pins {
             Some(pins) => pins.get(address).map(|pin| target.with_pin(*pin)),
             None => Some(target),

@@ -4,6 +4,7 @@ mod acceptor;
 mod access;
 mod dial_limiter;
 mod dialer;
+mod open_link;
 mod schedule;
 
 use std::collections::VecDeque;
@@ -20,13 +21,17 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tonic::Status;
 use tracing::Instrument;
 
-use crate::link::{KEEPALIVE_INTERVAL, Link, LinkError};
+use crate::link::{KEEPALIVE_INTERVAL, Link, LinkError, STREAM_PROTOCOL};
+use crate::timeline::{Timeline, Transfer};
 pub use access::AccessPolicy;
 use dialer::Dialer;
+use open_link::{LentLink, OpenLink};
 use schedule::{LinkWaker, Schedule};
 
 /// Each replica of a peer needs one link, and briefly two after a network failure.
 const MAX_INBOUND_LINKS_PER_NAME: usize = 256;
+/// The I/O thread and each worker write about this much of one step's frames, which takes 0.5 ms.
+const BYTES_PER_WRITER: usize = 512 * 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum LinkKey {
@@ -46,16 +51,11 @@ impl From<PeerId> for LinkKey {
     }
 }
 
-/// A link on its way from the task that performed its handshake.
+/// A link on its way from the task that performed its handshake, or links that a worker returns.
 enum NewLink {
     Inbound { peer_name: Arc<str>, link: Link },
     Outbound { peer: PeerId, task_id: tokio::task::Id, link: Link },
-}
-
-struct OpenLink {
-    link: Link,
-    peer_name: Arc<str>,
-    waker: Arc<LinkWaker>,
+    Returned(Vec<LentLink>),
 }
 
 #[derive(Default)]
@@ -90,6 +90,7 @@ pub(crate) struct Network {
     sent: Traffic,
     received: Traffic,
     closed_link_count: u64,
+    pub(crate) timeline: Timeline,
 }
 
 impl Network {
@@ -101,6 +102,7 @@ impl Network {
         let policy = watch::Sender::new(policy);
         let (new_link_sender, new_link_receiver) = mpsc::unbounded_channel();
         let acceptor = listener.map(|listener| {
+            let listener = listener.with_protocol(STREAM_PROTOCOL);
             let task =
                 acceptor::accept_links(listener, policy.subscribe(), new_link_sender.clone());
             AbortOnDropHandle::new(tokio::spawn(task.in_current_span()))
@@ -126,6 +128,7 @@ impl Network {
             sent: Traffic::default(),
             received: Traffic::default(),
             closed_link_count: 0,
+            timeline: Timeline::default(),
         }
     }
 
@@ -154,18 +157,56 @@ impl Network {
         while tokio::task::coop::has_budget_remaining()
             && let Some(key) = self.scheduled_keys.pop_front()
         {
-            let Some(OpenLink { link, waker, .. }) = self.links.get_mut(&key) else { continue };
-            let result = link.transfer_frames(&waker.begin_poll(), |frame| {
+            let Some(link) = self.links.get_mut(&key) else {
+                continue;
+            };
+            let (start_time, earlier_byte_count) =
+                (self.timeline.start_event(), self.received.byte_count);
+            let result = link.transfer_frames(|frame| {
                 self.received.count_frame(&frame);
                 self.events.push_back(match key {
                     LinkKey::Inbound(link) => Event::InboundFrame { link, frame },
                     LinkKey::Outbound(peer) => Event::OutboundFrame { peer, frame },
                 });
             });
+            let byte_count = (self.received.byte_count - earlier_byte_count) as usize;
+            let name = if byte_count > 0 { "receive" } else { "write" };
+            self.timeline.finish_event(start_time, name, || {
+                Some(Transfer { peer: (*link.peer_name).into(), byte_count })
+            });
             if let Err(error) = result {
                 self.remove_link(key, &error);
             }
         }
+    }
+
+    /// Returns functions that write the queued frames to children, beyond the I/O thread's own share. They
+    /// run on any thread. Each link is unavailable until its function has run.
+    pub(crate) fn take_write_tasks(&mut self) -> Vec<impl FnOnce() + Send + use<>> {
+        self.schedule.take_keys(&mut self.scheduled_keys);
+        let (mut shares, mut byte_count) = (Vec::<Vec<LentLink>>::new(), 0);
+        for key in self.scheduled_keys.iter().filter(|key| matches!(key, LinkKey::Outbound(_))) {
+            let Some(link) = self.links.get_mut(key).filter(|link| link.count_new_bytes() > 0)
+            else {
+                continue;
+            };
+            if byte_count >= BYTES_PER_WRITER {
+                shares.push(Vec::new());
+                byte_count = 0;
+            }
+            byte_count += link.count_new_bytes();
+            if let Some(share) = shares.last_mut() {
+                share.extend(link.lend_link());
+            }
+        }
+        let create_task = |mut links: Vec<LentLink>| {
+            let sender = self.new_link_sender.clone();
+            move || {
+                links.iter_mut().for_each(LentLink::write_frames);
+                let _ = sender.send(NewLink::Returned(links));
+            }
+        };
+        shares.into_iter().map(create_task).collect()
     }
 
     pub(crate) fn pop_event(&mut self) -> Option<Event> {
@@ -174,9 +215,7 @@ impl Network {
 
     /// Queues `frame` for [`poll_scheduled_links`](Self::poll_scheduled_links), if the link is open.
     pub(crate) fn send_frame(&mut self, key: LinkKey, frame: Bytes) {
-        let Some(OpenLink { link, waker, .. }) = self.links.get_mut(&key) else { return };
-        // Scheduling first keeps `h2` from waking the driver, which is already running.
-        waker.schedule_link();
+        let Some(link) = self.links.get_mut(&key) else { return };
         self.sent.count_frame(&frame);
         if let Err(error) = link.queue_frame(frame) {
             self.remove_link(key, &error);
@@ -228,8 +267,8 @@ impl Network {
 
     pub(crate) async fn close_all_links(&mut self) {
         self.dialers.clear();
-        for (key, OpenLink { link, .. }) in self.links.drain() {
-            if let LinkKey::Inbound(_) = key {
+        for (key, link) in self.links.drain() {
+            if let (LinkKey::Inbound(_), Some(link)) = (key, link.into_link()) {
                 self.closing_links.spawn(link.close(Status::unavailable("shutting down")));
             }
         }
@@ -291,6 +330,16 @@ impl Network {
                     self.events.push_back(Event::OutboundOpened { peer });
                 }
             }
+            NewLink::Returned(links) => {
+                for lent in links {
+                    let key = lent.waker.key;
+                    if let Some(Err(error)) =
+                        self.links.get_mut(&key).map(|link| link.return_link(lent))
+                    {
+                        self.remove_link(key, &error);
+                    }
+                }
+            }
         }
     }
 
@@ -307,15 +356,13 @@ impl Network {
     fn insert_link(&mut self, key: LinkKey, peer_name: Arc<str>, link: Link) {
         tracing::info!(peer = &*peer_name, address = self.get_dialed_address(key), "link opened");
         let waker = LinkWaker::new(key, self.schedule.clone());
-        waker.schedule_link();
-        self.links.insert(key, OpenLink { link, peer_name, waker });
+        self.links.insert(key, OpenLink::new(link, peer_name, waker));
     }
 
     fn check_liveness(&mut self) {
         let links = self.links.iter_mut();
-        let failures: Vec<_> = links
-            .filter_map(|(key, open)| Some((*key, open.link.check_liveness().err()?)))
-            .collect();
+        let failures: Vec<_> =
+            links.filter_map(|(key, link)| Some((*key, link.check_liveness().err()?))).collect();
         for (key, error) in failures {
             self.remove_link(key, &error);
         }
@@ -330,9 +377,9 @@ impl Network {
     }
 
     fn remove_link(&mut self, key: LinkKey, reason: &LinkError) -> Option<Link> {
-        let OpenLink { link, peer_name, .. } = self.links.remove(&key)?;
+        let link = self.links.remove(&key)?;
         let address = self.get_dialed_address(key);
-        tracing::warn!(peer = &*peer_name, address, %reason, "link closed");
+        tracing::warn!(peer = &*link.peer_name, address, %reason, "link closed");
         self.closed_link_count += 1;
         match key {
             LinkKey::Inbound(link) => self.events.push_back(Event::InboundClosed { link }),
@@ -343,7 +390,7 @@ impl Network {
                 }
             }
         }
-        Some(link)
+        link.into_link()
     }
 
     fn get_dialed_address(&self, key: LinkKey) -> Option<&str> {

@@ -29,7 +29,7 @@ impl Schedule {
 
 /// The waker of one link.
 pub(super) struct LinkWaker {
-    key: LinkKey,
+    pub(super) key: LinkKey,
     is_scheduled: AtomicBool,
     schedule: Arc<Schedule>,
 }

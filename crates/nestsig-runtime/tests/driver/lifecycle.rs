@@ -63,6 +63,29 @@ async fn first_job_runs_inline_and_a_backlog_moves_to_workers() {
 }
 
 #[tokio::test]
+async fn node_whose_workers_hang_falls_silent_until_they_resume() {
+    let (mut parent, mut child, link) = start_linked_nodes(&TestAuthority::generate()).await;
+    let (resume_sender, resume_receiver) = std::sync::mpsc::channel();
+    let hang = create_job(move || resume_receiver.recv().unwrap(), |_, _, ()| {});
+    let (slow_job, _thread_name) = create_slow_job();
+    child.execute_actions([slow_job, Action::RunJob(hang)]);
+    // The child echoes frames, as it would answer heartbeats.
+    let echo_frames = async {
+        loop {
+            parent.execute_actions([Action::SendOutbound { peer: PEER, frame: "query".into() }]);
+            child.execute_actions([Action::SendInbound { link, frame: "reply".into() }]);
+            if let Event::OutboundClosed { .. } = parent.receive_event().await {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), echo_frames).await.unwrap();
+    resume_sender.send(()).unwrap();
+    while !matches!(child.receive_event().await, Event::InboundOpened { .. }) {}
+}
+
+#[tokio::test]
 async fn busy_node_sends_its_notice_and_stops_at_the_drain_limit() {
     let (mut parent, child, link) = start_linked_nodes(&TestAuthority::generate()).await;
     child.handle.apply_update(Box::new(move |machine, _| {
@@ -107,6 +130,23 @@ async fn monitor_reports_health_readiness_and_metrics() {
 }
 
 #[tokio::test]
+async fn timeline_has_the_frames_that_arrive_while_it_is_requested() {
+    let (parent, child, _) = start_linked_nodes(&TestAuthority::generate()).await;
+    let monitor = Arc::new(Monitor { nodes: vec![child.handle.clone()], dependencies: Vec::new() });
+    let address = monitor.start_server(([127, 0, 0, 1], 0).into()).await.unwrap();
+    let request = tokio::spawn(fetch_path(address, "/timeline"));
+    while !request.is_finished() {
+        parent.execute_actions([Action::SendOutbound { peer: PEER, frame: "frame".into() }]);
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    let response = request.await.unwrap();
+    let events: Vec<serde_json::Value> =
+        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+    let event = events.iter().find(|event| event["name"] == "receive").unwrap();
+    assert_eq!((&event["tid"], &event["args"]["peer"]), (&"child".into(), &"parent".into()));
+}
+
+#[tokio::test]
 async fn background_job_has_the_idle_policy_and_its_result_needs_no_other_input() {
     let node = TestNode::start(&TestAuthority::generate(), "node");
     // On a saturated machine a job may be overdue before the background thread gets a core.
@@ -124,6 +164,7 @@ async fn background_job_has_the_idle_policy_and_its_result_needs_no_other_input(
                 ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle)
             );
         }
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
     panic!("none of 600 jobs ran on a background thread");
 }

@@ -1,5 +1,7 @@
 //! Opening, using and losing links.
 
+use std::collections::HashMap;
+
 use bytes::Bytes;
 use nestsig_node::machine::{Action, Event, PeerId};
 use nestsig_node::wire::MAX_FRAME_BYTES;
@@ -9,6 +11,7 @@ use nestsig_proto::v1::link_server::{Link, LinkServer};
 use nestsig_runtime::{AccessPolicy, MAX_QUEUED_BYTES};
 use nestsig_tls::testing::TestAuthority;
 use nestsig_tls::{Credentials, Listener, Target, create_channel, create_endpoint};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpSocket;
 use tokio_stream::StreamExt;
 use tonic::{Code, Request, Response, Status, Streaming};
@@ -16,7 +19,7 @@ use tonic::{Code, Request, Response, Status, Streaming};
 use crate::fixture::{PEER, TestNode, assert_next_event, start_linked_nodes};
 
 #[tokio::test]
-async fn frames_beyond_the_flow_control_window_arrive_in_order() {
+async fn frames_beyond_the_socket_buffers_arrive_in_order() {
     let (mut parent, mut child, link) = start_linked_nodes(&TestAuthority::generate()).await;
     let lengths = [1, 300, MAX_FRAME_BYTES, 70_000].repeat(4).into_iter();
     let frames: Vec<_> =
@@ -29,6 +32,34 @@ async fn frames_beyond_the_flow_control_window_arrive_in_order() {
         assert_next_event!(child, Event::InboundFrame { frame, .. } if frame == expected);
         assert_next_event!(parent, Event::OutboundFrame { frame, .. } if frame == expected);
     }
+}
+
+#[tokio::test]
+async fn frames_that_workers_write_keep_their_order() {
+    let authority = TestAuthority::generate();
+    let [mut parent, mut child] = ["parent", "child"].map(|name| TestNode::start(&authority, name));
+    let (peers, address) = ((0..4).map(PeerId), child.get_address());
+    for peer in peers.clone() {
+        let address = address.as_str().into();
+        parent.execute_actions([Action::Connect { peer, name: "child".into(), address }]);
+        assert_next_event!(parent, Event::OutboundOpened { .. });
+        child.accept_link().await;
+    }
+    let mut received = HashMap::<_, Vec<u8>>::new();
+    for byte in 0..16 {
+        let frame = Bytes::from(vec![byte; 1024 * 1024]);
+        let send_frames = |frame: Bytes| {
+            peers.clone().map(move |peer| Action::SendOutbound { peer, frame: frame.clone() })
+        };
+        parent.execute_actions(send_frames(frame.clone()));
+        parent.execute_actions(send_frames(frame.slice(..1)));
+        for _ in 0..2 * peers.len() {
+            let event = child.receive_event().await;
+            let Event::InboundFrame { link, frame } = event else { panic!("unexpected {event:?}") };
+            received.entry(link).or_default().push(frame[0] * 2 + u8::from(frame.len() == 1));
+        }
+    }
+    assert_eq!(Vec::from_iter(received.into_values()), vec![Vec::from_iter(0..32); peers.len()]);
 }
 
 #[tokio::test]
@@ -105,6 +136,26 @@ async fn standard_grpc_client_receives_the_last_frame_and_the_close_reason() {
     assert_next_event!(child, Event::InboundClosed { .. });
 }
 
+#[tokio::test]
+async fn node_prefers_the_stream_transport_and_sends_its_close_reason() {
+    let authority = TestAuthority::generate();
+    let mut child = TestNode::start(&authority, "child");
+    let target = Target::for_node("child", &child.get_address()).with_protocol(b"nestsig-link/1");
+    let mut stream =
+        nestsig_tls::connect(&authority.issue_credentials("parent"), &target).await.unwrap();
+    stream.write_all(b"\0\0\0\x07request").await.unwrap();
+    let link = child.accept_link().await;
+    assert_next_event!(child, Event::InboundFrame { frame, .. } if frame == "request");
+    child.execute_actions([
+        Action::SendInbound { link, frame: "reply".into() },
+        Action::CloseInbound { link, reason: "why".into() },
+    ]);
+    let mut received = Vec::new();
+    let _ = stream.read_to_end(&mut received).await;
+    let expected = b"\0\0\0\x05reply\x03\0\0\x03why";
+    assert!(received.ends_with(expected), "{received:?}");
+}
+
 struct EchoService;
 
 #[tonic::async_trait]
@@ -129,9 +180,12 @@ async fn standard_grpc_server_can_be_a_child() {
     let server = tonic::transport::Server::builder();
     tokio::spawn(server.serve_with_incoming(LinkServer::new(EchoService), listener.into_stream()));
     assert_next_event!(parent, Event::OutboundOpened { .. });
-    let expected = Bytes::from(vec![5; 100_000]);
-    parent.execute_actions([Action::SendOutbound { peer: PEER, frame: expected.clone() }]);
-    assert_next_event!(parent, Event::OutboundFrame { frame, .. } if *frame == expected);
+    // Together they exceed the flow-control window.
+    for byte in 0..6 {
+        let expected = Bytes::from(vec![byte; MAX_FRAME_BYTES / 2]);
+        parent.execute_actions([Action::SendOutbound { peer: PEER, frame: expected.clone() }]);
+        assert_next_event!(parent, Event::OutboundFrame { frame, .. } if *frame == expected);
+    }
 }
 
 #[tokio::test]

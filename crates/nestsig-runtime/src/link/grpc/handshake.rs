@@ -8,7 +8,7 @@ use nestsig_tls::{ClientStream, ServerStream};
 use tonic::Status;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 
-use super::{Connection, Link, LinkError, MAX_QUEUED_BYTES, Receiver};
+use super::{Connection, GrpcLink, LinkError, MAX_QUEUED_BYTES, Receiver};
 
 const METHOD_PATH: &str = "/nestsig.v1.Link/Open";
 /// Carries 50 MB/s over a round trip of 80 ms, since `h2` returns credit at half the window.
@@ -20,10 +20,10 @@ const MAX_DATA_FRAME_BYTES: u32 = 2 * FRAME_SPLIT_BYTES as u32;
 const DATA_FRAME_BUDGET_BYTES: usize = MAX_QUEUED_BYTES;
 const MAX_HEADER_LIST_BYTES: u32 = 16 * 1024;
 
-impl Link {
+impl GrpcLink {
     /// Starts the call without waiting for the response headers, which some gRPC servers send only
     /// with their first message.
-    pub(crate) async fn open(stream: ClientStream) -> Result<Self, LinkError> {
+    pub(in crate::link) async fn open(stream: ClientStream) -> Result<Self, LinkError> {
         let (client, mut connection) = client::Builder::new()
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
@@ -43,11 +43,10 @@ impl Link {
         Ok(Self::new(Connection::Client(connection), pings, sender, Receiver::Headers(response)))
     }
 
-    /// Waits for the client's call. With a `rejection`, answers with that status and fails.
-    pub(crate) async fn accept(
+    /// Waits for the client's call. Also returns the status with which to reject a wrong method.
+    pub(in crate::link) async fn accept(
         stream: ServerStream,
-        rejection: Option<Status>,
-    ) -> Result<Self, LinkError> {
+    ) -> Result<(Self, Option<Status>), LinkError> {
         let mut connection = server::Builder::new()
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
@@ -59,18 +58,12 @@ impl Link {
             .await?;
         let (request, mut responder) = connection.accept().await.ok_or(LinkError::Ended)??;
         let path = request.uri().path();
-        let rejection = rejection.or_else(|| {
-            (path != METHOD_PATH)
-                .then(|| Status::unimplemented(format!("expected {METHOD_PATH}, got {path:.100}")))
-        });
+        let rejection = (path != METHOD_PATH)
+            .then(|| Status::unimplemented(format!("expected {METHOD_PATH}, got {path:.100}")));
         let mut response = Response::new(());
         response.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
         let sender = responder.send_response(response, false)?;
         let (pings, receiver) = (connection.ping_pong(), Receiver::Body(request.into_body()));
-        let link = Self::new(Connection::Server(connection), pings, sender, receiver);
-        let Some(status) = rejection else { return Ok(link) };
-        let reason = status.message().to_owned();
-        link.close(status).await;
-        Err(LinkError::Rejected(reason))
+        Ok((Self::new(Connection::Server(connection), pings, sender, receiver), rejection))
     }
 }
