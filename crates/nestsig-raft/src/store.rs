@@ -90,7 +90,10 @@ impl ReplicatedStore {
             let _context = runtime.enter();
             Self::from_member(member.clone())
         };
+        // If the thread does not start, dropping the runtime inside the caller's would panic.
+        let runtime = std::mem::ManuallyDrop::new(runtime);
         let run_thread = move || {
+            let runtime = std::mem::ManuallyDrop::into_inner(runtime);
             let listener = async {
                 let result = server.await;
                 tracing::error!(?result, "the store's listener stopped");

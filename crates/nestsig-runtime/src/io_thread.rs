@@ -1,5 +1,7 @@
 //! A thread that drives machines and their sockets.
 
+use std::mem::ManuallyDrop;
+
 use nestsig_node::machine::StateMachine;
 use tokio::runtime;
 use tokio::sync::oneshot;
@@ -22,9 +24,11 @@ impl IoThread {
         let runtime = build_runtime(runtime::Builder::new_current_thread().enable_all())?;
         let (sender, receiver) = oneshot::channel();
         let thread = Self { runtime: runtime.handle().clone(), _stop_on_drop: sender };
+        // If the thread does not start, dropping the runtime inside the caller's would panic.
+        let runtime = ManuallyDrop::new(runtime);
         std::thread::Builder::new()
             .name("io".into())
-            .spawn(move || runtime.block_on(receiver))
+            .spawn(move || ManuallyDrop::into_inner(runtime).block_on(receiver))
             .map_err(describe_failure("start an I/O thread"))?;
         Ok(thread)
     }

@@ -48,15 +48,18 @@ pub(crate) fn initialize_logging() -> Result<()> {
         // A program that embeds a node has installed its own subscriber.
         return Ok(());
     }
-    let queue = QUEUE.get_or_init(|| queue);
+    let shared_queue = queue.clone();
     let write_lines = move || {
         loop {
-            queue.write_lines(&mut std::io::stderr(), rate_limit::WINDOW);
+            shared_queue.write_lines(&mut std::io::stderr(), rate_limit::WINDOW);
             limiter.finish_window();
         }
     };
     let thread = std::thread::Builder::new().name("log".into()).spawn(write_lines);
-    thread.map(drop).map_err(describe_failure("start the log thread"))
+    thread.map_err(describe_failure("start the log thread"))?;
+    // Without that thread, the last line must bypass the queue.
+    QUEUE.get_or_init(|| queue);
+    Ok(())
 }
 
 /// Writes why the process exits. Unlike `eprintln!`, it does not keep a node with a blocked standard

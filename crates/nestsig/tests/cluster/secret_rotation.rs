@@ -35,7 +35,7 @@ async fn postgres_password_is_reloaded_and_other_changes_ask_for_a_restart() {
 }
 
 #[tokio::test]
-async fn reload_works_at_the_limit_on_threads() {
+async fn limit_on_threads_is_named_at_start_up_and_does_not_stop_a_reload() {
     let (workspace, host) = (Workspace::new(), allocate_host());
     // The limit does not apply to root, which therefore runs a copy of the binary as another user.
     let prefix = "as_user=; [ $(id -u) != 0 ] || as_user='setpriv --reuid 54321 --regid 54321 --clear-groups'";
@@ -46,6 +46,7 @@ async fn reload_works_at_the_limit_on_threads() {
         nestsig ca issue --dir ca --name w --request w/tls.csr --output w.crt
         nestsig certificate install --dir w --certificate w.crt --ca ca/ca.crt
         cp $(command -v nestsig) w; cd w; [ -z \"$as_user\" ] || chown -R 54321 .
+        $as_user prlimit --nproc=1 ./nestsig witness --config config.toml 2>&1 | grep 'cannot start'
         $as_user ./nestsig witness --config config.toml > w.log 2>&1 & echo $! > pid"
     );
     let reload =

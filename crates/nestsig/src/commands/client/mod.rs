@@ -15,6 +15,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use nestsig_client::{Client, ClusterFile};
+use nestsig_runtime::process::build_runtime;
 use serde_json::{Value, json};
 
 use crate::commands::{print_line, print_warning};
@@ -72,7 +73,7 @@ impl CommonArguments {
     /// Connects and runs `action`.
     fn run_with_client(&self, action: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
         let cluster = ClusterFile::load(&self.cluster)?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = build_runtime(tokio::runtime::Builder::new_current_thread().enable_all())?;
         self.print_api_error(runtime.block_on(async {
             let client = Client::connect(&cluster).await?;
             client.list_expiry_warnings().iter().for_each(print_warning);
