@@ -98,11 +98,12 @@ impl PostgresConfig {
         }
         let tls = TlsSettings::load(self, &server, &options)
             .map_err(|error| ConnectError::InvalidConfig(error.to_string()))?;
-        Ok(Settings { hosts: split_hosts(server.ssl_mode(tls.mode))?, tls })
+        Ok(Settings { source: self.clone(), hosts: split_hosts(server.ssl_mode(tls.mode))?, tls })
     }
 }
 
 struct Settings {
+    source: PostgresConfig,
     hosts: Vec<tokio_postgres::Config>,
     tls: TlsSettings,
 }
@@ -141,6 +142,17 @@ impl ConnectionParameters {
             *current = replacement;
         }
         is_same_store
+    }
+
+    /// Reads the TLS files of the current settings again, unless a reload replaces those meanwhile.
+    pub(super) fn reload_tls_files(&self) -> Result<(), ConnectError> {
+        let previous = self.0.lock().clone();
+        let renewed = Self::try_from(&previous.source)?.0.into_inner();
+        let mut current = self.0.lock();
+        if Arc::ptr_eq(&current, &previous) {
+            *current = renewed;
+        }
+        Ok(())
     }
 
     /// Asks every address of every host for its state, for at most [`PROBE_TIMEOUT`].

@@ -105,6 +105,11 @@ impl PostgresStore {
         Ok(())
     }
 
+    /// Reads the TLS files again for later connections. On an error the previous ones stay.
+    pub fn reload_tls_files(&self) -> Result<(), ConnectError> {
+        self.first_slot.parameters.reload_tls_files()
+    }
+
     /// Measures the table and its index, on a connection of its own.
     pub async fn measure_disk_usage(&self) -> Result<DiskUsage, ConnectError> {
         let connection = Connection::connect(&self.first_slot, SchemaMode::RequireExisting).await?;

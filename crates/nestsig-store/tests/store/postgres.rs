@@ -456,6 +456,15 @@ async fn tls_verifies_issuer_and_host_name() {
     .await;
     assert_connect_fails(create_config("127.0.0.1", &certificate), "not valid for name").await;
 
+    std::fs::copy(&other_certificate, certificate.with_extension("ca")).unwrap();
+    store
+        .reload_credentials(&create_config("localhost", &certificate.with_extension("ca")))
+        .unwrap();
+    store.measure_disk_usage().await.unwrap_err();
+    std::fs::copy(&certificate, certificate.with_extension("ca")).unwrap();
+    store.reload_tls_files().unwrap();
+    store.measure_disk_usage().await.unwrap();
+
     // The server now also requires a client certificate, for which its own serves.
     std::fs::write(
         server.append_to_file("pg_hba.conf", ""),
