@@ -41,7 +41,18 @@ limit is per error text. Removing only tokio-postgres's debug lines would have l
 that prints its input, so all dependencies stop at `warn`.
 
 Tokio's `spawn_blocking` panics when it cannot start a thread, so a reload or a name lookup aborted a
-process at its task limit. Both now handle that error.
+process at its task limit. Handling that error at those two calls missed the others: an idle coordinator
+aborted when it measured its disk, and a signer when a burst started a worker. Tokio panics only if its
+pool has no thread at all, and otherwise queues the call. Each runtime therefore starts with one blocking
+thread and never lets one exit, which covers every call, also in libraries. It costs one idle thread per
+runtime. RocksDB still aborts if the limit is reached while it opens.
+
+## Renewed certificates
+
+A node compares the inode and change time of its TLS files every second, and loads them once two checks
+agree. inotify misses the swap of a parent's link, which is how Kubernetes updates a volume. Loading at each
+handshake would put file reads on the I/O thread, and could take half of a CA bundle for a removed CA,
+which closes connections.
 
 ## Metrics
 

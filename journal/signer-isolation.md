@@ -51,7 +51,15 @@ With one of two replicas frozen, 76% of sessions were signed.
 | A frozen replica tells its parents, which then avoid the whole child | Rejected: an owner freezes when it distrusts those parents. |
 | Freeze at the witnesses | Rejected: replicas have disjoint witnesses, and it would lose reservations. |
 | Replicas gossip the setting | Rejected: permanent links between processes that should fail independently. |
-| One command that reaches each replica under the signer's own identity | Chosen. It can only freeze, so a stolen TLS key gains nothing but an outage. |
+| One command that reaches each replica under the signer's own identity | Chosen. It cannot lift a freeze, so a stolen TLS key gains nothing but an outage. |
+
+That command first trusted the descriptor's addresses, and exited with 0 while the replica whose configuration it
+was given kept signing. Adding that replica's `listen` address is not enough: behind a container's port mapping it
+is unreachable, and with a copied configuration it is another replica. The evidence is now the marker file, which
+only that replica writes beside that configuration, with new contents each time.
+
+`cordon` uses the same links and files. They moved from the signer's state machine into the driver, so groups
+needed no second copy.
 
 ## Parents of one group
 
