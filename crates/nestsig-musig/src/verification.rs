@@ -111,6 +111,8 @@ pub struct SumInput<'a> {
     pub path: &'a CheckedPath,
     /// As [`SigningInput::final_nonce_hint`](crate::SigningInput::final_nonce_hint).
     pub final_nonce_hint: Option<&'a [u8; 64]>,
+    /// As [`SigningInput::root_point`](crate::SigningInput::root_point).
+    pub root_point: Option<&'a [u8; 64]>,
     /// The group's round 1 result.
     pub nonce: &'a GroupNonce,
     /// The offset with which `nonce` was aggregated.
@@ -152,19 +154,40 @@ pub fn verify_sums(inputs: &[SumInput<'_>]) -> Vec<Result<VerifiedSum>> {
         Ok(VerifiedSum { values: check.values, signature, has_wrong_hint })
     };
     let hints = parse_hints(inputs.iter().map(|input| input.final_nonce_hint));
-    let mut batch = SessionBatch::new(&sessions, &paths, &hints);
+    let root_points = parse_hints(inputs.iter().map(|input| input.root_point));
+    let mut batch = SessionBatch::new(&sessions, &paths, &hints, &root_points);
     let checks = create_checks(&batch);
     let terms = combine_checks(checks.iter().flatten(), &batch.collect_hint_claims());
     if is_linear_combination_infinity(&terms) {
         return checks.into_iter().map(|check| create_result(check?, true, false)).collect();
     }
     let wrong_hints = batch.discard_hints();
-    map_batch(
+    let mut results = map_batch(
         zip(create_checks(&batch), &wrong_hints).map(|(check, flag)| Ok((check?, *flag))).collect(),
         |&(check, _)| check,
         if wrong_hints.contains(&true) { verify_partial_signatures } else { verify_each_item },
         |(check, has_wrong_hint), is_valid| create_result(check, is_valid, has_wrong_hint),
-    )
+    );
+    reject_wrong_root_points(inputs, &mut results);
+    results
+}
+
+/// A child that was not sent the root point computes it. If the parent's point is another, that
+/// child answers another request than the group, and must not be blamed for the wrong sum.
+fn reject_wrong_root_points(inputs: &[SumInput<'_>], results: &mut [Result<VerifiedSum>]) {
+    let suspects: Vec<_> = zip(inputs, results)
+        .filter(|(input, result)| {
+            input.root_point.is_some() && result.is_ok_and(|sum| sum.signature.is_none())
+        })
+        .collect();
+    let (sessions, paths): (Vec<_>, Vec<_>) =
+        suspects.iter().map(|(input, _)| (input.session, Ok(*input.path))).unzip();
+    let expected = SessionBatch::new(&sessions, &paths, &[], &[]).compute_values();
+    for ((_, result), expected) in zip(suspects, expected) {
+        if result.map(|sum| sum.values) != expected {
+            *result = Err(Error::RootPointMismatch);
+        }
+    }
 }
 
 /// Returns terms whose sum is infinity if all claims hold, and otherwise with probability 2^-128.

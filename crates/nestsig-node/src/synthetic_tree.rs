@@ -186,6 +186,7 @@ impl SyntheticTree {
                     policy_data: Bytes::new(),
                     nonce_path: nonce_path.into(),
                     final_nonce_hint: None,
+                    root_point: None,
                 };
                 let (key, nonce) = (self.key_path.own_key(), entry.contribution.nonce);
                 Ok(SyntheticSession {

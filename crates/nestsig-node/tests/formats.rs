@@ -108,9 +108,14 @@ fn parent_records_match_their_snapshots() {
             policy_data,
             nonce_path,
             final_nonce_hint: None,
+            root_point: None,
         };
-        for (final_nonce_hint, type_hex) in [(None, "04"), (Some([0xee; 64]), "0a ee*64")] {
-            let context = SigningContext { final_nonce_hint, ..context.clone() };
+        for (final_nonce_hint, root_point, type_hex) in [
+            (None, None, "04"),
+            (Some([0xee; 64]), None, "0a ee*64"),
+            (Some([0xee; 64]), Some([0xef; 64]), "0b ee*64 ef*64"),
+        ] {
+            let context = SigningContext { final_nonce_hint, root_point, ..context.clone() };
             assert_link_record(
                 Sign(SignRequest { header, nonce_id, context }),
                 &format!(

@@ -21,7 +21,12 @@ impl SigningRequest for TestRequest {
         let digest = &contribution.digest;
         let session =
             SessionInput { key_path, selector: &SELECTOR, message: b"", nonce_path, digest };
-        SigningInput { session, public_nonce: &contribution.nonce, final_nonce_hint: None }
+        SigningInput {
+            session,
+            public_nonce: &contribution.nonce,
+            final_nonce_hint: None,
+            root_point: None,
+        }
     }
 }
 

@@ -35,13 +35,20 @@ impl Capabilities {
     pub const BOOKMARKS: Self = Self(1 << 1);
     /// [`SigningContext::final_nonce_hint`](super::SigningContext::final_nonce_hint).
     pub const HINTS: Self = Self(1 << 2);
+    /// [`SigningContext::root_point`](super::SigningContext::root_point).
+    pub const ROOT_POINTS: Self = Self(1 << 34);
     /// The ID of each reserved nonce [names the replica](super::reservation_id::has_replica_tag).
     pub const REPLICA_TAGS: Self = Self(1 << 33);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
     pub const CORDONED: Self = Self(1 << 32);
     /// What this version's signers and groups announce. Promise 5 requires one set for both.
-    pub const SUPPORTED: Self =
-        Self(Self::REPEAT.0 | Self::BOOKMARKS.0 | Self::HINTS.0 | Self::REPLICA_TAGS.0);
+    pub const SUPPORTED: Self = Self(
+        Self::REPEAT.0
+            | Self::BOOKMARKS.0
+            | Self::HINTS.0
+            | Self::ROOT_POINTS.0
+            | Self::REPLICA_TAGS.0,
+    );
 
     /// Returns whether every capability of `other` is in this set.
     pub fn contains(self, other: Self) -> bool {

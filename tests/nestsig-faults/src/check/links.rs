@@ -90,8 +90,8 @@ impl NodeState {
                 1 => frame.try_get_u32()? as usize * 33,
                 2 => 5,
                 3 => 62,
-                4 | 10 => {
-                    let hint_size = if record_type == 10 { 64 } else { 0 };
+                4 | 10 | 11 => {
+                    let hint_size = 64 * usize::from(record_type.saturating_sub(9));
                     frame = frame.get(hint_size..).context("the hint is truncated")?;
                     let (request_id, nonce_id) = read_sign_request(&mut frame)?;
                     self.traffic.sign_request_count += 1;
@@ -111,7 +111,7 @@ impl NodeState {
                     0
                 }
                 9 => 112,
-                _ => bail!("parent record type: expected 1 to 9, got {record_type}"),
+                _ => bail!("parent record type: expected 1 to 11, got {record_type}"),
             };
             take_bytes(&mut frame, remaining_size)?;
         }
