@@ -20,7 +20,7 @@ pub(crate) fn get_operations() -> Option<Operations> {
     is_supported.then(|| Operations {
         compress_messages: |state, messages, digests| match digests.len() {
             // These are faster one at a time, on the processor's SHA instructions.
-            ..6 => crate::sha256::compress_serially(state, messages, digests),
+            ..9 => crate::sha256::compress_serially(state, messages, digests),
             // SAFETY: the target features were just detected.
             _ => unsafe { sha256::compress_messages(state, messages, digests) },
         },

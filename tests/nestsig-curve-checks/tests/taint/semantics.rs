@@ -9,12 +9,12 @@ use iced_x86::{
     Register,
 };
 
-use super::shadow::{Location, Shadow, Taint};
+use super::shadow::{Location, Shadow, Taint, fill_taint};
 
 /// The only instructions that may read a secret, as prefixes of the mnemonic without a leading `v`.
 /// Division, floating-point arithmetic, bit scans, `pdep`, `pext`, compressions and
 /// `vmaskmov` are absent because their time depends on their operands on some processors.
-const CONSTANT_TIME_PREFIXES: &str = "adc adox align and blend broadcast bswap bzhi cdq cmov cqo cwde \
+const CONSTANT_TIME_PREFIXES: &str = "adc adox align and bextr blend broadcast bswap bzhi cdq cmov cqo cwde \
     dec extract imul inc insert kand kmov knot kor kshift ktest kunpck kxnor kxor lea mov mulx neg \
     not or pack padd palignr pand pblend pbroadcast pcmpeq pcmpgt pcmpq pcmpuq perm pextr pinsr \
     pmov pop por prol pror pshld pshrd pshuf psll psra psrl psub pternlog ptest \
@@ -84,7 +84,7 @@ impl Semantics {
                 || CONSTANT_TIME_MNEMONICS.contains(&instruction.mnemonic())
                 || is_register_bit_test,
             is_vector_multiplication: has_prefix(VECTOR_MULTIPLICATION_PREFIXES),
-            is_plain_move: (name == "mov" || has_prefix("movzx movap movup movdqa movdqu"))
+            is_plain_move: (name == "mov" || has_prefix("kmov movzx movap movup movdqa movdqu"))
                 && instruction.op_mask() == Register::None,
         }
     }
@@ -177,8 +177,12 @@ impl Semantics {
             && !matches!(instruction.mnemonic(), Mnemonic::Lea | Mnemonic::Nop);
         let explicit = (instruction.memory_base(), instruction.memory_index());
         let used = self.info.used_memory().iter().map(|used| (used.base(), used.index()));
+        // A mask has one bit per element of a 64-byte vector. Its other bits may be stale secrets.
+        let mask_size = 8_usize.div_ceil(instruction.memory_size().element_size().max(1));
+        let mask_taint = shadow.read_taint(Location::Register(instruction.op_mask()));
         used.chain(has_explicit_operand.then_some(explicit)).any(|(base, index)| {
-            [base, index, instruction.op_mask(), count].into_iter().any(is_secret)
+            [base, index, count].into_iter().any(is_secret)
+                || mask_taint & fill_taint(mask_size) != 0
         })
     }
 
