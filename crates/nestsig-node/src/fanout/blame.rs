@@ -63,7 +63,7 @@ pub(super) fn explain_failure(
     }
 }
 
-/// Quarantines `peer` for an invalid reply. The fault is a verdict if all its siblings are quarantined too.
+/// Quarantines `peer` for an invalid reply. The fault is a verdict unless a retry can use a sibling.
 pub(super) fn quarantine_replica(
     now: Instant,
     replicas: &mut ReplicaSet,
@@ -80,6 +80,6 @@ pub(super) fn quarantine_replica(
     }
     replicas.impose_penalty(now, peer, Health::Quarantined);
     let is_retryable =
-        replicas.list_siblings(peer).any(|sibling| sibling.get_health(now) != Health::Quarantined);
+        replicas.list_siblings(peer).any(|sibling| sibling.get_health(now) < Health::Quarantined);
     Fault::new(Some(replicas.get_peer_name(peer)), reason, is_retryable)
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nestsig_node::coordinator::HedgingPolicy;
 use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode, MIN_TIMEOUT};
 use nestsig_sim::{COORDINATOR, Capacity, ClusterSpec, Fault, Misbehavior, WITNESS};
 
@@ -143,6 +144,33 @@ fn corrupt_leaf_fails_only_the_sessions_that_it_corrupts() {
     simulation.clear_faults("team-1", 0);
     run_successful_sessions(simulation, "custody", 100, 2200);
     assert_eq!(simulation.read_metric("team", "child_quarantined"), 0);
+}
+
+#[test]
+fn corrupt_leaf_is_recorded_while_its_sibling_is_down() {
+    let simulation = &mut start_simulation(create_spec().with_replicas("team-1", 2));
+    simulation.inject_fault("team-1", 1, Fault::Crash);
+    run_successful_sessions(simulation, "custody", 100, 500);
+    simulation.inject_fault("team-1", 0, Fault::Dishonest(Misbehavior::CorruptSignatures));
+    let earlier_count = simulation.read_metric("ops-1", "signer_requests_total");
+    let calls = run_sessions(simulation, "custody", 100, 3000);
+    let entries = simulation.wait_for_calls(calls);
+    assert_all_failed(&entries, LEAF_PATH, "invalid_partial_signature");
+    let request_count = simulation.read_metric("ops-1", "signer_requests_total") - earlier_count;
+    assert_eq!(request_count, entries.len(), "expected one attempt per session");
+}
+
+#[test]
+fn sessions_sign_while_one_replica_of_a_group_reaches_its_leaf() {
+    for hedging in [HedgingPolicy::Sequential, HedgingPolicy::Off] {
+        for (rate_per_s, cut_replica) in [(2, 0), (2, 1), (100, 0), (100, 1)] {
+            let spec = ClusterSpec { hedging, ..create_spec().with_replicas("team", 2) };
+            let simulation = &mut start_simulation(spec);
+            run_successful_sessions(simulation, "custody", 100, 500);
+            simulation.cut_link("team", cut_replica, "team-1");
+            run_successful_sessions(simulation, "custody", rate_per_s, 4000);
+        }
+    }
 }
 
 #[test]
