@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nestsig_config::CoordinatorConfig;
 use nestsig_node::machine::Metric;
 use nestsig_runtime::Dependency;
@@ -35,14 +35,21 @@ impl BookmarkFile {
         }
     }
 
-    /// Returns `None` if the file is missing or has another length.
+    /// Returns `None` if the file is missing or empty. Another length is an error: the file may have
+    /// another purpose, and no write would make a longer one valid.
     pub(super) fn read_payload(&self) -> Result<Option<BookmarkPayload>> {
-        match fs::read(&self.path) {
-            Ok(content) => Ok(content.try_into().ok()),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error)
-                .with_context(|| format!("cannot read bookmark_file {}", self.path.display())),
-        }
+        let path = self.path.display();
+        let content = match fs::read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            result => result.with_context(|| format!("cannot read bookmark_file {path}"))?,
+        };
+        let (expected, actual) = (size_of::<BookmarkPayload>(), content.len());
+        ensure!(
+            actual == 0 || actual == expected,
+            "bookmark_file {path}: expected {expected} bytes, got {actual}; correct the setting, or \
+             delete the file"
+        );
+        Ok(content.try_into().ok())
     }
 
     /// Fails if the file cannot be written, unless its disk is full: reads must work then.

@@ -134,6 +134,19 @@ async fn bookmark_file_is_required_at_start_up_and_written_again_after_an_error(
     assert_eq!(std::fs::read(volume.join("bookmark")).unwrap().len(), 96);
 }
 
+#[tokio::test]
+async fn file_of_another_length_is_refused_as_the_bookmark_file_and_not_modified() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let directory = get_node_directory(&cluster, 0);
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    let (path, content) = (directory.join("store.bookmark"), [b'x'; 97]);
+    std::fs::write(&path, content).unwrap();
+    let script = format!("cd {directory:?}\ntimeout 10 nestsig coordinator --config config.toml");
+    let error = Workspace::new().run_script(".", &script).unwrap_err();
+    assert_eq!(std::fs::read(path).unwrap(), content);
+    assert!(error.to_string().contains("expected 96 bytes, got 97"), "{error}");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn idle_coordinator_refuses_a_promoted_standby_that_lacks_the_records_of_another() {
     let mut primary = PostgresServer::start_primary().await;
