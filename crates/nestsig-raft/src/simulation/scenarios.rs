@@ -101,7 +101,8 @@ fn entry_that_only_a_learner_holds_is_not_acknowledged_and_prevents_no_election(
             let (mut cluster, workload) = create_with_learner().await;
             let leader_id = cluster.wait_for_leader().await;
             // A promoted learner that reached the other voter could lead, and commit the entry.
-            cluster.block_links(&[leader_id, 2], &[1 - leader_id]);
+            let sender_ids = if is_promoted { vec![leader_id, 2] } else { vec![leader_id] };
+            cluster.block_links(&sender_ids, &[1 - leader_id]);
             if is_promoted {
                 execute_operation(
                     &cluster,

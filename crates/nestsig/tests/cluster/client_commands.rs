@@ -60,6 +60,15 @@ async fn pin_migrates_a_cluster_file_and_then_derives_the_same_keys_offline() {
         ]
     };
     let coordinator_keys = read_keys().await;
+    let key = coordinator_keys[1]["public_key"].as_str().unwrap();
+    for (option, expected) in
+        [(String::new(), false), (format!(" --expected-public-key {key}"), true)]
+    {
+        let sign = format!(
+            "sign --tree main --channel 7 --taproot bip86 --message 00 --timeout-ms 30000{option}"
+        );
+        assert_eq!(run_json(&cluster, &sign).await["verified"], expected);
+    }
 
     let pin_keys = async |keys: Value| {
         let (path, audit_key) = (cluster.directory().join("invitation"), "11".repeat(32));
@@ -74,7 +83,9 @@ async fn pin_migrates_a_cluster_file_and_then_derives_the_same_keys_offline() {
     assert!(format!("{error:#}").contains("existing pin"), "{error:#}");
 
     let sign = "sign --tree main --id-prefix p: --message 00 --timeout-ms 30000";
-    let session_id = run_json(&cluster, sign).await["session_id"].take();
+    let mut session = run_json(&cluster, sign).await;
+    assert_eq!(session["verified"], true);
+    let session_id = session["session_id"].take();
     let nonce_id =
         run_json(&cluster, "nonce reserve --tree main --channel 7").await["nonce_id"].take();
     for id in [session_id.as_str().unwrap().strip_prefix("p:").unwrap(), nonce_id.as_str().unwrap()]

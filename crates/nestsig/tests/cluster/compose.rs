@@ -26,6 +26,13 @@ async fn services_of_the_compose_file_sign() {
     };
     let get_directory = |name: &str| {
         let volume = services[name]["volumes"][0].as_str().unwrap();
+        let records_freeze = ["signer --config", "group --config"]
+            .iter()
+            .any(|role| get_command(name).contains(role));
+        assert!(
+            !(records_freeze && volume.ends_with(":ro")),
+            "{name} cannot record a freeze or cordon"
+        );
         replace_hosts(volume.split_once(':').unwrap().0, "/")
     };
 
