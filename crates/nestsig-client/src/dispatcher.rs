@@ -232,7 +232,10 @@ impl Dispatcher {
             ErrorCode::Overloaded => coordinators.start_backoff(index, now),
             ErrorCode::OutcomeUnknown => {
                 coordinators.start_backoff(index, now);
-                call.unknown_outcome = Some(error.clone().into());
+                // The first call has had the most time to find the subtree that is late.
+                if call.unknown_outcome.as_ref().is_none_or(|first| first.culprits.is_empty()) {
+                    call.unknown_outcome = Some(error.clone().into());
+                }
             }
             _ if code.is_rejection() => {}
             _ => return self.finish_call(tag, Err(error)),

@@ -185,6 +185,24 @@ fn unknown_outcome_is_repeated_only_with_the_minimum_timeout() {
 }
 
 #[test]
+fn repeat_with_little_time_keeps_the_first_late_subtree() {
+    let (mut scenario, (sender, receiver)) = (Scenario::new(2), mpsc::channel());
+    let callback: Callback = Box::new(move |result| drop(sender.send(result)));
+    let submission =
+        Submission { request: Request::Sign(SignRequest::default()), expectation: None, callback };
+    scenario.dispatcher.submit_call(Box::new(submission), scenario.now);
+    let culprit =
+        crate::Culprit { path: vec!["desk".into()], reason: "late".into(), sealed_report: None };
+    for (index, elapsed_ms, culprits) in [(0, 1800, vec![culprit.clone()]), (1, 190, Vec::new())] {
+        scenario.advance_time(elapsed_ms);
+        let error = Error { culprits, ..Error::new(ErrorCode::OutcomeUnknown, "") };
+        let replies = vec![Reply { tag: 0, response: Some(Response::Error(error)) }];
+        scenario.deliver_batch(index, ReplyBatch { replies, ..Default::default() });
+    }
+    assert_eq!(receiver.try_recv().unwrap().unwrap_err().culprits, [culprit]);
+}
+
+#[test]
 fn early_unknown_outcome_of_every_coordinator_is_repeated() {
     let mut scenario = Scenario::new(2);
     let outcome = scenario.submit_call();
