@@ -1,12 +1,13 @@
 //! A limit on the work that a process can do per second.
 //!
-//! A job is an opaque closure, so its cost is taken from the records that it leads to. The cost
-//! occupies the cores of the process, and later jobs queue behind it. Work that a node drops or
-//! refuses is therefore cheap, as it is in reality.
+//! A job is an opaque closure, so its cost is taken from records. A signer's job takes the time of the
+//! signing requests that precede it and have not expired. Any other cost follows the records that it leads
+//! to, and later jobs queue behind it. Work that a node drops is therefore cheap, as it is in reality.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use nestsig_node::machine::Event;
 use nestsig_node::wire::{ChildRecord, ParentRecord, decode_frame};
 
 use crate::Simulation;
@@ -37,7 +38,10 @@ impl Capacity {
 /// The jobs of one process that wait for a core.
 #[derive(Default)]
 pub(crate) struct JobQueue {
-    serial_numbers: VecDeque<u64>,
+    /// Each job's serial number, and the deadlines of the signing requests that it pays for.
+    jobs: VecDeque<(u64, Vec<Duration>)>,
+    /// The deadlines of the signing requests since the latest job.
+    request_deadlines: Vec<Duration>,
     /// The time until which the charged work occupies every core.
     busy_until: Duration,
     running_count: u32,
@@ -65,11 +69,27 @@ impl Simulation {
     }
 
     pub(crate) fn start_job(&mut self, id: ProcessId, serial_number: u64) {
+        let deadlines = std::mem::take(&mut self.processes[id].job_queue.request_deadlines);
         if !self.capacities.contains_key(&self.processes[id].name) {
             return self.deliver_after_job_delay(id, Input::FinishJob(serial_number));
         }
-        self.processes[id].job_queue.serial_numbers.push_back(serial_number);
+        self.processes[id].job_queue.jobs.push_back((serial_number, deadlines));
         self.dispatch_jobs(id);
+    }
+
+    /// Notes the signing requests that `input` brings to a signer.
+    pub(crate) fn record_signing_requests(&mut self, id: ProcessId, input: &Input) {
+        let process = &mut self.processes[id];
+        if let (Role::Signer, Input::Event(Event::InboundFrame { frame, .. })) =
+            (process.role, input)
+            && self.capacities.contains_key(&process.name)
+        {
+            for record in decode_frame(frame.clone()).flatten() {
+                if let ParentRecord::Sign(request) = record {
+                    process.job_queue.request_deadlines.push(self.now + request.header.timeout);
+                }
+            }
+        }
     }
 
     /// Charges the process `id` for the work behind `output`.
@@ -98,8 +118,10 @@ impl Simulation {
                     _ => {}
                 }
             }
-            cost += capacity.signing_cost
-                * std::mem::take(&mut process.issued_nonces.new_signature_count);
+            let signature_count = std::mem::take(&mut process.issued_nonces.new_signature_count);
+            if process.role == Role::Group {
+                cost += capacity.signing_cost * signature_count;
+            }
         }
         queue.busy_until = queue.busy_until.max(self.now) + cost / capacity.core_count;
     }
@@ -108,8 +130,8 @@ impl Simulation {
     pub(crate) fn dispatch_jobs(&mut self, id: ProcessId) {
         loop {
             let process = &mut self.processes[id];
-            let core_count =
-                self.capacities.get(&process.name).map_or(u32::MAX, |capacity| capacity.core_count);
+            let capacity = self.capacities.get(&process.name);
+            let core_count = capacity.map_or(u32::MAX, |capacity| capacity.core_count);
             let queue = &mut process.job_queue;
             if process.faults.is_paused
                 || queue.running_count >= core_count
@@ -117,7 +139,7 @@ impl Simulation {
             {
                 return;
             }
-            let Some(&serial_number) = queue.serial_numbers.front() else { return };
+            let Some((serial_number, deadlines)) = queue.jobs.front() else { return };
             if queue.busy_until > self.now {
                 queue.is_dispatch_scheduled = true;
                 let delay = queue.busy_until - self.now;
@@ -126,12 +148,21 @@ impl Simulation {
                     simulation.dispatch_jobs(id);
                 });
             }
-            queue.serial_numbers.pop_front();
+            let request_count =
+                deadlines.iter().filter(|deadline| **deadline > self.now).count() as u32;
+            let cost = capacity.map_or(Duration::ZERO, |capacity| capacity.signing_cost)
+                * request_count
+                / core_count;
+            let input = Input::FinishJob(*serial_number);
+            queue.jobs.pop_front();
+            queue.busy_until = self.now + cost;
             queue.running_count += 1;
             // The core stays taken until the job's records, which may need a witness, are charged.
             let timing = self.timing;
-            let occupancy = timing.job + 2 * timing.network + 3 * timing.wakeup;
-            self.deliver_after_job_delay(id, Input::FinishJob(serial_number));
+            let occupancy = cost + timing.job + 2 * timing.network + 3 * timing.wakeup;
+            self.schedule_task(cost, move |simulation| {
+                simulation.deliver_after_job_delay(id, input)
+            });
             self.schedule_task(occupancy, move |simulation| {
                 simulation.processes[id].job_queue.running_count -= 1;
                 simulation.dispatch_jobs(id);

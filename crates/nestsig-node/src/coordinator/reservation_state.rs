@@ -5,7 +5,9 @@ use std::time::Instant;
 
 use super::access::{authorize_reservation, check_owner};
 use super::call::{Answer, CallError, ErrorCode, Origin, ReservationState};
-use super::records::{Consumption, ConsumptionRecord, ReservationRecord, SessionRecord};
+use super::records::{
+    Consumption, ConsumptionRecord, ReservationRecord, SessionRecord, encode_key, encode_record,
+};
 use super::reservation::restore_reservation;
 use super::store_queue::{StoreReply, StoreRequest};
 use super::task::{Command, Commands, Counter, Event, Step, Task, TreeCommand};
@@ -164,7 +166,8 @@ pub(super) fn finish_reservation(
     finished: Option<&ReservationRecord>,
     commands: &mut Commands,
 ) {
-    commands.extend(finished.map(|record| StoreRequest::erase_record(nonce_id, record).into()));
+    let key = encode_key::<ReservationRecord>(nonce_id);
+    commands.extend(finished.map(|record| StoreRequest::Shrink(key, encode_record(record)).into()));
     let (tree, owner, nonce_id) = (Some(tree.clone()), owner.clone(), nonce_id.clone());
     commands.push(TreeCommand::CancelFamily { tree, owner, nonce_id }.into());
 }

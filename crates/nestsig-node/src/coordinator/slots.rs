@@ -1,5 +1,6 @@
 //! The slots that tasks hold in the windows of the children and of the coordinator's own stages.
 
+use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,12 +9,14 @@ use rustc_hash::FxHashMap;
 use super::call::TaskId;
 use super::task::{Demand, Need};
 use super::trees::Tree;
-use crate::control::admission::{Blocker, FlowKey, LocalStage, Stages, Waiter};
+use crate::control::admission::{Blocker, FlowKey, Stage, Stages, Waiter};
 use crate::control::window::Window;
 use crate::fanout::{ChildId, Fanout, Progress};
 
 /// The part of its time that a round may spend behind others in one stage.
 const HORIZON_SHARE: f64 = 0.4;
+/// The same for the one attempt of a reserved nonce, of the time that is left.
+const CLAIM_HORIZON_SHARE: f64 = 0.3;
 /// The memory of one tree's unanswered requests.
 const MAX_REQUEST_BYTES: usize = 192 << 20;
 /// Below the number of unanswered requests that a child accepts on one link.
@@ -28,8 +31,12 @@ pub(super) struct Applicant {
 impl Waiter for Applicant {
     fn get_flow_key(&self) -> FlowKey {
         let Demand { tree, origin, need, .. } = &self.demand;
-        let needs_pooled_nonces = matches!(need, Need::PooledNonces(_));
-        FlowKey { client: origin.caller.name.clone(), tree_id: tree.id, needs_pooled_nonces }
+        let kind = match need {
+            Need::PooledNonces(_) => 0,
+            Need::ReservedNonce(_) => 1,
+            Need::Reservation { .. } => 2,
+        };
+        FlowKey { client: origin.caller.name.clone(), tree_id: tree.id, kind }
     }
 
     fn get_period(&self) -> (Instant, Instant) {
@@ -41,40 +48,52 @@ impl Waiter for Applicant {
     }
 }
 
-#[derive(Default)]
-struct ChildSlots {
-    window: Window,
-    /// The slots of rounds that are not yet sent.
-    held_count: usize,
+struct Holder {
+    tree: Arc<Tree>,
+    get_stage: fn(ChildId) -> Stage,
+    slot_count: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Slots {
-    /// Indexed by [`ChildId`].
-    children: Vec<ChildSlots>,
-    /// Indexed by [`LocalStage`].
-    pub(super) local: [Window; 2],
-    /// The tasks that hold slots, with their number.
-    holders: FxHashMap<TaskId, (Arc<Tree>, usize)>,
+    /// By [`get_index`], each with the slots of rounds that are not yet sent.
+    windows: Vec<(Window, usize)>,
+    /// The tasks that hold such slots.
+    holders: FxHashMap<TaskId, Holder>,
+}
+
+impl Index<Stage> for Slots {
+    type Output = Window;
+
+    fn index(&self, stage: Stage) -> &Window {
+        &self.windows[get_index(stage)].0
+    }
+}
+
+impl IndexMut<Stage> for Slots {
+    fn index_mut(&mut self, stage: Stage) -> &mut Window {
+        &mut self.windows[get_index(stage)].0
+    }
 }
 
 impl Slots {
     pub(super) fn set_child_count(&mut self, count: usize) {
-        self.children.resize_with(count, ChildSlots::default);
+        self.windows.resize_with(get_index(Stage::Signing(ChildId(count))), Default::default);
     }
 
-    pub(super) fn get_window(&self, child_id: ChildId) -> &Window {
-        &self.children[child_id.0].window
-    }
-
-    pub(super) fn get_window_mut(&mut self, child_id: ChildId) -> &mut Window {
-        &mut self.children[child_id.0].window
-    }
-
-    pub(super) fn take_slot(&mut self, now: Instant, id: TaskId, tree: &Arc<Tree>) {
-        self.holders.entry(id).or_insert_with(|| (tree.clone(), 0)).1 += 1;
+    /// Takes a slot in the coordinator's arithmetic and in one stage of each child for a round, until it is sent.
+    pub(super) fn take_slot(
+        &mut self,
+        now: Instant,
+        id: TaskId,
+        tree: &Arc<Tree>,
+        get_stage: fn(ChildId) -> Stage,
+    ) {
+        let create_holder = || Holder { tree: tree.clone(), get_stage, slot_count: 0 };
+        self.holders.entry(id).or_insert_with(create_holder).slot_count += 1;
+        self[Stage::Arithmetic].add_load(now, 1);
         for child_id in &*tree.child_ids {
-            let ChildSlots { window, held_count } = &mut self.children[child_id.0];
+            let (window, held_count) = &mut self.windows[get_index(get_stage(*child_id))];
             *held_count += 1;
             window.add_load(now, 1);
         }
@@ -82,31 +101,48 @@ impl Slots {
 
     /// Ends up to `max_count` of the slots that the task `id` holds. They stay in the load until the next
     /// [`Self::record_progress`], which counts the rounds that were sent in them.
-    pub(super) fn release_slots(&mut self, id: TaskId, max_count: usize) {
-        let Some((tree, count)) = self.holders.remove(&id) else { return };
-        tree.child_ids
-            .iter()
-            .for_each(|child_id| self.children[child_id.0].held_count -= count.min(max_count));
-        if count > max_count {
-            self.holders.insert(id, (tree, count - max_count));
+    pub(super) fn release_slots(&mut self, now: Instant, id: TaskId, max_count: usize) {
+        let Some(mut holder) = self.holders.remove(&id) else { return };
+        let count = holder.slot_count.min(max_count);
+        for child_id in &*holder.tree.child_ids {
+            self.windows[get_index((holder.get_stage)(*child_id))].1 -= count;
         }
+        self[Stage::Arithmetic].add_load(now, -(count as isize));
+        holder.slot_count -= count;
+        self.holders.extend((holder.slot_count > 0).then_some((id, holder)));
     }
 
-    pub(super) fn record_progress(&mut self, now: Instant, child_id: ChildId, progress: Progress) {
-        let ChildSlots { window, held_count } = &mut self.children[child_id.0];
+    pub(super) fn record_progress(&mut self, now: Instant, stage: Stage, progress: Progress) {
+        let (window, held_count) = &mut self.windows[get_index(stage)];
         if progress.delivered_count > 0 {
             window.record_deliveries(now, progress.delivered_count, progress.max_latency);
         }
         window.set_load(now, *held_count + progress.in_flight_count);
     }
 
-    /// Returns the size of the window of `child_id` for `demand`.
-    pub(super) fn compute_size(&self, now: Instant, child_id: ChildId, demand: &Demand) -> usize {
-        // Each child's request has the payload, a digest per child, and about 300 further bytes.
-        let child_count = demand.tree.child_ids.len();
-        let round_bytes = child_count * (demand.payload_bytes + 32 * child_count + 300);
-        let max_size = (MAX_REQUEST_BYTES / round_bytes).clamp(1, MAX_WINDOW_SIZE);
-        self.get_window(child_id).compute_size(compute_demand_horizon(now, demand)).min(max_size)
+    /// Returns the slots that `stage` has left for `demand`, in a window that is halved while it
+    /// `is_draining`.
+    pub(super) fn count_free_slots(
+        &self,
+        now: Instant,
+        stage: Stage,
+        demand: &Demand,
+        is_draining: bool,
+    ) -> usize {
+        // An attempt passes through the coordinator's arithmetic twice.
+        let (window, pass_count) = (&self[stage], if stage == Stage::Arithmetic { 2 } else { 1 });
+        let mut size =
+            window.compute_size(compute_horizon(demand.origin.get_tree_timeout()) / pass_count);
+        if stage.get_child_id().is_some() {
+            // Each child's request has the payload, a digest per child, and about 300 further bytes.
+            let child_count = demand.tree.child_ids.len();
+            let round_bytes = child_count * (demand.payload_bytes + 32 * child_count + 300);
+            size = size.min((MAX_REQUEST_BYTES / round_bytes).clamp(1, MAX_WINDOW_SIZE));
+        }
+        let free_count = size.saturating_sub(window.get_load() << usize::from(is_draining));
+        let Need::ReservedNonce(_) = demand.need else { return free_count };
+        let claim_horizon = (demand.origin.round_deadline - now).mul_f64(CLAIM_HORIZON_SHARE);
+        free_count.min(window.compute_size(claim_horizon).saturating_sub(window.get_load()))
     }
 }
 
@@ -117,38 +153,25 @@ impl<T> Stages<Applicant> for Supply<'_, T> {
     fn find_blocker(
         &self,
         now: Instant,
-        Applicant { demand, .. }: &Applicant,
+        applicant: &Applicant,
         is_draining: bool,
     ) -> Option<Blocker> {
-        let (Self(slots, fanout), mut child_ids) = (self, demand.tree.child_ids.iter().copied());
-        let lacks_nonce = |child_id: &ChildId| fanout.count_nonces(*child_id) == 0;
+        let (Self(slots, fanout), demand) = (self, &applicant.demand);
+        let child_ids = demand.tree.child_ids.iter().copied();
         if let Need::PooledNonces(_) = demand.need
-            && let Some(child_id) = child_ids.clone().find(lacks_nonce)
+            && let Some(child_id) = child_ids.clone().find(|id| fanout.count_nonces(*id) == 0)
         {
-            return Some(Blocker::Nonces(child_id));
+            return Some(Blocker { stage: Stage::Signing(child_id), lacks_nonce: true });
         }
-        let is_full = |child_id: &ChildId| {
-            let load = slots.get_window(*child_id).get_load();
-            load << usize::from(is_draining) >= slots.compute_size(now, *child_id, demand)
-        };
-        let is_local_full = |stage: &LocalStage| {
-            let window = &slots.local[*stage as usize];
-            window.get_load() >= window.compute_size(compute_demand_horizon(now, demand))
-        };
-        let mut local_stages = [LocalStage::Arithmetic, LocalStage::Recording].into_iter();
-        child_ids
-            .find(is_full)
-            .map(Blocker::Window)
-            .or_else(|| local_stages.find(is_local_full).map(Blocker::Local))
+        let is_reserving = matches!(demand.need, Need::Reservation { .. });
+        let stages = child_ids.map(if is_reserving { Stage::Reserving } else { Stage::Signing });
+        (stages.chain([Stage::Arithmetic, Stage::Recording]))
+            .find(|stage| slots.count_free_slots(now, *stage, demand, is_draining) == 0)
+            .map(|stage| Blocker { stage, lacks_nonce: false })
     }
 
-    fn get_run_start(&self, now: Instant, blocker: Blocker) -> Option<Instant> {
-        match blocker {
-            Blocker::Nonces(child_id) | Blocker::Window(child_id) => {
-                self.0.get_window(child_id).get_run_start(now)
-            }
-            Blocker::Local(stage) => self.0.local[stage as usize].get_run_start(now),
-        }
+    fn get_run_start(&self, now: Instant, stage: Stage) -> Option<Instant> {
+        self.0[stage].get_run_start(now)
     }
 }
 
@@ -157,10 +180,11 @@ pub(super) fn compute_horizon(timeout: Duration) -> Duration {
     timeout.mul_f64(HORIZON_SHARE)
 }
 
-/// A reserved nonce allows one attempt, so that must fit into what is left of the call's time.
-fn compute_demand_horizon(now: Instant, demand: &Demand) -> Duration {
-    compute_horizon(match demand.need {
-        Need::ReservedNonce(_) => demand.origin.round_deadline - now,
-        _ => demand.origin.get_tree_timeout(),
-    })
+fn get_index(stage: Stage) -> usize {
+    match stage {
+        Stage::Arithmetic => 0,
+        Stage::Recording => 1,
+        Stage::Signing(ChildId(index)) => 2 + 2 * index,
+        Stage::Reserving(ChildId(index)) => 3 + 2 * index,
+    }
 }

@@ -6,6 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
+use slab::Slab;
 
 use super::call::{Answer, CallError, Culprit, ErrorCode, Responder, TaskId};
 use super::task::Task;
@@ -22,6 +23,32 @@ pub(super) struct PendingCall {
     pub(super) respond: Responder,
     pub(super) connection_id: u64,
     pub(super) deadline: Instant,
+}
+
+/// The low bits of a task's ID are its index, so recent tasks share cache lines. The others never repeat.
+#[derive(Default)]
+struct Entries {
+    slab: Slab<(TaskId, Entry)>,
+    insertion_count: u64,
+}
+
+impl Entries {
+    /// The memory budget allows far fewer tasks.
+    const INDEX_COUNT: u64 = 1 << 20;
+
+    fn allocate_id(&mut self) -> TaskId {
+        self.insertion_count += 1;
+        self.insertion_count * Self::INDEX_COUNT + self.slab.vacant_key() as u64
+    }
+
+    fn find_index(&self, id: TaskId) -> Option<usize> {
+        let index = (id % Self::INDEX_COUNT) as usize;
+        (self.slab.get(index)?.0 == id).then_some(index)
+    }
+
+    fn get_mut(&mut self, id: TaskId) -> Option<&mut Entry> {
+        self.find_index(id).map(|index| &mut self.slab[index].1)
+    }
 }
 
 struct Entry {
@@ -46,8 +73,7 @@ enum Role {
 
 #[derive(Default)]
 pub(super) struct TaskTable {
-    entries: FxHashMap<TaskId, Entry>,
-    last_id: TaskId,
+    entries: Entries,
     /// The followers of each leader, by the hash of their session ID. A collision only delays a call.
     followers: FxHashMap<u64, VecDeque<TaskId>>,
     /// Clients choose session IDs, so their hash is keyed.
@@ -71,8 +97,7 @@ impl TaskTable {
         permit: Permit,
         session_hash: Option<u64>,
     ) -> Option<TaskId> {
-        self.last_id += 1;
-        let id = self.last_id;
+        let id = self.entries.allocate_id();
         let role = match session_hash.map(|hash| self.followers.entry(hash)) {
             None => Role::Independent,
             Some(MapEntry::Vacant(entry)) => {
@@ -80,7 +105,9 @@ impl TaskTable {
             }
             Some(MapEntry::Occupied(entry)) => {
                 let followers = entry.into_mut();
-                while followers.pop_front_if(|id| !self.entries.contains_key(id)).is_some() {}
+                while followers.pop_front_if(|id| self.entries.find_index(*id).is_none()).is_some()
+                {
+                }
                 followers.push_back(id);
                 Role::Follower
             }
@@ -88,16 +115,16 @@ impl TaskTable {
         self.deadlines.insert_timer(call.deadline, DEADLINE_TOLERANCE, id);
         self.call_count += 1;
         let (call, culprits, attempt_ids) = (Some(call), Vec::new(), Vec::new());
-        self.entries.insert(id, Entry { task, call, permit, culprits, attempt_ids, role });
+        self.entries.slab.insert((id, Entry { task, call, permit, culprits, attempt_ids, role }));
         (role != Role::Follower).then_some(id)
     }
 
     pub(super) fn contains_task(&self, id: TaskId) -> bool {
-        self.entries.contains_key(&id)
+        self.entries.find_index(id).is_some()
     }
 
     pub(super) fn get_task_mut(&mut self, id: TaskId) -> Option<&mut Box<dyn Task>> {
-        self.entries.get_mut(&id).map(|entry| &mut entry.task)
+        self.entries.get_mut(id).map(|entry| &mut entry.task)
     }
 
     /// Removes a task, answers its call with `result`, and returns the followers that must now start: all
@@ -107,7 +134,8 @@ impl TaskTable {
         id: TaskId,
         result: Result<Answer, CallError>,
     ) -> VecDeque<TaskId> {
-        let Some(mut entry) = self.entries.remove(&id) else { return VecDeque::new() };
+        let Some(index) = self.entries.find_index(id) else { return VecDeque::new() };
+        let (_, mut entry) = self.entries.slab.remove(index);
         let is_recorded = result.as_ref().err().is_none_or(|error| {
             matches!(error.code, ErrorCode::Failed | ErrorCode::NonceLost | ErrorCode::Erased)
         });
@@ -117,20 +145,20 @@ impl TaskTable {
         self.memory.release_permit(entry.permit);
         let Role::Leader(hash) = entry.role else { return VecDeque::new() };
         let mut started = self.followers.remove(&hash).unwrap_or_default();
-        started.retain(|id| self.entries.contains_key(id));
+        started.retain(|id| self.contains_task(*id));
         let role = if is_recorded { Role::Independent } else { Role::Leader(hash) };
         if !is_recorded && !started.is_empty() {
             self.followers.insert(hash, started.split_off(1));
         }
         for id in &started {
-            self.entries.entry(*id).and_modify(|entry| entry.role = role);
+            self.entries.get_mut(*id).into_iter().for_each(|entry| entry.role = role);
         }
         started
     }
 
     /// Answers the call of the task `id`, unless it is answered. Only a follower ends with its call.
     pub(super) fn answer_call(&mut self, id: TaskId, result: Result<Answer, CallError>) {
-        match self.entries.get_mut(&id) {
+        match self.entries.get_mut(id) {
             Some(Entry { role: Role::Follower, .. }) => drop(self.finish_task(id, result)),
             Some(entry) => {
                 let Some(call) = entry.call.take() else { return };
@@ -154,16 +182,21 @@ impl TaskTable {
     }
 
     pub(super) fn set_culprits(&mut self, id: TaskId, culprits: Vec<Culprit>) {
-        self.entries.entry(id).and_modify(|entry| entry.culprits = culprits);
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.culprits = culprits;
+        }
     }
 
     pub(super) fn record_attempt(&mut self, id: TaskId, attempt_id: AttemptId) {
-        self.entries.entry(id).and_modify(|entry| entry.attempt_ids.push(attempt_id));
+        self.entries.get_mut(id).into_iter().for_each(|entry| entry.attempt_ids.push(attempt_id));
     }
 
     pub(super) fn cancel_followers(&mut self, connection_id: u64) {
         let is_affected = |id: &TaskId| {
-            let call = self.entries.get(id).and_then(|entry| entry.call.as_ref());
+            let call = self
+                .entries
+                .find_index(*id)
+                .and_then(|index| self.entries.slab[index].1.call.as_ref());
             call.is_some_and(|call| call.connection_id == connection_id)
         };
         let ids: Vec<_> = self.followers.values().flatten().copied().filter(is_affected).collect();
@@ -174,7 +207,7 @@ impl TaskTable {
     }
 
     pub(super) fn expire_calls(&mut self, now: Instant) {
-        self.deadlines.drop_unneeded(|id| self.entries.contains_key(&id));
+        self.deadlines.drop_unneeded(|id| self.entries.find_index(id).is_some());
         while let Some(ids) = self.deadlines.pop_due_batch(now) {
             for id in ids {
                 let message =

@@ -59,7 +59,8 @@ pub(super) struct Child {
     pub(super) tick_limit: u32,
     pub(super) signing_rate: RateEstimate,
     pub(super) rotation: Rotation,
-    pub(super) progress: Progress,
+    /// Of its signing requests, and of its requests to reserve.
+    pub(super) progress: [Progress; 2],
     /// The replicas whose nonces were withdrawn, until the first replacement arrives.
     pub(super) replaced_peers: BTreeSet<PeerId>,
 }
@@ -74,7 +75,7 @@ impl Child {
             tick_limit: SILENT_TICK_COUNT,
             signing_rate: RateEstimate::default(),
             rotation: Rotation::default(),
-            progress: Progress::default(),
+            progress: Default::default(),
             replaced_peers: BTreeSet::new(),
         }
     }

@@ -48,6 +48,8 @@ pub enum Fault {
     DelayedReplies(RecordDelay),
     /// Some of its signing requests wait before it signs them.
     HeldRequests(RecordDelay),
+    /// It signs one request at a time, each in this long, like a device. Only scenarios use it.
+    SerialSigning(Duration),
     /// It claims that each signing request has no time left. Only scenarios use it.
     ZeroTimeouts,
     /// It deviates from the protocol.
@@ -123,6 +125,8 @@ pub(crate) struct ActiveFaults {
     pub replication_lag: Duration,
     reply_delay: Option<RecordDelay>,
     request_delay: Option<RecordDelay>,
+    /// The time that one signing request takes, and when the last one that has arrived is done.
+    serial_signing: Option<(Duration, Duration)>,
     has_zero_timeouts: bool,
     misbehavior: Option<Misbehavior>,
     frame_edit: Option<FrameEdit>,
@@ -173,6 +177,7 @@ impl Simulation {
             Fault::SlowJobs(delay) => faults.job_delay = delay,
             Fault::DelayedReplies(delay) => faults.reply_delay = Some(delay),
             Fault::HeldRequests(delay) => faults.request_delay = Some(delay),
+            Fault::SerialSigning(duration) => faults.serial_signing = Some((duration, self.now)),
             Fault::ZeroTimeouts => faults.has_zero_timeouts = true,
             Fault::Dishonest(misbehavior) => {
                 faults.misbehavior = Some(misbehavior);

@@ -57,8 +57,9 @@ impl Simulation {
     ) -> Bytes {
         let faults = &self.processes[id].faults;
         let (request_delay, has_zero_timeouts) = (faults.request_delay, faults.has_zero_timeouts);
-        if request_delay.is_none() && !has_zero_timeouts || !is_well_formed::<ParentRecord>(&frame)
-        {
+        let is_affected =
+            request_delay.is_some() || has_zero_timeouts || faults.serial_signing.is_some();
+        if !is_affected || !is_well_formed::<ParentRecord>(&frame) {
             return frame;
         }
         rewrite_frame(&frame, |mut record| {
@@ -66,10 +67,13 @@ impl Simulation {
             if has_zero_timeouts {
                 request.header.timeout = Duration::ZERO;
             }
-            let Some(RecordDelay { delay, .. }) =
-                request_delay.filter(|held| self.rng.random_ratio(held.percent, 100))
-            else {
-                return vec![record];
+            let delay = match (&mut self.processes[id].faults.serial_signing, request_delay) {
+                (Some((duration, done_at)), _) => {
+                    *done_at = self.now.max(*done_at) + *duration;
+                    *done_at - self.now
+                }
+                (_, Some(held)) if self.rng.random_ratio(held.percent, 100) => held.delay,
+                _ => return vec![record],
             };
             request.header.timeout = request.header.timeout.saturating_sub(delay);
             let event = Event::InboundFrame { link, frame: encode_frame([record]) };

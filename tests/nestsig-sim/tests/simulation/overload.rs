@@ -120,7 +120,7 @@ fn overload_with_reserved_nonces_loses_none() {
     let mut spec = create_spec();
     spec.limits.max_reserved_nonces = 2048;
     let simulation = &mut start_simulation(spec);
-    simulation.set_capacity("team-1", Capacity::from_rate(100, 1));
+    simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_millis(10)));
     let nonce_ids: Vec<_> = (0..1000).map(|index| format!("n{index}")).collect();
     let reservations = nonce_ids.iter().map(|id| Call::ReserveNonce {
         nonce_id: id.clone(),
@@ -131,8 +131,8 @@ fn overload_with_reserved_nonces_loses_none() {
         .iter()
         .map(|id| Call::Sign(simulation.create_counterparty_call("custody", 0, Some(id))));
     for mut calls in [reservations.collect::<Vec<_>>(), sessions.collect()] {
-        // The signer serves 200 of either per second, so each burst takes several rounds of repeats.
-        for _ in 0..8 {
+        // The signer reserves at once but signs 100 per second, so the sessions need several repeats.
+        for _ in 0..32 {
             let indexes: Vec<_> = calls
                 .drain(..)
                 .filter_map(|call| simulation.submit_call(call, DEFAULT_TIMEOUT))
