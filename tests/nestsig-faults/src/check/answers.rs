@@ -28,12 +28,7 @@ impl Expectations<'_> {
         start_ms: f64,
         reserved_ms: Option<f64>,
     ) -> Result<()> {
-        // After a failover, the repeat finds the nonce used by the interrupted run, and blames nobody.
-        let is_failover =
-            |fault: &Fault| fault.role == Role::Coordinator && start_ms <= fault.end_ms;
-        let may_be_interrupted =
-            call.nonce_id.is_some() && self.may_have_fault(start_ms, call, is_failover);
-        ensure!(!call.culprits.is_empty() || may_be_interrupted, "the failure has no culprit");
+        ensure!(!call.culprits.is_empty(), "the failure has no culprit");
         for culprit in &call.culprits {
             // A restart at any time after the reservation loses a reserved nonce.
             let earliest_ms =
@@ -42,12 +37,14 @@ impl Expectations<'_> {
             let path = self.topology.get_tree(&call.tree)?.paths.get(name);
             ensure!(path == Some(&culprit.path), "expected the path {path:?}");
             let is_cause = |fault: &Fault| match fault.role {
+                // After a failover, the repeat finds the nonce used by the first run.
+                role if culprit.reason == "interrupted" => role == Role::Coordinator,
                 Role::Signer | Role::Group => fault.name == *name,
                 _ if call.nonce_id.is_none() => false,
                 // A reserved nonce depends on the witness of its incarnation. A pause only delays it.
                 Role::Witness => {
                     self.topology.signers.contains(name)
-                        && (culprit.reason == "timeout"
+                        && (matches!(&*culprit.reason, "late" | "timeout")
                             || matches!(fault.kind, FaultKind::Kill | FaultKind::Restart))
                 }
                 Role::Coordinator => false,
@@ -78,6 +75,10 @@ impl Expectations<'_> {
                 ensure!(!(self.is_redundant && is_new_outcome), "every node had a live replica")
             }
             _ if self.may_lack_coordinator(call) => {}
+            // A node without a replica may return too late for the call, and too early for a verdict.
+            Some("outcome_unknown") if !self.is_redundant && !call.culprits.is_empty() => {
+                self.check_blame(call, call.start_ms, None)?
+            }
             Some("outcome_unknown" | "overloaded") => {
                 bail!("a coordinator and the store were available")
             }

@@ -44,15 +44,17 @@ impl Expiries {
     /// Checks `call` against the calls that ended before it.
     pub(super) fn check_call(&mut self, call: &Call) -> Result<()> {
         let error_code = call.error_code.as_deref();
-        if error_code == Some("expired") {
+        let missing_nonce_id = call.nonce_id.as_ref().filter(|_| error_code == Some("not_found"));
+        if let Some(id) =
+            missing_nonce_id.or((error_code == Some("expired")).then_some(&call.session_id))
+        {
             let retention = self.retention.context("the cluster has no retention period")?;
-            let used_nonce_id = call
-                .nonce_id
-                .as_ref()
-                .filter(|id| self.used_nonce_ids.contains(&compute_fingerprint(id)));
-            let created_ms = parse_unix_time_ms(&call.session_id)
-                .or_else(|| parse_unix_time_ms(used_nonce_id?))
-                .context("the ID has no time, and the call names no finished reservation")?;
+            let is_live = missing_nonce_id.is_some()
+                && !self.used_nonce_ids.contains(&compute_fingerprint(id));
+            ensure!(!is_live, "a live reservation was deleted");
+            let id =
+                call.nonce_id.as_ref().filter(|_| call.kind == CallKind::Reserve).unwrap_or(id);
+            let created_ms = parse_unix_time_ms(id).context("the ID has no time")?;
             let age_ms = retention.start_unix_ms + call.get_end_ms() - created_ms;
             ensure!(age_ms >= retention.period_ms, "the ID is only {age_ms} ms old");
         }
@@ -67,6 +69,7 @@ impl Expiries {
         expiry.has_record |= matches!(error_code, None | Some("failed" | "nonce_lost" | "erased"));
         match error_code {
             Some("expired") => _ = expiry.expired_ms.get_or_insert(call.get_end_ms()),
+            Some("not_found") if missing_nonce_id.is_some() => {}
             Some("not_found") => ensure!(
                 expiry.expired_ms.is_none_or(|expired_ms| call.start_ms <= expired_ms),
                 "the ID had expired"

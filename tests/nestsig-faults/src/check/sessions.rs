@@ -153,8 +153,10 @@ impl Record {
             {
                 return Ok(());
             }
+            // It concerns the reservation, which only retention deletes.
+            (Some("not_found"), _) if call.nonce_id.is_some() => return Ok(()),
             (Some("not_found"), _) => {
-                ensure!(call.kind != CallKind::Sign, "the reservation is not found");
+                ensure!(call.kind != CallKind::Sign, "a signing call answered not_found");
                 ensure!(
                     call.start_ms <= self.recorded_ms,
                     "the ID was recorded at {} ms",

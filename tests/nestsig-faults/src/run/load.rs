@@ -20,7 +20,7 @@ use crate::history::{Call, CallKind, Hex};
 const CHANNEL_COUNT: f64 = 120_000.0;
 /// The probability that a new session is accompanied by a call for an earlier one.
 const REVISIT_PROBABILITY: f64 = 0.04;
-/// Below the coordinator's lowest admission limit.
+const MAX_COMMITMENT_CALL_COUNT: usize = 4;
 const AUDIT_CONCURRENCY: usize = 250;
 /// The longer bound lets a reservation span a whole fault or a short retention period.
 const MAX_RESERVATION_AGES_MS: [u64; 2] = [1000, 8000];
@@ -33,6 +33,7 @@ enum Scenario {
     Erasure,
     FreshNonce,
     ReservedNonce,
+    ChannelUpdate,
 }
 
 /// Starts sessions until the run ends, waits for their answers and returns their number.
@@ -100,6 +101,7 @@ impl<'a> Session<'a> {
         let mut random = ChaCha8Rng::seed_from_u64(transport.run.options.seed);
         random.set_stream(index + 1);
         let scenario = match random.random_range(0..100) {
+            _ if transport.run.options.channel_updates => Scenario::ChannelUpdate,
             0..2 => Scenario::Repeat,
             2..4 => Scenario::Conflict,
             4..6 => Scenario::Erasure,
@@ -157,30 +159,65 @@ impl<'a> Session<'a> {
                 self.erase_session(&request).await;
             }
             Scenario::FreshNonce | Scenario::ReservedNonce => self.sign_with_counterparty().await,
+            Scenario::ChannelUpdate => self.update_channel().await,
         }
     }
 
-    async fn sign_with_counterparty(mut self) {
-        let transport = self.transport;
+    /// Returns a counterparty call with a fresh nonce, and the counterparty's secret key and nonce.
+    fn draw_counterparty(&mut self) -> (Call, Scalar, [Scalar; 2]) {
         let [secret_key, secret_nonce @ ..] =
             [(); 3].map(|()| hash_to_scalar("counterparty", &[&self.random.random::<[u8; 32]>()]));
         let encode_points = |secrets: &[Scalar]| {
             Some(Hex(secrets.iter().map(multiply_generator).flat_map(compress_point).collect()))
         };
-        let mut request = Call {
+        let request = Call {
             channel: Some(self.request.channel.unwrap_or_default()),
             taproot: Some(self.request.taproot.clone().unwrap_or_default()),
             counterparty_key: encode_points(&[secret_key]),
             counterparty_nonce: encode_points(&secret_nonce),
             ..self.request.clone()
         };
+        (request, secret_key, secret_nonce)
+    }
+
+    /// Reserves a nonce under the session ID of `request`, which then names it.
+    async fn reserve_nonce(&self, request: &mut Call) -> Call {
+        request.nonce_id = Some(request.session_id.clone());
+        let Call { tree, channel, nonce_id, .. } = request.clone();
+        let reservation = Call { tree, channel, nonce_id, ..self.build_call(CallKind::Reserve) };
+        self.transport.send_call(&reservation, None).await
+    }
+
+    /// Makes the calls of `docs/payment-channels.md`, and repeats the commitment until it has an outcome.
+    async fn update_channel(mut self) {
+        let (mut theirs, ..) = self.draw_counterparty();
+        theirs.session_id += "-theirs";
+        let (transport, (mut ours, secret_key, secret_nonce)) =
+            (self.transport, self.draw_counterparty());
+        let Call { public_nonce, .. } = self.reserve_nonce(&mut ours).await;
+        transport.send_call(&theirs, None).await;
+        if let Ok(session) =
+            OuterSession::new(&transport.run.topology, &Call { public_nonce, ..ours.clone() })
+        {
+            let signature = session.sign_as_counterparty(secret_key, secret_nonce);
+            ours.counterparty_partial_signature = Some(Hex(signature.to_bytes().to_vec()));
+            for _ in 0..MAX_COMMITMENT_CALL_COUNT {
+                let answer = transport.send_call(&ours, None).await;
+                if !matches!(answer.error_code.as_deref(), Some("outcome_unknown" | "overloaded")) {
+                    break;
+                }
+            }
+            self.erase_session(&ours).await;
+        }
+        self.erase_session(&theirs).await;
+    }
+
+    async fn sign_with_counterparty(mut self) {
+        let (transport, (mut request, secret_key, secret_nonce)) =
+            (self.transport, self.draw_counterparty());
         let mut competitor = None;
         if self.scenario == Scenario::ReservedNonce {
-            request.nonce_id = Some(request.session_id.clone());
-            let Call { tree, channel, nonce_id, .. } = request.clone();
-            let reservation =
-                Call { tree, channel, nonce_id, ..self.build_call(CallKind::Reserve) };
-            if transport.send_call(&reservation, None).await.error_code.is_some() {
+            if self.reserve_nonce(&mut request).await.error_code.is_some() {
                 return;
             }
             let max_age_ms = MAX_RESERVATION_AGES_MS[self.random.random_range(0..2)];
@@ -240,8 +277,11 @@ impl<'a> Session<'a> {
 
     async fn revisit_session(mut self, is_repeat: bool) {
         let coordinator = self.choose_coordinator();
-        let is_repeat =
-            is_repeat && !matches!(self.scenario, Scenario::FreshNonce | Scenario::ReservedNonce);
+        let is_repeat = is_repeat
+            && !matches!(
+                self.scenario,
+                Scenario::FreshNonce | Scenario::ReservedNonce | Scenario::ChannelUpdate
+            );
         let call = if is_repeat { self.request.clone() } else { self.build_call(CallKind::Lookup) };
         self.transport.send_call(&call, coordinator).await;
     }

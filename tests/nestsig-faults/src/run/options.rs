@@ -29,6 +29,10 @@ pub struct RunOptions {
     /// New sessions per second.
     #[arg(long, default_value_t = 4000, value_parser = value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Make every session a payment channel's update: a reservation, two counterparty sessions and
+    /// their erasures.
+    #[arg(long)]
+    pub channel_updates: bool,
     /// The duration of the load.
     #[arg(long, default_value_t = 60)]
     pub duration_s: u32,

@@ -56,7 +56,7 @@ async fn reservation_depends_only_on_the_replicas_that_issued_it() {
         let (exchange, issuing_replica) = reserve_nonce("lost").await;
         cluster.kill_process(name, issuing_replica).await.unwrap();
         let result = client.sign_with_counterparty(exchange.request).await;
-        assert_error(result, ErrorCode::NonceLost, &[&format!("{path}: timeout")]);
+        assert_error(result, ErrorCode::NonceLost, &[&format!("{path}: nonce_lost")]);
         channel.prepare_fresh_session(&client).await;
         channel.reserve_and_sign(&client, &format!("{name}-replacement")).await;
         cluster.restart_process(name, issuing_replica).await.unwrap();

@@ -70,6 +70,15 @@ async fn run_with_paused_witnesses_loses_no_reservation() {
     assert_eq!(report.culprit_counts.get("nonce_lost"), None);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_with_channel_updates_violates_no_promise() {
+    let report =
+        check_run_with_faults(&format!("{WITH_FAULTS} --replicas --channel-updates")).await;
+    for name in ["reserve ok", "sign_counterparty ok", "sign_reserved ok", "erase ok"] {
+        assert!(report.call_counts[name] > 100, "too few {name} in {report:#?}");
+    }
+}
+
 async fn check_run_with_retention(arguments: &str) {
     let faults = "--fault-roles coordinator --max-fault-ms 1000";
     let report = check_run_with_faults(&format!("{arguments} --retention-s 2 {faults}")).await;

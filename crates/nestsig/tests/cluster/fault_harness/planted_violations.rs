@@ -199,7 +199,8 @@ fn plant_lost_reservation(history: &History) {
     let [bob_fault] = build_bob_fault();
     for (kind, reason, expected) in [
         (FaultKind::Kill, "nonce_lost", &[][..]),
-        (FaultKind::Pause, "timeout", &[]),
+        (FaultKind::Pause, "late", &[]),
+        (FaultKind::Kill, "interrupted", &[Check::Blame]),
         (FaultKind::Pause, "nonce_lost", &[Check::Blame]),
     ] {
         let mut failure =
@@ -227,7 +228,10 @@ fn plant_retention_violations(history: &History) {
 
     assert_eq!(check_sequence(&[&signed, &expired]), []);
     assert_eq!(check_sequence(&[&signed, &expired, &other]), [Check::Durability]);
-    let sequences: [(&str, &[&Call]); 5] = [
+    let unreserved =
+        Call { nonce_id: Some(old_id.clone()), ..replace_answer(&complete, "not_found") };
+    let sequences: [(&str, &[&Call]); 6] = [
+        ("a deleted live reservation", &[&unreserved]),
         ("an ID without a time", &[&untimed]),
         ("an early expiry", &[&Call { session_id: recent_id, ..expired.clone() }]),
         ("a horizon that moves back", &[&expired, &not_found]),
