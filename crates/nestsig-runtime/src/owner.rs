@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Instant;
 
+use bytes::Bytes;
 use nestsig_node::machine::{Event, LinkId, StateMachine};
 
 use crate::driver::Driver;
@@ -35,7 +36,7 @@ impl<M: StateMachine> Driver<M> {
             // No parent's link has this ID, so the machine drops later frames.
             Event::InboundFrame { link, frame } if owner.links.remove(&link) => {
                 let result = (owner.handle_request)(&mut self.machine, now, &frame);
-                self.network.send_frame(link.into(), result.map_or_else(Into::into, |()| frame));
+                self.network.send_frame(link.into(), result.map_or_else(Bytes::from, |()| frame));
             }
             Event::InboundClosed { link } if owner.links.remove(&link) => {}
             event => self.machine.handle_event(now, event),

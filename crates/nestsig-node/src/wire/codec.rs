@@ -21,6 +21,12 @@ pub trait Record: Sized {
     /// Appends the encoding to `buffer`.
     fn encode(&self, buffer: &mut BytesMut);
 
+    /// Appends the encoding, except for a tail that already exists as shared bytes, and returns that.
+    fn encode_head(&self, buffer: &mut BytesMut) -> Option<&Bytes> {
+        self.encode(buffer);
+        None
+    }
+
     /// Consumes one value from `reader`.
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError>;
 }
@@ -60,6 +66,7 @@ impl Reader {
     }
 
     /// Reads `N` bytes.
+    #[inline]
     pub(crate) fn read_array<const N: usize>(&mut self) -> Result<[u8; N], DecodeError> {
         let range = self.consume_range(N)?;
         let mut array = [0; N];
@@ -118,6 +125,7 @@ impl Reader {
         (0..self.read_u32()?).map(|_| read_item(self)).collect()
     }
 
+    #[inline]
     fn consume_range(&mut self, expected: usize) -> Result<std::ops::Range<usize>, DecodeError> {
         let actual = self.bytes.len() - self.offset;
         if actual < expected {

@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use bytes::Bytes;
 use nestsig_node::machine::{Event, LinkId, Metric, PeerId};
+use nestsig_node::outbox::SplicedFrame;
 use nestsig_tls::{Credentials, Listener};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
@@ -30,7 +30,7 @@ use schedule::{LinkWaker, Schedule};
 
 /// Each replica of a peer needs one link, and briefly two after a network failure.
 const MAX_INBOUND_LINKS_PER_NAME: usize = 256;
-/// The I/O thread and each worker write about this much of one step's frames, which takes 0.5 ms.
+/// Each worker writes about this much of one step's frames, which takes 0.5 ms.
 const BYTES_PER_WRITER: usize = 512 * 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,9 +65,9 @@ struct Traffic {
 }
 
 impl Traffic {
-    fn count_frame(&mut self, frame: &Bytes) {
+    fn count_frame(&mut self, byte_count: usize) {
         self.frame_count += 1;
-        self.byte_count += frame.len() as u64;
+        self.byte_count += byte_count as u64;
     }
 }
 
@@ -163,7 +163,7 @@ impl Network {
             let (start_time, earlier_byte_count) =
                 (self.timeline.start_event(), self.received.byte_count);
             let result = link.transfer_frames(|frame| {
-                self.received.count_frame(&frame);
+                self.received.count_frame(frame.len());
                 self.events.push_back(match key {
                     LinkKey::Inbound(link) => Event::InboundFrame { link, frame },
                     LinkKey::Outbound(peer) => Event::OutboundFrame { peer, frame },
@@ -180,24 +180,25 @@ impl Network {
         }
     }
 
-    /// Returns functions that write the queued frames to children, beyond the I/O thread's own share. They
+    /// Returns functions that write the queued frames to children, if there is more than one share. They
     /// run on any thread. Each link is unavailable until its function has run.
     pub(crate) fn take_write_tasks(&mut self) -> Vec<impl FnOnce() + Send + use<>> {
         self.schedule.take_keys(&mut self.scheduled_keys);
+        let keys = self.scheduled_keys.iter().filter(|key| matches!(key, LinkKey::Outbound(_)));
+        let total_count: usize =
+            keys.clone().filter_map(|key| self.links.get(key)).map(OpenLink::count_new_bytes).sum();
+        if total_count < 2 * BYTES_PER_WRITER {
+            return Vec::new();
+        }
         let (mut shares, mut byte_count) = (Vec::<Vec<LentLink>>::new(), 0);
-        for key in self.scheduled_keys.iter().filter(|key| matches!(key, LinkKey::Outbound(_))) {
+        for key in keys {
             let Some(link) = self.links.get_mut(key).filter(|link| link.count_new_bytes() > 0)
             else {
                 continue;
             };
-            if byte_count >= BYTES_PER_WRITER {
-                shares.push(Vec::new());
-                byte_count = 0;
-            }
+            shares.resize_with(shares.len().max(byte_count / BYTES_PER_WRITER + 1), Vec::new);
             byte_count += link.count_new_bytes();
-            if let Some(share) = shares.last_mut() {
-                share.extend(link.lend_link());
-            }
+            shares.last_mut().into_iter().for_each(|share| share.extend(link.lend_link()));
         }
         let create_task = |mut links: Vec<LentLink>| {
             let sender = self.new_link_sender.clone();
@@ -206,7 +207,7 @@ impl Network {
                 let _ = sender.send(NewLink::Returned(links));
             }
         };
-        shares.into_iter().map(create_task).collect()
+        shares.into_iter().filter(|share| !share.is_empty()).map(create_task).collect()
     }
 
     pub(crate) fn pop_event(&mut self) -> Option<Event> {
@@ -214,11 +215,11 @@ impl Network {
     }
 
     /// Queues `frame` for [`poll_scheduled_links`](Self::poll_scheduled_links), if the link is open.
-    pub(crate) fn send_frame(&mut self, key: LinkKey, frame: Bytes) {
-        let Some(link) = self.links.get_mut(&key) else { return };
-        self.sent.count_frame(&frame);
-        if let Err(error) = link.queue_frame(frame) {
-            self.remove_link(key, &error);
+    pub(crate) fn send_frame(&mut self, key: LinkKey, frame: impl Into<SplicedFrame>) {
+        if let Some(link) = self.links.get_mut(&key) {
+            let frame = frame.into();
+            self.sent.count_frame(frame.byte_count());
+            link.push_frame(frame);
         }
     }
 

@@ -1,24 +1,21 @@
 //! A link in a node's table, which the I/O thread can lend to a worker for one write.
 //!
-//! A parent encrypts and writes nearly the same bytes once per child. With dozens of children, that is
-//! more than one core can do.
+//! A parent copies, encrypts and writes nearly the same bytes once per child. With dozens of children,
+//! that is more than one core can do.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use nestsig_node::outbox::SplicedFrame;
 
 use super::schedule::LinkWaker;
 use crate::link::{Link, LinkError};
 
-enum State {
-    /// With the bytes that were queued since the link was last polled.
-    Present(Link, usize),
-    /// With the frames that were sent meanwhile.
-    Lent(Vec<Bytes>),
-}
-
 pub(super) struct OpenLink {
-    state: State,
+    /// `None` while it is lent.
+    link: Option<Link>,
+    /// The frames that `link` has not been given.
+    new_frames: Vec<SplicedFrame>,
     pub(super) peer_name: Arc<str>,
     waker: Arc<LinkWaker>,
 }
@@ -26,61 +23,52 @@ pub(super) struct OpenLink {
 /// A link on its way to a worker or back.
 pub(super) struct LentLink {
     link: Link,
+    new_frames: Vec<SplicedFrame>,
     pub(super) waker: Arc<LinkWaker>,
     result: Result<(), LinkError>,
 }
 
 impl LentLink {
     pub(super) fn write_frames(&mut self) {
-        self.result = self.link.write_frames(&self.waker.clone().into());
+        self.result = queue_frames(&mut self.link, &mut self.new_frames)
+            .and_then(|()| self.link.write_frames(&self.waker.clone().into()));
     }
 }
 
 impl OpenLink {
     pub(super) fn new(link: Link, peer_name: Arc<str>, waker: Arc<LinkWaker>) -> Self {
         waker.schedule_link();
-        Self { state: State::Present(link, 0), peer_name, waker }
+        Self { link: Some(link), new_frames: Vec::new(), peer_name, waker }
     }
 
-    /// Returns the link, unless it is lent.
-    pub(super) fn into_link(self) -> Option<Link> {
-        match self.state {
-            State::Present(link, _) => Some(link),
-            State::Lent(_) => None,
-        }
+    /// Returns the link with its frames queued, unless it is lent or they do not fit.
+    pub(super) fn into_link(mut self) -> Option<Link> {
+        let mut link = self.link?;
+        queue_frames(&mut link, &mut self.new_frames).ok().map(|()| link)
     }
 
+    /// Returns how many bytes a worker could write.
     pub(super) fn count_new_bytes(&self) -> usize {
-        match self.state {
-            State::Present(_, byte_count) => byte_count,
-            State::Lent(_) => 0,
-        }
+        self.new_frames.iter().filter(|_| self.link.is_some()).map(SplicedFrame::byte_count).sum()
     }
 
-    pub(super) fn queue_frame(&mut self, frame: Bytes) -> Result<(), LinkError> {
-        // Scheduling first keeps `h2` from waking the driver, which is already running.
+    pub(super) fn push_frame(&mut self, frame: SplicedFrame) {
         self.waker.schedule_link();
-        match &mut self.state {
-            State::Present(link, byte_count) => {
-                *byte_count += frame.len();
-                link.queue_frame(frame)?;
-            }
-            State::Lent(frames) => frames.push(frame),
-        }
-        Ok(())
+        self.new_frames.push(frame);
     }
 
     pub(super) fn transfer_frames(
         &mut self,
         receive_frame: impl FnMut(Bytes),
     ) -> Result<(), LinkError> {
-        let State::Present(link, byte_count) = &mut self.state else { return Ok(()) };
-        *byte_count = 0;
+        let Some(link) = &mut self.link else { return Ok(()) };
+        // The link is still scheduled, which keeps `h2` from waking the running driver.
+        queue_frames(link, &mut self.new_frames)?;
         link.transfer_frames(&self.waker.begin_poll(), receive_frame)
     }
 
     pub(super) fn check_liveness(&mut self) -> Result<(), LinkError> {
-        if let State::Present(link, _) = &mut self.state
+        if let Some(link) = &mut self.link
             && link.check_liveness()?
         {
             self.waker.schedule_link();
@@ -90,27 +78,22 @@ impl OpenLink {
 
     /// The link must be scheduled. It then stays so, and wakes nobody until it is returned.
     pub(super) fn lend_link(&mut self) -> Option<LentLink> {
-        match std::mem::replace(&mut self.state, State::Lent(Vec::new())) {
-            State::Present(link, _) => {
-                Some(LentLink { link, waker: self.waker.clone(), result: Ok(()) })
-            }
-            state => {
-                self.state = state;
-                None
-            }
-        }
+        let (link, new_frames) = (self.link.take()?, std::mem::take(&mut self.new_frames));
+        Some(LentLink { link, new_frames, waker: self.waker.clone(), result: Ok(()) })
     }
 
     /// Drops `lent` if it is an earlier link to the same peer.
     pub(super) fn return_link(&mut self, lent: LentLink) -> Result<(), LinkError> {
-        let (State::Lent(frames), true) = (&mut self.state, Arc::ptr_eq(&self.waker, &lent.waker))
-        else {
+        if !Arc::ptr_eq(&self.waker, &lent.waker) {
             return Ok(());
-        };
-        let frames = std::mem::take(frames);
-        self.state = State::Present(lent.link, 0);
+        }
+        self.link = Some(lent.link);
         self.waker.begin_poll();
         self.waker.schedule_link();
-        lent.result.and_then(|()| frames.into_iter().try_for_each(|frame| self.queue_frame(frame)))
+        lent.result
     }
+}
+
+fn queue_frames(link: &mut Link, frames: &mut Vec<SplicedFrame>) -> Result<(), LinkError> {
+    frames.drain(..).try_for_each(|frame| link.queue_frame(frame.into_bytes()))
 }
