@@ -43,6 +43,8 @@ struct PendingCall {
     overdue_at: Option<Instant>,
     /// The coordinators whose reply is pending.
     sent_to: Mask,
+    /// The coordinators that rejected it during an outage. They get it again only once they are available.
+    rejected_by: Mask,
     /// Whether an outage delayed the call. Its rejection then reflects the backlog, not the demand.
     was_held: bool,
     /// Set once a coordinator may have started the call. A later rejection then proves nothing.
@@ -98,11 +100,8 @@ impl Router {
         let is_sticky =
             matches!(call.submission.request, Request::GetNonceEpoch(_) | Request::GetStatus(_));
         let turn = (!is_sticky).then_some((tag / TURN_LENGTH) as usize);
-        let is_lookup = matches!(
-            call.submission.request,
-            Request::GetSession(_) | Request::GetKey(_) | Request::GetFundingKey(_)
-        );
-        let select_reader = || self.coordinators.select_reader(call.sent_to).filter(|_| is_lookup);
+        // Any call may be a repeat, which only reads its record.
+        let select_reader = || self.coordinators.select_reader(call.sent_to | call.rejected_by);
         self.coordinators.select_best(call.sent_to, turn).or_else(select_reader)
     }
 
@@ -146,12 +145,12 @@ impl Dispatcher {
             submission,
             deadline: now + timeout,
             sent_to: 0,
-            was_held: false,
+            rejected_by: 0,
+            was_held: self.router.coordinators.get_available_mask() == 0,
             unknown_outcome: None,
         };
-        match self.router.select_coordinator(tag, &call) {
-            Some(index) => self.router.send_call(index, tag, &mut call),
-            None => call.was_held = true,
+        if let Some(index) = self.router.select_coordinator(tag, &call) {
+            self.router.send_call(index, tag, &mut call);
         }
         self.calls.insert(tag, call);
     }
@@ -228,6 +227,7 @@ impl Dispatcher {
         match code {
             ErrorCode::Overloaded if coordinators.get_available_mask() & (1 << index) == 0 => {
                 call.was_held = true;
+                call.rejected_by |= 1 << index;
             }
             ErrorCode::Overloaded => coordinators.start_backoff(index, now),
             ErrorCode::OutcomeUnknown => {

@@ -230,26 +230,49 @@ fn calls_wait_for_the_only_coordinator_to_restart() {
     assert_eq!(scenario.sent, [(0, 0, None), (0, 0, Some(1600)), (0, 1, Some(1600))]);
 }
 
-#[test]
-fn calls_wait_for_any_coordinator_to_reach_the_store() {
-    let mut scenario = Scenario::new(2);
-    scenario.submit_call();
-    scenario.submit_call();
-    let rejection = build_batch(1, Err(ErrorCode::Overloaded));
-    scenario.deliver_batch(1, ReplyBatch { store_unavailable: true, ..Default::default() });
-    scenario.deliver_batch(0, ReplyBatch { store_unavailable: true, ..rejection });
-    scenario.submit_call();
-    assert_eq!(scenario.sent, [(0, 0, None), (0, 1, None)]);
-    scenario.deliver_batch(1, ReplyBatch::default());
-    assert_eq!(scenario.sent[2..], [0, 1, 2].map(|tag| (1, tag, Some(2000))));
+fn build_batch_without_store(tag: u64, result: Result<(), ErrorCode>) -> ReplyBatch {
+    ReplyBatch { store_unavailable: true, ..build_batch(tag, result) }
 }
 
 #[test]
-fn lookup_reaches_a_coordinator_whose_store_takes_no_writes() {
+fn calls_try_each_coordinator_without_a_store_once_and_then_wait_for_any() {
+    let mut scenario = Scenario::new(2);
+    let outcome = scenario.submit_call();
+    scenario.deliver_batch(1, ReplyBatch { store_unavailable: true, ..Default::default() });
+    for index in 0..2 {
+        scenario.deliver_batch(index, build_batch_without_store(0, Err(ErrorCode::Overloaded)));
+    }
+    assert_eq!(scenario.sent, [(0, 0, None), (1, 0, Some(2000))]);
+    assert!(outcome.try_recv().is_err());
+    scenario.deliver_batch(1, ReplyBatch::default());
+    assert_eq!(scenario.sent[2..], [(1, 0, Some(2000))]);
+}
+
+#[test]
+fn coordinator_whose_store_takes_no_writes_returns_recorded_answers() {
+    for request in [
+        Request::GetSession(Default::default()),
+        Request::Sign(Default::default()),
+        Request::SignWithCounterparty(Default::default()),
+        Request::GetNonce(Default::default()),
+    ] {
+        let mut scenario = Scenario::new(1);
+        scenario.deliver_batch(0, ReplyBatch { store_unavailable: true, ..Default::default() });
+        let outcome = scenario.submit_request(request);
+        assert_eq!(scenario.sent, [(0, 0, None)]);
+        scenario.deliver_batch(0, build_batch_without_store(0, Ok(())));
+        assert_eq!(outcome.try_recv(), Ok(Ok(())));
+    }
+}
+
+#[test]
+fn rejection_that_arrives_with_the_end_of_an_outage_is_repeated() {
     let mut scenario = Scenario::new(1);
     scenario.deliver_batch(0, ReplyBatch { store_unavailable: true, ..Default::default() });
-    scenario.submit_request(Request::GetSession(Default::default()));
-    assert_eq!(scenario.sent, [(0, 0, None)]);
+    let outcome = scenario.submit_call();
+    scenario.deliver_reply(0, 0, Err(ErrorCode::Overloaded));
+    scenario.advance_time(500);
+    assert_eq!((scenario.sent.len(), outcome.try_recv().ok()), (2, None));
 }
 
 #[test]
