@@ -22,6 +22,7 @@ mod point;
 mod point_table;
 mod portable;
 mod scalar;
+mod scratch;
 mod secret_scalar;
 mod secrets;
 mod sha256;

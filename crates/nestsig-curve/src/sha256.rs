@@ -1,5 +1,7 @@
 //! SHA-256 of many short public messages.
 
+use std::cell::Cell;
+
 use sha2::block_api::compress256;
 
 /// The number of messages that the vector back end hashes at once.
@@ -12,6 +14,11 @@ const INITIAL_STATE: State = [
 pub(crate) type State = [u32; 8];
 pub(crate) type Block = [u8; BLOCK_SIZE];
 const BLOCK_SIZE: usize = 64;
+
+thread_local! {
+    /// The padded messages of one vector, kept to save an allocation per call.
+    static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Hashes messages that start with the same blocks, such as a BIP-340 tag. It zeroizes nothing.
 #[derive(Clone, Copy, Debug)]
@@ -36,7 +43,7 @@ impl BatchHasher {
     ) -> Vec<[u8; 32]> {
         let compress_messages = crate::backend::get_operations().compress_messages;
         let mut digests = vec![[0; 32]; items.len()];
-        let mut buffer = Vec::with_capacity(items.len().min(MESSAGES_PER_VECTOR) * 5 * BLOCK_SIZE);
+        let mut buffer = BUFFER.take();
         for (items, digests) in
             items.chunks(MESSAGES_PER_VECTOR).zip(digests.chunks_mut(MESSAGES_PER_VECTOR))
         {
@@ -55,6 +62,7 @@ impl BatchHasher {
             }
             compress_messages(&self.state, &messages, digests);
         }
+        BUFFER.set(buffer);
         digests
     }
 }

@@ -4,6 +4,7 @@ use super::field::{Field, Loose, Mask};
 use super::inverse::invert_public;
 use super::normalize::invert_lanes;
 use crate::Point;
+use crate::scratch::ScratchVec;
 
 /// The points `(x, y)`, or `(x, -y)` in the lanes in `negative`. The coordinates of the lanes that
 /// are not in `finite` are arbitrary.
@@ -75,7 +76,7 @@ impl<F: Field<N>, const N: usize> Affine<F, N> {
 pub(super) fn compute_slopes<F: Field<N>, const N: usize>(
     vectors: &[Affine<F, N>],
     left_indices: &[usize],
-    slopes: &mut Vec<Slope<F>>,
+    slopes: &mut ScratchVec<Slope<F>>,
 ) {
     // Equal x coordinates are rare, and one test of the product detects them all.
     let mut product = collect_fractions::<F, N, false>(vectors, left_indices, slopes);
@@ -105,7 +106,7 @@ pub(super) fn compute_slopes<F: Field<N>, const N: usize>(
 fn collect_fractions<F: Field<N>, const N: usize, const HANDLES_EQUAL_X: bool>(
     vectors: &[Affine<F, N>],
     left_indices: &[usize],
-    slopes: &mut Vec<Slope<F>>,
+    slopes: &mut ScratchVec<Slope<F>>,
 ) -> F {
     F::run_with_features(
         #[inline(always)]
@@ -113,8 +114,8 @@ fn collect_fractions<F: Field<N>, const N: usize, const HANDLES_EQUAL_X: bool>(
             slopes.clear();
             let mut product = F::ONE;
             for &index in left_indices {
-                let slope = vectors[index].compute_fraction(&vectors[index + 1], HANDLES_EQUAL_X);
-                let slope = slopes.push_mut(slope);
+                slopes.push(vectors[index].compute_fraction(&vectors[index + 1], HANDLES_EQUAL_X));
+                let Some(slope) = slopes.last_mut() else { continue };
                 let next_product = (slope.scratch * product).carry();
                 slope.value = (slope.value * product).carry();
                 product = next_product;

@@ -7,6 +7,7 @@ use super::inverse::invert_public;
 use super::list_layout::PointLists;
 use super::list_sums::compute_sums;
 use super::normalize::normalize_points;
+use crate::scratch::Scratch;
 use crate::tables::{PUBLIC_ENTRY_COUNT, PUBLIC_TABLE};
 use crate::{Point, PointTable, Scalar, point_table};
 
@@ -39,26 +40,29 @@ impl TableItem<{ point_table::ENTRY_COUNT }> for (Scalar, &PointTable) {
 #[inline(always)]
 pub(crate) fn add_generator_multiples<F: Field<N>, const N: usize>(
     items: &[(Point, Scalar)],
+    scratch: &Scratch,
 ) -> Vec<Point> {
-    add_table_multiples::<F, N, _, _>(items)
+    add_table_multiples::<F, N, _, _>(items, scratch)
 }
 
 #[inline(always)]
 pub(crate) fn multiply_tables<F: Field<N>, const N: usize>(
     items: &[(Scalar, &PointTable)],
+    scratch: &Scratch,
 ) -> Vec<Point> {
-    add_table_multiples::<F, N, _, _>(items)
+    add_table_multiples::<F, N, _, _>(items, scratch)
 }
 
 #[inline(always)]
 fn add_table_multiples<F: Field<N>, const N: usize, Item: TableItem<E>, const E: usize>(
     items: &[Item],
+    scratch: &Scratch,
 ) -> Vec<Point> {
     // The measured crossover. With eight lanes, the lists cost more than their additions save.
     if N < 8 && items.len() >= 8 * N {
-        return compute_sums::<F, N>(&EntryLists::<_, E>(items));
+        return compute_sums::<F, N>(&EntryLists::<_, E>(items), scratch).to_vec();
     }
-    let mut sums = vec![Jacobian::<F, N>::INFINITY; items.len().div_ceil(N)];
+    let sums = scratch.alloc_slice_fill_copy(items.len().div_ceil(N), Jacobian::<F, N>::INFINITY);
     for (sum, chunk) in sums.iter_mut().zip(items.chunks(N)) {
         match chunk.len() {
             1 if N > 1 => accumulate_chunk::<F, N, 1, _, _>(sum, chunk),
@@ -67,7 +71,7 @@ fn add_table_multiples<F: Field<N>, const N: usize, Item: TableItem<E>, const E:
             _ => accumulate_chunk::<F, N, N, _, _>(sum, chunk),
         }
     }
-    normalize_points(&mut sums, items.len(), invert_public)
+    normalize_points(sums, invert_public, scratch).as_flattened()[..items.len()].to_vec()
 }
 
 /// Each item's list has its addend and its table entries.

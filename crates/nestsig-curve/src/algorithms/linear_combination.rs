@@ -21,6 +21,7 @@ use super::list_layout::PointLists;
 use super::list_sums::compute_sums;
 use super::normalize::normalize_points;
 use crate::portable::PortableField;
+use crate::scratch::{Scratch, ScratchVec};
 use crate::{Point, Scalar};
 
 /// Signed digits need one bit more than a half has.
@@ -30,13 +31,6 @@ const SHORT_DIGIT_BITS: usize = u64::BITS as usize + 1;
 /// Windows of at most this many bits have too few buckets to gain from step 2.
 const MAX_DIRECT_WINDOW_BITS: usize = 4;
 const MAX_WINDOW_BITS: usize = 13;
-
-/// The coefficient `magnitude * 2^bit_offset` of a partial sum.
-#[derive(Clone, Copy)]
-struct Weight {
-    magnitude: usize,
-    bit_offset: usize,
-}
 
 #[derive(Clone, Copy)]
 struct Window {
@@ -55,98 +49,75 @@ impl Window {
     fn count_columns_and_rows(&self) -> (usize, usize) {
         ((1 << (self.bit_count / 2)) - 1, self.count_buckets() >> (self.bit_count / 2))
     }
-
-    /// Returns the weights of the magnitudes `step`, `2 * step`, ..., `count * step`.
-    fn iterate_weights(self, step: usize, count: usize) -> impl Iterator<Item = Weight> {
-        let bit_offset = self.bit_offset;
-        (1..count + 1).map(move |index| Weight { magnitude: index * step, bit_offset })
-    }
 }
 
 #[inline(always)]
 pub(crate) fn compute_linear_combination<F: Field<N>, const N: usize>(
     terms: &[(Scalar, Point)],
+    scratch: &Scratch,
 ) -> Point {
-    let (mut halves, lambda_bases) = decompose_terms::<F, N>(terms);
-    halves.sort_by_key(Half::is_short);
-    let long_count = halves.partition_point(|half| !half.is_short());
-    let mut windows = Vec::with_capacity(DIGIT_BITS / 2);
-    append_windows(&mut windows, 0..SHORT_DIGIT_BITS, halves.len());
-    append_windows(&mut windows, SHORT_DIGIT_BITS..DIGIT_BITS, long_count);
-    let get_base = |half: &Half| match half.base_index.checked_sub(terms.len()) {
-        None => &terms[half.base_index].1,
-        Some(index) => &lambda_bases[index],
-    };
-    let buckets = compute_sums::<F, N>(&Buckets {
-        points: halves.iter().map(get_base).collect(),
-        digits: extract_digits(&halves, &windows),
-        windows: &windows,
-    });
-    let (sums, weights) = if windows.iter().all(|window| window.bit_count <= MAX_DIRECT_WINDOW_BITS)
-    {
-        let weights =
-            windows.iter().flat_map(|window| window.iterate_weights(1, window.count_buckets()));
-        (buckets, weights.collect())
-    } else {
-        let weights = windows.iter().flat_map(|window| {
-            let (column_count, row_count) = window.count_columns_and_rows();
-            window
-                .iterate_weights(1, column_count)
-                .chain(window.iterate_weights(column_count + 1, row_count))
-        });
-        (
-            compute_sums::<F, N>(&ColumnsAndRows { buckets: &buckets, windows: &windows }),
-            weights.collect::<Vec<_>>(),
-        )
-    };
-    evaluate_powers::<F, N>(&compute_sums::<F, N>(&Powers { points: &sums, weights: &weights }))
+    let (halves, long_count) = decompose_terms::<F, N>(terms, scratch);
+    let mut windows = ScratchVec::with_capacity_in(DIGIT_BITS / 2 + 1, scratch);
+    windows.extend(choose_windows(0..SHORT_DIGIT_BITS, halves.len()));
+    windows.extend(choose_windows(SHORT_DIGIT_BITS..DIGIT_BITS, long_count));
+    let (windows, points) =
+        (&windows[..], scratch.alloc_slice_fill_iter(halves.iter().map(|half| half.base)));
+    let digits = extract_digits(&halves, windows, scratch);
+    let mut sums = compute_sums::<F, N>(&Buckets { points, digits, windows }, scratch);
+    let has_matrices = windows.iter().any(|window| window.bit_count > MAX_DIRECT_WINDOW_BITS);
+    if has_matrices {
+        sums = compute_sums::<F, N>(&ColumnsAndRows { buckets: sums, windows }, scratch);
+    }
+    let powers = compute_sums::<F, N>(&Powers { points: sums, windows, has_matrices }, scratch);
+    evaluate_powers::<F, N>(powers, scratch)
 }
 
 /// A term with a finite point and a nonzero scalar of at most [`HALF_SCALAR_BITS`] bits.
 #[derive(Clone, Copy)]
-struct Half {
+struct Half<'a> {
     magnitude: u128,
     is_negative: bool,
-    /// An index into the terms, followed by the second result of [`decompose_terms`].
-    base_index: usize,
+    base: &'a Point,
 }
 
-impl Half {
-    fn is_short(&self) -> bool {
-        self.magnitude >> u64::BITS == 0
-    }
-}
-
-/// Returns the halves, and `lambda` times each point whose scalar has a second half.
+/// Returns the halves with the short ones last, and the number of the others.
 #[inline(always)]
-fn decompose_terms<F: Field<N>, const N: usize>(
-    terms: &[(Scalar, Point)],
-) -> (Vec<Half>, Vec<Point>) {
-    let mut halves = Vec::with_capacity(2 * terms.len());
-    let mut bases = Vec::with_capacity(terms.len() + N);
-    for (index, (scalar, base)) in terms.iter().enumerate() {
-        let parts = decompose_scalar(scalar);
-        for ((magnitude, is_negative), base_index) in zip(parts, [index, terms.len() + bases.len()])
-        {
-            if magnitude != 0 && !base.is_infinity() {
-                halves.push(Half { magnitude, is_negative, base_index });
-            }
-        }
-        if parts[1].0 != 0 {
-            bases.push(*base);
-        }
-    }
-    bases.resize(bases.len().next_multiple_of(N), Point::INFINITY);
-    for chunk in bases.as_chunks_mut::<N>().0 {
+fn decompose_terms<'a, F: Field<N>, const N: usize>(
+    terms: &'a [(Scalar, Point)],
+    scratch: &'a Scratch,
+) -> (ScratchVec<'a, Half<'a>>, usize) {
+    let parts =
+        scratch.alloc_slice_fill_iter(terms.iter().map(|(scalar, _)| decompose_scalar(scalar)));
+    let mut lambda_bases = ScratchVec::with_capacity_in(terms.len() + N, scratch);
+    let split_terms = zip(terms, &*parts).filter(|(_, [_, (magnitude, _)])| *magnitude != 0);
+    lambda_bases.extend(split_terms.map(|((_, base), _)| *base));
+    lambda_bases.resize(lambda_bases.len().next_multiple_of(N), Point::INFINITY);
+    for chunk in lambda_bases.as_chunks_mut::<N>().0 {
         let (x, y) = F::load_coordinates(&chunk.each_ref());
         *chunk = F::store_points(&(x * F::splat(BETA)).carry(), &y);
     }
-    (halves, bases)
+    let mut lambda_bases = lambda_bases.into_bump_slice().iter();
+    let (mut halves, mut long_count) = (ScratchVec::with_capacity_in(2 * terms.len(), scratch), 0);
+    for ((_, base), parts) in zip(terms, &*parts) {
+        let lambda_base = if parts[1].0 != 0 { lambda_bases.next() } else { None };
+        for (&(magnitude, is_negative), base) in zip(parts, [Some(base), lambda_base]) {
+            let Some(base) = base.filter(|base| magnitude != 0 && !base.is_infinity()) else {
+                continue;
+            };
+            let index = halves.len();
+            halves.push(Half { magnitude, is_negative, base });
+            if magnitude > u64::MAX.into() {
+                halves.swap(long_count, index);
+                long_count += 1;
+            }
+        }
+    }
+    (halves, long_count)
 }
 
 /// Divides `bits` into the windows of almost equal sizes that minimize the cost for `half_count`
 /// halves. A bucket costs about as much as two points.
-fn append_windows(windows: &mut Vec<Window>, bits: Range<usize>, half_count: usize) {
+fn choose_windows(bits: Range<usize>, half_count: usize) -> impl Iterator<Item = Window> {
     let compute_window_cost =
         |bit_count: usize| half_count - (half_count >> bit_count) + (1 << bit_count);
     let compute_cost = |window_count: &usize| {
@@ -156,36 +127,36 @@ fn append_windows(windows: &mut Vec<Window>, bits: Range<usize>, half_count: usi
     };
     let window_counts = (2..=MAX_WINDOW_BITS).map(|bit_count| bits.len().div_ceil(bit_count));
     let count = window_counts.min_by_key(compute_cost).expect("there are window sizes");
-    let get_offset = |index| bits.start + index * bits.len() / count;
-    windows.extend((0..count).map(|index| {
-        let bit_offset = get_offset(index);
-        Window { bit_offset, bit_count: get_offset(index + 1) - bit_offset, half_count }
-    }));
+    (0..count).map(move |index| {
+        let [bit_offset, end] =
+            [index, index + 1].map(|index| bits.start + index * bits.len() / count);
+        Window { bit_offset, bit_count: end - bit_offset, half_count }
+    })
 }
 
 /// Returns the Booth digits of each window in turn, as `2 * magnitude + is_negative`.
 #[inline(always)]
-fn extract_digits(halves: &[Half], windows: &[Window]) -> Vec<u16> {
+fn extract_digits<'a>(halves: &[Half], windows: &[Window], scratch: &'a Scratch) -> &'a [u16] {
     /// A chunk has the sign in bit 0, and then the 63 bits from `CHUNK_STEP * index - 1`. That
     /// includes every window that starts within the step, with the bit below it.
     const CHUNK_STEP: usize = 48;
-    let mut digits = Vec::with_capacity(windows.iter().map(|window| window.half_count).sum());
-    let mut chunks = vec![0; halves.len()];
+    let digit_count = windows.iter().map(|window| window.half_count).sum();
+    let (digits, mut first_index) = (scratch.alloc_slice_fill_copy(digit_count, 0), 0);
+    let chunks = scratch.alloc_slice_fill_copy(halves.len(), 0);
     for group in windows.chunk_by(|a, b| a.bit_offset / CHUNK_STEP == b.bit_offset / CHUNK_STEP) {
         let start = group[0].bit_offset / CHUNK_STEP * CHUNK_STEP;
-        for (chunk, half) in zip(&mut chunks, halves) {
+        for (chunk, half) in zip(&mut *chunks, halves) {
             let bits = if start == 0 { half.magnitude << 1 } else { half.magnitude >> (start - 1) };
             *chunk = ((bits as u64) << 1) | u64::from(half.is_negative);
         }
         for &Window { bit_offset, bit_count, half_count } in group {
             // The compiler vectorizes this loop.
-            let first_index = digits.len();
-            digits.resize(first_index + half_count, 0);
-            for (digit, &chunk) in zip(&mut digits[first_index..], &chunks) {
+            for (digit, &chunk) in zip(&mut digits[first_index..][..half_count], &*chunks) {
                 let bits = (chunk >> (bit_offset - start + 1)) as i16;
                 let value = (((bits << (15 - bit_count)) >> (15 - bit_count)) + 1) >> 1;
                 *digit = 2 * value.unsigned_abs() + (u16::from(value < 0) ^ (chunk as u16 & 1));
             }
+            first_index += half_count;
         }
     }
     digits
@@ -193,8 +164,8 @@ fn extract_digits(halves: &[Half], windows: &[Window]) -> Vec<u16> {
 
 /// Step 1.
 struct Buckets<'a> {
-    points: Vec<&'a Point>,
-    digits: Vec<u16>,
+    points: &'a [&'a Point],
+    digits: &'a [u16],
     windows: &'a [Window],
 }
 
@@ -205,12 +176,11 @@ impl<'a> PointLists<'a> for Buckets<'a> {
 
     #[inline(always)]
     fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
-        let (list_count, mut first_index, mut remaining) =
-            (self.count_lists(), 0, &self.digits[..]);
+        let (list_count, mut first_index, mut remaining) = (self.count_lists(), 0, self.digits);
         for window in self.windows {
             let digits;
             (digits, remaining) = remaining.split_at(window.half_count);
-            for (&digit, point) in zip(digits, &self.points) {
+            for (&digit, point) in zip(digits, self.points) {
                 let index = (first_index + usize::from(digit / 2)).wrapping_sub(1);
                 visit(select_unpredictable(digit < 2, list_count, index), point, digit % 2 == 1);
             }
@@ -257,7 +227,9 @@ impl<'a> PointLists<'a> for ColumnsAndRows<'a> {
 /// Step 3.
 struct Powers<'a> {
     points: &'a [Point],
-    weights: &'a [Weight],
+    windows: &'a [Window],
+    /// Whether `points` are the results of step 2 instead of step 1.
+    has_matrices: bool,
 }
 
 impl<'a> PointLists<'a> for Powers<'a> {
@@ -267,14 +239,25 @@ impl<'a> PointLists<'a> for Powers<'a> {
 
     #[inline(always)]
     fn visit_points(&self, mut visit: impl FnMut(usize, &'a Point, bool)) {
-        for (point, weight) in self.points.iter().zip(self.weights) {
-            // The non-adjacent form of `m` is the bitwise difference of `3m` and `m`, halved.
-            let magnitude = if point.is_infinity() { 0 } else { weight.magnitude };
-            let (mut bits, negative_bits) = (((3 * magnitude) ^ magnitude) >> 1, magnitude >> 1);
-            while bits != 0 {
-                let bit = bits.trailing_zeros() as usize;
-                visit(weight.bit_offset + bit, point, (negative_bits >> bit) & 1 == 1);
-                bits &= bits - 1;
+        let mut points = self.points.iter();
+        for window in self.windows {
+            let (column_count, row_count) = match self.has_matrices {
+                true => window.count_columns_and_rows(),
+                false => (0, window.count_buckets()),
+            };
+            for (index, point) in zip(1..column_count + row_count + 1, &mut points) {
+                let weight = match index.checked_sub(column_count) {
+                    _ if point.is_infinity() => 0,
+                    Some(row @ 1..) => row * (column_count + 1),
+                    _ => index,
+                };
+                // The non-adjacent form of `w` is the bitwise difference of `3w` and `w`, halved.
+                let (mut bits, negative_bits) = (((3 * weight) ^ weight) >> 1, weight >> 1);
+                while bits != 0 {
+                    let bit = bits.trailing_zeros() as usize;
+                    visit(window.bit_offset + bit, point, (negative_bits >> bit) & 1 == 1);
+                    bits &= bits - 1;
+                }
             }
         }
     }
@@ -283,7 +266,7 @@ impl<'a> PointLists<'a> for Powers<'a> {
 /// Returns the sum of `2^i * points[i]`. Each lane evaluates one slice of `points`. The doublings
 /// between the slices are sequential, and have a lower latency in the portable field.
 #[inline(always)]
-fn evaluate_powers<F: Field<N>, const N: usize>(points: &[Point]) -> Point {
+fn evaluate_powers<F: Field<N>, const N: usize>(points: &[Point], scratch: &Scratch) -> Point {
     let slice_size = points.len().div_ceil(N);
     let mut slices = Jacobian::<F, N>::INFINITY;
     for index in (0..slice_size).rev() {
@@ -299,5 +282,5 @@ fn evaluate_powers<F: Field<N>, const N: usize>(points: &[Point]) -> Point {
         sum.double_repeatedly(slice_size);
         sum.add_jacobian(&Jacobian { x, y, z, infinity: (slices.infinity >> lane) | !1 });
     }
-    normalize_points(&mut [sum], 1, invert_public)[0]
+    normalize_points(&mut [sum], invert_public, scratch)[0][0]
 }

@@ -3,6 +3,7 @@
 use super::affine::Affine;
 use super::field::{Field, collect_mask};
 use crate::Point;
+use crate::scratch::Scratch;
 
 const FINITE: u8 = 1;
 const NEGATIVE: u8 = 2;
@@ -25,20 +26,20 @@ pub(super) struct List {
 /// The points of all lists, by bundle, then by index within the list, then by lane.
 pub(super) struct Layout<'a, const N: usize> {
     /// The lists that are not empty, by descending length. Each `N` of them form a bundle.
-    pub(super) lists: Vec<List>,
-    points: Vec<&'a Point>,
+    pub(super) lists: &'a [List],
+    points: &'a [&'a Point],
     /// `FINITE` and `NEGATIVE` for each of `points`.
-    flags: Vec<u8>,
+    flags: &'a [u8],
 }
 
 impl<'a, const N: usize> Layout<'a, N> {
     // Not inlined, because vector features would turn the loops into slow gathers.
     #[inline(never)]
-    pub(super) fn new(source: &impl PointLists<'a>) -> Self {
+    pub(super) fn new<'b: 'a>(source: &impl PointLists<'b>, scratch: &'a Scratch) -> Self {
         let list_count = source.count_lists();
-        let lengths = &mut vec![0; list_count + 1][..];
+        let lengths = scratch.alloc_slice_fill_copy(list_count + 1, 0);
         source.visit_points(|list_index, _, _| lengths[list_index] += 1);
-        let lists = sort_lists(&lengths[..list_count]);
+        let lists = sort_lists(&lengths[..list_count], scratch);
         let (cursors, mut point_count) = (lengths, 0);
         for bundle in lists.chunks(N) {
             for (lane, list) in bundle.iter().enumerate() {
@@ -48,14 +49,13 @@ impl<'a, const N: usize> Layout<'a, N> {
         }
         // One further slot takes the discarded points.
         cursors[list_count] = point_count;
-        let mut points = vec![&Point::INFINITY; point_count + 1];
-        let mut flags = vec![0; point_count + 1];
-        let (point_slots, flag_slots) = (&mut points[..=point_count], &mut flags[..=point_count]);
+        let points = scratch.alloc_slice_fill_copy(point_count + 1, &Point::INFINITY);
+        let flags = scratch.alloc_slice_fill_copy(point_count + 1, 0);
         source.visit_points(|list_index, point, is_negative| {
             let index = cursors[list_index].min(point_count);
             cursors[list_index] += N;
-            point_slots[index] = point;
-            flag_slots[index] = FINITE | (NEGATIVE * u8::from(is_negative));
+            points[index] = point;
+            flags[index] = FINITE | (NEGATIVE * u8::from(is_negative));
         });
         Self { lists, points, flags }
     }
@@ -76,19 +76,18 @@ impl<'a, const N: usize> Layout<'a, N> {
 }
 
 /// A counting sort.
-fn sort_lists(lengths: &[usize]) -> Vec<List> {
-    let mut ends = vec![0; lengths.iter().max().unwrap_or(&0) + 1];
+fn sort_lists<'a>(lengths: &[usize], scratch: &'a Scratch) -> &'a [List] {
+    let ends = scratch.alloc_slice_fill_copy(lengths.iter().max().unwrap_or(&0) + 1, 0);
     for &length in lengths {
         ends[length] += 1;
     }
     for length in (1..ends.len()).rev() {
         ends[length - 1] += ends[length];
     }
-    let mut lists = vec![List::default(); lengths.len()];
+    let lists = scratch.alloc_slice_fill_copy(lengths.len(), List::default());
     for (index, &length) in lengths.iter().enumerate().rev() {
         ends[length] -= 1;
         lists[ends[length]] = List { index: index as u32, length: length as u32 };
     }
-    lists.truncate(ends[0]);
-    lists
+    &lists[..ends[0]]
 }

@@ -11,19 +11,21 @@ use super::inverse::invert_public;
 use super::list_layout::{Layout, List, PointLists};
 use super::normalize::normalize_points;
 use crate::Point;
+use crate::scratch::{Scratch, ScratchVec, fill_vector};
 
 /// The fewest vector additions that save more multiplications than an inversion costs.
 const MIN_ROUND_ADDITIONS: usize = 12;
 /// A round loads no further bundle beyond this size. Larger rounds save inversions, but lose more
 /// to cold caches.
-const ROUND_BYTES: usize = 128 * 1024;
+const ROUND_BYTES: usize = 192 * 1024;
 
 #[inline(always)]
-pub(super) fn compute_sums<'a, F: Field<N>, const N: usize>(
+pub(super) fn compute_sums<'a, 'b, F: Field<N>, const N: usize>(
     lists: &impl PointLists<'a>,
-) -> Vec<Point> {
-    let mut sums = vec![Point::INFINITY; lists.count_lists()];
-    run_rounds::<F, N>(&Layout::new(lists), &mut sums);
+    scratch: &'b Scratch,
+) -> &'b [Point] {
+    let sums = scratch.alloc_slice_fill_copy(lists.count_lists(), Point::INFINITY);
+    run_rounds::<F, N>(&Layout::new(lists, scratch), sums, scratch);
     sums
 }
 
@@ -45,7 +47,11 @@ impl Bundle<'_> {
 }
 
 #[inline(always)]
-fn run_rounds<F: Field<N>, const N: usize>(layout: &Layout<N>, sums: &mut [Point]) {
+fn run_rounds<F: Field<N>, const N: usize>(
+    layout: &Layout<N>,
+    sums: &mut [Point],
+    scratch: &Scratch,
+) {
     F::run_with_features(
         #[inline(always)]
         || {
@@ -56,11 +62,12 @@ fn run_rounds<F: Field<N>, const N: usize>(layout: &Layout<N>, sums: &mut [Point
                 .map(|lists| Bundle { lists, vector_count: lists[0].length as usize });
             let mut inputs = 0..layout.count_vectors();
             let round_size = ROUND_BYTES / size_of::<Affine<F, N>>();
-            let mut vectors =
-                Vec::with_capacity(inputs.len().min(round_size + longest.length as usize));
-            let mut slopes = Vec::with_capacity(vectors.capacity() / 2);
-            let (mut bundles, mut left_indices) =
-                (Vec::with_capacity(slopes.capacity()), Vec::with_capacity(slopes.capacity()));
+            let capacity = inputs.len().min(round_size + longest.length as usize);
+            let mut bundles = ScratchVec::with_capacity_in(capacity / 2, scratch);
+            let mut left_indices = ScratchVec::with_capacity_in(capacity / 2, scratch);
+            // Allocated last, so that the next call uses the same memory.
+            let mut vectors = ScratchVec::with_capacity_in(capacity, scratch);
+            let mut slopes = ScratchVec::with_capacity_in(capacity / 2, scratch);
             loop {
                 while vectors.len() < round_size
                     && let Some(bundle) = pending.next()
@@ -68,7 +75,9 @@ fn run_rounds<F: Field<N>, const N: usize>(layout: &Layout<N>, sums: &mut [Point
                     for index in inputs.by_ref().take(bundle.vector_count) {
                         vectors.push(layout.load_vector::<F>(index));
                     }
-                    if let Some(sum) = vectors.pop_if(|_| bundle.vector_count == 1) {
+                    if bundle.vector_count == 1
+                        && let Some(sum) = vectors.pop()
+                    {
                         bundle.store_sums(&sum.store_points(), sums);
                     } else {
                         bundles.push(bundle);
@@ -85,7 +94,7 @@ fn run_rounds<F: Field<N>, const N: usize>(layout: &Layout<N>, sums: &mut [Point
                 }
                 // Jacobian sums need an inversion too, so a last round is always cheaper.
                 if left_indices.len() < MIN_ROUND_ADDITIONS && vectors.len() > 2 * bundles.len() {
-                    return finish_bundles(&bundles, &vectors, sums);
+                    return finish_bundles(&bundles, &vectors, sums, scratch);
                 }
                 compute_slopes(&vectors, &left_indices, &mut slopes);
                 halve_bundles(&mut bundles, &mut vectors, &slopes, sums);
@@ -97,8 +106,8 @@ fn run_rounds<F: Field<N>, const N: usize>(layout: &Layout<N>, sums: &mut [Point
 /// Replaces each pair of vectors with its sum, and moves the bundles that are complete to `sums`.
 #[inline(always)]
 fn halve_bundles<F: Field<N>, const N: usize>(
-    bundles: &mut Vec<Bundle>,
-    vectors: &mut Vec<Affine<F, N>>,
+    bundles: &mut ScratchVec<Bundle>,
+    vectors: &mut ScratchVec<Affine<F, N>>,
     slopes: &[Slope<F>],
     sums: &mut [Point],
 ) {
@@ -128,16 +137,17 @@ fn finish_bundles<F: Field<N>, const N: usize>(
     bundles: &[Bundle],
     vectors: &[Affine<F, N>],
     sums: &mut [Point],
+    scratch: &Scratch,
 ) {
-    let mut totals = vec![Jacobian::<F, N>::INFINITY; bundles.len()];
+    let mut totals = fill_vector(bundles.len(), Jacobian::<F, N>::INFINITY, scratch);
     let mut vectors = vectors.iter();
     for (total, bundle) in totals.iter_mut().zip(bundles) {
         for vector in vectors.by_ref().take(bundle.vector_count) {
             total.add_affine(vector);
         }
     }
-    let points = normalize_points(&mut totals, N * bundles.len(), invert_public);
-    for (bundle, points) in bundles.iter().zip(points.as_chunks::<N>().0) {
+    let points = normalize_points(&mut totals, invert_public, scratch);
+    for (bundle, points) in bundles.iter().zip(&points) {
         bundle.store_sums(points, sums);
     }
 }

@@ -21,6 +21,7 @@ mod sum;
 mod variable_base;
 
 use self::field::Field;
+use crate::scratch::run_with_scratch;
 use crate::sha256::{CompressFunction, compress_serially};
 use crate::{Point, PointError, PointTable, Scalar, SecretScalar};
 
@@ -46,10 +47,12 @@ impl Operations {
         macro_rules! instantiate {
             ($module:ident::$function:ident) => {
                 |input| {
-                    F::run_with_features(
-                        #[inline(always)]
-                        || $module::$function::<F, N>(input),
-                    )
+                    run_with_scratch(|scratch| {
+                        F::run_with_features(
+                            #[inline(always)]
+                            || $module::$function::<F, N>(input, scratch),
+                        )
+                    })
                 }
             };
         }

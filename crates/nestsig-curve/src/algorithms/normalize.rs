@@ -1,35 +1,36 @@
 //! Conversion of a batch to affine coordinates with one field inversion (Montgomery's trick).
 
-use zeroize::Zeroizing;
+use zeroize::Zeroize;
 
 use super::field::{Field, Loose, Mask};
 use super::group::{Jacobian, scale_coordinates};
 use crate::Point;
+use crate::scratch::{Scratch, ScratchVec, fill_vector};
 use crate::words::Words;
 
-/// Returns the first `point_count` points of `vectors`, and overwrites `vectors`.
+/// Returns the points of all lanes, and overwrites `vectors`.
 ///
 /// Apart from `invert_element`, the running time depends only on which points are infinity.
 #[inline(always)]
-pub(crate) fn normalize_points<F: Field<N>, const N: usize>(
+pub(crate) fn normalize_points<'a, F: Field<N>, const N: usize>(
     vectors: &mut [Jacobian<F, N>],
-    point_count: usize,
     invert_element: fn(&Words) -> Words,
-) -> Vec<Point> {
+    scratch: &'a Scratch,
+) -> ScratchVec<'a, [Point; N]> {
     F::run_with_features(
         #[inline(always)]
         || {
+            let mut points = fill_vector(vectors.len(), [Point::INFINITY; N], scratch);
             if vectors.iter().all(|vector| vector.infinity == Mask::MAX) {
-                return vec![Point::INFINITY; point_count];
+                return points;
             }
-            let mut products = Zeroizing::new(vec![F::ZERO; vectors.len()].into_boxed_slice());
+            let mut products = fill_vector(vectors.len(), F::ZERO, scratch);
             for (index, vector) in vectors.iter_mut().enumerate() {
                 vector.z = vector.z.blend(vector.infinity, F::ONE);
                 products[index] =
                     if index == 0 { vector.z } else { (products[index - 1] * vector.z).carry() };
             }
             let mut inverse = invert_lanes(products[vectors.len() - 1], invert_element);
-            let mut points = vec![[Point::INFINITY; N]; vectors.len()];
             for (index, vector) in vectors.iter().enumerate().rev() {
                 let mut z_inverse = inverse;
                 if index > 0 {
@@ -40,8 +41,7 @@ pub(crate) fn normalize_points<F: Field<N>, const N: usize>(
                 let (x, y) = scale_coordinates(vector.x, vector.y, factor);
                 points[index] = F::store_points(&x.carry(), &y.carry());
             }
-            let mut points = points.into_flattened();
-            points.truncate(point_count);
+            products.iter_mut().zeroize();
             points
         },
     )

@@ -1,12 +1,14 @@
 //! Parsing of uncompressed points, with one curve equation per lane.
 
 use super::field::{Field, Loose};
+use crate::scratch::Scratch;
 use crate::words::is_reduced;
 use crate::{Point, PointError};
 
 #[inline(always)]
 pub(crate) fn parse_raw_points<F: Field<N>, const N: usize>(
     encodings: &[&[u8; 64]],
+    _: &Scratch,
 ) -> Vec<Result<Point, PointError>> {
     // A separate pass, because a vector load directly after narrower stores would stall.
     let mut results = Vec::with_capacity(encodings.len());

@@ -8,13 +8,14 @@
 use std::any::Any;
 use std::cell::Cell;
 
-use zeroize::{ZeroizeOnDrop, Zeroizing};
+use zeroize::{Zeroize, ZeroizeOnDrop};
 
 use super::field::{BYTE_ONES, Field, Loose, Mask, collect_mask};
 use super::group::{Jacobian, scale_coordinates};
 use super::inverse::invert_secret;
 use super::normalize::normalize_points;
 use crate::portable::word::hide_value;
+use crate::scratch::Scratch;
 use crate::secret_scalar::generate_secret_scalar;
 use crate::tables::{SECRET_ENTRY_COUNT, SECRET_TABLE, SECRET_WINDOW_BITS, compute_secret_offset};
 use crate::{Point, Scalar, SecretScalar, declassify_value, derive_public_key};
@@ -40,21 +41,23 @@ struct Blinding<F: Field<N>, const N: usize> {
 #[inline(always)]
 pub(crate) fn multiply_generator_secret<F: Field<N>, const N: usize>(
     scalars: &[SecretScalar],
+    scratch: &Scratch,
 ) -> Vec<Point> {
     let blinding = BLINDING.take().and_then(|blinding| blinding.downcast().ok());
     let mut blinding = match blinding {
         Some(blinding) => blinding,
         None => Box::new(Blinding::<F, N>::new()),
     };
-    let sums = vec![Jacobian::INFINITY; scalars.len().div_ceil(N)];
-    let mut sums = Zeroizing::new(sums.into_boxed_slice());
+    let sums = scratch.alloc_slice_fill_copy(scalars.len().div_ceil(N), Jacobian::INFINITY);
     for (sum, chunk) in sums.iter_mut().zip(scalars.chunks(N)) {
         blinding.advance_state();
         *sum = blinding.multiply_chunk(chunk);
         sum.infinity = declassify_value(sum.z.find_zeros());
     }
     BLINDING.set(Some(blinding));
-    let mut points = normalize_points(&mut sums, scalars.len(), invert_secret);
+    let all_points = normalize_points(sums, invert_secret, scratch);
+    let mut points = all_points.as_flattened()[..scalars.len()].to_vec();
+    sums.iter_mut().zeroize();
     for (point, scalar) in points.iter_mut().zip(scalars) {
         *point = declassify_value(*point);
         if point.is_infinity() {

@@ -6,6 +6,7 @@ use super::group::{Jacobian, Selection, scale_coordinates};
 use super::inverse::invert_public;
 use super::joint_digits::{DIGIT_BITS, DIGIT_COUNT, ENTRY_COUNT, STEP_EXPONENTS, recode_scalar};
 use super::normalize::normalize_points;
+use crate::scratch::{Scratch, ScratchVec};
 use crate::{Point, Scalar};
 
 /// The multiples of each lane's `Q`, by digit index. They share a `z` that is not stored, which
@@ -16,15 +17,19 @@ struct Tables<const N: usize>([[Point; N]; 3 * ENTRY_COUNT]);
 #[inline(always)]
 pub(crate) fn add_point_multiples<F: Field<N>, const N: usize>(
     items: &[(Point, Scalar, Point)],
+    scratch: &Scratch,
 ) -> Vec<Point> {
+    if items.is_empty() {
+        return Vec::new();
+    }
     let mut tables = Tables([[Point::INFINITY; N]; 3 * ENTRY_COUNT]);
-    let mut sums = Vec::with_capacity(items.len().div_ceil(N));
+    let mut sums = ScratchVec::with_capacity_in(items.len().div_ceil(N), scratch);
     for chunk in items.chunks(N) {
         let mut sum = multiply_chunk::<F, N>(chunk, &mut tables);
         sum.add_selection(&Selection::from_points(chunk.iter().map(|(addend, ..)| addend)));
         sums.push(sum);
     }
-    normalize_points(&mut sums, items.len(), invert_public)
+    normalize_points(&mut sums, invert_public, scratch).as_flattened()[..items.len()].to_vec()
 }
 
 /// Returns `k*Q` of item `i` in lane `i`.
