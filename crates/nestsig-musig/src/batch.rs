@@ -2,6 +2,15 @@
 
 use crate::Result;
 
+/// Collects at most `max_count` items of an iterator without a size hint, with at most one allocation.
+pub(crate) fn collect_bounded<T>(max_count: usize, mut items: impl Iterator<Item = T>) -> Vec<T> {
+    let Some(first) = items.next() else { return Vec::new() };
+    let mut vector = Vec::with_capacity(max_count);
+    vector.push(first);
+    vector.extend(items);
+    vector
+}
+
 /// Runs `operation` once, on the inputs that `get_input` selects from the items without an error,
 /// and passes each output to `set_output`. An error from either closure replaces that item.
 pub(crate) fn update_batch<Item, Input, Output>(
@@ -48,8 +57,7 @@ pub(crate) fn map_batch<Item, Input, Output, NextItem>(
     operation: impl FnOnce(&[Input]) -> Vec<Output>,
     mut convert_item: impl FnMut(Item, Output) -> Result<NextItem>,
 ) -> Vec<Result<NextItem>> {
-    let mut inputs = Vec::with_capacity(items.len());
-    inputs.extend(items.iter().flatten().map(get_input));
+    let inputs = collect_bounded(items.len(), items.iter().flatten().map(get_input));
     let mut outputs = operation(&inputs).into_iter();
     items
         .into_iter()

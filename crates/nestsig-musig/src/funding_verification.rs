@@ -39,7 +39,7 @@ pub fn verify_funding_signatures(checks: &[FundingCheck<'_>]) -> Vec<bool> {
             RootSession::new(key, selector, check.message, nonce, Scalar::ZERO, Scalar::ONE)
         })
         .collect();
-    compute_challenges(roots.iter_mut().flatten());
+    compute_challenges(roots.iter_mut().flatten().collect());
     let partial_checks = checks.iter().zip(roots).map(|(check, root)| {
         let outer_level = check.key.outer_level.as_ref().ok_or(Error::MissingCounterparty)?;
         let key = outer_level.funding_key;

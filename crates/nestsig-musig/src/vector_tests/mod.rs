@@ -165,6 +165,6 @@ fn compute_root_values(key: &SessionKey, nonce: InternalNonce, message: &[u8]) -
     let selector = KeySelector::default();
     let mut sessions =
         [RootSession::new(key.clone(), &selector, message, nonce, Scalar::ZERO, Scalar::ONE)];
-    compute_challenges(sessions.iter_mut().flatten());
+    compute_challenges(sessions.iter_mut().flatten().collect());
     sessions[0].as_ref().unwrap().values
 }
