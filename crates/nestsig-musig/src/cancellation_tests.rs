@@ -56,7 +56,7 @@ impl Batch {
         let hints = from_fn(|index| {
             let [k1, k2, binding] = [60, 70, 80].map(|offset| create_scalar(offset + index));
             let nonce = InternalNonce([&k1, &k2].map(derive_public_key));
-            HintClaim { nonce, binding, final_nonce: derive_public_key(&(k1 + binding * k2)) }
+            HintClaim { nonce, binding, sum: derive_public_key(&(k1 + binding * k2)) }
         });
         Self { scalars, checks, hints }
     }
@@ -80,7 +80,7 @@ impl Batch {
 
     fn shift_hints(&mut self, errors: [Scalar; 2]) {
         for (hint, error) in self.hints.iter_mut().zip(errors) {
-            hint.final_nonce = shift_point(hint.final_nonce, error);
+            hint.sum = shift_point(hint.sum, error);
         }
     }
 }
@@ -127,6 +127,17 @@ fn signer_rejects_each_faulty_secret() {
 fn group_rejects_hints_that_cancel() {
     let mut batch = Batch::new();
     batch.shift_hints(choose_errors(&batch.compute_group_terms(), 0));
+    assert!(!is_linear_combination_infinity(&batch.compute_group_terms()));
+}
+
+/// A parent chooses the first point of a root point's claim, which is the counterparty's.
+#[test]
+fn group_rejects_addends_that_cancel() {
+    let mut batch = Batch::new();
+    let errors = choose_errors(&batch.compute_group_terms(), 0);
+    for (hint, error) in batch.hints.iter_mut().zip(errors) {
+        hint.nonce.0[0] = shift_point(hint.nonce.0[0], error);
+    }
     assert!(!is_linear_combination_infinity(&batch.compute_group_terms()));
 }
 

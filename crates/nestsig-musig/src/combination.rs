@@ -1,4 +1,4 @@
-//! The parts that all random linear combinations share: their weights, and hinted final nonces.
+//! The parts that all random linear combinations share: their weights, and hinted points.
 
 use std::iter::zip;
 
@@ -7,21 +7,20 @@ use nestsig_curve::{Point, Scalar, serialize_scalar, sum_point_lists};
 use crate::InternalNonce;
 use crate::hash::{self, TaggedHash};
 
-/// The claim `R = R1 + b_0*R2` about the root's nonce.
+/// The claim `sum = R1 + binding*R2`, where `sum` is a hint and `binding` is a hash of `R2`.
 #[derive(Clone, Copy)]
 pub(crate) struct HintClaim {
     pub(crate) nonce: InternalNonce,
     pub(crate) binding: Scalar,
-    pub(crate) final_nonce: Point,
+    pub(crate) sum: Point,
 }
 
 /// Adds `hint_claims` to `transcript` and returns the seed of the weights. `transcript` must cover
 /// each other value that another party can choose, so that nobody can choose errors that cancel.
 pub(crate) fn derive_seed(mut transcript: TaggedHash, hint_claims: &[HintClaim]) -> [u8; 32] {
     for claim in hint_claims {
-        // `b_0` is a hash of the nonce.
         transcript.chain(serialize_scalar(&claim.binding));
-        transcript.chain(claim.final_nonce.to_compressed());
+        transcript.chain(claim.nonce.0[0].to_compressed()).chain(claim.sum.to_compressed());
     }
     transcript.chain((hint_claims.len() as u64).to_be_bytes()).finalize()
 }
@@ -44,9 +43,8 @@ pub(crate) fn append_hint_terms(
     weights: &[u128],
 ) {
     assert_eq!(claims.len(), weights.len(), "each hint claim needs one weight");
-    // One addition for `R1 - R` is cheaper than a third term.
-    let operands: Vec<_> =
-        claims.iter().map(|claim| [claim.nonce.0[0], -claim.final_nonce]).collect();
+    // One addition for `R1 - sum` is cheaper than a third term.
+    let operands: Vec<_> = claims.iter().map(|claim| [claim.nonce.0[0], -claim.sum]).collect();
     for ((claim, &weight), difference) in zip(zip(claims, weights), sum_point_lists(&operands)) {
         let weight = Scalar::from(weight);
         terms.extend([(weight, difference), (weight * claim.binding, claim.nonce.0[1])]);

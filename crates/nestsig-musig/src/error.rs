@@ -51,8 +51,6 @@ pub enum Error {
     InvalidPathNonce { level: usize },
     #[error("level {level} of nonce_path does not have the expected digest at index {index}")]
     DigestMismatch { level: usize, index: usize },
-    #[error("root_point does not follow from the counterparty's nonce")]
-    RootPointMismatch,
     #[error("operation requires a session with a counterparty")]
     MissingCounterparty,
     #[error("operation requires a session without a counterparty")]

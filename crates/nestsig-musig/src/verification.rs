@@ -128,7 +128,7 @@ pub struct VerifiedSum {
     pub values: SessionValues,
     /// The group's partial signature, or `None` if a child's was wrong.
     pub signature: Option<PartialSignature>,
-    /// Whether the hint was a point other than `R`.
+    /// Whether a hint was a point other than the one it stands for.
     pub has_wrong_hint: bool,
 }
 
@@ -162,32 +162,12 @@ pub fn verify_sums(inputs: &[SumInput<'_>]) -> Vec<Result<VerifiedSum>> {
         return checks.into_iter().map(|check| create_result(check?, true, false)).collect();
     }
     let wrong_hints = batch.discard_hints();
-    let mut results = map_batch(
+    map_batch(
         zip(create_checks(&batch), &wrong_hints).map(|(check, flag)| Ok((check?, *flag))).collect(),
         |&(check, _)| check,
         if wrong_hints.contains(&true) { verify_partial_signatures } else { verify_each_item },
         |(check, has_wrong_hint), is_valid| create_result(check, is_valid, has_wrong_hint),
-    );
-    reject_wrong_root_points(inputs, &mut results);
-    results
-}
-
-/// A child that was not sent the root point computes it. If the parent's point is another, that
-/// child answers another request than the group, and must not be blamed for the wrong sum.
-fn reject_wrong_root_points(inputs: &[SumInput<'_>], results: &mut [Result<VerifiedSum>]) {
-    let suspects: Vec<_> = zip(inputs, results)
-        .filter(|(input, result)| {
-            input.root_point.is_some() && result.is_ok_and(|sum| sum.signature.is_none())
-        })
-        .collect();
-    let (sessions, paths): (Vec<_>, Vec<_>) =
-        suspects.iter().map(|(input, _)| (input.session, Ok(*input.path))).unzip();
-    let expected = SessionBatch::new(&sessions, &paths, &[], &[]).compute_values();
-    for ((_, result), expected) in zip(suspects, expected) {
-        if result.map(|sum| sum.values) != expected {
-            *result = Err(Error::RootPointMismatch);
-        }
-    }
+    )
 }
 
 /// Returns terms whose sum is infinity if all claims hold, and otherwise with probability 2^-128.

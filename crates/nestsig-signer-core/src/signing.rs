@@ -55,7 +55,7 @@ pub struct SigningOutput<T> {
     pub batch: Option<UnreleasedBatch<T>>,
     /// The other requests.
     pub failures: Vec<(T, SigningFailure)>,
-    /// The number of requests that were signed despite a wrong final nonce hint.
+    /// The number of requests that were signed despite a wrong hint.
     pub wrong_hint_count: usize,
 }
 
