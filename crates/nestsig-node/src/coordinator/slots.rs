@@ -9,9 +9,9 @@ use rustc_hash::FxHashMap;
 use super::call::TaskId;
 use super::task::{Demand, Need};
 use super::trees::Tree;
-use crate::control::admission::{Blocker, FlowKey, Stage, Stages, Waiter};
+use crate::control::admission::{FlowKey, Stage, Waiter};
 use crate::control::window::Window;
-use crate::fanout::{ChildId, Fanout, Progress};
+use crate::fanout::{ChildId, Progress};
 
 /// The part of its time that a round may spend behind others in one stage.
 const HORIZON_SHARE: f64 = 0.4;
@@ -120,6 +120,20 @@ impl Slots {
         window.set_load(now, *held_count + progress.in_flight_count);
     }
 
+    /// Returns the first stage that has no slot for `demand`.
+    pub(super) fn find_full_stage(
+        &self,
+        now: Instant,
+        demand: &Demand,
+        is_draining: bool,
+    ) -> Option<Stage> {
+        let is_reserving = matches!(demand.need, Need::Reservation { .. });
+        let get_stage = if is_reserving { Stage::Reserving } else { Stage::Signing };
+        (demand.tree.child_ids.iter().copied().map(get_stage))
+            .chain([Stage::Arithmetic, Stage::Recording])
+            .find(|stage| self.count_free_slots(now, *stage, demand, is_draining) == 0)
+    }
+
     /// Returns the slots that `stage` has left for `demand`, in a window that is halved while it
     /// `is_draining`.
     pub(super) fn count_free_slots(
@@ -143,35 +157,6 @@ impl Slots {
         let Need::ReservedNonce(_) = demand.need else { return free_count };
         let claim_horizon = (demand.origin.round_deadline - now).mul_f64(CLAIM_HORIZON_SHARE);
         free_count.min(window.compute_size(claim_horizon).saturating_sub(window.get_load()))
-    }
-}
-
-/// The windows together with the pools.
-pub(super) struct Supply<'a, T>(pub(super) &'a Slots, pub(super) &'a Fanout<T>);
-
-impl<T> Stages<Applicant> for Supply<'_, T> {
-    fn find_blocker(
-        &self,
-        now: Instant,
-        applicant: &Applicant,
-        is_draining: bool,
-    ) -> Option<Blocker> {
-        let (Self(slots, fanout), demand) = (self, &applicant.demand);
-        let child_ids = demand.tree.child_ids.iter().copied();
-        if let Need::PooledNonces(_) = demand.need
-            && let Some(child_id) = child_ids.clone().find(|id| fanout.count_nonces(*id) == 0)
-        {
-            return Some(Blocker { stage: Stage::Signing(child_id), lacks_nonce: true });
-        }
-        let is_reserving = matches!(demand.need, Need::Reservation { .. });
-        let stages = child_ids.map(if is_reserving { Stage::Reserving } else { Stage::Signing });
-        (stages.chain([Stage::Arithmetic, Stage::Recording]))
-            .find(|stage| slots.count_free_slots(now, *stage, demand, is_draining) == 0)
-            .map(|stage| Blocker { stage, lacks_nonce: false })
-    }
-
-    fn get_run_start(&self, now: Instant, stage: Stage) -> Option<Instant> {
-        self.0[stage].get_run_start(now)
     }
 }
 
