@@ -22,6 +22,8 @@ use crate::service::CALL_OVERHEAD_BYTES;
 
 /// The most replies in one batch.
 const MAX_REPLY_COUNT: usize = 1_024;
+/// The calls and batches that a stream reads before it yields. Each yield can wake another thread.
+const MAX_TURN_LENGTH: usize = 64;
 
 /// A reply, or `None` to force a batch, or the error that ends the stream.
 type Output = Result<(Option<Reply>, Lease), Status>;
@@ -74,6 +76,7 @@ impl CallReader {
         // Keeps the stream open until shutdown. After that, only the pending calls do.
         let mut own_sender = Some(sender);
         let mut shutdown = std::pin::pin!(self.api.get_shutdown_token().cancelled());
+        let mut turn_length = 0;
         loop {
             let batch = tokio::select! {
                 batch = calls.message() => batch,
@@ -83,13 +86,17 @@ impl CallReader {
                 return;
             };
             own_sender.take_if(|_| self.api.get_shutdown_token().is_cancelled());
+            turn_length += 1 + batch.as_ref().map_or(0, |batch| batch.calls.len());
             let result = batch.and_then(|batch| Ok(self.start_calls(batch.calls, &sender)?));
             if let Err(status) = result {
                 return drop(sender.send(Err(status)));
             }
             drop(sender);
             // Reading buffered batches never waits, so other connections would not be served.
-            tokio::task::yield_now().await;
+            if turn_length >= MAX_TURN_LENGTH {
+                turn_length = 0;
+                tokio::task::yield_now().await;
+            }
         }
     }
 
