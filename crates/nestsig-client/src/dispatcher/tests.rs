@@ -199,6 +199,7 @@ fn repeat_with_little_time_keeps_the_first_late_subtree() {
         let replies = vec![Reply { tag: 0, response: Some(Response::Error(error)) }];
         scenario.deliver_batch(index, ReplyBatch { replies, ..Default::default() });
     }
+    scenario.advance_time(2000);
     assert_eq!(receiver.try_recv().unwrap().unwrap_err().culprits, [culprit]);
 }
 

@@ -83,12 +83,12 @@ impl Simulation {
     }
 
     /// Waits for the calls `indexes`, during which only `node` is faulty. Those on trees without it
-    /// must succeed. The others must blame exactly `node` for `reason`, or succeed if `may_succeed`.
+    /// must succeed. The others must blame exactly `node` for one of `reasons`, or succeed if `may_succeed`.
     pub(crate) fn check_exact_culprit(
         &mut self,
         indexes: Range<CallIndex>,
         node: &str,
-        reason: &str,
+        reasons: &[&str],
         may_succeed: bool,
     ) {
         for (entry, index) in self.wait_for_calls(indexes.clone()).into_iter().zip(indexes) {
@@ -97,22 +97,24 @@ impl Simulation {
                 self.check_success(index..index + 1);
                 continue;
             };
-            let expected = [(path, reason)];
-            let code = if reason == "late" { ErrorCode::OutcomeUnknown } else { ErrorCode::Failed };
             let is_expected = match &entry.result {
                 Some(Ok(_)) => may_succeed,
                 Some(Err(error)) => {
-                    let actual = error
-                        .culprits
-                        .iter()
-                        .map(|culprit| (&culprit.path, culprit.reason.as_str()));
-                    error.code == code && actual.eq(expected)
+                    error.culprits.iter().map(|culprit| &culprit.path).eq([path]) && {
+                        let reason = error.culprits[0].reason.as_str();
+                        let code = if reason == "late" {
+                            ErrorCode::OutcomeUnknown
+                        } else {
+                            ErrorCode::Failed
+                        };
+                        error.code == code && reasons.contains(&reason)
+                    }
                 }
                 None => false,
             };
             assert!(
                 is_expected,
-                "promise 4: call {index} returned {:?}, expected the culprit {expected:?}",
+                "promise 4: call {index} returned {:?}, expected the culprit {path:?} for {reasons:?}",
                 entry.result
             );
         }

@@ -94,10 +94,14 @@ impl Simulation {
                 Fault::Dishonest(_) => !self.cluster.spec.unannounced_nodes.contains(&name),
                 _ => !has_other_replica,
             };
-            let reason = match impact {
-                Impact::Failure(reason) | Impact::Refusal(reason) => reason,
-                _ if is_evident => "timeout",
-                _ => "late",
+            let has_replicated_ancestor = (self.cluster.spec.replica_counts.iter())
+                .any(|(other, count)| *count > 1 && self.cluster.is_ancestor(other, &name));
+            let reasons = match impact {
+                Impact::Failure(reason) | Impact::Refusal(reason) => &[reason][..],
+                _ if !is_evident => &["late"],
+                // A group's verdict does not count once its sibling has signed with the other replica.
+                _ if has_other_replica && has_replicated_ancestor => &["timeout", "late"],
+                _ => &["timeout"],
             };
             let has_valid_pool = matches!(
                 fault,
@@ -107,11 +111,11 @@ impl Simulation {
                         | Misbehavior::WithheldRefills
                 )
             );
-            self.check_exact_culprit(earlier_calls, &name, reason, true);
+            self.check_exact_culprit(earlier_calls, &name, reasons, true);
             self.check_exact_culprit(
                 later_calls,
                 &name,
-                reason,
+                reasons,
                 has_other_replica || has_valid_pool,
             );
         }
