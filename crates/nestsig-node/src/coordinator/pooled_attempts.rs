@@ -8,7 +8,7 @@ use super::blame::{Blame, Evidence, Inquiry};
 use super::call::CallError;
 use super::records::SessionOutcome;
 use super::task::{
-    Command, Commands, Demand, Denial, Event, Need, Step, TreeCommand, compute_retry_delay,
+    Command, Commands, Counter, Demand, Denial, Event, Need, Step, TreeCommand, compute_retry_delay,
 };
 use crate::control::hedging::{HedgeTimer, MAX_ATTEMPTS};
 use crate::fanout::ChildId;
@@ -73,10 +73,8 @@ impl PooledAttempts {
                 let (request, number) = (self.request.clone(), self.started_count);
                 let due_at = self.hedge_timer.record_attempt(now, number, latency, is_sibling);
                 commands.extend(due_at.map(set_hedge_timer));
-                commands.push(Command::Prepare(
-                    NewAttempt { request, number, nonces },
-                    self.active_count > 1,
-                ));
+                commands.push(Command::Prepare(NewAttempt { request, number, nonces }));
+                commands.extend((self.active_count > 1).then_some(Command::Count(Counter::Hedges)));
             }
             Event::Prepared(Ok(attempt), nonces) => {
                 commands.push(TreeCommand::Send(attempt, nonces).into())
@@ -106,15 +104,12 @@ impl PooledAttempts {
                 commands.push(set_hedge_timer(self.hedge_timer.postpone_request(now)));
             }
             Event::Denied(Denial::Overloaded(error)) => return Err(error),
-            Event::Denied(Denial::Verdict(culprit)) if self.active_count == 0 => {
-                return Ok(Some(SessionOutcome::Failed(vec![culprit])));
-            }
-            Event::Denied(denial) => {
-                if let Denial::Expired(blocker) = denial {
-                    self.blocker = blocker;
-                }
+            Event::Denied(Denial::Expired(blocker)) => {
+                self.blocker = blocker;
                 self.stop_attempts(commands);
             }
+            // An attempt in flight may still succeed.
+            Event::Blamed(_) if self.active_count > 0 => self.stop_attempts(commands),
             Event::Blamed(Blame::Verdict(culprit)) => {
                 return Ok(Some(SessionOutcome::Failed(vec![culprit])));
             }
@@ -127,14 +122,7 @@ impl PooledAttempts {
     }
 
     fn create_demand(&self) -> Demand {
-        let SessionRequest { call, tree, origin, .. } = &*self.request;
-        Demand {
-            tree: tree.clone(),
-            origin: origin.clone(),
-            need: Need::PooledNonces(1),
-            payload_bytes: call.count_payload_bytes(),
-            is_first: self.started_count == 0,
-        }
+        Demand::for_session(&self.request, Need::PooledNonces(1), self.started_count == 0)
     }
 
     fn acquire_slot(&mut self, commands: &mut Commands) {

@@ -139,13 +139,22 @@ impl TaskTable {
         let is_recorded = result.as_ref().err().is_none_or(|error| {
             matches!(error.code, ErrorCode::Failed | ErrorCode::NonceLost | ErrorCode::Erased)
         });
+        let culprits = match &result {
+            Err(error) if error.culprits.is_empty() => entry.culprits,
+            Err(error) => error.culprits.clone(),
+            Ok(_) => Vec::new(),
+        };
         if let Some(call) = entry.call.take() {
-            self.answer_pending_call(call, result, entry.culprits, &entry.attempt_ids);
+            self.answer_pending_call(call, result, culprits.clone(), &entry.attempt_ids);
         }
         self.memory.release_permit(entry.permit);
         let Role::Leader(hash) = entry.role else { return VecDeque::new() };
         let mut started = self.followers.remove(&hash).unwrap_or_default();
         started.retain(|id| self.contains_task(*id));
+        if !is_recorded {
+            // The followers have waited for the same subtree, and may have no time left for a round.
+            started.iter().for_each(|id| self.set_culprits(*id, culprits.clone()));
+        }
         let role = if is_recorded { Role::Independent } else { Role::Leader(hash) };
         if !is_recorded && !started.is_empty() {
             self.followers.insert(hash, started.split_off(1));
@@ -244,8 +253,10 @@ impl TaskTable {
         culprits: Vec<Culprit>,
         attempt_ids: &[AttemptId],
     ) {
-        if let Err(error @ CallError { code: ErrorCode::OutcomeUnknown, .. }) = &mut result {
-            error.culprits.extend(culprits);
+        if let Err(error @ CallError { code: ErrorCode::OutcomeUnknown, .. }) = &mut result
+            && error.culprits.is_empty()
+        {
+            error.culprits = culprits;
         }
         self.call_count -= 1;
         self.send_answer(call.respond, result, attempt_ids);

@@ -241,6 +241,15 @@ fn leaf_that_does_not_sign_is_recorded_only_on_evidence() {
 }
 
 #[test]
+fn repeat_that_waits_for_a_late_session_names_the_same_leaf() {
+    let simulation = &mut start_simulation(create_spec());
+    let call = Call::Sign(simulation.create_sign_call("small"));
+    simulation.inject_fault("compliance", 0, Fault::Dishonest(Misbehavior::EvasiveWithholding));
+    let [first, .., last] = [(); 3].map(|()| simulation.submit_to_replica(0, call.clone()));
+    assert_all_failed(&simulation.wait_for_calls(first..last + 1), "compliance", "late");
+}
+
+#[test]
 fn silent_child_is_recorded_only_if_every_coordinator_lacks_it() {
     for (cut_count, reason) in [(1, "late"), (2, "late"), (3, "timeout")] {
         let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 3));
