@@ -12,8 +12,8 @@ use crate::machine::LinkId;
 const MAX_MERGE_DELAY: Duration = Duration::from_millis(2);
 /// A stream of batches has no longer intervals.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(25);
-/// A parent is busy if its latest batch had this many requests. A lone call is not followed by another.
-const MIN_BUSY_SIZE: usize = 2;
+/// A parent is awaited only if this many requests are expected of it. A lone call predicts no other.
+const MIN_EXPECTED_COUNT: f64 = 1.5;
 /// Requests are stragglers if the mean batch is more than this many times as large.
 const STRAGGLER_RATIO: f64 = 6.0;
 /// This many requests gain nothing from waiting.
@@ -28,12 +28,15 @@ struct Source {
     link: LinkId,
     /// Its requests in the current batch.
     request_count: usize,
-    busy_until: Option<Instant>,
+    /// The mean of its requests in the recent batches. The latest has half of the weight.
+    expected_count: f64,
+    /// When its stream of batches counts as ended.
+    ends_at: Instant,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Gathering {
-    /// The links that are busy or have requests in the current batch.
+    /// The links with requests in the current batch or a recent one.
     sources: Vec<Source>,
     /// The time by which the timeouts require the batch to start. `None` without requests.
     latest_start: Option<Instant>,
@@ -49,7 +52,12 @@ impl Gathering {
     pub(super) fn record_request(&mut self, now: Instant, link: LinkId, timeout: Duration) {
         match self.sources.iter_mut().rfind(|source| source.link == link) {
             Some(source) => source.request_count += 1,
-            None => self.sources.push(Source { link, request_count: 1, busy_until: None }),
+            None => self.sources.push(Source {
+                link,
+                request_count: 1,
+                expected_count: 0.0,
+                ends_at: now,
+            }),
         }
         let latest_start = now + timeout / TIMEOUT_DIVISOR;
         self.latest_start = Some(self.latest_start.unwrap_or(latest_start).min(latest_start));
@@ -79,21 +87,22 @@ impl Gathering {
         {
             return Some(self.previous_start? + self.mean_interval * 3 / 2);
         }
-        let is_awaited =
-            |source: &Source| source.request_count == 0 && source.busy_until > Some(now);
+        let min_count = MIN_EXPECTED_COUNT.max(self.mean_size / STRAGGLER_RATIO);
+        let is_awaited = |source: &Source| {
+            source.request_count == 0 && source.expected_count >= min_count && now < source.ends_at
+        };
         let needs_merge = self.sources.iter().any(is_awaited);
         needs_merge.then(|| *self.merge_deadline.get_or_insert(now + MAX_MERGE_DELAY))
     }
 
     fn finish_batch(&mut self, now: Instant, size: usize) {
         self.sources.retain_mut(|source| {
-            match std::mem::take(&mut source.request_count) {
-                0 => {}
-                count => {
-                    source.busy_until = (count >= MIN_BUSY_SIZE).then(|| now + MAX_BATCH_INTERVAL)
-                }
+            let request_count = std::mem::take(&mut source.request_count);
+            source.expected_count = (source.expected_count + request_count as f64) / 2.0;
+            if request_count > 0 {
+                source.ends_at = now + MAX_BATCH_INTERVAL;
             }
-            source.busy_until > Some(now)
+            now < source.ends_at
         });
         let interval = self.previous_start.replace(now).map_or(Duration::MAX, |time| now - time);
         self.mean_interval = self.mean_interval.mul_f64(1.0 - SMOOTHING_FACTOR)
@@ -136,6 +145,14 @@ mod tests {
         assert_eq!(gathering.get_next_timeout(), Some(now + INTERVAL + MAX_MERGE_DELAY));
         assert!(gathering.release_batch(now + INTERVAL + MAX_MERGE_DELAY));
         assert!(send_requests(&mut gathering, now + MAX_BATCH_INTERVAL, 0, 10));
+    }
+
+    #[test]
+    fn parent_with_occasional_requests_is_not_awaited() {
+        let (mut gathering, now) = run_streams(1, 12);
+        (0..2).for_each(|_| gathering.record_request(now, LinkId(1), TIMEOUT));
+        assert!(send_requests(&mut gathering, now, 0, 12));
+        assert!(send_requests(&mut gathering, now + INTERVAL, 0, 12));
     }
 
     #[test]
