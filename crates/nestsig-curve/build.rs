@@ -42,6 +42,11 @@ fn compute_secret_table() -> Vec<u8> {
         for word_index in 0..8 {
             table.extend(entries.iter().flat_map(|entry| &entry[8 * word_index..][..8]));
         }
+        for group in entries.chunks(4) {
+            for half_index in 0..16 {
+                table.extend(group.iter().flat_map(|entry| &entry[4 * half_index..][..4]));
+            }
+        }
     }
     table
 }

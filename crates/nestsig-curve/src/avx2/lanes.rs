@@ -53,29 +53,18 @@ impl Lanes {
     /// Takes the lanes in `mask` from `other`.
     #[inline(always)]
     pub(super) fn blend(self, mask: Mask, other: Self) -> Self {
-        self.blend_by_sign(Self::splat(mask.into()) << Self::from_array([63, 62, 61, 60]), other)
-    }
-
-    /// Takes from `other` the lanes in which bit 63 of `signs` is set.
-    #[inline(always)]
-    fn blend_by_sign(self, signs: Self, other: Self) -> Self {
-        let original = self;
+        let (original, signs) =
+            (self, Self::splat(mask.into()) << Self::from_array([63, 62, 61, 60]));
         execute_instructions!(original, other, signs => "vblendvpd {}, {}, {}, {}";
             result, lateout(ymm_reg) result, in(ymm_reg) original, in(ymm_reg) other, in(ymm_reg) signs)
-    }
-
-    /// Selects among the lanes of `values` by the low 2 bits of each lane.
-    #[inline(always)]
-    fn select_from(self, values: Self) -> Self {
-        let half_indices = (self << 1) | (self << 33) | (1 << 32);
-        execute_instructions!(half_indices, values => "vpermd {}, {}, {}";
-            result, lateout(ymm_reg) result, in(ymm_reg) half_indices, in(ymm_reg) values, options(pure))
     }
 
     /// Exchanges each lane `i` with lane `i ^ distance`.
     #[inline(always)]
     pub(super) fn swap_lanes(self, distance: usize) -> Self {
-        (Self::from_array([0, 1, 2, 3]) ^ distance as u64).select_from(self)
+        let indices = Self::from_array([0, 1, 2, 3]) ^ distance as u64;
+        let half_indices = (indices << 1) | (indices << 33) | (1 << 32);
+        Self(call_intrinsic!(_mm256_permutevar8x32_epi32(self.0, half_indices.0)))
     }
 }
 
@@ -96,15 +85,24 @@ pub(super) fn store_words(x: [Lanes; 4], y: [Lanes; 4]) -> [Point; LANE_COUNT] {
 /// Loads every entry of `window`, and selects the words of one per lane in registers.
 #[inline(always)]
 pub(super) fn select_words(window: &SecretWindow, indices: [u64; LANE_COUNT]) -> [Lanes; 8] {
-    let indices = Lanes::from_array(indices);
+    // Each 128-bit half has the four byte offsets of each lane's entry, counted from the first group.
+    let [o0, o1, o2, o3] = indices.map(|index| index.wrapping_mul(0x0404_0404) | 0x0302_0100);
+    let (low, high) = (o0 | (o1 << 32), o2 | (o3 << 32));
+    let mut offsets = Lanes::from_array([low, high, low, high]);
     let mut words = [Lanes::ZERO; 8];
-    for first_index in (0..window[0].len()).step_by(LANE_COUNT) {
-        // Negative up to the row of the selected entry, which is thus the last to be taken.
-        let signs = Lanes::splat(first_index as u64) - indices - 1;
-        for (word, candidates) in words.iter_mut().zip(window) {
-            let row = Lanes::from_array(candidates.as_chunks().0[first_index / LANE_COUNT]);
-            *word = word.blend_by_sign(signs, indices.select_from(row));
+    for group in &window.halves {
+        // Sets bit 7 of the offsets that lie outside this group, for which a shuffle gives zero.
+        let control = Lanes(call_intrinsic!(_mm256_adds_epu8(offsets.0, _mm256_set1_epi8(0x70))));
+        offsets = Lanes(call_intrinsic!(_mm256_sub_epi8(offsets.0, _mm256_set1_epi8(16))));
+        for (word, &row) in words.iter_mut().zip(group) {
+            let (selected, row) = (*word, Lanes::from_array(row));
+            *word = execute_instructions!(selected, row, control => "vpshufb {0}, {2}, {3}", "vpor {1}, {1}, {0}";
+                result, out(ymm_reg) _, inout(ymm_reg) selected => result, in(ymm_reg) row, in(ymm_reg) control);
         }
+    }
+    for word in &mut words {
+        let order = call_intrinsic!(_mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
+        word.0 = call_intrinsic!(_mm256_permutevar8x32_epi32(word.0, order));
     }
     words
 }

@@ -105,7 +105,7 @@ pub(super) fn select_words(window: &SecretWindow, indices: [u64; LANE_COUNT]) ->
     let indices = Lanes::from_array(indices);
     let (bit_4, bit_5) = (indices.test_bits(16), indices.test_bits(32));
     let mut words = [Lanes::ZERO; 8];
-    for (word, candidates) in words.iter_mut().zip::<&[[u64; 64]]>(window) {
+    for (word, candidates) in words.iter_mut().zip::<&[[u64; 64]]>(&window.words) {
         let (rows, _) = candidates.as_chunks();
         let mut quarters = [Lanes::ZERO; 4];
         for (quarter, &[low, high]) in quarters.iter_mut().zip(rows.as_chunks().0) {

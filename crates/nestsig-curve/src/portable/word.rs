@@ -97,7 +97,7 @@ pub(super) fn store_words(x: [Word; 4], y: [Word; 4]) -> [Point; 1] {
 #[inline(always)]
 pub(super) fn select_words(window: &SecretWindow, [selected_index]: [u64; 1]) -> [Word; 8] {
     let mut coordinates = [[0; 4]; 2];
-    for (words, rows) in coordinates.iter_mut().zip(window.as_chunks::<4>().0) {
+    for (words, rows) in coordinates.iter_mut().zip(window.words.as_chunks::<4>().0) {
         for index in 0..rows[0].len() {
             let candidate = rows.each_ref().map(|row| row[index]);
             *words = select_if_equal(*words, [index as u64, selected_index], candidate);

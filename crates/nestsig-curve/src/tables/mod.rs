@@ -29,8 +29,17 @@ type PublicTable = [[Point; PUBLIC_ENTRY_COUNT]; PUBLIC_WINDOW_COUNT];
 /// Entry `[i][j]` is `(j + 1) * 2^(i * PUBLIC_WINDOW_BITS) * G`.
 pub(crate) static PUBLIC_TABLE: &PublicTable = include_table!(PublicTable, "public_table.bin");
 
-/// One window, transposed: element `[w][j]` is word `w` of entry `j`.
-pub type SecretWindow = [[u64; SECRET_ENTRY_COUNT]; 8];
+/// One window in two layouts, of which a back end reads one.
+#[repr(C)]
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+pub struct SecretWindow {
+    /// Element `[w][j]` is word `w` of entry `j`.
+    pub(crate) words: [[u64; SECRET_ENTRY_COUNT]; 8],
+    /// Element `[i][w]` has the low 32 bits of word `w` of the entries `4i` to `4i + 3`, followed by
+    /// their high 32 bits.
+    pub(crate) halves: [[[u64; 4]; 8]; SECRET_ENTRY_COUNT / 4],
+}
+
 type SecretTable = [SecretWindow; SECRET_WINDOW_COUNT];
 
 /// Entry `j` of window `i` is `(2j + 1) * 2^(i * SECRET_WINDOW_BITS) * G/2`.
