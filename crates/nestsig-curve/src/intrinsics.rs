@@ -41,6 +41,9 @@ macro_rules! define_lanes {
             #[inline(never)]
             #[target_feature(enable = $features)]
             fn run_operation<Output>(operation: impl FnOnce() -> Output) -> Output {
+                // LLVM aligns a frame for its variables, but not for its spills. Without this, the
+                // spills cross cache lines in half of all processes, depending on the stack's address.
+                std::hint::black_box(&mut std::mem::MaybeUninit::<$vector>::uninit());
                 operation()
             }
             // SAFETY: each back end detects its features before any of its code runs.
