@@ -1,5 +1,7 @@
 # Admission, blame and hedging as controllers
 
+[Rejecting only what has waited](admission.md) and [the coordinator as tasks](coordinator-tasks.md) replace this design, which ended at `972cbe9`.
+
 ## Problem
 
 At `9d3e81e`, a pause of the coordinator or an overload recorded failures that named healthy subtrees, and

@@ -1,5 +1,7 @@
 # Hedging, replica choice and batch size
 
+[The batch interval](batch-interval.md) replaces the batch size and the number of hedges given here.
+
 ## Problem
 
 With 30 leaves that each delay 1% of their replies, 26% of attempts stall. The targets at 4,000

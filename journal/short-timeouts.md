@@ -1,5 +1,7 @@
 # Overload with short timeouts
 
+[Rejecting only what has waited](admission.md) replaces this design.
+
 ## Problem
 
 The admission limit follows completions, with a target delay of 400 ms. Calls with a timeout of 500 ms expire in such
