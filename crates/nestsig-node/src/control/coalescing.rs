@@ -1,15 +1,12 @@
 //! Decides when a group verifies the sums that it has collected.
 //!
 //! A verification, and the frames that carry its result to the root, cost nearly as much for one sum as
-//! for a batch. A batch therefore waits briefly for a reply that is being repeated, and a sum that is
-//! already very late waits for the next batch.
+//! for a batch. A sum that is already very late therefore waits for the next batch.
 
 use std::time::{Duration, Instant};
 
 use super::estimators::RateEstimate;
 
-/// The longest wait for a repeated reply.
-const MAX_REPEAT_WAIT: Duration = Duration::from_millis(2);
 /// A sum that took this many times the usual latency is a straggler.
 const STRAGGLER_FACTOR: u32 = 4;
 /// A straggler waits for this part of the time that it took.
@@ -22,8 +19,6 @@ pub(crate) struct Coalescing {
     rate: RateEstimate,
     /// The earliest time at which a collected sum is due.
     due_at: Option<Instant>,
-    /// Whether the sums are past that time, and wait for a repeated reply.
-    is_extended: bool,
 }
 
 impl Coalescing {
@@ -46,20 +41,13 @@ impl Coalescing {
         self.due_at = Some(self.due_at.unwrap_or(due_at).min(due_at));
     }
 
-    /// Returns whether to verify the collected sums now. `is_recovering` tells whether a repeated reply
-    /// is expected within a given time.
-    pub(crate) fn take_batch(
-        &mut self,
-        now: Instant,
-        is_recovering: impl FnOnce(Duration) -> bool,
-    ) -> bool {
-        let Some(due_at) = self.due_at.filter(|due_at| *due_at <= now) else { return false };
-        self.is_extended = now < due_at + MAX_REPEAT_WAIT && is_recovering(MAX_REPEAT_WAIT);
-        self.due_at.take_if(|_| !self.is_extended).is_some()
+    /// Returns whether to verify the collected sums now.
+    pub(crate) fn take_batch(&mut self, now: Instant) -> bool {
+        self.due_at.take_if(|due_at| *due_at <= now).is_some()
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
-        self.due_at.map(|due_at| if self.is_extended { due_at + MAX_REPEAT_WAIT } else { due_at })
+        self.due_at
     }
 }
 
@@ -71,29 +59,19 @@ mod tests {
     const REMAINING: Duration = Duration::from_secs(1);
 
     #[test]
-    fn batch_waits_for_a_repeat_only_up_to_the_limit() {
-        let (now, mut coalescing) = (Instant::now(), Coalescing::default());
-        coalescing.record_sum(now, LATENCY, LATENCY, REMAINING);
-        assert!(!coalescing.take_batch(now, |_| true));
-        assert_eq!(coalescing.get_next_timeout(), Some(now + MAX_REPEAT_WAIT));
-        assert!(coalescing.take_batch(now + MAX_REPEAT_WAIT, |_| true));
-        assert_eq!(coalescing.get_next_timeout(), None);
-    }
-
-    #[test]
     fn straggler_waits_for_the_next_batch_only_under_load() {
         for (earlier_count, expected_ms) in [(10, 0), (1000, 16)] {
             let (now, mut coalescing) = (Instant::now(), Coalescing::default());
             (0..earlier_count)
                 .for_each(|_| coalescing.record_sum(now, LATENCY, LATENCY, REMAINING));
-            assert!(coalescing.take_batch(now, |_| false));
+            assert!(coalescing.take_batch(now));
             coalescing.record_sum(now, Duration::from_millis(256), LATENCY, REMAINING);
             assert_eq!(
                 coalescing.get_next_timeout(),
                 Some(now + Duration::from_millis(expected_ms))
             );
             coalescing.record_sum(now, LATENCY, LATENCY, REMAINING);
-            assert!(coalescing.take_batch(now, |_| false));
+            assert!(coalescing.take_batch(now));
         }
     }
 }
