@@ -9,7 +9,7 @@ use nestsig_node::enrollment::{Enrollment, Enrollments};
 use nestsig_node::group::{Group, GroupConfig};
 use nestsig_node::machine::{Action, Event, LinkId, PeerId, StateMachine};
 use nestsig_node::outbox::MAX_DEFERRAL;
-use nestsig_node::parents::{MAX_OPTIONAL_REPORT_RATE, ParentLimits};
+use nestsig_node::parents::{MAX_LOSS_REPORT_RATE, ParentLimits};
 use nestsig_node::report::{create_blank_report, has_indistinguishable_slots, is_blank_report};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticTree};
 use nestsig_node::wire::{
@@ -221,8 +221,7 @@ fn parent_cannot_cancel_or_claim_the_reservation_of_another() {
 /// A signer has the same two kinds of report at the same rates (promise 5).
 #[test]
 fn blank_report_of_a_child_is_replaced_up_to_the_report_rate_and_never_partly_forwarded() {
-    let (mut fixture, sealed_count) =
-        (Fixture::start_group(), MAX_OPTIONAL_REPORT_RATE.get() as u64);
+    let (mut fixture, sealed_count) = (Fixture::start_group(), MAX_LOSS_REPORT_RATE.get() as u64);
     for request_id in 1..=sealed_count + 10 {
         let (timeout, tree_key) = (Duration::from_secs(2), fixture.tree.tree_key());
         let header = RequestHeader { request_id, timeout, attempt_id: [1; 16], tree_key };

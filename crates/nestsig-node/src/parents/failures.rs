@@ -23,8 +23,10 @@ const MAX_REPORTS_PER_JOB: usize = 8;
 const MAX_SEALING_JOBS: usize = 4;
 /// Further failures are not answered.
 pub const MAX_QUEUED_REPORTS: usize = 8192;
-/// The reports per second for lost pooled nonces and full quotas, which is 2% of a core.
-pub const MAX_OPTIONAL_REPORT_RATE: NonZeroU32 = NonZeroU32::new(200).unwrap();
+/// Further lost pooled nonces in a second get blank reports, which start their retries sooner.
+pub const MAX_LOSS_REPORT_RATE: NonZeroU32 = NonZeroU32::new(20).unwrap();
+/// About 2% of a core. Further requests beyond a quota in a second are not answered.
+const MAX_QUOTA_REPORT_RATE: NonZeroU32 = NonZeroU32::new(200).unwrap();
 
 /// The request that a failure answers.
 pub(super) struct FailedRequest {
@@ -67,7 +69,8 @@ impl UnsealedFailure {
 pub(super) struct Failures {
     queue: VecDeque<UnsealedFailure>,
     job_count: usize,
-    optional_reports: TokenBucket,
+    loss_reports: TokenBucket,
+    quota_reports: TokenBucket,
     counts: BTreeMap<Option<Reason>, u64>,
 }
 
@@ -116,10 +119,14 @@ impl<T> Parents<T> {
         let only_needs_retry = failure.finding.reason == Some(Reason::NonceLost)
             && failure.is_retryable
             && !failure.request.may_be_reserved;
-        let is_optional = only_needs_retry || failure.finding.reason == Some(Reason::QuotaExceeded);
-        if failures.queue.len() < MAX_QUEUED_REPORTS
-            && (!is_optional || failures.optional_reports.take_token(now, MAX_OPTIONAL_REPORT_RATE))
-        {
+        let is_allowed = match failure.finding.reason {
+            _ if only_needs_retry => failures.loss_reports.take_token(now, MAX_LOSS_REPORT_RATE),
+            Some(Reason::QuotaExceeded) => {
+                failures.quota_reports.take_token(now, MAX_QUOTA_REPORT_RATE)
+            }
+            _ => true,
+        };
+        if is_allowed && failures.queue.len() < MAX_QUEUED_REPORTS {
             failures.queue.push_back(failure);
         } else {
             self.finish_failure(now, failure, only_needs_retry.then(create_blank_report));

@@ -1,7 +1,7 @@
 //! What a signer sends, omits and keeps when it is late or its parent sends too much.
 
 use nestsig_node::machine::{Event, StateMachine};
-use nestsig_node::parents::{MAX_OPTIONAL_REPORT_RATE, MAX_QUEUED_REPORTS, MAX_REPEATS_PER_REPLY};
+use nestsig_node::parents::{MAX_LOSS_REPORT_RATE, MAX_QUEUED_REPORTS, MAX_REPEATS_PER_REPLY};
 use nestsig_node::report::is_blank_report;
 use nestsig_node::wire::progress::encode_progress_query;
 use nestsig_node::wire::{ChildRecord, NonceState, ParentRecord, RequestHeader, encode_frame};
@@ -54,7 +54,7 @@ fn request_that_expires_behind_other_jobs_is_dropped_and_not_reported_as_sent() 
 
 #[test]
 fn lost_nonces_beyond_the_report_rate_get_blank_reports_unless_they_may_be_reserved() {
-    let sealed_count = MAX_OPTIONAL_REPORT_RATE.get() as usize;
+    let sealed_count = MAX_LOSS_REPORT_RATE.get() as usize;
     for (selector, expected) in
         [(TREE_KEY, [sealed_count, 50]), (create_counterparty_selector(), [sealed_count + 50, 0])]
     {
