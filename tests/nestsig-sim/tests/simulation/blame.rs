@@ -250,6 +250,21 @@ fn repeat_that_waits_for_a_late_session_names_the_same_leaf() {
 }
 
 #[test]
+fn late_group_is_not_excused_by_an_old_fault_of_its_leaf() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.inject_fault("team-1", 0, Fault::Pause);
+    let calls = run_sessions(simulation, "custody", 10, 300);
+    assert_all_failed(&simulation.wait_for_calls(calls), LEAF_PATH, "timeout");
+    simulation.clear_faults("team-1", 0);
+    simulation.run_for(Duration::from_secs(5));
+
+    let (group, _) = LEAF_PATH.split_once('/').unwrap();
+    simulation.inject_fault(group, 0, Fault::Dishonest(Misbehavior::EvasiveWithholding));
+    let calls = run_sessions(simulation, "custody", 10, 300);
+    assert_all_failed(&simulation.wait_for_calls(calls), group, "late");
+}
+
+#[test]
 fn silent_child_is_recorded_only_if_every_coordinator_lacks_it() {
     for (cut_count, reason) in [(1, "late"), (2, "late"), (3, "timeout")] {
         let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 3));
