@@ -42,10 +42,11 @@ The first two rows also differ in the cost per session, so they do not isolate a
 | One window per child serves sessions and reservations | Cheap reservations enlarged it, and a slow device then signed only 385 of a burst of 400 | One window for each |
 | A window starts anew after every outage | 1,426 sessions of an intermittent subtree were rejected or named nobody | A stall counts as the longest gap that is no stall |
 | That gap is one latency | The simulator's windows overestimated the rate | Twice the latency plus 100 ms |
+| The rate is averaged over one horizon | With 200 ms the window followed a signer's phases of signing and refilling, from 4 to 35. The simulator signed 78 to 87% of its capacity. | Over at least 250 ms: 93 to 96% |
 | The children's windows protect the coordinator too | A simulated coordinator that is bound by its arithmetic signed 28/s of a possible 300 | A window for the arithmetic: at least 270/s |
 | Hedges stop by themselves under overload | 1.24 attempts per session without a fault | None behind a queue of 150 ms: 1.00 to 1.03 |
 
 ## Open
 
 With replicas and timeouts of 200 ms, 5 cores sign 1,050 to 1,670 sessions/s under overload, against 4,000 to 4,800 with 2 s.
-Horizons from 40% to 70% do not change that. The likely cause is the fixed cost of a batch, which a small window cannot spread.
+Horizons from 40% to 70%, batch intervals of 32 ms and a longer wait in a standing flow do not help. The likely cause is the fixed cost of a batch, which a small window cannot spread.

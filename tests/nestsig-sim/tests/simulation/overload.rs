@@ -38,8 +38,8 @@ fn measure_goodput(entries: &[CallEntry]) -> u32 {
     signed.count() as u32 / 4
 }
 
-/// From 2 s after the overload begins, 90% of the capacity must be signed in time, or 80% with a short
-/// timeout. Right after its end, every session must.
+/// From 2 s after the overload begins, 90% of the capacity must be signed in time. Right after its
+/// end, every session must.
 fn check_overload(
     mut simulation: Simulation,
     capacity_per_s: u32,
@@ -55,10 +55,9 @@ fn check_overload(
     );
     let entries = simulation.wait_for_calls(calls);
     assert_none_failed(&entries, 1);
-    let min_percent = if timeout < DEFAULT_TIMEOUT { 80 } else { 90 };
     let rate_per_s = measure_goodput(&entries);
     assert!(
-        (capacity_per_s * min_percent / 100..capacity_per_s * 5 / 2).contains(&rate_per_s),
+        (capacity_per_s * 9 / 10..capacity_per_s * 5 / 2).contains(&rate_per_s),
         "signed {rate_per_s}/s at {load_factor} times {capacity_per_s}/s with the timeout {timeout:?}"
     );
     run_successful_sessions(&mut simulation, "custody", capacity_per_s / 3, 500);
