@@ -22,6 +22,8 @@ use crate::wire::decode_frame;
 /// Incarnations kept per signer name, over all of its replicas. Evicting one is always safe: its
 /// signer erases its nonces and registers again.
 pub const MAX_INCARNATIONS_PER_SIGNER: usize = 256;
+/// A registration is 33 times smaller than its reply. The largest frame of extensions has fewer.
+pub const MAX_REQUESTS_PER_FRAME: usize = 65_536;
 
 struct Incarnation {
     head: Head,
@@ -67,7 +69,13 @@ impl Witness {
     fn handle_frame(&mut self, now: Instant, link_id: LinkId, frame: Bytes) {
         // While its requests run, the link is absent from `links`.
         let Some(mut link) = self.links.remove(&link_id) else { return };
-        for request in decode_frame(frame) {
+        for (index, request) in decode_frame(frame).enumerate() {
+            let request = match index {
+                MAX_REQUESTS_PER_FRAME => {
+                    Err(format!("expected at most {index} requests in a frame"))
+                }
+                _ => request.map_err(|error| error.to_string()),
+            };
             let reply = match request {
                 Ok(request) => self.handle_request(now, link_id, &mut link, request),
                 Err(error) => {

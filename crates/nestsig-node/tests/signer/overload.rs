@@ -1,10 +1,13 @@
 //! What a signer sends, omits and keeps when it is late or its parent sends too much.
 
-use nestsig_node::machine::{Event, StateMachine};
+use std::time::Instant;
+
+use nestsig_node::machine::{Action, Event, StateMachine};
 use nestsig_node::parents::{MAX_LOSS_REPORT_RATE, MAX_QUEUED_REPORTS, MAX_REPEATS_PER_REPLY};
 use nestsig_node::report::is_blank_report;
 use nestsig_node::wire::progress::encode_progress_query;
 use nestsig_node::wire::{ChildRecord, NonceState, ParentRecord, RequestHeader, encode_frame};
+use nestsig_node::witness::{MAX_REQUESTS_PER_FRAME, Witness, WitnessRequest};
 
 use crate::network::*;
 
@@ -97,4 +100,17 @@ fn small_records_cause_a_bounded_number_of_replies() {
         encode_frame([ParentRecord::Hello { parent_keys: vec![network.tree.parent_key()] }]);
     network.deliver_event(Event::InboundFrame { link: LINK, frame });
     assert!(network.close_reasons[&LINK].contains("expected only one hello"));
+}
+
+#[test]
+fn witness_closes_a_link_whose_frame_has_too_many_requests() {
+    let (mut witness, now, mut actions) = (Witness::new([1; 32]), Instant::now(), Vec::new());
+    let frame =
+        encode_frame(vec![WitnessRequest::Resume { token: [0; 32] }; MAX_REQUESTS_PER_FRAME + 1]);
+    witness.handle_event(now, Event::InboundOpened { link: LINK, peer_name: "leaf".into() });
+    witness.handle_event(now, Event::InboundFrame { link: LINK, frame });
+    witness.advance(now, &mut actions);
+    assert!(
+        matches!(&actions[..], [Action::CloseInbound { reason, .. }] if reason.contains("at most 65536"))
+    );
 }

@@ -26,6 +26,8 @@ const PONG: u8 = 2;
 const CLOSE: u8 = 3;
 const HEADER_BYTES: usize = 4;
 const MAX_MESSAGES_PER_WRITE: usize = 8;
+/// An empty frame takes more memory than bytes, so the rest of a long backlog stays in the socket.
+const MAX_READS_PER_TRANSFER: usize = 2048;
 
 pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -146,9 +148,10 @@ impl StreamLink {
         context: &mut Context<'_>,
         mut receive_frame: impl FnMut(Bytes),
     ) -> Result<bool, LinkError> {
-        let mut has_received = false;
-        while let Poll::Ready(()) = self.poll_read(context)? {
-            has_received = true;
+        for read_count in 0..MAX_READS_PER_TRANSFER {
+            if self.poll_read(context)?.is_pending() {
+                return Ok(read_count > 0);
+            }
             if self.header_length < HEADER_BYTES
                 || self.payload.len() < self.get_payload_length()?
             {
@@ -168,7 +171,8 @@ impl StreamLink {
                 kind => return Err(LinkError::UnknownMessage(kind)),
             }
         }
-        Ok(has_received)
+        context.waker().wake_by_ref();
+        Ok(true)
     }
 
     /// Reads a part of the header, or else of the payload.
@@ -238,6 +242,19 @@ mod tests {
                 "chunk_size {chunk_size}"
             );
         }
+    }
+
+    #[test]
+    fn one_transfer_takes_a_bounded_number_of_frames() {
+        let (mut peer, socket) = duplex(1 << 20);
+        peer.write_all(&[0; 3 * HEADER_BYTES * MAX_READS_PER_TRANSFER])
+            .now_or_never()
+            .unwrap()
+            .unwrap();
+        let (mut link, mut frame_count) = (StreamLink::new(socket), 0);
+        link.transfer_frames(&mut Context::from_waker(Waker::noop()), |_| frame_count += 1)
+            .unwrap();
+        assert_eq!(frame_count, MAX_READS_PER_TRANSFER);
     }
 
     #[test]

@@ -30,6 +30,8 @@ use schedule::{LinkWaker, Schedule};
 
 /// Each replica of a peer needs one link, and briefly two after a network failure.
 const MAX_INBOUND_LINKS_PER_NAME: usize = 256;
+/// The queue of events does not keep the capacity that a backlog of small frames needed.
+const RETAINED_EVENT_CAPACITY: usize = 1024;
 /// Each worker writes about this much of one step's frames, which takes 0.5 ms.
 const BYTES_PER_WRITER: usize = 512 * 1024;
 
@@ -211,6 +213,9 @@ impl Network {
     }
 
     pub(crate) fn pop_event(&mut self) -> Option<Event> {
+        if self.events.is_empty() {
+            self.events.shrink_to(RETAINED_EVENT_CAPACITY);
+        }
         self.events.pop_front()
     }
 
@@ -399,3 +404,6 @@ impl Network {
         self.dialers.get(&peer).map(|dialer| &*dialer.address)
     }
 }
+
+#[cfg(test)]
+mod tests;

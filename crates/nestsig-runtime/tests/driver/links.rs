@@ -1,7 +1,5 @@
 //! Opening, using and losing links.
 
-use std::collections::HashMap;
-
 use bytes::Bytes;
 use nestsig_node::machine::{Action, Event, PeerId};
 use nestsig_node::wire::MAX_FRAME_BYTES;
@@ -32,34 +30,6 @@ async fn frames_beyond_the_socket_buffers_arrive_in_order() {
         assert_next_event!(child, Event::InboundFrame { frame, .. } if frame == expected);
         assert_next_event!(parent, Event::OutboundFrame { frame, .. } if frame == expected);
     }
-}
-
-#[tokio::test]
-async fn frames_that_workers_write_keep_their_order() {
-    let authority = TestAuthority::generate();
-    let [mut parent, mut child] = ["parent", "child"].map(|name| TestNode::start(&authority, name));
-    let (peers, address) = ((0..4).map(PeerId), child.get_address());
-    for peer in peers.clone() {
-        let address = address.as_str().into();
-        parent.execute_actions([Action::Connect { peer, name: "child".into(), address }]);
-        assert_next_event!(parent, Event::OutboundOpened { .. });
-        child.accept_link().await;
-    }
-    let mut received = HashMap::<_, Vec<u8>>::new();
-    for byte in 0..16 {
-        let frame = Bytes::from(vec![byte; 1024 * 1024]);
-        let send_frames = |frame: Bytes| {
-            peers.clone().map(move |peer| Action::SendOutbound { peer, frame: frame.clone() })
-        };
-        parent.execute_actions(send_frames(frame.clone()));
-        parent.execute_actions(send_frames(frame.slice(..1)));
-        for _ in 0..2 * peers.len() {
-            let event = child.receive_event().await;
-            let Event::InboundFrame { link, frame } = event else { panic!("unexpected {event:?}") };
-            received.entry(link).or_default().push(frame[0] * 2 + u8::from(frame.len() == 1));
-        }
-    }
-    assert_eq!(Vec::from_iter(received.into_values()), vec![Vec::from_iter(0..32); peers.len()]);
 }
 
 #[tokio::test]
