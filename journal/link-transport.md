@@ -1,5 +1,8 @@
 # Link transport
 
+[Links without HTTP/2](link-costs.md) replaces this entry's choice between two nestsig nodes. The `link_cost` and
+`signer_throughput` examples were last in commit `972cbe9`.
+
 ## Problem
 
 On the 30-signer tree a batch crosses 71 links twice. The budget was about 0.1 ms of I/O CPU per

@@ -77,6 +77,29 @@ with reservations in two incarnations, and finds a planted bug that skips the in
 The signer's conflict counter is itself rolled back, so two restores between scrapes could cancel out. On a mismatch the
 signer therefore sends an extension that cannot succeed, and the witness counts the conflict too.
 
+## A failover at peak load
+
+Pausing one witness at a high rate stalled its signers for 250 ms. Every request of that time then got a sealed report at
+every level, which took more CPU time than signing it. Two changes remove that:
+
+- The signer asks its other witnesses after 50 ms, and changes when one answers first. It still withdraws its nonces only after
+  250 ms if none answers, since nothing would be gained.
+- A lost pooled nonce gets a [blank report](failure-reports.md#blank-reports).
+
+The 30-signer tree ran on 16 cores while other work used the other 16, and a witness was paused for 1.2 to 2 s. *Slow* counts the
+intervals of 250 ms whose p99 is above twice the usual one.
+
+| Load | Build | Rejected | Worst p99, ms | Slow for, s |
+|---|---|---|---|---|
+| 6,000/s | `972cbe9` | 786, 1,102 | unsigned; 1,341 and 1,321 | 2.75, 2.75 |
+| | Both changes, 200 sealed reports per second | 0, 0 | 308, 436 | 0.75, 1.0 |
+| 3,600/s, replicated | The same | 0, 0, 0 | 179, 580, 529 | 0.5, 1.25, 1.0 |
+| | **20 sealed reports per second** | 0, 0, 0 | 304, 126, 124 | 0.5, 0.5, 0.25 |
+
+Both builds of each pair also differ in other commits, so no row isolates one change. The logs show most signers changing
+55 ms after the pause. The rest is the backlog, and signers whose peak round trip was long: each later change withdraws the pools
+above it again.
+
 ## What remains
 
 A planned restart of a witness still loses its signers' reservations. Handing a chain to another witness would
