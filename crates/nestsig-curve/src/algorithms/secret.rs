@@ -6,7 +6,9 @@
 //! with `z = 0`, and is computed again by libsecp256k1.
 
 use std::any::Any;
+use std::array::from_fn;
 use std::cell::Cell;
+use std::iter::zip;
 
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
@@ -17,7 +19,10 @@ use super::normalize::normalize_points;
 use crate::portable::word::hide_value;
 use crate::scratch::Scratch;
 use crate::secret_scalar::generate_secret_scalar;
-use crate::tables::{SECRET_ENTRY_COUNT, SECRET_TABLE, SECRET_WINDOW_BITS, compute_secret_offset};
+use crate::tables::{
+    SECRET_ENTRY_COUNT, SECRET_TABLE, SECRET_WINDOW_BITS, SECRET_WINDOW_COUNT,
+    compute_secret_offset,
+};
 use crate::{Point, Scalar, SecretScalar, declassify_value, derive_public_key};
 
 /// The number of vectors after which the blinding is drawn again. In between it is doubled.
@@ -113,18 +118,16 @@ impl<F: Field<N>, const N: usize> Blinding<F, N> {
         F::run_with_features(
             #[inline(always)]
             || {
-                let mut words = [[0; N]; 5];
+                let mut values = [[0; 8]; SECRET_WINDOW_COUNT];
                 for (lane, blinding) in self.scalars.iter().enumerate() {
                     let scalar = scalars.get(lane).map_or(Scalar::ZERO, |&scalar| scalar.into());
-                    let blinded = scalar + blinding + self.offset;
-                    for (row, word) in words.iter_mut().zip(blinded.0) {
-                        row[lane] = word;
-                    }
+                    store_windows(&mut values, lane, &(scalar + blinding + self.offset));
                 }
+                let signs = convert_to_digits(&mut values);
                 let mut sum = self.points;
-                for (window_index, window) in SECRET_TABLE.iter().enumerate() {
-                    let (indices, negative) = get_digits(&words, window_index * SECRET_WINDOW_BITS);
-                    let (x, y) = F::select_coordinates(window, indices);
+                for ((window, indices), negative) in zip(zip(SECRET_TABLE, &values), signs) {
+                    let (x, y) =
+                        F::select_coordinates(window, from_fn(|lane| indices[lane].into()));
                     sum.add_affine_incomplete(x, y, negative);
                 }
                 sum
@@ -133,19 +136,30 @@ impl<F: Field<N>, const N: usize> Blinding<F, N> {
     }
 }
 
-/// Returns the entry indices and signs of the window at `bit_offset`. A window value `u` of `w` bits
-/// stands for the odd digit `2u - (2^w - 1)`.
-#[inline(always)]
-fn get_digits<const N: usize>(words: &[[u64; N]; 5], bit_offset: usize) -> ([u64; N], Mask) {
-    let (low, high, shift) = (words[bit_offset / 64], words[bit_offset / 64 + 1], bit_offset % 64);
-    let mut bytes = [0; 8];
-    for lane in 0..N {
-        bytes[lane] = ((low[lane] >> shift) | (high[lane] << 1 << (63 - shift))) as u8;
+/// One byte per window and lane.
+type WindowBytes = [[u8; 8]; SECRET_WINDOW_COUNT];
+
+/// Writes each window of `scalar` to the low bits of its byte in `lane`.
+#[inline(never)]
+fn store_windows(values: &mut WindowBytes, lane: usize, &Scalar([w0, w1, w2, w3]): &Scalar) {
+    let words = [w0, w1, w2, w3, 0];
+    for (index, row) in values.iter_mut().enumerate() {
+        let bit_offset = index * SECRET_WINDOW_BITS;
+        let (low, high) = (words[bit_offset / 64], words[bit_offset / 64 + 1]);
+        row[lane] = ((u128::from(low) | (u128::from(high) << 64)) >> (bit_offset % 64)) as u8;
     }
-    // One byte per lane, so that no comparison is left for the optimizer to make a selection from.
-    let (values, index_mask) = (u64::from_le_bytes(bytes), SECRET_ENTRY_COUNT as u64 - 1);
-    let negative = hide_value((!values >> (SECRET_WINDOW_BITS - 1)) & BYTE_ONES);
-    let indices = (values ^ negative.wrapping_mul(index_mask)) & (BYTE_ONES * index_mask);
-    let indices = indices.to_le_bytes();
-    (std::array::from_fn(|lane| indices[lane].into()), collect_mask(negative))
+}
+
+/// Replaces the window values with entry indices, and returns the lanes with a negative digit. A
+/// value `u` of `w` bits stands for the odd digit `2u - (2^w - 1)`.
+#[inline(never)]
+fn convert_to_digits(values: &mut WindowBytes) -> [Mask; SECRET_WINDOW_COUNT] {
+    values.each_mut().map(|row| {
+        // All lanes are in one word, so no comparison is left for the optimizer to select by.
+        let (bytes, index_mask) = (u64::from_le_bytes(*row), SECRET_ENTRY_COUNT as u64 - 1);
+        let negative = hide_value((!bytes >> (SECRET_WINDOW_BITS - 1)) & BYTE_ONES);
+        *row =
+            ((bytes ^ negative.wrapping_mul(index_mask)) & (BYTE_ONES * index_mask)).to_le_bytes();
+        collect_mask(negative)
+    })
 }
