@@ -59,6 +59,7 @@ pub(crate) const PROGRAMS: &[Program] = &[
     assemble_program!(mask_branch, Ifma, [Branch], "vmovdqu64 ymm17, [rsi]; vpermt2q zmm17, zmm1, zmm2; vptestmq k1, zmm17, zmm17; kortestb k1, k1; jz 2f; nop; 2:"),
     assemble_program!(masked_load, Ifma, [Address], "kmovb k1, [rsi]; vmovdqu64 zmm0 {{k1}}, [rdi]"),
     assemble_program!(unused_mask_bits, Ifma, [], "mov eax, [rsi]; mov al, 1; kmovw k1, eax; vmovdqu64 zmm0 {{k1}}, [rdi]"),
+    assemble_program!(narrow_vector_mask, Ifma, [], "mov eax, [rsi]; mov al, 1; kmovw k1, eax; vmovdqu32 ymm0 {{k1}}, [rdi]"),
     assemble_program!(upper_mask_bits, Ifma, [Address], "mov eax, [rsi]; mov al, 1; kmovw k1, eax; vmovdqu32 zmm0 {{k1}}, [rdi]"),
     assemble_program!(merged_lanes, Ifma, [Address], "vmovdqu ymm0, [rsi]; kmovb k1, [rdi]; vpaddq zmm0 {{k1}}, zmm1, zmm1; vpextrb eax, xmm0, 0; mov al, [rdi + rax]"),
     assemble_program!(gather_index, Avx2, [Address], "vpmovzxbq ymm1, [rsi]; vpcmpeqd ymm2, ymm2, ymm2; vpgatherqq ymm0, [rdi + ymm1], ymm2"),

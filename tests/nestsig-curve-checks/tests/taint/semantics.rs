@@ -177,8 +177,10 @@ impl Semantics {
             && !matches!(instruction.mnemonic(), Mnemonic::Lea | Mnemonic::Nop);
         let explicit = (instruction.memory_base(), instruction.memory_index());
         let used = self.info.used_memory().iter().map(|used| (used.base(), used.index()));
-        // A mask has one bit per element of a 64-byte vector. Its other bits may be stale secrets.
-        let mask_size = 8_usize.div_ceil(instruction.memory_size().element_size().max(1));
+        // A mask has one bit per element of the widest operand. Its other bits may be stale secrets.
+        let sizes = (0..instruction.op_count()).map(|index| instruction.op_register(index).size());
+        let vector_size = sizes.fold(instruction.memory_size().size(), usize::max);
+        let mask_size = vector_size.div_ceil(8 * instruction.memory_size().element_size().max(1));
         let mask_taint = shadow.read_taint(Location::Register(instruction.op_mask()));
         used.chain(has_explicit_operand.then_some(explicit)).any(|(base, index)| {
             [base, index, count].into_iter().any(is_secret)
