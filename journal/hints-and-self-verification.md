@@ -1,5 +1,7 @@
 # Hints and self-verification
 
+[Arithmetic per session](arithmetic-per-session.md) replaces the signer's weights and the handling of a wrong hint.
+
 ## Problem
 
 Version 0.2.0 of the draft requires a signer to verify its partial signature before releasing it. One at a time that

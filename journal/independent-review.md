@@ -12,12 +12,8 @@ the batch checks and the fan-out. It is no substitute for a cryptographer's audi
 | A `bookmark_file` of another length was ignored and partly overwritten. A longer one never became valid, and a wrong path damaged the file there. | The coordinator started on a file of 97 bytes. |
 | On a full disk, the client libraries did not send a repeated sign call or a status call. | On a full tmpfs, HTTP returned the record and the CLI `overloaded`. A call now tries each such coordinator once. |
 
-## Confirmed and open
-
-An unverified root point is safe for keys and blame: it equals another counterparty nonce, and `b_0` hashes it. But it can reveal a group. Given a
-wrong one, a signer signs, while a group with a child that lacks the capability fails with `invalid_context`;
-`another_root_point_is_the_request_with_another_counterparty_nonce` shows that failure. It takes a dishonest parent and counterparty mode. The group could
-instead give that child the counterparty nonce that the root point implies, for one more multiplication before it forwards the request.
+An unverified root point was safe for keys and blame, but could reveal a group. Given a wrong one, a signer signed, while a group with a child that lacks the
+capability failed with `invalid_context`. Root points are now [verified like other hints](arithmetic-per-session.md#rejected), a fix that this review has not seen.
 
 ## Tests and checkers
 

@@ -54,3 +54,21 @@ The first run on binaries with the shipped LTO profile reported one branch, in a
 compiler had turned `is_some && start < end` into a conjunction of two bytes, and the unused payload of `None` was stack memory that
 had held a secret. The tracker now reads the public operand of such a conjunction, and takes the result as public only if that
 operand is zero. Planted programs cover a public zero, a public nonzero and a secret zero.
+
+## Other builds
+
+Users compile the binary themselves, and the check had covered one build. Untaken branches had made LLVM turn the IFMA selection into secret-masked loads, and a
+`target-cpu=native` build failed the check. Each selection by a secret is now inline assembly.
+
+| Step | Result |
+|---|---|
+| `vpblendmq`, `vpermt2q` and `cmov` in assembly, with a compiler barrier per lane for the signs | Secret `k*G` took 1.1 times as long on IFMA. |
+| The digits of all lanes in one word, recoded once per vector | Level with the intrinsics again |
+| The native build under the tracker | It stopped at a gather of public data. The tracker now reads the vector registers, and follows gathers and scatters lane by lane. |
+| Its next reports | `bzhi`, `bextr` and `vpshldq` were missing from the list of constant-time instructions. A constant mask had stale secret bits above its eight lanes, so only the used bits count now. |
+
+The native build, one at `opt-level=2` and the default one then passed on all four back ends, in 130 s on 16 busy cores. The self-test signs 18 sessions with
+channels, Taproot and counterparties, because a planted leak that needed a channel had passed.
+
+The tests of the batch transcripts read the real weights, and then choose errors that cancel under them. Deleting `s` at a group or the top node, the nonce, the
+hint or a hint's addend from a transcript fails one each. A test that recomputed the weights itself would pass for any other format.
