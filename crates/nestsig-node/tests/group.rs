@@ -245,3 +245,15 @@ fn blank_report_of_a_child_is_replaced_up_to_the_report_rate_and_never_partly_fo
         );
     }
 }
+
+#[test]
+fn copies_of_a_cancellation_are_forwarded_only_after_another_reservation() {
+    let mut fixture = Fixture::start_group();
+    let cancellation = ParentRecord::Cancel { attempt_id: [1; 16] };
+    for _ in 0..2 {
+        fixture.send_parent_records(vec![cancellation.clone(); 3]);
+        fixture.start_reservation();
+        let forwarded = fixture.sent_to_first_child.drain(..);
+        assert_eq!(forwarded.filter(|record| *record == cancellation).count(), 1);
+    }
+}

@@ -1,9 +1,10 @@
 //! Remembers recent cancellations, because one can precede the nonce that it cancels: the commit
 //! request may still be in a job, or in transit on an earlier link.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 
 use super::Request;
+use crate::recent_set::RecentSet;
 use crate::wire::AttemptId;
 use crate::wire::reservation_id::get_attempt_family;
 
@@ -11,26 +12,7 @@ use crate::wire::reservation_id::get_attempt_family;
 const CAPACITY: usize = 16_384;
 
 /// The parent's index and the attempt of each of the latest cancellations.
-#[derive(Default)]
-pub(super) struct RecentCancellations {
-    keys: BTreeSet<(usize, AttemptId)>,
-    insertion_order: VecDeque<(usize, AttemptId)>,
-}
-
-impl RecentCancellations {
-    pub(super) fn insert(&mut self, parent_index: usize, attempt_id: AttemptId) {
-        if self.keys.insert((parent_index, attempt_id)) {
-            self.insertion_order.push_back((parent_index, attempt_id));
-        }
-        if let Some(oldest) = self.insertion_order.pop_front_if(|_| self.keys.len() > CAPACITY) {
-            self.keys.remove(&oldest);
-        }
-    }
-
-    pub(super) fn contains(&self, parent_index: usize, attempt_id: AttemptId) -> bool {
-        self.keys.contains(&(parent_index, attempt_id))
-    }
-}
+pub(super) type RecentCancellations = RecentSet<(usize, AttemptId), CAPACITY>;
 
 /// The parent's index and the number of unanswered requests, for each family that awaits a reservation.
 #[derive(Default)]

@@ -1,0 +1,38 @@
+//! A set that forgets its oldest keys.
+
+use std::collections::{BTreeSet, VecDeque};
+
+/// Holds the keys of at most the latest `CAPACITY` insertions.
+pub(crate) struct RecentSet<K, const CAPACITY: usize> {
+    keys: BTreeSet<K>,
+    insertion_order: VecDeque<K>,
+}
+
+impl<K, const CAPACITY: usize> Default for RecentSet<K, CAPACITY> {
+    fn default() -> Self {
+        Self { keys: BTreeSet::new(), insertion_order: VecDeque::new() }
+    }
+}
+
+impl<K: Copy + Ord, const CAPACITY: usize> RecentSet<K, CAPACITY> {
+    /// Returns whether `key` is new.
+    pub(crate) fn insert(&mut self, key: K) -> bool {
+        if self.contains(&key) {
+            return false;
+        }
+        let is_full = self.insertion_order.len() == CAPACITY;
+        if let Some(oldest) = self.insertion_order.pop_front_if(|_| is_full) {
+            self.keys.remove(&oldest);
+        }
+        self.insertion_order.push_back(key);
+        self.keys.insert(key)
+    }
+
+    pub(crate) fn remove(&mut self, key: &K) {
+        self.keys.remove(key);
+    }
+
+    pub(crate) fn contains(&self, key: &K) -> bool {
+        self.keys.contains(key)
+    }
+}
