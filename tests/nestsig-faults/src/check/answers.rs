@@ -8,6 +8,8 @@ use crate::history::{Call, Fault, FaultKind};
 
 /// How long a fault may have effects after its process is ready: a quarantine lasts up to 2 s.
 const RECOVERY_MS: f64 = 2000.0;
+/// The time within which a parent notices that a child has become silent, or has returned.
+const DETECTION_MS: f64 = 1000.0;
 
 /// What the answers of a history are compared with.
 pub(super) struct Expectations<'a> {
@@ -77,6 +79,7 @@ impl Expectations<'_> {
             _ if self.may_lack_coordinator(call) => {}
             // A node without a replica may return too late for the call, and too early for a verdict.
             Some("outcome_unknown") if !self.is_redundant && !call.culprits.is_empty() => {
+                ensure!(!self.has_lasting_outage(call), "the outage must be recorded as a failure");
                 self.check_blame(call, call.start_ms, None)?
             }
             Some("outcome_unknown" | "overloaded") => {
@@ -87,6 +90,16 @@ impl Expectations<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a culprit of `call` was killed or paused throughout it, for long enough to be silent.
+    fn has_lasting_outage(&self, call: &Call) -> bool {
+        self.faults.unwrap_or_default().iter().any(|fault| {
+            matches!(fault.kind, FaultKind::Kill | FaultKind::Pause)
+                && call.culprits.iter().any(|culprit| culprit.path.last() == Some(&fault.name))
+                && fault.start_ms <= call.start_ms.min(call.get_end_ms() - DETECTION_MS)
+                && call.get_end_ms() + DETECTION_MS <= fault.end_ms
+        })
     }
 
     fn may_lack_coordinator(&self, call: &Call) -> bool {

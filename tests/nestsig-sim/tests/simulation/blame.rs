@@ -241,6 +241,20 @@ fn leaf_that_does_not_sign_is_recorded_only_on_evidence() {
 }
 
 #[test]
+fn leaf_that_only_fails_retryably_is_named_without_a_retry_storm() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.inject_fault("team-1", 0, Fault::Dishonest(Misbehavior::RetryableForgedReports));
+    let calls = run_sessions(simulation, "custody", 100, 3000);
+    let entries = simulation.wait_for_calls(calls);
+    for entry in &entries {
+        let result = entry.result.as_ref().expect("the call is answered");
+        assert_culprit(result, ErrorCode::OutcomeUnknown, LEAF_PATH, "undisclosed");
+    }
+    let attempt_count = simulation.read_metric(COORDINATOR, "attempts_total");
+    assert!(attempt_count <= 12 * entries.len(), "{attempt_count} for {} sessions", entries.len());
+}
+
+#[test]
 fn repeat_that_waits_for_a_late_session_names_the_same_leaf() {
     let simulation = &mut start_simulation(create_spec());
     let call = Call::Sign(simulation.create_sign_call("small"));

@@ -57,7 +57,7 @@ fn check_overload(
     assert_none_failed(&entries, 1);
     let rate_per_s = measure_goodput(&entries);
     assert!(
-        (capacity_per_s * 9 / 10..capacity_per_s * 5 / 2).contains(&rate_per_s),
+        (capacity_per_s * 9 / 10..capacity_per_s * 3 / 2).contains(&rate_per_s),
         "signed {rate_per_s}/s at {load_factor} times {capacity_per_s}/s with the timeout {timeout:?}"
     );
     run_successful_sessions(&mut simulation, "custody", capacity_per_s / 3, 500);

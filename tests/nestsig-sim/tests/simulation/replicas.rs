@@ -67,6 +67,22 @@ fn skipped_reply_is_hedged_after_one_round_trip() {
 }
 
 #[test]
+fn exhausted_hedge_budget_fails_no_session_that_has_a_healthy_replica() {
+    let simulation = &mut start_simulation(create_spec().with_replicas("team-1", 2));
+    simulation.inject_fault("ops-1", 0, Fault::Dishonest(Misbehavior::WithheldSignatures));
+    let calls = run_sessions(simulation, "custody", 50, 2000);
+    simulation.wait_for_calls(calls);
+    simulation.clear_faults("ops-1", 0);
+    for replica in 0..2 {
+        simulation.run_for(Duration::from_secs(6));
+        simulation.inject_fault("team-1", replica, Fault::Pause);
+        let calls = run_sessions(simulation, "custody", 10_000, 3);
+        simulation.check_success(calls);
+        simulation.clear_faults("team-1", replica);
+    }
+}
+
+#[test]
 fn exhausted_hedge_budget_leaves_each_session_one_hedge() {
     let mut spec = ClusterSpec { hedging: HedgingPolicy::Doubling, ..create_spec() };
     spec.limits.max_pooled_nonces = 16_384;

@@ -40,6 +40,7 @@ async fn each_check_catches_a_planted_violation() {
     plant_invalid_results(&history);
     plant_inconsistent_answers(&history);
     plant_unexplained_failures(&history);
+    plant_unrecorded_outage(&history);
     plant_lost_reservation(&history);
     plant_retention_violations(&history);
     plant_capture_violations(&options);
@@ -191,6 +192,19 @@ fn plant_unexplained_failures(history: &History) {
             [expected],
             "{call:?}"
         );
+    }
+}
+
+fn plant_unrecorded_outage(history: &History) {
+    let [signed, _] = history.find_signed_calls(false);
+    let late = Call {
+        error_code: Some("outcome_unknown".into()),
+        latency_ms: f64::from(DEFAULT_TIMEOUT_MS),
+        ..build_failure(&signed, "pair/bob")
+    };
+    for (end_ms, expected) in [(1500.0, &[][..]), (f64::INFINITY, &[Check::Availability])] {
+        let faults = build_bob_fault().map(|fault| Fault { end_ms, ..fault });
+        assert_eq!(history.check_sequence(&[&late], false, &faults), expected);
     }
 }
 
