@@ -72,6 +72,7 @@ to send, it now lends those links to workers for one write. Fixed link threads w
 | Workers write | 46 | 1.031 | 29 |
 | **Workers also copy the nonce path into each frame** | 40 | 1 | 27 |
 
+With default settings and delayed replies at 13,000 sessions/s, p99 was 40 and 33 ms. At `972cbe9` it was 654 ms, and the second run rejected 8%.
 At 40 µs the thread can serve 25,000 sessions/s. That rate was not run, since 16 cores saturate first. What remains on the thread
 is mostly the children's replies: 56 points to parse and 28 table updates per session.
 
