@@ -48,5 +48,8 @@ The first two rows also differ in the cost per session, so they do not isolate a
 
 ## Open
 
-With replicas and timeouts of 200 ms, 5 cores sign 1,050 to 1,670 sessions/s under overload, against 4,000 to 4,800 with 2 s.
+With replicas and timeouts of 200 ms, 5 cores sign 1,000 to 2,400 sessions/s under overload, against 4,000 to 4,800 with 2 s.
 Horizons from 40% to 70%, batch intervals of 32 ms and a longer wait in a standing flow do not help. The likely cause is the fixed cost of a batch, which a small window cannot spread.
+
+Idle pools shrink only as fast as their rate estimate decays. With a nonce quota that one pool can fill, such as the simulator's 896,
+a coordinator that has just finished a burst delays its peers by up to a second.

@@ -39,5 +39,6 @@ The simulator's seeds now include overload with replicas, overlapping faults, cu
 |---|---|---|
 | 800 | 2 | A checker misread a blank report. The forging node's odds of a retryable report were too high for a verdict. |
 | 1,000 | 3 | Those odds again. A bug in the order of one step of the coordinator. A checker demanded `timeout` where a replicated ancestor may truthfully report `late`. |
+| About 8,700 | 13 | Releasing held rounds left work for the next step (5), or came after their deadline (5). An idle coordinator kept a small nonce quota for a second (2). An old finding extended a late path (1). |
 
 The simulator now charges a signer's job before its result, since a free first batch showed a rate that no signer has.

@@ -258,3 +258,21 @@ fn idle_distant_tree_takes_a_sudden_load() {
     );
     run_successful_sessions(&mut start_simulation(spec), "custody", 4000, 1500);
 }
+
+#[test]
+fn idle_coordinator_releases_the_nonce_quota_to_its_peer() {
+    let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 2));
+    simulation.run_for(Duration::from_secs(3));
+    let [_, duration] = [(0, 4000), (1, 2000)].map(|(replica, count)| {
+        let indexes: Vec<_> = (0..count)
+            .map(|_| {
+                let call = Call::Sign(simulation.create_sign_call("small"));
+                simulation.submit_to_replica(replica, call)
+            })
+            .collect();
+        let entries = simulation.wait_for_calls(indexes[0]..indexes[0] + count);
+        assert_none_failed(&entries, count);
+        entries.iter().map(|entry| entry.latency).max().unwrap()
+    });
+    assert!(duration < Duration::from_millis(750), "the second burst took {duration:?}");
+}
