@@ -15,7 +15,7 @@ waiting decides the second, as in CoDel. [Architecture](../docs/architecture.md#
 |---|---|
 | Rate times horizon, corrected by the worst latency (`972cbe9`) | The baseline below. Its horizon came from the latest call. |
 | Delay-based, after LEDBAT | A prototype grew to twelve rules and signed 1,096/s against 1,608/s on 2 cores. |
-| **What the stage delivered in its last horizon of busy time** | No latency estimate and no correction. Each call brings its own horizon. |
+| **What the stage delivered in its last horizon of busy time** | No correction by the queue's latency. Each call brings its own horizon. |
 
 ## Measurements
 
@@ -43,6 +43,7 @@ The first two rows also differ in the cost per session, so they do not isolate a
 | A window starts anew after every outage | 1,426 sessions of an intermittent subtree were rejected or named nobody | A stall counts as the longest gap that is no stall |
 | That gap is one latency | The simulator's windows overestimated the rate | Twice the latency plus 100 ms |
 | The rate is averaged over one horizon | With 200 ms the window followed a signer's phases of signing and refilling, from 4 to 35. The simulator signed 78 to 87% of its capacity. | Over at least 250 ms: 93 to 96% |
+| The window needs no latency | With a leaf that holds every request for 1 s, it shrank in each round trip, and 1,151 of about 1,800 calls at 300/s were rejected | The minimum latency since the last stall extends the horizon |
 | The children's windows protect the coordinator too | A simulated coordinator that is bound by its arithmetic signed 28/s of a possible 300 | A window for the arithmetic: at least 270/s |
 | Hedges stop by themselves under overload | 1.24 attempts per session without a fault | None behind a queue of 150 ms: 1.00 to 1.03 |
 

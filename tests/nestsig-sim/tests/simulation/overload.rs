@@ -276,3 +276,12 @@ fn idle_coordinator_releases_the_nonce_quota_to_its_peer() {
     });
     assert!(duration < Duration::from_millis(750), "the second burst took {duration:?}");
 }
+
+#[test]
+fn subtree_that_takes_over_half_of_the_timeout_gets_its_whole_load() {
+    let mut spec = create_spec();
+    spec.link_delays.insert("ops".into(), Duration::from_millis(450));
+    let simulation = &mut start_simulation(spec);
+    let calls = run_sessions(simulation, "custody", 100, 20_000);
+    simulation.check_success(calls.end - 500..calls.end);
+}
