@@ -114,8 +114,11 @@ fn verify_answer(
             Ok(*public_key == key.to_byte_array())
         }
         (Answer::Partial { public_key, partial_signature, public_nonce }, true) => {
+            // A reservation may be recorded although its call got no answer.
             let has_expected_nonce = workload.options.reservations.is_none()
-                || recorder.wait_for_reservation(index) == Some(public_nonce);
+                || recorder
+                    .wait_for_reservation(index)
+                    .is_none_or(|nonce| *nonce == **public_nonce);
             let cache = aggregate_keys()?;
             let nonce = PublicNonce::from_byte_array(public_nonce)?;
             let counterparty_nonce =
@@ -181,5 +184,39 @@ mod tests {
             outcomes,
             [Outcome::Signed, Outcome::Invalid, Outcome::Invalid, Outcome::Invalid]
         );
+    }
+
+    #[test]
+    fn a_partial_signature_is_invalid_only_if_its_reservation_had_another_nonce() {
+        let mut workload =
+            generate_workload("--rate 100 --channels 1 --counterparty --reservations 1");
+        workload.sessions.truncate(3);
+        let keypair: Keypair = "01".repeat(32).parse().unwrap();
+        let counterparty_key = workload.derive_counterparty_keypair(0).public_key();
+        let cache = aggregate_funding_keys([keypair.public_key(), counterparty_key]).unwrap();
+        let recorder = Recorder::new(&workload);
+        for index in 0..3 {
+            let message = workload.derive_message(index);
+            let (secret_nonce, nonce) = cache.nonce_gen(0, &keypair, &message, None);
+            let counterparty_nonce = workload.derive_counterparty_nonce(index);
+            let nonces = [&nonce, &PublicNonce::from_byte_array(&counterparty_nonce).unwrap()];
+            let signature = Session::new(&cache, AggregatedNonce::new(&nonces), &message)
+                .partial_sign(secret_nonce, &keypair, &cache);
+            let session = nestsig_client::Session {
+                public_key: cache.agg_pk().to_byte_array().to_vec().into(),
+                partial_signature: Some(signature.serialize().to_vec().into()),
+                public_nonce: Some(nonce.serialize().to_vec().into()),
+                ..Default::default()
+            };
+            recorder.record_session(index, Duration::ZERO, Ok(Response::Session(session)));
+            let reserved_nonce = [Some(nonce.serialize()), None, Some(counterparty_nonce)][index];
+            let reservation = reserved_nonce.map(|nonce| nestsig_client::Reservation {
+                public_nonce: nonce.to_vec().into(),
+                ..Default::default()
+            });
+            recorder.record_reservation(index, reservation.map(Response::Reservation));
+        }
+        let outcomes = verify_sessions(&workload, &[(0, keypair.public_key())].into(), &recorder);
+        assert_eq!(outcomes, [Outcome::Signed, Outcome::Signed, Outcome::Invalid]);
     }
 }
