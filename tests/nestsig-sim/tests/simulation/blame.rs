@@ -255,6 +255,22 @@ fn leaf_that_only_fails_retryably_is_named_without_a_retry_storm() {
 }
 
 #[test]
+fn late_leaf_is_named_while_it_still_reserves_nonces() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.inject_fault("team-1", 0, Fault::Dishonest(Misbehavior::EvasiveWithholding));
+    let mut sessions = Vec::new();
+    for index in 0..25 {
+        sessions.push(run_sessions(simulation, "custody", 300, 200));
+        let (nonce_id, tree) = (format!("n{index}"), "custody".into());
+        let reservation = Call::ReserveNonce { nonce_id, tree, channel: 0 };
+        simulation.submit_call(reservation, DEFAULT_TIMEOUT);
+    }
+    for calls in sessions {
+        assert_all_failed(&simulation.wait_for_calls(calls), LEAF_PATH, "late");
+    }
+}
+
+#[test]
 fn repeat_that_waits_for_a_late_session_names_the_same_leaf() {
     let simulation = &mut start_simulation(create_spec());
     let call = Call::Sign(simulation.create_sign_call("small"));
