@@ -1,11 +1,12 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their measurements, and what
-failed. Its figures are those at the time of the decision. [Performance](../docs/performance.md) and
-[scaling](../docs/scaling.md) have the current ones.
+failed. Its figures are those at the time of the decision. [Performance](../docs/performance.md) has the current ones.
 
 *The peer* is libsecp256k1's flat 30-signer MuSig2 in one thread, without network or storage.
-Speed work is measured against `20f7a5f`, the first working version, or against `9d3e81e`, the latest release.
+Speed work is measured against `20f7a5f`, the first working version, or against the releases `9d3e81e` and `972cbe9`.
+`972cbe9` is the last commit with the examples `link_cost`, `signer_throughput` and `verification_cost`, with `delay_proxy.py`,
+and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 
 ## Protocol and safety
 
@@ -20,6 +21,7 @@ Speed work is measured against `20f7a5f`, the first working version, or against 
 | [client-verification](client-verification.md) | Pinned keys, and verifying a coordinator's answers |
 | [api-quotas](api-quotas.md) | What a peer can make the API hold |
 | [psbt-policy-data](psbt-policy-data.md) | Showing a large transaction to an approver |
+| [psbt-version-2](psbt-version-2.md) | Why version 2 is converted around the `bitcoin` crate |
 | [production-environment](production-environment.md) | Revocation, expiry, logging and metrics |
 
 ## Speed
@@ -28,12 +30,19 @@ Speed work is measured against `20f7a5f`, the first working version, or against 
 |---|---|
 | [cpu-per-session](cpu-per-session.md) | The roofline of a session, and the gain of each change |
 | [hints-and-self-verification](hints-and-self-verification.md) | One linear combination for a hinted `R` and the signer's own check |
-| [held-rate](held-rate.md) | The held rate and the cost per session against `9d3e81e` |
+| [held-rate](held-rate.md) | The held rate, cost and tail latency of `972cbe9`, against `9d3e81e` |
+| [doubling-the-held-rate](doubling-the-held-rate.md) | Results against `972cbe9` |
+| [channel-updates](channel-updates.md) | The cost and latency of channel updates |
 | [protocol-arithmetic](protocol-arithmetic.md) | The cost of each protocol step |
+| [arithmetic-per-session](arithmetic-per-session.md) | The arithmetic's roofline, shorter self-verification and counterparty sessions |
 | [vector-arithmetic](vector-arithmetic.md) | The AVX-512 IFMA back end for public data |
 | [vector-nonce-generation](vector-nonce-generation.md) | Constant-time `k*G` on that back end |
 | [avx2-and-affine-sums](avx2-and-affine-sums.md) | The AVX2 field, and affine sums |
 | [link-transport](link-transport.md) | gRPC links directly on `h2` |
+| [link-costs](link-costs.md) | Links without HTTP/2 and on several cores; the roofline; allocators |
+| [batch-interval](batch-interval.md) | The batch interval, the number of hedges, and batches for channel updates |
+| [batch-gathering](batch-gathering.md) | Stragglers and the batches of several parents at a child |
+| [fan-out](fan-out.md) | One record of outstanding requests; background aggregation; rejected designs |
 | [job-scheduling](job-scheduling.md) | Arithmetic on the I/O thread, on workers or at idle priority |
 | [client-interfaces](client-interfaces.md) | The cost of each client interface |
 | [multi-machine](multi-machine.md) | Bottlenecks and faults on separate machines |
@@ -43,7 +52,10 @@ Speed work is measured against `20f7a5f`, the first working version, or against 
 | Entry | Subject |
 |---|---|
 | [hedging](hedging.md) | Hedging policies, replica choice and batch size |
+| [replica-choice](replica-choice.md) | Which replica issues nonces, and when they are withdrawn |
 | [control](control.md) | Admission, blame and hedging as controllers |
+| [admission](admission.md) | Rejecting only what has waited, and the choice of the window |
+| [coordinator-tasks](coordinator-tasks.md) | The coordinator as tasks, and agreement on a silent child |
 | [repeat](repeat.md) | Repeating a reply, and announcing capabilities |
 | [packet-loss](packet-loss.md) | Recovering a lost packet in less than 200 ms |
 | [short-timeouts](short-timeouts.md) | Keeping throughput when calls expire under overload |
@@ -56,6 +68,7 @@ Speed work is measured against `20f7a5f`, the first working version, or against 
 | [store-growth](store-growth.md) | Latency and memory with 100 million records |
 | [rejoin-guard](rejoin-guard.md) | Members that return with an old or empty disk |
 | [store-bookmarks](store-bookmarks.md) | Evidence that a store is complete and current |
+| [store-accepting-loss](store-accepting-loss.md) | What voids a bookmark |
 | [store-round-trips](store-round-trips.md) | Round trips to each store |
 | [store-purge](store-purge.md) | Purges and backups in proportion to changes |
 | [store-retention](store-retention.md) | Expiring IDs that carry their time |
@@ -70,5 +83,5 @@ Speed work is measured against `20f7a5f`, the first working version, or against 
 | [secret-arithmetic-checks](secret-arithmetic-checks.md) | Taint tracking and limb bounds |
 | [secret-arithmetic-review](secret-arithmetic-review.md) | A model's review of the secret arithmetic and the signer |
 | [promise-check](promise-check.md) | Independent checks of the promises, the docs and the relaxed tests |
-| [independent-review](independent-review.md) | A model's review of library assumptions, authorization and the public contract |
+| [independent-review](independent-review.md) | A model's review of the fail-closed fixes and the fan-out |
 | [test-cluster-start-up](test-cluster-start-up.md) | Starting large test clusters |

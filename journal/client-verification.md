@@ -1,5 +1,7 @@
 # Verifying a coordinator's answers
 
+The example `verification_cost` was last in commit `972cbe9`.
+
 ## Problem
 
 A client took every key from a coordinator, and the CLI verified a signature under the key in the same reply. A compromised

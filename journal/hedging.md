@@ -1,6 +1,7 @@
 # Hedging, replica choice and batch size
 
-[The batch interval](batch-interval.md) replaces the batch size and the number of hedges given here.
+[The batch interval](batch-interval.md) replaces the batch size and the number of hedges given here, and
+[replica choice](replica-choice.md) the turns and the withdrawals by latency. The scenarios `slow` and `paused` were last in `972cbe9`.
 
 ## Problem
 

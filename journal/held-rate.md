@@ -1,8 +1,13 @@
 # The held rate against 9d3e81e
 
+These are figures of `972cbe9` and earlier. [Doubling the held rate](doubling-the-held-rate.md) continues from there.
+
+`972cbe9` is the last commit with `benchmarks/delay_proxy.py`, and with these scenarios of `benchmarks/run.py`: `custody`, `cost-hold`,
+`distant`, `rolling`, `outage`, `cores`, `replicas`, `depth`, `traffic`, `counterparty`, `slow` and `paused`.
+
 ## Method
 
-[Performance](../docs/performance.md) defines the terms and gives the commands. The same `benchmarks/run.py` drove both
+[Performance](../docs/performance.md) defines the terms. The same `benchmarks/run.py` drove both
 release builds with default settings, alternately, three times each, on a fresh virtual machine with 32 AMD EPYC threads
 and no AVX-512 IFMA. Runs took 4 s after a warm-up of 2 s, and steal time was at most 2%. Each cell lists the runs in order.
 
@@ -70,3 +75,101 @@ about either build, and is the reason to check steal time before a series.
 |---|---|---|
 | Delayed replies | 375, 187, 932 | 1,625, 1,556, 2,506 |
 | Held requests | | None, 250, 707 |
+
+## The figures published with 972cbe9
+
+These were the manual's figures at that release, with its commands. The *AVX2 machine* is a shared virtual machine with 32 AMD EPYC
+threads and Linux 6.18, without AVX-512 IFMA. CPU is per session, over all service processes.
+
+### Latency and CPU
+
+AVX2 machine, commit `9b84d5c`, medians of three runs of
+`cost held-rate-hold --duration-s 4` and `saturation --first-search-rate 7000 --duration-s 4`.
+
+| Sessions/s | Fault | p50, ms | p99, ms | CPU, ms | Peer ÷ CPU |
+|---|---|---|---|---|---|
+| 4,000 | None | 24 | 34 | 2.46 | 1.14 |
+| 4,000 | Delayed replies | 24 | 34 | 2.64 | 1.04 |
+| 4,000 | Held requests | 33 | 82 | 4.41 | 0.66 |
+| 7,000 | None | 46 | 64 | 1.91 | 1.41 |
+| 8,400 | None | 60 | 87 | 1.94 | 1.51 |
+| 10,080 | None | 73 | 215 | 2.08 | 1.45 |
+
+Every session was signed in time at each of these rates.
+
+| At 4,000/s without a fault | Coordinator | Groups | Signers | Witnesses |
+|---|---|---|---|---|
+| CPU, ms | 0.16 | 0.75 | 1.50 | 0.05 |
+| Largest process, MB | 68 | 51 | 43 | 27 |
+
+### Medians of the other workloads
+
+AVX2 machine, commit `1a30b15`, 4,000 sessions/s without a fault, medians of three runs of
+`trees transports replicated after-idle counterparty --duration-s 3`.
+
+| Workload | p50, ms | p99, ms | CPU, ms |
+|---|---|---|---|
+| 5 signers | 17 | 26 | 0.59 |
+| 256 signers in 16 groups, at 250 sessions/s | 31 | 57 | 107 |
+| 10,000 trees of 10 out of 50 signers | 16 | 30 | 2.44 |
+| Unary gRPC | 28 | 39 | 2.85 |
+| HTTP | 36 | 59 | 3.39 |
+| Two replicas of each signer and group, three coordinators | 16 | 26 | 5.08 |
+| The first second of load on a new cluster that idled for 2 s | | 54 | |
+| Counterparty, fresh nonce | 95 | 213 | 5.83 |
+| Counterparty, reserved nonce | 166 | 1 to 11% rejected | 5.78 |
+
+Counterparty sessions at this rate saturate the machine.
+
+### Loss of a process
+
+AVX2 machine, commit `832ee2c`, one run of `failover`: 4,000 sessions/s with two replicas of each signer and group and
+three coordinators. Each process was down for 3 s. No session failed or was late.
+
+| Process | Slowest session when killed, ms | When paused, ms |
+|---|---|---|
+| Signer | 66 | 100 |
+| Group | 37 | 76 |
+| Witness | 114 | 290 |
+| Follower | 34 | 237 |
+| Leader | 104 | 322 |
+
+### Audit logs
+
+AVX2 machine, commit `832ee2c`, medians of three runs of `audit-log --rate 7000 --duration-s 3`, with delayed replies.
+Held requests were not measured.
+
+| [Logs](../docs/operations.md#audit-logs) on every signer and the coordinator | p99, ms | CPU, ms |
+|---|---|---|
+| None | 69 | 2.12 |
+| `sync = false` | 69 | 2.19 |
+| `sync = true` | 77 | 2.32 |
+
+### Tail latency with 10 ms per link
+
+```sh
+cargo build --release --features fault-injection
+python3 benchmarks/run.py tail-replies tail-held --rate 500 --link-delay-ms 10
+```
+
+Each `tail-*` scenario runs `topologies/large.toml` with a round trip of 10 ms on the client's link and on
+every link of the tree. It alternates three runs without the fault and three with it, and prints the ratio of
+each pair's p99. The machine must be otherwise idle: noise raises both figures and hides the difference.
+
+These are ranges of the three pairs at 500 sessions/s, on the AVX2 machine. The build is commit `e885244`
+with the 9 ms batch interval of `5599a18`, and `832ee2c` in the last two rows.
+
+| Scenario | Fault at every leaf | Healthy p99, ms | p99 with the fault, ms | Ratio | Attempts per session |
+|---|---|---|---|---|---|
+| `tail-replies` | 1% of the replies are 250 ms late | 63 | 73 | 1.15 to 1.16 | 1.01 |
+| `tail-held` | 1% of the requests are held for 250 ms | 62 to 63 | 116 to 117 | 1.84 to 1.87 | 1.80 |
+| `tail-reserved --duration-s 6` | Late replies, with a reserved nonce | 72 to 73 | 78 to 80 | 1.07 to 1.10 | 1.00 |
+| | Held requests, with a reserved nonce | 72 to 74 | 315 to 316 | 4.26 to 4.39 | 1.00 |
+| `tail-approver` | 1% of a gRPC approver's answers are 250 ms late | 64 | 74 to 75 | 1.16 to 1.17 | 1.01 |
+| `tail-paused --duration-s 6` | Each of two replicas is paused 1% of the time, for 200 ms | 61 | 134 to 216 | 2.18 to 3.52 | 1.14 to 1.33 |
+| `tail-loss --duration-s 4` | 1% of the packets are lost | 64 | 90 to 106 | 1.39 to 1.67 | 1.00 |
+
+`tail-loss` drops 1% of the packets that a leaf sends to its parent and witnesses, in a private network namespace. It needs root, `ip` and `nft`.
+`tail-loss-old-kernel` repeats it without the socket option, and `tail-loss-route` then adds `rto_min` to the routes.
+
+With three coordinators, the healthy p50 is 7.1 to 7.2 round trips of a link through any of them (`round-trips --duration-s 3`).

@@ -1,5 +1,7 @@
 # Where jobs run
 
+Groups' aggregation, which gained nothing at idle priority here, [now runs there too](fan-out.md).
+
 ## Problem
 
 More than 40 processes may share 32 cores, yet one signer alone on a machine must use many cores.

@@ -1,6 +1,9 @@
 # Running on many machines
 
-[Scaling](../docs/scaling.md) has the hardware and the final figures. Most runs here are single runs of 6 to
+All figures here are from `972cbe9` or earlier, and [the last section](#the-figures-published-with-972cbe9) has the hardware and that
+release's results. [Admission](admission.md), [the batch interval](batch-interval.md) and [the fan-out](fan-out.md) were redesigned since.
+
+Most runs here are single runs of 6 to
 60 s on successive sets of shared virtual machines, whose speed changed by more than most code changes did.
 They show where the limits are, and only the large differences are significant.
 
@@ -122,7 +125,7 @@ replicas. The round trip was about 4 ms, and steal reached 22%.
 | 4,000; 20,000; 40,000 | 9d3e81e | 36, 55; 64, 111; 27,000 signed/s |
 
 The I/O threads of coordinators and groups used half a core, and a signer about one core. All later runs were on the
-60 machines of [scaling](../docs/scaling.md). These had 40,000 sessions/s and delayed replies:
+60 machines of [the last section](#the-figures-published-with-972cbe9). These had 40,000 sessions/s and delayed replies:
 
 | Commit | Signer, group replicas | Attempts per session | p50, p99 ms |
 |---|---|---|---|
@@ -184,3 +187,133 @@ With delayed replies, 9b84d5c had a p99 of 291, 148 and 238 ms in runs of 12, 20
 the distance. The first of them began as the distance was added, and the third followed held requests. Their first
 seconds had a p99 of 378 and 359 ms, and no later second exceeded 174 ms. The first 4 s of 832ee2c after the distance was added
 had 331 ms. These runs kept the machines' default congestion control.
+
+## The figures published with 972cbe9
+
+These were the manual's figures at that release, for [`large.toml`](../topologies/large.toml) with three replicated coordinators, 1.2 million channels
+and default settings, on 60 machines with 218 cores. Every signature was verified.
+
+| Machines | Cores each | Processes on each |
+|---|---|---|
+| 3 | 8 | One coordinator |
+| 4 | 2 | One witness |
+| 22 | 4 | One or two group replicas |
+| 30 | 3 | One or two signer replicas |
+| 1 | 8 | The load generator |
+
+They were shared AMD Zen 5 virtual machines with AVX-512 IFMA and Linux 7.3, running a release build with
+`fault-injection`. Traffic crossed software tunnels on the same cores, with an idle round trip of about 3 ms. Under
+load, CPU steal was 2% on the median machine and 46% on the worst. Speed varies between such machines and between
+runs, so compare only figures within one table.
+
+Slow leaves follow one of [two models](../docs/testing.md#fault-injection). With *delayed replies*, every signer sends 1% of its
+replies 250 ms late. With *held requests*, it holds 1% of its requests for 250 ms before it signs them.
+
+### Ten minutes at 40,000 sessions/s
+
+```sh
+nestsig dev layout --topology topologies/large.toml --output-dir layout --hosts "$HOSTS" \
+    --coordinators 3 --witnesses 4 --group-replicas 4 --signer-replicas 2
+for signer in $SIGNERS; do
+    nestsig dev fault --cluster layout/client/cluster.json --node "$signer" slow --probability 0.01 --delay-ms 250
+done
+nestsig bench --cluster layout/client/cluster.json --tree large --rate 40000 --duration-s 600 --channels 1200000
+```
+
+`HOSTS` lists a machine for each process. [Start the hosts](../docs/test-clusters.md#several-machines) after the first command.
+
+Commit 9b84d5c, with the reference run just before the long one:
+
+| Sessions/s | Slow leaves | Duration | Sessions | Unsigned or past 2 s | Attempts per session | p50 | p99 | Maximum |
+|---|---|---|---|---|---|---|---|---|
+| 4,000 | None | 15 s | 60,087 | 0 | 1.03 | 37 ms | 95 ms | 177 ms |
+| 40,000 | Delayed replies | 600 s | 24,007,924 | 0 | 1.26 | 107 ms | 227 ms | 629 ms |
+
+**The p99 is 2.4 times the reference, which misses the target of 2.** Other runs of the reference had 53 to 83 ms, which
+would make it 2.7 to 4.3 times. The load causes the difference, and not the delayed replies. Latency did not drift:
+in each minute, the median second had a p99 of 181 to 228 ms. With held requests, p99 at this rate is 446 ms in the
+short run below.
+
+### Highest rate
+
+These are single runs of 8 s on the same layout, with commit 832ee2c, and with the previous release, 9d3e81e, in between.
+An entry is the p50 and p99 in ms, or the share of calls that were rejected as `overloaded`. Every other call was
+signed within 2 s. A run this short does not show that a rate can be sustained.
+
+| Offered sessions/s | Delayed replies | Held requests | 9d3e81e, delayed replies |
+|---|---|---|---|
+| 20,000 | 73, 119 | 119, 363 | 138, 427 |
+| 30,000 | | 151, 384 | 14% rejected |
+| 40,000 | 115, 229 | 212, 446 | 33% rejected |
+| 50,000 | 156, 309 | 0.6% rejected | |
+| 60,000 | 206, 417 | 346, 640 | |
+| 70,000 | 311, 681 | 1.6% rejected | |
+| 80,000 | 0.4% rejected | 15% rejected | |
+| 90,000 | 21% rejected | | |
+
+Each run starts from idle. With held requests at 50,000 and 70,000 sessions/s, all rejections were in the first second.
+
+On one machine, `benchmarks/run.py cores replicas` measured capacity against the number of cores and replicas. Those
+scenarios were last in `972cbe9`.
+
+### Faults
+
+Commit b48b643 ran 4,000 sessions/s with delayed replies for 430 s, with two replicas of each signer and group.
+The faults came one at a time. Most lasted 5 to 7 s, the full disk 16 s, and the replacement a minute.
+
+| Fault | Slowest signed session, ms |
+|---|---|
+| Power loss on one replica of every signer at once, on a group, on a witness | 435 |
+| Power loss on each coordinator in turn, twice on the leader | 360 |
+| The leader is killed, and restarts from an old disk | 134 |
+| The leader's machine is destroyed, and replaced with an empty disk | 450 |
+| Full and one-way partitions of each coordinator, each kind also of the leader | 520 |
+| A full and a one-way partition of one replica of every signer | 292 |
+| A one-way partition of one replica of every group and of two witnesses | 842 |
+| A coordinator is cut off from all groups, but not from clients or the store | 1,134 |
+| 1% packet loss from every machine; 20% from one replica of every signer | 83; 351 |
+| Each coordinator's disk in turn is limited to 20 operations/s | 552 |
+| The leader's disk is full | 186 |
+
+Of 1,719,983 sessions, **15 were rejected as `overloaded`**, just after the leader had stopped receiving. All others were
+signed within 2 s. Commit 832ee2c has newer admission control, and ran only seven partitions: five of the leader,
+one of a replica of every signer, and one of a coordinator from all groups. It signed all 280,370 sessions within 1,134 ms.
+
+A [lookup afterwards](../docs/testing.md#another-deployment) returned the same signature for each signed session, and no record
+for a rejected one. The signers' captures, with 53 million partial signatures, show no reused nonce. The new coordinator
+copied 1.65 million records in 17 s. Only the [client libraries](../docs/clients.md#failover) mask a coordinator that is cut
+off from the tree.
+
+### 80 ms to one subtree
+
+The subtree `west` and its two witnesses were 80 ms away. Commit 832ee2c ran 4,000 sessions/s with one replica of each
+signer and two of each group.
+
+| Round trip to `west` | Delayed replies: p50, p99 ms | Held requests: p50, p99 ms |
+|---|---|---|
+| 3 ms, median of three runs of 6 s | 41, 62 | 49, 132 |
+| 80 ms, one run of 40 s and one of 10 s | 115, 162 | 116, 360 |
+
+The target is that the distance adds at most 1.3 round trips to the p99. With delayed replies it adds 1.25, a margin
+that is within these machines' noise. The run excludes the first 4 s after the distance was added, whose p99 was 331 ms.
+**With held requests it adds 2.9**, because a hedge crosses the long link again.
+
+### Cost per node
+
+These costs are per session during one minute of the 10-minute run, at 1.24 attempts per session, summed over a node's
+replicas. Multiply by the rate, and divide by the number of replicas. Bytes exclude TLS, client and store traffic.
+
+| Node | CPU, µs | Bytes sent | Bytes received | Largest resident memory of a process, MB |
+|---|---|---|---|---|
+| Signer at depth 4 | 25 to 32 | 290 | 1,350 | 141 |
+| Group of four signers at depth 4 | 54 to 58 | 5,700 | 2,170 | 149 |
+| Other groups | 40 to 56 | 1,840 to 3,430 | 1,140 to 1,640 | 136 |
+| All three coordinators | 164 | 1,570 | 900 | 521 |
+| All four witnesses | 16 | 25 | 37 | 27 |
+
+- Processors without IFMA need more CPU: see [arithmetic](../docs/arithmetic.md). They were not measured here.
+- A session costs more at a lower rate, because batches are smaller.
+- One store [saturates near 120,000 records/s](store-growth.md), so records are not sharded.
+- Add group replicas for bandwidth: at 40,000 sessions/s, a group of four signers sends 230 MB/s.
+- Add signer replicas where machines are unevenly fast. Every session waits for the slowest signer.
+- Keep all of a signer's witnesses at its site, because each session waits for one.

@@ -4,7 +4,7 @@ The first check is in [fault-harness](fault-harness.md). The latest comes first 
 
 ## Fifth check
 
-A model that did not write the code listed the promises of the brief and the manual, and checked recorded calls
+A model that did not write the code listed the promises of the requirements and the manual, and checked recorded calls
 against them with a recorder and checker of its own, which are not in the repository. The checker derives all keys from
 the signers' keys, and verifies signatures and partial signatures with libsecp256k1. It detected each of 13 planted violations.
 

@@ -1,5 +1,7 @@
 # Cost of the protocol arithmetic
 
+The hint that this entry rejects was [later adopted](hints-and-self-verification.md). [Arithmetic per session](arithmetic-per-session.md) has the later costs.
+
 In the 30-signer tree, 42 nodes derive the values of every session, so a microsecond in `derive_sessions` is 42 µs per session.
 
 All figures are µs per item on a 32-core Zen 5 virtual machine at a load average of 20 to 40. Its cores switch between two speeds about 1.4

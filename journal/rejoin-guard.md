@@ -18,7 +18,7 @@ says that it adds no safety.
 | Rejoin under a new ID through a membership change | Safe, but needs a running quorum, so a restart of all members needs an operator. |
 | A floor, from a barrier entry or from all members | Chosen. It needs no clock and no change to openraft. |
 
-[Why the replicated store is safe](../docs/replication.md#why-it-is-safe) has the mechanism and the argument.
+[Why the replicated store is safe](../crates/nestsig-raft/README.md#why-it-is-safe) has the mechanism and the argument.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # Repeating a reply, and announcing capabilities
 
+[The fan-out](fan-out.md) replaces this entry's rule for when to repeat, and [replica choice](replica-choice.md) its handling of paused replicas.
+
 ## Problem
 
 With 10 ms on each link, 1% of delayed replies at each of 30 leaves raised p99 from 61 to 220 ms. A hedge

@@ -1,5 +1,7 @@
 # Vector arithmetic for public data
 
+The hint that this entry rejects was [later adopted](hints-and-self-verification.md), and processors without IFMA got [their own back end](avx2-and-affine-sums.md).
+
 A session of the 30-signer tree needs 42 `P + k*G` (84 with a cold channel), 53 `P + k*Q` and 11 partial verifications. On libsecp256k1 the
 first two alone cost 2.3 ms, more than the whole peer (1.6 to 1.8 ms).
 

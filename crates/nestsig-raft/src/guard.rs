@@ -3,7 +3,7 @@
 //! Raft is safe only if a member remembers its vote and the entries that it acknowledged. A member
 //! that starts cannot tell a current disk from an old or empty one, so it first obtains from the
 //! others a [`Floor`]: an upper bound on everything that it promised before and that still matters.
-//! docs/replication.md has the safety argument.
+//! The crate's README.md has the safety argument.
 
 use std::convert::Infallible;
 use std::time::Duration;

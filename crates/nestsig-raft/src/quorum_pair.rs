@@ -2,7 +2,7 @@
 //!
 //! Forwarding costs one round trip and the leader's own quorum another. But a follower that
 //! forwards a read has itself confirmed the leadership, and a follower that has synced an entry
-//! knows that it is committed once the leader has synced it too. docs/replication.md has
+//! knows that it is committed once the leader has synced it too. The crate's README.md has
 //! the safety argument.
 
 use std::future::ready;

@@ -1,4 +1,4 @@
-//! An exhaustive search of a model of Raft with the rejoin guard. docs/replication.md#why-it-is-safe
+//! An exhaustive search of a model of Raft with the rejoin guard. The crate's README.md
 //! describes what the model leaves out.
 //!
 //! A call and its response are one step. A late response is equivalent to a caller that acts on it

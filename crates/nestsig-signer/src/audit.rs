@@ -1,4 +1,4 @@
-//! The lines of a signer's audit log. `docs/audit-log.md` describes their fields.
+//! The lines of a signer's audit log. `docs/operations.md` describes their fields.
 
 use nestsig_musig::Taproot;
 use nestsig_node::signer::{AuditDecision, AuditEntry};
