@@ -2,6 +2,85 @@
 
 The first check is in [fault-harness](fault-harness.md). The latest comes first here.
 
+## Sixth check
+
+A model that did not write the code checked the rewritten coordinator, fan-out, links and arithmetic. Its recorder and
+checker are not in the repository. The checker derives all keys from the signers' keys, verifies every signature and
+partial signature with libsecp256k1, and detected each of 9 planted violations.
+
+Seven clusters ran at once on 16 threads of a busy machine, for about 80 s each. Five had `custody.toml`, single or replicated,
+with 300 sessions/s over gRPC, and 60 sessions and 15 channel updates per second over HTTP. Those included concurrent
+repeats, conflicts, erasures, races for one reserved nonce, and timeouts of 100 to 1,000 ms in a fifth of the sessions.
+The faults were kills, pauses, restarts, freezes, corrupt, slow and late nodes, old and empty disks, and the old-disk test.
+Two had `large.toml` on two threads, with 2,500 to 6,000 sessions/s. At the end, all coordinators were killed, and
+every HTTP session and a sample of the others was read back.
+
+### Final run, at 50614c4
+
+It had 125,228 HTTP calls, 297,494 gRPC sessions, 5,542 reservations and 81 faults.
+
+| Promise | Violations |
+|---|---|
+| 1: each signature and partial signature verifies for its request | None |
+| 2, as clients see it: no nonce appears twice, and a reservation signs once | None |
+| 3: an ID has one outcome, which survives every fault. A rejected call records nothing. An erased result is never returned. | None |
+| 4: a failure arrives in time and names a path. No `timeout`, refusal or invalid signature names a healthy node. | None |
+| Nothing is signed without a leaf, and a replica masks the fault of another. | None |
+| A reservation is lost only by a restart, and the sampled signer's quota does not leak. | None |
+| An overload does not consume a reserved nonce. | **8 calls** got `nonce_lost` for `late`, of 358 reservations in the replicated overload. |
+| No rejection below capacity, with the default timeout | **48** after a coordinator's pause of 0.9 s while a leaf was paused; **3** while a leaf delayed every reply by 2.5 s |
+| The same with shorter timeouts | **315.** Those that were read waited behind a fault that outlasted their timeout. |
+| A leaf that takes 900 ms per request fails no session with the default timeout. | **7** were `late`. |
+| An unsigned session names the whole path. | **21** with short timeouts named only an ancestor. |
+
+The likely cause of the 48 is that replies which waited during the pause count as slow deliveries, so the stalled child
+seems to deliver. That is not confirmed. A coordinator without its store answers `overloaded` at once, also for a recorded session.
+
+Not checked: promise 5, nonces on links, memory rollback, partitions, full disks, PostgreSQL, approvers, retention, a second
+client, and the share of capacity that is signed under overload.
+
+### Findings of earlier runs
+
+| Finding | Evidence | Result |
+|---|---|---|
+| A child whose latency exceeded the horizon shrank its window to the minimum. | With 1 s per request at 300 sessions/s, 1,151 calls were rejected. 972cbe9 signed all. | Fixed in c4fe735 |
+| An overload with replicas and reserved nonces recorded `timeout` against healthy nodes. | 94 calls, in one of three runs before d175c94 | Absent in two runs since. That commit removed copies of cancellations, the likely cause. |
+| A delivered reservation erased the finding about a late leaf. | 160 calls named only `desk`. | Fixed, with a test |
+| One rejected call of 100 ms made its flow reject calls of 2 s early. | Found by reading, after rejections at 300 sessions/s as an outage ended | Fixed, with a test |
+| `bench` reported a valid partial signature as invalid if its reservation had got no answer. | 19 in one run, all valid for libsecp256k1 | Fixed, with a test |
+
+A wrong guess: the recorded timeouts first looked like a false claim of a dropped reply. Reading that path found no fault.
+
+### Upgrades from 972cbe9
+
+Each process was restarted with the new binary under the same load, one at a time. Both replicated orders followed
+[the manual](../docs/operations.md#upgrades), with `cordoned = true` and SIGHUP, and waited 6 s after each cordon. No other step was needed.
+
+| Order | gRPC sessions, all signed | Slowest | Reservations lost |
+|---|---|---|---|
+| Replicated, coordinators first | 19,488 | 87 ms | 0 of 892 |
+| Replicated, children first | 19,654 | 205 ms | 0 of 945 |
+| No replicas, random order | 10,547 | 580 ms | 108 `nonce_lost` answers for 417, as documented |
+
+Every HTTP session and a sample of the gRPC sessions read back unchanged, from the embedded and the replicated store.
+In an earlier run on a starved machine, one session of 100 ms recorded `timeout` against a healthy signer while the versions
+were mixed. A group of 972cbe9 still blames by time, so the new rule holds only once all groups are upgraded.
+
+### Tests that changed since 972cbe9
+
+| Test | Change | Verdict |
+|---|---|---|
+| Harness: `availability` | It accepted `outcome_unknown` for any faulty node, so it passed a coordinator that never records a failure. | Too broad. A node that is down throughout a call must be recorded again. |
+| Simulator: overload | The upper bound on the signed rate went from 1.5 to 2.5 times the capacity. | Restored; the highest rate was 1.07 times. |
+| Simulator: an exhausted hedge budget | Its replacement had no paused replica. | The old test passes, and is restored. |
+| Simulator: forged reports | One in eight is retryable, instead of one in two. | A weaker workload. A new test makes all retryable, and requires the path and at most 12 attempts per session. |
+| Simulator: a single stall | `timeout` or `late`, if both the node and an ancestor have replicas | Looser by design. The path stays exact. |
+| Simulator: a late node, a timeout of 100 ms, a withheld signature without announcements | `late` with the exact path, instead of a record | Follows from the blame rule |
+| Simulator: healthy subtrees | Only `timeout` is checked, so `late` may name a healthy node outside the single-fault phase. | Follows from the blame rule. Its excuses for coordinators are narrower. |
+| Both blame checkers | A failure without a culprit is never excused. | Stricter |
+| Both nonce checkers, the padding check, `not_found` for a deleted reservation | A `Repeat` may get the same nonce again; one constant report may be blank. | Sound |
+| Cluster: an unavailable approver | At least one refusal, instead of exactly one | Looser, since the call is now retried |
+
 ## Fifth check
 
 A model that did not write the code listed the promises of the requirements and the manual, and checked recorded calls
