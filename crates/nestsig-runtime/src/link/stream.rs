@@ -24,6 +24,8 @@ const PING: u8 = 1;
 const PONG: u8 = 2;
 /// The last message. It has the reason as text.
 const CLOSE: u8 = 3;
+/// The rest of a reason is dropped, since it is logged.
+const MAX_REASON_BYTES: usize = 1024;
 const HEADER_BYTES: usize = 4;
 const MAX_MESSAGES_PER_WRITE: usize = 8;
 /// An empty frame takes more memory than bytes, so the rest of a long backlog stays in the socket.
@@ -164,9 +166,8 @@ impl StreamLink {
                 PING => self.queue_message(PONG, Bytes::new())?,
                 PONG => {}
                 CLOSE => {
-                    return Err(LinkError::EndedWithReason(
-                        String::from_utf8_lossy(&payload).into(),
-                    ));
+                    let reason = &payload[..payload.len().min(MAX_REASON_BYTES)];
+                    return Err(LinkError::EndedWithReason(String::from_utf8_lossy(reason).into()));
                 }
                 kind => return Err(LinkError::UnknownMessage(kind)),
             }
@@ -255,6 +256,19 @@ mod tests {
         link.transfer_frames(&mut Context::from_waker(Waker::noop()), |_| frame_count += 1)
             .unwrap();
         assert_eq!(frame_count, MAX_READS_PER_TRANSFER);
+    }
+
+    #[test]
+    fn long_reason_is_truncated() {
+        let [mut sender, mut receiver] =
+            <[_; 2]>::from(duplex(2 * MAX_FRAME_BYTES)).map(StreamLink::new);
+        let context = &mut Context::from_waker(Waker::noop());
+        sender.queue_message(CLOSE, vec![1; MAX_FRAME_BYTES].into()).unwrap();
+        sender.transfer_frames(context, drop).unwrap();
+        let error = receiver.transfer_frames(context, drop).unwrap_err();
+        let message_length = error.to_string().len();
+        assert!(matches!(error, LinkError::EndedWithReason(_)));
+        assert!(message_length < 16 * 1024, "message_length {message_length}");
     }
 
     #[test]
