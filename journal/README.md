@@ -84,5 +84,5 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [secret-arithmetic-review](secret-arithmetic-review.md) | A model's review of the secret arithmetic and the signer |
 | [promise-check](promise-check.md) | Independent checks of the promises, the docs and the relaxed tests |
 | [library-review](library-review.md) | A model's review of library assumptions, authorization and the public contract |
-| [independent-review](independent-review.md) | A model's review of the fail-closed fixes and the fan-out |
+| [independent-review](independent-review.md) | Two models' reviews: the fail-closed fixes and the fan-out; the hints, the coordinator and the transport |
 | [test-cluster-start-up](test-cluster-start-up.md) | Starting large test clusters |

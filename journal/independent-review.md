@@ -13,7 +13,7 @@ the batch checks and the fan-out. It is no substitute for a cryptographer's audi
 | On a full disk, the client libraries did not send a repeated sign call or a status call. | On a full tmpfs, HTTP returned the record and the CLI `overloaded`. A call now tries each such coordinator once. |
 
 An unverified root point was safe for keys and blame, but could reveal a group. Given a wrong one, a signer signed, while a group with a child that lacks the
-capability failed with `invalid_context`. Root points are now [verified like other hints](arithmetic-per-session.md#rejected), a fix that this review has not seen.
+capability failed with `invalid_context`. Root points are now [verified like other hints](arithmetic-per-session.md#rejected), a fix that the [second review](#second-review) has read.
 
 ## Tests and checkers
 
@@ -52,3 +52,34 @@ every link under a new cluster's first sessions. The step stays.
 - A replica that corrupts its signatures while its sibling is paused, but connected, is named and not recorded.
 - `freeze` recognizes the named replica by the file beside its configuration. Two replicas whose configurations share a directory can confirm for each other.
 - A timer of `Outstanding` that is already due when the links are flushed waits for the next heartbeat tick, at most 50 ms.
+
+## Second review
+
+Another model, which wrote none of the code either, read root points, the batch weights, the scratch arena, the AVX2 table scan, the coordinator,
+the stream transport and blank reports. It is no cryptographer's audit. Only the two findings below were confirmed by tests; the rest is reasoning from the code.
+
+| Finding | Evidence before the fix |
+|---|---|
+| A repeated reservation was answered from a follower's local read, and so was a failed or erased session. After retention had deleted the record, an ID could answer `expired` and then return that record. Nothing was signed. Every record that a local read finds is now read again linearizably. | The replicated retention test failed in the whole suite. `stale_reads.rs` reproduces both cases without timing. |
+| The stream transport logged a peer's whole close reason, which gRPC limits to 16 KiB. The log's rate limiter keeps the last text of each of 33 causes. It is now cut at 1,024 bytes. | A reason of 4 MiB became an error text of 21 MB. |
+
+No fault was found in the following.
+
+- **Root points.** A root point that replaces a product always yields a claim, also without a hint for `R`, and one without a counterparty is unused.
+  The transcript covers all four values of a claim, the base point through its binding value. After a mismatch, the second signature rests on no hint,
+  and the witness's digest covers its values.
+- **Weights.** A signer's own claims hold whatever the hint is, since it computes `s` from the values that it checks. They add zero, so a wrong hint can
+  cancel only against another hint, under 128-bit weights. The weights pass through variable-time code and are not erased. That reveals nothing about
+  another batch, whose seed covers other nonces, and hints are sound with public weights.
+- **The arena** has no `unsafe` code outside `bumpalo`. The only secrets in it are the Jacobian sums and the products of their `z`, and both are zeroized.
+- **The table scan and the recoding.** Of the 16 groups, exactly one leaves an offset below 16, also when the subtraction wraps. Each of the 128 window values gives its odd digit.
+- **The coordinator.** Each signature or partial signature in an answer comes from a value that the store returned. A claim is one insertion, and precedes the attempt. A repeat of the claiming
+  session may send a second attempt, even for another message; the signers' erasure of the nonce is what stops a second signature.
+- **The transport.** Both transports pass the same two authorization checks. Lengths are checked before any allocation, and pongs count against the queue's limit.
+
+Left as they are:
+
+- A group cannot read a child's sealed report, so it forwards those without a limit, while a signer seals only 20 per second for lost nonces. A parent can infer
+  a group from that rate, though not from any one record. The security page now says so.
+- After a wrong root point, a group's offset term `u + B*v` passes through variable-time code under two values of `B`. A leak would reveal a group, and no key.
+- A link that closes between a claim and the sending of its attempt loses the reserved nonce, although no signer has used it.
