@@ -247,7 +247,7 @@ fn blank_report_of_a_child_is_replaced_up_to_the_report_rate_and_never_partly_fo
 }
 
 #[test]
-fn copies_of_a_cancellation_are_forwarded_only_after_another_reservation() {
+fn copy_of_a_cancellation_is_forwarded_only_after_a_reservation_or_a_second() {
     let mut fixture = Fixture::start_group();
     let cancellation = ParentRecord::Cancel { attempt_id: [1; 16] };
     for _ in 0..2 {
@@ -256,4 +256,10 @@ fn copies_of_a_cancellation_are_forwarded_only_after_another_reservation() {
         let forwarded = fixture.sent_to_first_child.drain(..);
         assert_eq!(forwarded.filter(|record| *record == cancellation).count(), 1);
     }
+    for delay in [Duration::ZERO, Duration::from_secs(1), MAX_DEFERRAL] {
+        fixture.now += delay;
+        fixture.send_parent_records(vec![cancellation.clone()]);
+    }
+    let forwarded = fixture.sent_to_first_child.iter();
+    assert_eq!(forwarded.filter(|record| **record == cancellation).count(), 2);
 }
