@@ -56,12 +56,16 @@ every link under a new cluster's first sessions. The step stays.
 ## Second review
 
 Another model, which wrote none of the code either, read root points, the batch weights, the scratch arena, the AVX2 table scan, the coordinator,
-the stream transport and blank reports. It is no cryptographer's audit. Only the two findings below were confirmed by tests; the rest is reasoning from the code.
+the stream transport and blank reports. It is no cryptographer's audit. Only the two findings in the table were confirmed by tests; the rest is reasoning from the code.
 
 | Finding | Evidence before the fix |
 |---|---|
 | A repeated reservation was answered from a follower's local read, and so was a failed or erased session. After retention had deleted the record, an ID could answer `expired` and then return that record. Nothing was signed. Every record that a local read finds is now read again linearizably. | The replicated retention test failed in the whole suite. `stale_reads.rs` reproduces both cases without timing. |
 | The stream transport logged a peer's whole close reason, which gRPC limits to 16 KiB. The log's rate limiter keeps the last text of each of 33 causes. It is now cut at 1,024 bytes. | A reason of 4 MiB became an error text of 21 MB. |
+
+The Python test of a revocation failed in five of five runs. It expected `outcome_unknown`, which needs a call in flight when the connection closes; a call
+that reached no coordinator is `overloaded`, as documented. The test now accepts either for the first failing call, and requires that the next one names
+the revoked key. Nobody else has checked this change.
 
 No fault was found in the following.
 

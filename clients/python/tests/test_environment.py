@@ -77,10 +77,12 @@ def test_reload_applies_a_revocation_in_the_cluster_file(
         client.sign("trusted", tree="main", message=b"", timeout_ms=TIMEOUT_MS)
         subprocess.run([*command, f"--certificate={coordinator['data_dir']}/tls.crt"], check=True)
         client.reload_credentials()
-        # The connection closes in the background.
-        with pytest.raises(nestsig.OutcomeUnknownError):
+        # The connection closes in the background, so one call may be in flight.
+        with pytest.raises((nestsig.OutcomeUnknownError, nestsig.OverloadedError)):
             for _ in range(1000):
                 client.sign("trusted", tree="main", message=b"")
+        with pytest.raises(nestsig.OverloadedError, match="is revoked"):
+            client.sign("trusted", tree="main", message=b"")
 
 
 def test_async_client_serves_other_loops_while_one_is_stopped(cluster: DevCluster) -> None:
