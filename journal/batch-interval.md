@@ -20,7 +20,7 @@ It is 0.1 ms × √rate, from 2 to 10 ms, and at least a part of the attempts' q
 A long interval causes part of the delay that lengthens it. An eighth was chosen, so that batches still grow on a saturated machine.
 
 Three coordinators size the interval by their total rate, and release their batches at the same wall-clock times.
-That needs no extra hop, unlike forwarding every call to one leader. The alignment's own gain was within the noise: 2.86 to
+They round it to 3, 6, 12 or 24 ms, so that unequal intervals still coincide. That needs no extra hop, unlike forwarding every call to one leader. The alignment's own gain was within the noise: 2.86 to
 2.98 ms of CPU per session at 4,000/s, against 2.99.
 
 ## Hedges
