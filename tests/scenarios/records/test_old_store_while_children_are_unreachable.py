@@ -1,0 +1,61 @@
+"""Fault: the coordinator's machine returns from an older disk snapshot, with its bookmark file in
+the default location, and its children do not answer for the first seconds. After 1 s it serves the
+older store: a confirmed ID is `not_found`, and an erased signature is returned. Argument `restart`
+restarts the children instead, and then the ID is signed again.
+
+Expected: no answer comes from an older store. With `--control` the children answer at once.
+"""
+
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from support.api import get_error_code
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.cluster import create_two_signer_cluster
+from support.concurrency import wait_until
+from support.processes import restart_with_log
+
+
+@known_issue
+@pytest.mark.parametrize("variant", ["default", "restart"])
+def test_old_store_while_children_are_unreachable(variant):
+    with create_two_signer_cluster() as cluster:
+        [coordinator] = cluster.find_processes("coordinator")
+        directory, children = Path(coordinator["data_dir"]), cluster.find_processes("signer")
+        require("signature" in cluster.sign("revoked", "t", b"old commitment"), "no signature")
+        time.sleep(1)
+        shutil.copytree(directory, directory.with_name("snapshot"))
+        cluster.send_request("DELETE", "/v1/sessions/revoked")
+        require("signature" in cluster.sign("payment", "t", b"pay alice"), "no signature")
+        time.sleep(1)
+        cluster.kill_process(coordinator)
+        shutil.rmtree(directory)
+        directory.with_name("snapshot").rename(directory)
+        for child in [] if IS_CONTROL else children:
+            if variant == "restart":
+                cluster.kill_process(child)
+                restart_with_log(cluster, child)
+            else:
+                os.kill(child["pid"], signal.SIGSTOP)
+        restart_with_log(cluster, coordinator)
+        time.sleep(2.5)
+        answers = [
+            get_error_code(cluster.send_request("GET", f"/v1/sessions/{name}")) or "a signature"
+            for name in ("payment", "revoked")
+        ]
+        for child in children:
+            os.kill(child["pid"], signal.SIGCONT)
+        time.sleep(1)
+        is_signed_again = wait_until(
+            lambda: "signature" in cluster.sign("payment", "t", b"pay bob"), 3
+        )
+        check_promise(
+            answers[0] != "not_found" and answers[1] != "a signature" and (not is_signed_again),
+            f"the confirmed ID answers {answers[0]}, and the erased one {answers[1]}; second "
+            f"signature: {is_signed_again}",
+        )

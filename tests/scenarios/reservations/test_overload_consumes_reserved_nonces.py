@@ -1,0 +1,46 @@
+"""An overload must reject or delay sessions with reserved nonces, and not record `nonce_lost`
+against a healthy node.
+
+The groups, signers and witnesses of the 30-leaf tree share one core, and get 4,000 sessions per
+second with the default timeout. No process stops and no link closes. With `--control`, the rate is
+50 per second.
+"""
+
+import os
+import subprocess
+
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.bench import count_culprits, count_outcomes, finish_bench, start_bench
+from support.cluster import Cluster
+from support.commands import REPOSITORY
+
+RATE = 50 if IS_CONTROL else 4000
+
+
+@known_issue
+def test_overload_consumes_reserved_nonces():
+    with Cluster(REPOSITORY / "topologies/large.toml", "--allow-counterparty") as cluster:
+        cluster.wait_until_signing("large")
+        for process in cluster.info["processes"]:
+            if process["role"] != "coordinator":
+                subprocess.run(
+                    ["taskset", "-apc", str(max(os.sched_getaffinity(0))), str(process["pid"])],
+                    capture_output=True,
+                    check=True,
+                )
+        history = []
+        for _ in range(3):
+            history += finish_bench(
+                start_bench(
+                    cluster, "large", RATE, 6, "--counterparty", "--reservations", RATE * 5 // 2
+                )
+            )
+            if "nonce_lost" in count_outcomes(history):
+                break
+        outcomes = count_outcomes(history)
+        require("signed" in outcomes, f"no session was signed: {outcomes}")
+        check_promise(
+            "nonce_lost" not in outcomes,
+            f"at {RATE}/s: {outcomes['signed']} signed, {outcomes.get('nonce_lost', 0)} "
+            f"nonce_lost; recorded culprits {count_culprits(history)}",
+        )

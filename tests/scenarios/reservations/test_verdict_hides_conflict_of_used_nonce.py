@@ -1,0 +1,59 @@
+"""A session with a released or consumed nonce must not be recorded as `failed`: it is a `conflict`,
+and its ID stays unused.
+
+The signer `b` is paused, and 100 sessions with reserved nonces fill its window. Two further
+sessions name a released nonce and one that another session has consumed. After `b` has resumed,
+their repeats must answer `conflict`. With `--control`, only 2 sessions wait, so the window has
+room.
+"""
+
+import os
+import signal
+import time
+
+from support.api import describe_answer, send_long_request
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.channels import create_completions
+from support.cluster import create_two_signer_cluster
+from support.concurrency import start_thread
+from support.processes import get_process
+
+
+@known_issue
+def test_verdict_hides_conflict_of_used_nonce():
+    def send_session(session_id, body):
+        return send_long_request(cluster, "PUT", f"/v1/counterparty-sessions/{session_id}", body)
+
+    with create_two_signer_cluster("--allow-counterparty") as cluster:
+        cluster.wait_until_signing("t")
+        released_body, consumed_body, *bodies = create_completions(
+            cluster, 3 if IS_CONTROL else 101
+        )
+        os.kill(get_process(cluster, "b")["pid"], signal.SIGSTOP)
+        joiners = [start_thread(send_session, "first", consumed_body)]
+        time.sleep(0.2)
+        joiners += [
+            start_thread(send_session, f"s{index}", {**body, "timeout_ms": 5000})
+            for index, body in enumerate(bodies)
+        ]
+        time.sleep(0.5)
+        states = [
+            cluster.send_request("DELETE", f"/v1/nonces/{body['nonce_id']}").get("state")
+            for body in (released_body, consumed_body)
+        ]
+        require(states == ["released", "consumed"], f"the releases answer {states}")
+        sessions = {"with-released": released_body, "with-consumed": consumed_body}
+        for join in [
+            start_thread(send_session, *session) for session in sessions.items()
+        ] + joiners:
+            join()
+        os.kill(get_process(cluster, "b")["pid"], signal.SIGCONT)
+        cluster.wait_until_signing("t")
+        answers = {
+            session_id: describe_answer(send_session(session_id, body))
+            for session_id, body in sessions.items()
+        }
+        check_promise(
+            set(answers.values()) == {"conflict"},
+            f"after b has resumed, the repeats answer {answers}",
+        )

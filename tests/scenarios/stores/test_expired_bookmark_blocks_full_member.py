@@ -1,0 +1,82 @@
+"""Expected: a member with a full disk returns recorded answers, also with retention.
+
+Trigger: a signer is cut off from the leader, so it keeps a bookmark whose position retention
+deletes. Its link to the full member then reopens, and that member can never finish checking the
+bookmark. With `--control` the signer is not cut off.
+"""
+
+import signal
+import time
+import tomllib
+
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.cluster import create_two_signer_cluster
+from support.concurrency import wait_until
+from support.config import get_config_path, replace_text
+from support.disk_faults import FaultyDisk
+from support.link_proxy import LinkProxy
+from support.processes import find_leader_index, is_ready
+
+
+@known_issue
+def test_expired_bookmark_blocks_full_member():
+    with create_two_signer_cluster("--coordinators", 3, "--retention-s", 2) as cluster:
+        members, [signer] = (
+            cluster.find_processes("coordinator"),
+            cluster.find_processes("signer", "b"),
+        )
+        address, disks, proxies = (
+            tomllib.loads(get_config_path(signer).read_text())["listen"],
+            [],
+            [],
+        )
+        for member in members:
+            proxies.append(LinkProxy(cluster))
+            replace_text(
+                get_config_path(member),
+                f'"{address}"',
+                f'"{proxies[-1].add_delayed_link(address, 0)}"',
+            )
+            disks.append(FaultyDisk(cluster, member))
+            disks[-1].stop_process()
+            disks[-1].start_process()
+        require(
+            wait_until(
+                lambda: all(map(is_ready, members)) and find_leader_index(members) is not None, 20
+            ),
+            "no leader",
+        )
+        leader = find_leader_index(members)
+        full = (leader + 1) % 3
+        require("signature" in cluster.sign("payment", "t", b"m", leader), "no signature")
+        time.sleep(1)
+        disks[full].set_faults(write_errno=28, is_full=True)
+        require(
+            wait_until(lambda: not is_ready(members[full]), 10),
+            "the member is ready on a full disk",
+        )
+
+        require("signature" in cluster.sign("other", "t", b"m", leader), "no signature")
+        time.sleep(0.5)
+        if not IS_CONTROL:
+            proxies[leader].process.send_signal(signal.SIGSTOP)
+        require(
+            "error" not in cluster.send_request("DELETE", "/v1/sessions/other", coordinator=leader),
+            "no erasure",
+        )
+        proxies[full].process.send_signal(signal.SIGSTOP)
+        time.sleep(9)
+        proxies[full].process.send_signal(signal.SIGCONT)
+        time.sleep(3)
+        proxies[leader].process.send_signal(signal.SIGCONT)
+        time.sleep(3)
+
+        def get_session():
+            return cluster.send_request("GET", "/v1/sessions/payment", coordinator=full)
+
+        is_served = wait_until(lambda: "signature" in get_session(), 10)
+        check_promise(
+            is_served,
+            "with all links restored, the full member answers: "
+            f"{'the signature' if is_served else get_session()}",
+        )

@@ -1,0 +1,55 @@
+"""Load from `nestsig bench`."""
+
+import collections
+import json
+import secrets
+from pathlib import Path
+
+from support.commands import BINARY
+
+
+def start_bench(cluster, tree, rate, duration_s, *options, cluster_file=None):
+    history_path = Path(cluster.directory.name) / f"{secrets.token_hex(4)}.jsonl"
+    command = [
+        BINARY,
+        "bench",
+        "--cluster",
+        cluster_file or cluster.cluster_file,
+        "--tree",
+        tree,
+        "--rate",
+        rate,
+        "--duration-s",
+        duration_s,
+        "--peer-signers",
+        0,
+        "--history",
+        history_path,
+        "--json",
+        *options,
+    ]
+    return cluster.spawn(list(map(str, command))), history_path
+
+
+def finish_bench(bench):
+    process, history_path = bench
+    process.wait()
+    return [json.loads(line) for line in history_path.read_text().splitlines()]
+
+
+def count_outcomes(history):
+    return dict(collections.Counter(entry.get("error_code") or "signed" for entry in history))
+
+
+def count_culprits(history):
+    culprits = (
+        culprit
+        for entry in history
+        if entry.get("error_code") in ("failed", "nonce_lost")
+        for culprit in entry["culprits"]
+    )
+    return dict(
+        collections.Counter(
+            "/".join(culprit["path"]) + ":" + culprit["reason"] for culprit in culprits
+        ).most_common(6)
+    )

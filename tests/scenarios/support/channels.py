@@ -1,0 +1,96 @@
+"""Reservations and the sessions that consume them."""
+
+import collections
+import secrets
+
+from support import musig
+from support.api import get_error_code, send_long_request
+from support.assertions import require
+
+
+def reserve_nonce(cluster, nonce_id, coordinator=0, **fields):
+    return send_long_request(
+        cluster, "PUT", f"/v1/nonces/{nonce_id}", {"tree": "t", "channel": 1, **fields}, coordinator
+    )
+
+
+def reserve_nonces(cluster, tree, nonce_ids, coordinator=0):
+    items = [{"nonce_id": nonce_id, "tree": tree, "channel": 1} for nonce_id in nonce_ids]
+    results = cluster.send_request(
+        "POST", "/v1/nonce-batches/reserve", {"nonces": items}, coordinator
+    )["results"]
+    require(
+        all("public_nonce" in result for result in results), f"a reservation failed: {results[:1]}"
+    )
+    return dict(zip(nonce_ids, results, strict=False))
+
+
+def count_states(cluster, nonce_ids, coordinator=0):
+    body = {"nonces": [{"nonce_id": nonce_id} for nonce_id in nonce_ids]}
+    results = cluster.send_request("POST", "/v1/nonce-batches/query", body, coordinator)["results"]
+    return collections.Counter(result.get("state") or get_error_code(result) for result in results)
+
+
+def get_epoch(cluster, tree, coordinator=0):
+    return cluster.send_request("GET", f"/v1/trees/{tree}/nonce-epoch", None, coordinator).get(
+        "epoch"
+    )
+
+
+def create_counterparty_request(tree="t", channel=1):
+    """Return the body of a counterparty session without the counterparty's partial signature."""
+    peer = musig.Counterparty()
+    return {
+        "tree": tree,
+        "channel": channel,
+        "message": secrets.token_hex(32),
+        "taproot": "bip86",
+        "counterparty_key": peer.KEY.hex(),
+        "counterparty_nonce": b"".join(peer.nonce).hex(),
+    }
+
+
+def build_completion(tree, channel, nonce_id, reservation, **fields):
+    """Return the body of a session that consumes `reservation`, and its x-only output key."""
+    peer, message = musig.Counterparty(), secrets.token_bytes(32)
+    funding_key, public_nonce = (
+        bytes.fromhex(reservation[name]) for name in ("funding_key", "public_nonce")
+    )
+    partial_signature = peer.compute_partial_signature(funding_key, public_nonce, message)
+    body = {
+        "tree": tree,
+        "channel": channel,
+        "message": message.hex(),
+        "taproot": "bip86",
+        "nonce_id": nonce_id,
+        "counterparty_key": peer.KEY.hex(),
+        "counterparty_nonce": b"".join(peer.nonce).hex(),
+        "counterparty_partial_signature": partial_signature.hex(),
+        **fields,
+    }
+    return body, peer.derive_keys(funding_key)[1][1:]
+
+
+def create_completion(reservation, nonce_id, **fields):
+    """Return the body of a session that consumes `reservation` of channel 1 in tree `t`."""
+    return build_completion("t", 1, nonce_id, reservation, **fields)[0]
+
+
+def create_completions(cluster, count, **fields):
+    """Reserve the nonces `n0` and up, and return the body of a session for each."""
+    nonces = [{"nonce_id": f"n{index}", "tree": "t", "channel": 1} for index in range(count)]
+    results = [
+        result
+        for offset in range(0, count, 100)
+        for result in send_long_request(
+            cluster,
+            "POST",
+            "/v1/nonce-batches/reserve",
+            {"nonces": nonces[offset : offset + 100], "timeout_ms": 10000},
+        )["results"]
+    ]
+    require(all("public_nonce" in result for result in results), "a reservation failed")
+    return [
+        create_completion(result, nonce["nonce_id"], **fields)
+        for nonce, result in zip(nonces, results, strict=False)
+    ]
