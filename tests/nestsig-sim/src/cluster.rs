@@ -34,6 +34,8 @@ pub struct ClusterSpec {
     pub self_audited_groups: BTreeSet<String>,
     /// The signers that ask an external approver.
     pub approver_signers: BTreeSet<String>,
+    /// The policy of each signer that does not allow every request.
+    pub policies: BTreeMap<String, Policy>,
     /// The signers and groups that announce no capability, like a device or an older version.
     pub unannounced_nodes: BTreeSet<String>,
     /// The round trip that distance adds to the links from the parents of each name. It is no fault.
@@ -52,6 +54,7 @@ impl ClusterSpec {
             replica_counts: BTreeMap::new(),
             self_audited_groups: BTreeSet::new(),
             approver_signers: BTreeSet::new(),
+            policies: BTreeMap::new(),
             unannounced_nodes: BTreeSet::new(),
             link_delays: BTreeMap::new(),
             hedging: HedgingPolicy::default(),
@@ -200,7 +203,7 @@ impl Cluster {
                     .approver_signers
                     .contains(name)
                     .then(|| Duration::from_millis(500)),
-                ..Policy::default()
+                ..self.spec.policies.get(name).cloned().unwrap_or_default()
             },
             limits: self.spec.limits,
             witnesses: witnesses.collect(),

@@ -10,7 +10,7 @@ const RECORDING_MARGIN: Duration = Duration::from_millis(200);
 const LEVEL_MARGIN: Duration = Duration::from_millis(40);
 /// A child that had less time than this is not named for missing the deadline.
 pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
-/// The least time of a retry or a hedge. Each level keeps at most a tenth, so the deepest one gets
+/// The least time of a retry or a hedge. Each near level keeps at most a tenth, so the deepest one gets
 /// [`MIN_BLAME_TIMEOUT`].
 pub(crate) const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(50);
 
@@ -20,10 +20,17 @@ pub(crate) fn compute_tree_timeout(timeout: Duration) -> Duration {
 }
 
 /// Returns the time that children with `latency` get. The margin lets the node nearest to a silent
-/// child time out first, and covers the trip of its report over a distant or congested link.
-pub(crate) fn compute_child_timeout(remaining: Duration, latency: Duration) -> Duration {
-    let margin = scale_margin(LEVEL_MARGIN, remaining) + latency;
-    remaining - margin.min(remaining / 10)
+/// child time out first, and covers the trip of its report over a congested link, or one with a long
+/// `round_trip`.
+pub(crate) fn compute_child_timeout(
+    remaining: Duration,
+    latency: Duration,
+    round_trip: Duration,
+) -> Duration {
+    let margin = (scale_margin(LEVEL_MARGIN, remaining) + latency).min(remaining / 10);
+    // A child cannot use the time that its link takes, so this costs it none.
+    let link_margin = (round_trip + LEVEL_MARGIN.min(remaining / 20)).min(remaining / 2);
+    remaining - margin.max(link_margin)
 }
 
 /// Enlarges `margin` for a long `timeout`, so that a client can allow for slow links and disks.

@@ -1,7 +1,7 @@
 //! The attempts of a session with pooled nonces: the first one, its hedges and its retries.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::attempt::{NewAttempt, SessionRequest};
 use super::blame::{Blame, Evidence, Inquiry};
@@ -12,6 +12,9 @@ use super::task::{
 };
 use crate::control::hedging::{HedgeTimer, MAX_ATTEMPTS};
 use crate::fanout::ChildId;
+
+/// The interval at which a retry asks for its tree's budget again.
+const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -99,13 +102,17 @@ impl PooledAttempts {
             Event::Failed(number, evidence) => self.record_failure(now, number, evidence, commands),
             Event::TimerFired => self.acquire_slot(commands),
             Event::Denied(_) if self.state == State::Closing => {}
+            Event::Delayed(child_id) => self.blocker = Some(child_id),
+            Event::Denied(Denial::Postponed) if self.active_count == 0 => {
+                self.schedule_retry(now + BUDGET_POLL_INTERVAL, commands)
+            }
             Event::Denied(Denial::Postponed) => {
                 self.state = State::Signing;
                 commands.push(set_hedge_timer(self.hedge_timer.postpone_request(now)));
             }
             Event::Denied(Denial::Overloaded(error)) => return Err(error),
             Event::Denied(Denial::Expired(blocker)) => {
-                self.blocker = blocker;
+                self.blocker = self.blocker.or(blocker);
                 self.stop_attempts(commands);
             }
             // An attempt in flight may still succeed.
@@ -142,20 +149,26 @@ impl PooledAttempts {
         if self.evidence.as_ref().is_none_or(|earlier| evidence.supersedes(earlier)) {
             self.evidence = Some(evidence);
         }
-        let retry_at = now + compute_retry_delay(self.failure_count + 1);
         match self.state {
             State::Waiting if is_retryable => {}
             State::Signing if is_retryable && self.active_count > 0 => {
                 let due_at = self.hedge_timer.record_overtaking(now, number);
                 commands.extend(due_at.map(|due_at| TreeCommand::SetHedgeTimer(due_at).into()));
             }
-            State::Signing if is_retryable && retry_at < self.request.origin.round_deadline => {
+            State::Signing if is_retryable => {
                 self.failure_count += 1;
-                self.state = State::BackingOff;
-                commands.push(Command::SetTimer(retry_at));
+                self.schedule_retry(now + compute_retry_delay(self.failure_count), commands);
             }
             _ => self.stop_attempts(commands),
         }
+    }
+
+    fn schedule_retry(&mut self, retry_at: Instant, commands: &mut Commands) {
+        if retry_at >= self.request.origin.round_deadline {
+            return self.stop_attempts(commands);
+        }
+        self.state = State::BackingOff;
+        commands.push(Command::SetTimer(retry_at));
     }
 
     /// Starts no more attempts, and asks for the culprit once none is in flight.

@@ -10,6 +10,7 @@ use super::call::TaskId;
 use super::task::{Demand, Need};
 use super::trees::Tree;
 use crate::control::admission::{FlowKey, Stage, Waiter};
+use crate::control::shares::Shares;
 use crate::control::window::Window;
 use crate::fanout::{ChildId, Progress};
 
@@ -17,10 +18,10 @@ use crate::fanout::{ChildId, Progress};
 const HORIZON_SHARE: f64 = 0.4;
 /// The same for the one attempt of a reserved nonce, of the time that is left.
 const CLAIM_HORIZON_SHARE: f64 = 0.3;
+/// A tree is distant if a round without a queue takes this part of the horizon.
+const DISTANCE_DIVISOR: u32 = 4;
 /// The memory of one tree's unanswered requests.
 const MAX_REQUEST_BYTES: usize = 192 << 20;
-/// Below the number of unanswered requests that a child accepts on one link.
-const MAX_WINDOW_SIZE: usize = 24_576;
 
 /// A task's demand while it waits.
 pub(super) struct Applicant {
@@ -30,13 +31,7 @@ pub(super) struct Applicant {
 
 impl Waiter for Applicant {
     fn get_flow_key(&self) -> FlowKey {
-        let Demand { tree, origin, need, .. } = &self.demand;
-        let kind = match need {
-            Need::PooledNonces(_) => 0,
-            Need::ReservedNonce(_) => 1,
-            Need::Reservation { .. } => 2,
-        };
-        FlowKey { client: origin.caller.name.clone(), tree_id: tree.id, kind }
+        get_flow_key(&self.demand)
     }
 
     fn get_period(&self) -> (Instant, Instant) {
@@ -48,76 +43,129 @@ impl Waiter for Applicant {
     }
 }
 
-struct Holder {
+/// A round's entry in the [`Shares`]. It must be passed to [`Slots::finish_round`].
+#[derive(Clone)]
+#[must_use]
+pub(super) struct RoundPermit {
+    flow: FlowKey,
     tree: Arc<Tree>,
     get_stage: fn(ChildId) -> Stage,
-    slot_count: usize,
+}
+
+impl RoundPermit {
+    fn list_stages(&self) -> impl Iterator<Item = Stage> {
+        self.tree.child_ids.iter().copied().map(self.get_stage)
+    }
+}
+
+#[derive(Default)]
+struct StageSlots {
+    window: Window,
+    /// The slots of rounds that are not yet sent.
+    held_count: usize,
+    /// The requests at replicas that pooled nonces avoid. They are not in the window's load, since only a
+    /// reserved nonce can queue behind them.
+    avoided_count: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Slots {
-    /// By [`get_index`], each with the slots of rounds that are not yet sent.
-    windows: Vec<(Window, usize)>,
-    /// The tasks that hold such slots.
-    holders: FxHashMap<TaskId, Holder>,
+    /// By [`Stage::get_index`].
+    stages: Vec<StageSlots>,
+    /// The tasks that hold slots of rounds that are not yet sent, with their number.
+    holders: FxHashMap<TaskId, (RoundPermit, usize)>,
+    shares: Shares,
 }
 
 impl Index<Stage> for Slots {
     type Output = Window;
 
     fn index(&self, stage: Stage) -> &Window {
-        &self.windows[get_index(stage)].0
+        &self.stages[stage.get_index()].window
     }
 }
 
 impl IndexMut<Stage> for Slots {
     fn index_mut(&mut self, stage: Stage) -> &mut Window {
-        &mut self.windows[get_index(stage)].0
+        &mut self.stages[stage.get_index()].window
     }
 }
 
 impl Slots {
     pub(super) fn set_child_count(&mut self, count: usize) {
-        self.windows.resize_with(get_index(Stage::Signing(ChildId(count))), Default::default);
+        let stage_count = Stage::Signing(ChildId(count)).get_index();
+        self.stages.resize_with(stage_count, Default::default);
+        self.shares.set_stage_count(stage_count);
+    }
+
+    /// Keeps the queues on the way of `demand` short enough for calls with its timeout.
+    pub(super) fn record_demand(&mut self, now: Instant, demand: &Demand) {
+        for stage in list_stages(demand) {
+            self[stage].record_horizon(now, compute_stage_horizon(stage, demand));
+        }
     }
 
     /// Takes a slot in the coordinator's arithmetic and in one stage of each child for a round, until it is sent.
-    pub(super) fn take_slot(
-        &mut self,
-        now: Instant,
-        id: TaskId,
-        tree: &Arc<Tree>,
-        get_stage: fn(ChildId) -> Stage,
-    ) {
-        let create_holder = || Holder { tree: tree.clone(), get_stage, slot_count: 0 };
-        self.holders.entry(id).or_insert_with(create_holder).slot_count += 1;
+    pub(super) fn take_slot(&mut self, now: Instant, Applicant { id, demand }: &Applicant) {
+        let permit = self.add_round(now, get_flow_key(demand), &demand.tree, select_stage(demand));
         self[Stage::Arithmetic].add_load(now, 1);
-        for child_id in &*tree.child_ids {
-            let (window, held_count) = &mut self.windows[get_index(get_stage(*child_id))];
+        for stage in permit.list_stages() {
+            let StageSlots { window, held_count, .. } = &mut self.stages[stage.get_index()];
             *held_count += 1;
             window.add_load(now, 1);
         }
+        self.holders.entry(*id).or_insert((permit, 0)).1 += 1;
     }
 
-    /// Ends up to `max_count` of the slots that the task `id` holds. They stay in the load until the next
-    /// [`Self::record_progress`], which counts the rounds that were sent in them.
+    /// Ends a slot that the task `id` holds, and returns the permit of its round. The slot stays in the load
+    /// until the next [`Self::record_progress`], which counts the round if it was sent.
+    pub(super) fn use_slot(&mut self, now: Instant, id: TaskId) -> Option<RoundPermit> {
+        let (permit, slot_count) = self.holders.remove(&id)?;
+        permit.list_stages().for_each(|stage| self.stages[stage.get_index()].held_count -= 1);
+        self[Stage::Arithmetic].add_load(now, -1);
+        self.holders.extend((slot_count > 1).then(|| (id, (permit.clone(), slot_count - 1))));
+        Some(permit)
+    }
+
+    /// Ends up to `max_count` of the slots that the task `id` holds, without sending their rounds.
     pub(super) fn release_slots(&mut self, now: Instant, id: TaskId, max_count: usize) {
-        let Some(mut holder) = self.holders.remove(&id) else { return };
-        let count = holder.slot_count.min(max_count);
-        for child_id in &*holder.tree.child_ids {
-            self.windows[get_index((holder.get_stage)(*child_id))].1 -= count;
+        for _ in 0..max_count {
+            let Some(permit) = self.use_slot(now, id) else { return };
+            self.finish_round(permit);
         }
-        self[Stage::Arithmetic].add_load(now, -(count as isize));
-        holder.slot_count -= count;
-        self.holders.extend((holder.slot_count > 0).then_some((id, holder)));
+    }
+
+    /// Counts a round of `flow` in one stage of each child of `tree`.
+    pub(super) fn add_round(
+        &mut self,
+        now: Instant,
+        flow: FlowKey,
+        tree: &Arc<Tree>,
+        get_stage: fn(ChildId) -> Stage,
+    ) -> RoundPermit {
+        let permit = RoundPermit { flow: flow.clone(), tree: tree.clone(), get_stage };
+        self.shares.add_round(now, flow, permit.list_stages());
+        permit
+    }
+
+    pub(super) fn finish_round(&mut self, permit: RoundPermit) {
+        self.shares.remove_round(&permit.flow, permit.list_stages());
+    }
+
+    pub(super) fn get_shares(&self) -> &Shares {
+        &self.shares
     }
 
     pub(super) fn record_progress(&mut self, now: Instant, stage: Stage, progress: Progress) {
-        let (window, held_count) = &mut self.windows[get_index(stage)];
+        let StageSlots { window, held_count, avoided_count } = &mut self.stages[stage.get_index()];
         if progress.delivered_count > 0 {
             window.record_deliveries(now, progress.delivered_count, progress.max_latency);
         }
-        window.set_load(now, *held_count + progress.in_flight_count);
+        if progress.has_supplied_nonces {
+            window.record_supply(now);
+        }
+        *avoided_count = progress.avoided_count;
+        window.set_load(now, *held_count + progress.in_flight_count.saturating_sub(*avoided_count));
     }
 
     /// Returns the first stage that has no slot for `demand`.
@@ -127,36 +175,57 @@ impl Slots {
         demand: &Demand,
         is_draining: bool,
     ) -> Option<Stage> {
-        let is_reserving = matches!(demand.need, Need::Reservation { .. });
-        let get_stage = if is_reserving { Stage::Reserving } else { Stage::Signing };
-        (demand.tree.child_ids.iter().copied().map(get_stage))
-            .chain([Stage::Arithmetic, Stage::Recording])
-            .find(|stage| self.count_free_slots(now, *stage, demand, is_draining) == 0)
+        let flow_load = self.shares.get_flow_load(&get_flow_key(demand));
+        list_stages(demand)
+            .find(|stage| self.count_free_slots(now, *stage, demand, flow_load, is_draining) == 0)
     }
 
-    /// Returns the slots that `stage` has left for `demand`, in a window that is halved while it
-    /// `is_draining`.
-    pub(super) fn count_free_slots(
+    /// Returns the slots that the children will have for the flow of `demand` when a nonce that is requested
+    /// now arrives, after `latency`. In a distant tree, each round in flight frees a slot by then, and may add one.
+    pub(super) fn predict_free_slots(
+        &self,
+        now: Instant,
+        demand: &Demand,
+        latency: Duration,
+    ) -> usize {
+        let flow_load = self.shares.get_flow_load(&get_flow_key(demand));
+        let stages = demand.tree.child_ids.iter().copied().map(Stage::Signing);
+        let counts =
+            stages.map(|stage| self.count_free_slots(now, stage, demand, flow_load, false));
+        let is_distant =
+            latency >= compute_horizon(demand.origin.get_tree_timeout()) / DISTANCE_DIVISOR;
+        counts.min().unwrap_or_default() + if is_distant { 2 * flow_load } else { 0 }
+    }
+
+    /// Returns the slots that `stage` has left for `demand`, whose flow has `flow_load` unfinished rounds,
+    /// in a window that is halved while it `is_draining`.
+    fn count_free_slots(
         &self,
         now: Instant,
         stage: Stage,
         demand: &Demand,
+        flow_load: usize,
         is_draining: bool,
     ) -> usize {
-        // An attempt passes through the coordinator's arithmetic twice.
-        let (window, pass_count) = (&self[stage], if stage == Stage::Arithmetic { 2 } else { 1 });
-        let mut size =
-            window.compute_size(compute_horizon(demand.origin.get_tree_timeout()) / pass_count);
+        let StageSlots { window, avoided_count, .. } = &self.stages[stage.get_index()];
+        let is_claim = matches!(demand.need, Need::ReservedNonce(_));
+        let load = window.get_load() + if is_claim { *avoided_count } else { 0 };
+        let mut size = window.compute_size(compute_stage_horizon(stage, demand));
+        let mut min_share = 0;
         if stage.get_child_id().is_some() {
             // Each child's request has the payload, a digest per child, and about 300 further bytes.
             let child_count = demand.tree.child_ids.len();
             let round_bytes = child_count * (demand.payload_bytes + 32 * child_count + 300);
-            size = size.min((MAX_REQUEST_BYTES / round_bytes).clamp(1, MAX_WINDOW_SIZE));
+            size = size.min((MAX_REQUEST_BYTES / round_bytes).max(1));
+            min_share = self.shares.compute_min_share(now, stage, size);
         }
-        let free_count = size.saturating_sub(window.get_load() << usize::from(is_draining));
-        let Need::ReservedNonce(_) = demand.need else { return free_count };
-        let claim_horizon = (demand.origin.round_deadline - now).mul_f64(CLAIM_HORIZON_SHARE);
-        free_count.min(window.compute_size(claim_horizon).saturating_sub(window.get_load()))
+        let mut free_count = size.saturating_sub(load << usize::from(is_draining));
+        if is_claim {
+            let claim_horizon = (demand.origin.round_deadline - now).mul_f64(CLAIM_HORIZON_SHARE);
+            free_count = free_count.min(window.compute_size(claim_horizon).saturating_sub(load));
+        }
+        let request_count = self.shares.count_free_requests(stage, flow_load);
+        free_count.max(min_share.saturating_sub(flow_load)).min(request_count)
     }
 }
 
@@ -165,11 +234,26 @@ pub(super) fn compute_horizon(timeout: Duration) -> Duration {
     timeout.mul_f64(HORIZON_SHARE)
 }
 
-fn get_index(stage: Stage) -> usize {
-    match stage {
-        Stage::Arithmetic => 0,
-        Stage::Recording => 1,
-        Stage::Signing(ChildId(index)) => 2 + 2 * index,
-        Stage::Reserving(ChildId(index)) => 3 + 2 * index,
-    }
+fn compute_stage_horizon(stage: Stage, demand: &Demand) -> Duration {
+    // An attempt passes through the coordinator's arithmetic twice.
+    compute_horizon(demand.origin.get_tree_timeout())
+        / if stage == Stage::Arithmetic { 2 } else { 1 }
+}
+
+fn get_flow_key(Demand { tree, origin, need, .. }: &Demand) -> FlowKey {
+    let kind = match need {
+        Need::PooledNonces(_) => 0,
+        Need::ReservedNonce(_) => 1,
+        Need::Reservation { .. } => 2,
+    };
+    FlowKey { client: origin.caller.name.clone(), tree_id: tree.id, kind }
+}
+
+fn select_stage(demand: &Demand) -> fn(ChildId) -> Stage {
+    if matches!(demand.need, Need::Reservation { .. }) { Stage::Reserving } else { Stage::Signing }
+}
+
+fn list_stages(demand: &Demand) -> impl Iterator<Item = Stage> {
+    let child_stages = demand.tree.child_ids.iter().copied().map(select_stage(demand));
+    child_stages.chain([Stage::Arithmetic, Stage::Recording])
 }

@@ -16,7 +16,7 @@ use crate::wire::Failure;
 /// How long a replica is not asked for refills after an invalid nonce.
 const REFILL_PAUSE: Duration = Duration::from_millis(250);
 
-/// Returns the fault of a round that still lacks some of its `replies` after `duration`.
+/// Returns the fault of a round that still lacks some of its `replies` after it was observed for `duration`.
 pub(super) fn explain_expiry(
     replicas: &ReplicaSet,
     replies: &[(PeerId, Reply)],

@@ -38,6 +38,9 @@ pub(crate) struct Progress {
     /// Its partial signatures and reserved nonces that arrived in time.
     pub(crate) delivered_count: usize,
     pub(crate) max_latency: Duration,
+    /// The part of `in_flight_count` at replicas that new pooled nonces avoid.
+    pub(crate) avoided_count: usize,
+    pub(crate) has_supplied_nonces: bool,
 }
 
 impl Progress {

@@ -1,4 +1,6 @@
 //! Keeps dialing one peer until a link opens.
+//!
+//! A closed link counts as the peer's silence, so no backoff exceeds a heartbeat interval while the link is needed.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -6,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use nestsig_node::machine::PeerId;
 use nestsig_tls::{Credentials, Target};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -15,8 +17,8 @@ use super::dial_limiter::DialLimiter;
 use crate::link::{Link, LinkError};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
-/// A refused connection costs microseconds, and usually means that the peer is restarting.
-const MAX_REFUSED_BACKOFF: Duration = Duration::from_millis(50);
+/// The limit while the link is needed, or after a failure of the transport, which costs microseconds.
+const MAX_SHORT_BACKOFF: Duration = Duration::from_millis(50);
 /// Other failures can cost both ends a handshake.
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// A link that ends sooner than this counts as a failed attempt.
@@ -34,6 +36,7 @@ pub(super) struct Dialer {
     /// `None` while the access policy has no pin for the address.
     pub(super) target: Option<Target>,
     redial_delay: Duration,
+    demand: Arc<Notify>,
     opened_at: Option<Instant>,
     task: Option<AbortOnDropHandle<()>>,
 }
@@ -51,6 +54,7 @@ impl Dialer {
             address,
             target,
             redial_delay: Duration::ZERO,
+            demand: Arc::default(),
             opened_at: None,
             task: None,
         }
@@ -74,14 +78,19 @@ impl Dialer {
             self.task = None;
             return;
         };
-        let (peer, delay) = (self.peer, self.redial_delay);
+        let (peer, delay, demand) = (self.peer, self.redial_delay, self.demand.clone());
         let (credentials, new_links) = (credentials.clone(), new_links.clone());
         let dial = async move {
-            tokio::time::sleep(delay).await;
-            let link = dial_until_open(&credentials, &target).await;
+            wait_for_backoff(Instant::now(), delay, &demand).await;
+            let link = dial_until_open(&credentials, &target, &demand).await;
             let _ = new_links.send(NewLink::Outbound { peer, task_id: tokio::task::id(), link });
         };
         self.task = Some(AbortOnDropHandle::new(tokio::spawn(dial.instrument(span))));
+    }
+
+    /// Limits the present or the next backoff to [`MAX_SHORT_BACKOFF`].
+    pub(super) fn shorten_backoff(&self) {
+        self.demand.notify_one();
     }
 
     /// Records that the task `task_id` opened a link. Returns false if that task was cancelled.
@@ -94,7 +103,7 @@ impl Dialer {
     }
 }
 
-async fn dial_until_open(credentials: &Credentials, target: &Target) -> Link {
+async fn dial_until_open(credentials: &Credentials, target: &Target, demand: &Notify) -> Link {
     let mut backoff = Duration::ZERO;
     let mut next_warning_time = Instant::now() + WARNING_INTERVAL;
     let mut is_unresponsive = false;
@@ -112,11 +121,30 @@ async fn dial_until_open(credentials: &Credentials, target: &Target) -> Link {
             tracing::warn!(%error, "cannot open a link");
         }
         backoff = double_backoff(backoff);
-        if kind == Some(ErrorKind::ConnectionRefused) {
-            backoff = backoff.min(MAX_REFUSED_BACKOFF);
+        if kind.is_some_and(is_transport_failure) {
+            backoff = backoff.min(MAX_SHORT_BACKOFF);
         }
-        tokio::time::sleep_until((start + backoff).into()).await;
+        wait_for_backoff(start, backoff, demand).await;
     }
+}
+
+fn is_transport_failure(kind: ErrorKind) -> bool {
+    matches!(
+        kind,
+        ErrorKind::ConnectionRefused
+            | ErrorKind::ConnectionReset
+            | ErrorKind::ConnectionAborted
+            | ErrorKind::BrokenPipe
+            | ErrorKind::NotConnected
+            | ErrorKind::UnexpectedEof
+            | ErrorKind::HostUnreachable
+            | ErrorKind::NetworkUnreachable
+    )
+}
+
+async fn wait_for_backoff(start: Instant, backoff: Duration, demand: &Notify) {
+    tokio::time::sleep_until((start + backoff.min(MAX_SHORT_BACKOFF)).into()).await;
+    let _ = tokio::time::timeout_at((start + backoff).into(), demand.notified()).await;
 }
 
 fn double_backoff(backoff: Duration) -> Duration {

@@ -236,6 +236,10 @@ impl Network {
         self.dialers.insert(peer, dialer);
     }
 
+    pub(crate) fn redial_peer(&self, peer: PeerId) {
+        self.dialers.get(&peer).into_iter().for_each(Dialer::shorten_backoff);
+    }
+
     pub(crate) fn remove_peer(&mut self, removed: PeerId) {
         self.dialers.remove(&removed);
         self.links.remove(&removed.into());

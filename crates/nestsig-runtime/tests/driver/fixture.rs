@@ -72,6 +72,15 @@ impl TestNode {
     }
 
     pub(crate) fn start_on_port(authority: &TestAuthority, name: &str, port: u16) -> Self {
+        Self::start_with_workers(authority, name, port, WorkerPool::new(2).unwrap())
+    }
+
+    pub(crate) fn start_with_workers(
+        authority: &TestAuthority,
+        name: &str,
+        port: u16,
+        workers: WorkerPool,
+    ) -> Self {
         let (sender, events) = mpsc::unbounded_channel();
         let machine = ScriptedMachine {
             events: sender,
@@ -89,7 +98,7 @@ impl TestNode {
                 inbound_names: ["parent".into()].into(),
                 outbound_pins: None,
             },
-            workers: WorkerPool::new(2).unwrap(),
+            workers,
         };
         let thread = IoThread::start().unwrap();
         let handle = thread.spawn_node(machine, options, |effect, _| effect()).unwrap();

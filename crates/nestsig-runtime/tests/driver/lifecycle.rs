@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nestsig_node::machine::{Action, Event, create_job};
-use nestsig_runtime::{MAX_DRAIN_DURATION, Monitor};
+use nestsig_runtime::{MAX_DRAIN_DURATION, Monitor, WorkerPool};
 use nestsig_tls::testing::TestAuthority;
 use thread_priority::{NormalThreadSchedulePolicy, ThreadSchedulePolicy};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -50,7 +50,7 @@ fn create_slow_job() -> (Action<ScriptedMachine>, oneshot::Receiver<String>) {
         std::thread::sleep(Duration::from_millis(5));
         std::thread::current().name().unwrap().to_owned()
     };
-    (Action::RunJob(create_job(compute, |_, _, name| sender.send(name).unwrap())), receiver)
+    (Action::RunJob(create_job(compute, |_, _, name| drop(sender.send(name)))), receiver)
 }
 
 #[tokio::test]
@@ -60,6 +60,20 @@ async fn first_job_runs_inline_and_a_backlog_moves_to_workers() {
     node.execute_actions(jobs);
     let thread_names = futures::future::try_join_all(receivers).await.unwrap();
     assert_eq!(thread_names, ["io", "worker", "worker"]);
+}
+
+#[tokio::test]
+async fn backlog_of_one_node_leaves_another_its_turn_on_a_shared_worker() {
+    let (authority, workers) = (TestAuthority::generate(), WorkerPool::new(1).unwrap());
+    let [busy, quiet] = ["busy", "quiet"]
+        .map(|name| TestNode::start_with_workers(&authority, name, 0, workers.clone()));
+    let (jobs, mut backlog): (Vec<_>, Vec<_>) = (0..2000).map(|_| create_slow_job()).unzip();
+    busy.execute_actions(jobs);
+    assert_eq!(backlog.remove(10).await.unwrap(), "worker");
+    let (jobs, receivers): (Vec<_>, Vec<_>) = (0..3).map(|_| create_slow_job()).unzip();
+    quiet.execute_actions(jobs);
+    assert_eq!(futures::future::try_join_all(receivers).await.unwrap()[2], "worker");
+    assert!(backlog[1900].try_recv().is_err(), "the quiet node waited for the whole backlog");
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! Opening, using and losing links.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use nestsig_node::machine::{Action, Event, PeerId};
 use nestsig_node::wire::MAX_FRAME_BYTES;
@@ -264,4 +266,23 @@ async fn full_send_queue_resets_the_link() {
     );
     assert_next_event!(parent, Event::OutboundClosed { .. });
     assert_next_event!(parent, Event::OutboundOpened { .. });
+}
+
+/// With a backoff of up to 1 s, 30 dials would take over 20 s.
+#[tokio::test]
+async fn dialer_keeps_a_short_backoff_after_a_reset_and_while_the_link_is_needed() {
+    for (reply, is_needed) in [("", false), ("no TLS record", true)] {
+        let parent = TestNode::start(&TestAuthority::generate(), "parent");
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        parent.dial_child(&listener.local_addr().unwrap().to_string());
+        let accept_dials = async {
+            for _ in 0..30 {
+                let (mut stream, _) = listener.accept().await.unwrap();
+                assert!(stream.read(&mut [0; 8192]).await.unwrap() > 0);
+                stream.write_all(reply.as_bytes()).await.unwrap();
+                parent.execute_actions(is_needed.then_some(Action::Redial { peer: PEER }));
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(15), accept_dials).await.unwrap();
+    }
 }

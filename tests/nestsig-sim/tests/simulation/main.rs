@@ -1,13 +1,16 @@
 //! The production state machines in virtual time: fixed seeds, planted bugs and scenarios.
 
 mod blame;
+mod blame_sharing;
 mod checkers;
 mod incarnations;
 mod overload;
 mod pools;
 mod records;
+mod recovery;
 mod repeats;
 mod replicas;
 mod reservations;
 mod seeds;
+mod shares;
 mod support;

@@ -55,6 +55,7 @@ fn check_overload(
     );
     let entries = simulation.wait_for_calls(calls);
     assert_none_failed(&entries, 1);
+    assert!(count_results(&entries, Some(ErrorCode::Overloaded)) > entries.len() / 4);
     let rate_per_s = measure_goodput(&entries);
     assert!(
         (capacity_per_s * 9 / 10..capacity_per_s * 3 / 2).contains(&rate_per_s),
@@ -163,6 +164,23 @@ fn paused_coordinator_fails_no_session() {
         let end = run_sessions(&mut simulation, "custody", 200, 500).end;
         assert_none_failed(&simulation.wait_for_calls(first..end), 150);
     }
+}
+
+#[test]
+fn replies_buffered_during_a_coordinator_pause_do_not_turn_a_stall_into_an_overload() {
+    let mut spec = create_spec();
+    spec.link_delays.insert("desk".into(), Duration::from_millis(10));
+    let simulation = &mut start_simulation(spec);
+    let first = run_sessions(simulation, "custody", 300, 1500).start;
+    simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
+    run_sessions(simulation, "custody", 300, 900);
+    simulation.inject_fault("team-1", 0, Fault::Pause);
+    simulation.clear_faults(COORDINATOR, 0);
+    run_sessions(simulation, "custody", 300, 1200);
+    simulation.clear_faults("team-1", 0);
+    let end = run_sessions(simulation, "custody", 300, 500).end;
+    let entries = simulation.wait_for_calls(first..end);
+    assert_eq!(count_results(&entries, Some(ErrorCode::Overloaded)), 0);
 }
 
 #[test]

@@ -1,0 +1,54 @@
+//! Queries for the state of reserved nonces, while they wait for their turn on the children's links.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use super::call::TaskId;
+use super::records::ReservationRecord;
+use super::trees::Tree;
+use crate::control::admission::{Blocker, FlowKey, Stage, Stages, Waiter};
+use crate::control::shares::Shares;
+
+/// The [`FlowKey::kind`] of queries.
+const FLOW_KIND: u8 = 3;
+
+pub(super) struct Query {
+    pub(super) id: TaskId,
+    pub(super) tree: Arc<Tree>,
+    pub(super) record: Arc<ReservationRecord>,
+    pub(super) queued_at: Instant,
+    pub(super) deadline: Instant,
+}
+
+impl Waiter for Query {
+    fn get_flow_key(&self) -> FlowKey {
+        FlowKey { client: self.record.owner.clone(), tree_id: self.tree.id, kind: FLOW_KIND }
+    }
+
+    fn get_period(&self) -> (Instant, Instant) {
+        (self.queued_at, self.deadline)
+    }
+
+    fn is_first(&self) -> bool {
+        true
+    }
+}
+
+impl Stages<Query> for Shares {
+    fn find_blocker(&self, _: Instant, query: &Query, _: bool) -> Option<Blocker> {
+        let flow_load = self.get_flow_load(&query.get_flow_key());
+        let mut stages = query.tree.child_ids.iter().copied().map(Stage::Querying);
+        let stage = stages.find(|stage| self.count_free_requests(*stage, flow_load) == 0)?;
+        Some(Blocker { stage, lacks_nonce: false })
+    }
+
+    /// A query is never rejected. One that gets no turn answers that the state is unknown.
+    fn get_run_period(&self, _: Instant, _: Blocker) -> Option<Range<Instant>> {
+        None
+    }
+
+    fn has_enough_time(&self, now: Instant, query: &Query) -> bool {
+        now < query.deadline
+    }
+}

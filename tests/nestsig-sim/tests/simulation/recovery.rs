@@ -1,0 +1,100 @@
+//! Below capacity, a stall rejects nothing, and signing recovers once it ends.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use nestsig_node::signer::Policy;
+use nestsig_sim::{COORDINATOR, CallEntry, Fault};
+
+use crate::support::*;
+
+/// The round trip to `desk` in ms, and whether the groups have their own auditors.
+const CASES: [(u64, bool); 4] = [(0, false), (50, true), (200, false), (450, true)];
+
+#[track_caller]
+fn assert_no_rejection(entries: &[CallEntry], case: impl std::fmt::Debug) {
+    let counts = count_answers(entries);
+    assert!(!counts.contains_key("overloaded"), "case {case:?}: {counts:?}");
+}
+
+#[test]
+fn retries_do_not_keep_rate_limits_exhausted() {
+    for (case, rate_per_s) in CASES.into_iter().zip([85, 70, 80, 70]) {
+        let mut spec = create_distant_spec(case.0, case.1);
+        for (name, limit) in [("ops-1", 100), ("ops-2", 120), ("desk-1", 100), ("team-1", 105)] {
+            let policy =
+                Policy { max_signatures_per_second: NonZeroU32::new(limit), ..Policy::default() };
+            spec.policies.insert(name.into(), policy);
+        }
+        let simulation = &mut start_simulation(spec);
+        run_sessions(simulation, "custody", rate_per_s, 3000);
+        simulation.inject_fault("team-1", 0, Fault::Pause);
+        run_sessions(simulation, "custody", rate_per_s, 2000);
+        simulation.clear_faults("team-1", 0);
+        run_sessions(simulation, "custody", 4000, 100);
+        run_sessions(simulation, "custody", rate_per_s, 8000);
+        let calls = run_sessions(simulation, "custody", rate_per_s, 3000);
+        let entries = simulation.wait_for_calls(calls);
+        assert_answers(&entries, &["ok"], case);
+        let latency = find_max_latency(&entries);
+        assert!(latency < Duration::from_millis(2 * case.0 + 20), "{case:?}: {latency:?}");
+    }
+}
+
+#[test]
+fn distant_tree_names_its_stalled_leaf_and_then_signs_again() {
+    for (case, fault) in
+        CASES.into_iter().flat_map(|case| [(case, Fault::Pause), (case, Fault::Crash)])
+    {
+        let simulation = &mut start_simulation(create_distant_spec(case.0, case.1));
+        run_sessions(simulation, "custody", 200, 12 * case.0 + 500);
+        simulation.inject_fault("team-1", 0, fault);
+        let first = run_sessions(simulation, "custody", 200, 6000).start;
+        simulation.clear_faults("team-1", 0);
+        run_sessions(simulation, "custody", 200, 12 * case.0 + 500);
+        let calls = run_sessions(simulation, "custody", 200, 1000);
+        assert_answers(&simulation.wait_for_calls(calls.clone()), &["ok"], (case, fault));
+        let (path, reason) =
+            if case.1 { ("desk/region", "undisclosed") } else { (LEAF_PATH, "timeout") };
+        let counts = count_answers(&simulation.wait_for_calls(first..calls.start));
+        for answer in counts.keys().filter(|answer| *answer != "ok") {
+            // An attempt that the fault or its end catches in flight may name only an ancestor.
+            let awaited =
+                answer.strip_prefix("outcome_unknown ").and_then(|rest| rest.split_once(':'));
+            let is_expected = *answer == format!("failed {path}:{reason}")
+                || awaited.is_some_and(|(awaited_path, _)| path.starts_with(awaited_path));
+            assert!(is_expected, "case {case:?}, {fault:?}: {counts:?}");
+        }
+    }
+}
+
+#[test]
+fn abrupt_load_on_a_distant_tree_is_soon_signed() {
+    for round_trip_ms in [450, 600] {
+        let simulation = &mut start_simulation(create_distant_spec(round_trip_ms, false));
+        let first_calls = run_sessions(simulation, "custody", 200, 12 * round_trip_ms);
+        let calls = run_sessions(simulation, "custody", 200, 3000);
+        assert_answers(&simulation.wait_for_calls(calls), &["ok"], round_trip_ms);
+        assert_no_rejection(&simulation.wait_for_calls(first_calls), round_trip_ms);
+    }
+}
+
+#[test]
+fn stall_that_follows_another_rejects_nothing() {
+    for case @ (round_trip_ms, name, fault) in [
+        (10, COORDINATOR, Fault::Pause),
+        (150, "desk", Fault::Partition),
+        (300, "team-2", Fault::Pause),
+    ] {
+        let simulation = &mut start_simulation(create_distant_spec(round_trip_ms, false));
+        let first = run_sessions(simulation, "custody", 200, 12 * round_trip_ms + 500).end;
+        for (name, fault, duration_ms) in [(name, fault, 1200), ("team-1", Fault::Pause, 2500)] {
+            simulation.inject_fault(name, 0, fault);
+            run_sessions(simulation, "custody", 200, duration_ms);
+            simulation.clear_faults(name, 0);
+            run_sessions(simulation, "custody", 200, 2);
+        }
+        let end = run_sessions(simulation, "custody", 200, 2000).end;
+        assert_no_rejection(&simulation.wait_for_calls(first..end), case);
+    }
+}
