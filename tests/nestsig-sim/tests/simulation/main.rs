@@ -3,6 +3,7 @@
 mod blame;
 mod blame_sharing;
 mod checkers;
+mod corruption;
 mod incarnations;
 mod overload;
 mod pools;
