@@ -1,4 +1,4 @@
-//! Stores and a backup that commit 9d3e81e wrote. Its coordinators were killed, with records both in
+//! Stores and a backup that each release wrote. Its coordinators were killed, with records both in
 //! table files and in the log, and with an erasure that awaited its purge.
 
 use std::collections::BTreeMap;
@@ -23,11 +23,13 @@ struct ExpectedAnswers {
     sessions: BTreeMap<String, String>,
 }
 
-fn get_fixture_directory(kind: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/9d3e81e").join(kind)
+const RELEASES: [&str; 2] = ["9d3e81e", "972cbe9"];
+
+fn get_fixture_directory(release: &str, kind: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release).join(kind)
 }
 
-async fn start_cluster_on_fixture(kind: &str, coordinator_count: usize) -> Cluster {
+async fn start_cluster_on_fixture(release: &str, kind: &str, coordinator_count: usize) -> Cluster {
     let arguments = ["--coordinators", &coordinator_count.to_string()];
     let mut cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
     cluster.stop_cluster(Signal::SIGTERM);
@@ -35,7 +37,7 @@ async fn start_cluster_on_fixture(kind: &str, coordinator_count: usize) -> Clust
         let directory = &cluster.get_process("coordinator", replica).unwrap().data_dir;
         fs::write(directory.join("store.bookmark"), "").unwrap();
         copy_directory(
-            &get_fixture_directory(kind).join(format!("store-{replica}")),
+            &get_fixture_directory(release, kind).join(format!("store-{replica}")),
             &directory.join("store"),
         );
     }
@@ -43,8 +45,8 @@ async fn start_cluster_on_fixture(kind: &str, coordinator_count: usize) -> Clust
     cluster
 }
 
-async fn assert_recorded_answers(cluster: &Cluster, kind: &str) -> ExpectedAnswers {
-    let json = fs::read(get_fixture_directory(kind).join("expected.json")).unwrap();
+async fn assert_recorded_answers(cluster: &Cluster, release: &str, kind: &str) -> ExpectedAnswers {
+    let json = fs::read(get_fixture_directory(release, kind).join("expected.json")).unwrap();
     let expected: ExpectedAnswers = serde_json::from_slice(&json).unwrap();
     // The fixture's tree had other keys.
     let client =
@@ -68,75 +70,100 @@ async fn assert_recorded_answers(cluster: &Cluster, kind: &str) -> ExpectedAnswe
 
 #[tokio::test]
 async fn embedded_store_is_adopted_and_purged() {
-    let cluster = start_cluster_on_fixture("embedded", 1).await;
-    let expected = assert_recorded_answers(&cluster, "embedded").await;
-    let directory = &cluster.get_process("coordinator", 0).unwrap().data_dir;
-    let is_stored =
-        |signature: &str| is_on_disk(&directory.join("store"), &hex::decode(signature).unwrap());
-    assert!(is_stored(&expected.erased_signature));
-    replace_text(&directory.join("config.toml"), "[store]", "[store]\nerasure_purge_delay_s = 0");
-    cluster.restart_process("coordinator", 0).await.unwrap();
-    wait_until("the earlier erasure is purged", || async {
-        !is_stored(&expected.erased_signature)
-    })
-    .await
-    .unwrap();
-
-    let client = cluster.connect_client().await.unwrap();
-    assert!(is_stored(&expected.sessions["flushed"]));
-    client.erase_session("flushed").await.unwrap();
-    wait_until("the new erasure is purged", || async { !is_stored(&expected.sessions["flushed"]) })
+    for release in RELEASES {
+        let cluster = start_cluster_on_fixture(release, "embedded", 1).await;
+        let expected = assert_recorded_answers(&cluster, release, "embedded").await;
+        let directory = &cluster.get_process("coordinator", 0).unwrap().data_dir;
+        let is_stored = |signature: &str| {
+            is_on_disk(&directory.join("store"), &hex::decode(signature).unwrap())
+        };
+        assert!(is_stored(&expected.erased_signature));
+        replace_text(
+            &directory.join("config.toml"),
+            "[store]",
+            "[store]\nerasure_purge_delay_s = 0",
+        );
+        cluster.restart_process("coordinator", 0).await.unwrap();
+        wait_until("the earlier erasure is purged", || async {
+            !is_stored(&expected.erased_signature)
+        })
         .await
         .unwrap();
-    sign_and_verify(&client, &build_request("main")).await;
+
+        let client = cluster.connect_client().await.unwrap();
+        assert!(is_stored(&expected.sessions["flushed"]));
+        client.erase_session("flushed").await.unwrap();
+        wait_until("the new erasure is purged", || async {
+            !is_stored(&expected.sessions["flushed"])
+        })
+        .await
+        .unwrap();
+        sign_and_verify(&client, &build_request("main")).await;
+    }
 }
 
 #[tokio::test]
 async fn replicated_store_is_adopted() {
-    let cluster = start_cluster_on_fixture("replicated", 3).await;
-    assert_recorded_answers(&cluster, "replicated").await;
-    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
+    for release in RELEASES {
+        let cluster = start_cluster_on_fixture(release, "replicated", 3).await;
+        assert_recorded_answers(&cluster, release, "replicated").await;
+        sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
+    }
 }
 
 #[tokio::test]
 async fn backup_is_restored() {
-    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
-    cluster.kill_process("coordinator", 0).await.unwrap();
-    fs::remove_dir_all(cluster.get_process("coordinator", 0).unwrap().data_dir.join("store"))
-        .unwrap();
-    let backup_file = get_fixture_directory("embedded").join("records.backup");
-    run_store_command(&cluster, &format!("restore --input {backup_file:?} --directory store"));
-    run_store_command(&cluster, "recover --config config.toml --accept-data-loss");
-    cluster.restart_process("coordinator", 0).await.unwrap();
-    assert_recorded_answers(&cluster, "embedded").await;
+    for release in RELEASES {
+        let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+        cluster.kill_process("coordinator", 0).await.unwrap();
+        fs::remove_dir_all(cluster.get_process("coordinator", 0).unwrap().data_dir.join("store"))
+            .unwrap();
+        let backup_file = get_fixture_directory(release, "embedded").join("records.backup");
+        run_store_command(&cluster, &format!("restore --input {backup_file:?} --directory store"));
+        run_store_command(&cluster, "recover --config config.toml --accept-data-loss");
+        cluster.restart_process("coordinator", 0).await.unwrap();
+        assert_recorded_answers(&cluster, release, "embedded").await;
+    }
 }
 
 #[test]
 fn store_opens_without_a_temporary_directory() {
-    let directory = tempfile::tempdir().unwrap();
-    copy_directory(&get_fixture_directory("embedded").join("store-0"), directory.path());
-    let script = format!("TMPDIR=missing nestsig store export --directory {:?}", directory.path());
-    assert_eq!(Workspace::new().run_script(".", &script).unwrap().lines().count(), 11);
+    for release in RELEASES {
+        let directory = tempfile::tempdir().unwrap();
+        copy_directory(
+            &get_fixture_directory(release, "embedded").join("store-0"),
+            directory.path(),
+        );
+        let script =
+            format!("TMPDIR=missing nestsig store export --directory {:?}", directory.path());
+        assert_eq!(Workspace::new().run_script(".", &script).unwrap().lines().count(), 11);
+    }
 }
 
-/// The embedded store's manifest ends with a flush, and the member's with a recovery.
+/// In 9d3e81e, the embedded store's manifest ends with a flush, and the member's with a recovery.
 #[test]
 fn store_with_a_truncated_manifest_is_refused_or_complete() {
-    for kind in ["embedded", "replicated"] {
+    for (release, kind) in
+        RELEASES.into_iter().flat_map(|name| [(name, "embedded"), (name, "replicated")])
+    {
         let directory = tempfile::tempdir().unwrap();
-        copy_directory(&get_fixture_directory(kind).join("store-0"), directory.path());
+        copy_directory(&get_fixture_directory(release, kind).join("store-0"), directory.path());
         let manifest_name = fs::read_to_string(directory.path().join("CURRENT")).unwrap();
         let manifest_path = directory.path().join(manifest_name.trim());
         let manifest = fs::read(&manifest_path).unwrap();
-        let count_records = || {
+        let read_records = || {
             let database =
                 Database::open_read_only(&RocksConfig::new(directory.path()), &["raft"]).ok()?;
-            Some(database.scan_records(&[], None, usize::MAX).unwrap().len())
+            Some(database.scan_records(&[], None, usize::MAX).unwrap())
         };
-        assert_eq!(count_records(), Some(11));
+        let expected = read_records().unwrap();
+        assert!(expected.len() >= 11);
         for length in 0..manifest.len() {
             fs::write(&manifest_path, &manifest[..length]).unwrap();
-            assert!(matches!(count_records(), None | Some(11)), "{kind}: length {length}");
+            assert!(
+                read_records().is_none_or(|records| records == expected),
+                "{release} {kind}: length {length}"
+            );
         }
     }
 }
