@@ -124,11 +124,11 @@ impl<'a> Session<'a> {
                     transport.send_scheduled_call(Call { start_ms, ..request.clone() }).await;
                 let is_on_time = call.error_code.is_none()
                     && call.latency_ms <= transport.run.options.timeout_ms.into();
-                lock_mutex(&transport.run.latencies_ms).push(if is_on_time {
-                    call.latency_ms
-                } else {
-                    f64::INFINITY
-                });
+                // Some IDs are too old on purpose. The check `retention` judges their answers.
+                if call.error_code.as_deref() != Some("expired") {
+                    let latency_ms = if is_on_time { call.latency_ms } else { f64::INFINITY };
+                    lock_mutex(&transport.run.latencies_ms).push(latency_ms);
+                }
                 if call.error_code.as_deref() == Some("outcome_unknown") {
                     transport.send_call(&request, None).await;
                 }
