@@ -11,14 +11,13 @@ import asyncio
 import time
 
 from support.api import count_answers, describe_answer, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.link_proxy import LinkProxy
 from support.processes import get_process, read_metric
 
 
-@known_issue
 def test_corrupt_distant_replicas_are_retried():
     with Cluster(write_small_topology(), "--signer-replicas", 2) as cluster:
         proxy, coordinator, results = LinkProxy(cluster), get_process(cluster, "coordinator"), []

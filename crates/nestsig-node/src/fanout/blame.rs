@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use super::replica::Health;
 use super::replica_set::ReplicaSet;
 use super::round::{Fault, Reply};
+use crate::control::corruption::Corruption;
 use crate::control::margins::MIN_BLAME_TIMEOUT;
 use crate::machine::PeerId;
 use crate::report::{Finding, Reason};
@@ -63,13 +64,17 @@ pub(super) fn explain_failure(
     }
 }
 
-/// Quarantines `peer` for an invalid reply. The fault is a verdict unless a retry can use a sibling.
+/// Quarantines `peer` for an invalid reply. The fault is a verdict if every sibling is silent or corrupt too.
 pub(super) fn quarantine_replica(
     now: Instant,
     replicas: &mut ReplicaSet,
     peer: PeerId,
     reason: Reason,
 ) -> Fault {
+    let was_last_replica = replicas[peer].get_health(now) < Health::Quarantined
+        && replicas
+            .list_siblings(peer)
+            .all(|sibling| sibling.get_health(now) >= Health::Quarantined);
     if replicas[peer].get_health(now) != Health::Quarantined {
         replicas[peer].quarantine_count += 1;
         let (child, address) = (replicas.get_peer_name(peer), &replicas[peer].address);
@@ -79,7 +84,21 @@ pub(super) fn quarantine_replica(
         replicas[peer].link.refills_resume_at = Some(now + REFILL_PAUSE);
     }
     replicas.impose_penalty(now, peer, Health::Quarantined);
+    let corruption = Corruption::extend(replicas[peer].link.corruption, now, was_last_replica);
+    replicas[peer].link.corruption = Some(corruption);
+    let (child_id, has_peers) = (replicas[peer].child, replicas.has_peers);
+    let tick_limit = replicas.get_child(peer).tick_limit;
+    let lacks_replica = replicas.get_child_health(now, child_id) >= Health::Quarantined;
+    let mut has_usable_sibling = false;
+    replicas.visit_replicas(child_id, |replica| {
+        if !replica.link.corruption.is_some_and(|series| corruption.overlaps(&series)) {
+            if lacks_replica {
+                replica.end_quarantine();
+            }
+            has_usable_sibling |= !replica.liveness.is_silent(tick_limit, has_peers);
+        }
+    });
     let is_retryable =
-        replicas.list_siblings(peer).any(|sibling| sibling.get_health(now) < Health::Quarantined);
+        has_usable_sibling && !(was_last_replica && corruption.has_exhausted_siblings());
     Fault::new(Some(replicas.get_peer_name(peer)), reason, is_retryable)
 }

@@ -15,7 +15,6 @@ fn start_with_two_replicas() -> Simulation {
 }
 
 #[test]
-#[should_panic(expected = "InvalidPartialSignature")]
 fn repaired_replica_signs_when_its_sibling_becomes_corrupt() {
     for gap_ms in [20, 100, 200, 300] {
         let simulation = &mut start_with_two_replicas();
@@ -30,7 +29,6 @@ fn repaired_replica_signs_when_its_sibling_becomes_corrupt() {
 }
 
 #[test]
-#[should_panic(expected = "InvalidPartialSignature")]
 fn restarting_replica_signs_when_its_sibling_becomes_corrupt() {
     let simulation = &mut start_with_two_replicas();
     simulation.inject_fault("ops-1", 0, Fault::Crash);
@@ -42,11 +40,11 @@ fn restarting_replica_signs_when_its_sibling_becomes_corrupt() {
 }
 
 #[test]
-#[should_panic(expected = "OutcomeUnknown")]
-fn two_corrupt_replicas_are_recorded_after_few_attempts_at_any_distance() {
-    for delay_ms in [0, 25, 75, 150] {
+fn two_corrupt_replicas_are_recorded_after_few_attempts() {
+    for (node, delay_ms) in [("ops-1", 0), ("ops-1", 25), ("ops-1", 75), ("ops", 75), ("ops", 150)]
+    {
         let mut spec = create_spec().with_replicas("ops-1", 2);
-        spec.link_delays.insert("ops-1".into(), Duration::from_millis(delay_ms));
+        spec.link_delays.insert(node.into(), Duration::from_millis(delay_ms));
         let simulation = &mut start_simulation(spec);
         run_successful_sessions(simulation, "small", 20, 1000);
         (0..2).for_each(|replica| simulation.inject_fault("ops-1", replica, CORRUPTION));
@@ -57,7 +55,7 @@ fn two_corrupt_replicas_are_recorded_after_few_attempts_at_any_distance() {
             let entries = simulation.wait_for_calls(calls);
             assert_all_failed(&entries, "ops/ops-1", "invalid_partial_signature");
             let count = simulation.read_metric(COORDINATOR, "attempts_total") - earlier_count;
-            assert!(count <= 6, "{count} attempts with a delay of {delay_ms} ms");
+            assert!(count <= 6, "{count} attempts with a delay to {node} of {delay_ms} ms");
         }
     }
 }
