@@ -29,6 +29,12 @@ impl<Input, Output> MergedRequests<Input, Output> {
         self.inputs.extend(inputs);
     }
 
+    fn into_calls(self) -> impl Iterator<Item = (Vec<Input>, ReplySender<Output>)> {
+        let mut inputs = self.inputs.into_iter();
+        (self.replies.into_iter())
+            .map(move |(input_count, reply)| (inputs.by_ref().take(input_count).collect(), reply))
+    }
+
     /// Splits `result`, which has one output per input, among the calls.
     pub(crate) fn send_replies(self, result: Result<Vec<Output>, StoreError>) {
         let mut result = result.map(Vec::into_iter);
@@ -81,5 +87,21 @@ impl CommitGroup {
             }
         }
         group
+    }
+
+    pub(crate) fn get_request_count(&self) -> usize {
+        self.inserts.replies.len() + self.erasures.replies.len() + self.expired_keys.replies.len()
+    }
+
+    /// Separates the calls again. Each expiry gets the group's horizon.
+    pub(crate) fn into_requests(self) -> impl Iterator<Item = WriteRequest> {
+        let horizon = self.horizon.unwrap_or_default();
+        let inserts =
+            self.inserts.into_calls().map(|(entries, reply)| WriteRequest::Insert(entries, reply));
+        let erasures =
+            self.erasures.into_calls().map(|(entries, reply)| WriteRequest::Erase(entries, reply));
+        let expiries = (self.expired_keys.into_calls())
+            .map(move |(keys, reply)| WriteRequest::Expire(horizon, keys, reply));
+        inserts.chain(erasures).chain(expiries)
     }
 }

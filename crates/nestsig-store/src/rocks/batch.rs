@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use rocksdb::WriteBatch;
+use rocksdb::{DB, WriteBatch};
 
 use super::layout::{
     LocatedValue, MIN_SEPARATE_VALUE_BYTES, VALUES_COLUMN_FAMILY, decode_pointer, encode_pointer,
@@ -13,6 +13,13 @@ use super::purge::{PURGE_REQUEST_KEY, PurgeTarget};
 use super::{Durability, Engine, RECORDS_COLUMN_FAMILY};
 use crate::reserved::{FIRST_CLIENT_KEY, HORIZON_KEY, IDENTITY_KEY, VOIDED_KEY, VoidedPositions};
 use crate::{Entry, Horizon, StoreError};
+
+/// The horizon that covers every deletion. It exceeds the stored one during a snapshot.
+const REQUIRED_HORIZON_KEY: &[u8] = b"required_horizon";
+
+pub(super) fn read_required_horizon(rocksdb: &DB) -> Result<Horizon, StoreError> {
+    Ok(Horizon::decode(rocksdb.get(REQUIRED_HORIZON_KEY)?.as_deref()))
+}
 
 /// Record changes that commit atomically. Each call sees the effects of earlier calls.
 ///
@@ -113,6 +120,11 @@ impl<'engine> RecordBatch<'engine> {
         Ok(())
     }
 
+    /// Stages the fact that keys below `horizon` may be deleted before that horizon is stored.
+    pub fn require_horizon(&mut self, horizon: Horizon) {
+        self.write_batch.put(REQUIRED_HORIZON_KEY, horizon.encode());
+    }
+
     /// Stages the deletion of the identity and the positions, for a store that joins another one.
     pub fn delete_reserved_records(&mut self) -> Result<(), StoreError> {
         let entries = self.engine.scan_records(&[], Some(FIRST_CLIENT_KEY), usize::MAX)?;
@@ -121,6 +133,7 @@ impl<'engine> RecordBatch<'engine> {
 
     /// Stages a new branch that accepts the loss of `positions`. Only for an operator's command.
     pub fn accept_loss(&mut self, positions: &VoidedPositions) -> Result<(), StoreError> {
+        self.expire(read_required_horizon(self.engine.as_raw())?, &[])?;
         let values = self.engine.get_records(&[IDENTITY_KEY.into(), VOIDED_KEY.into()])?;
         let entries = positions.build_branch_entries(values[0].as_deref(), values[1].as_deref())?;
         entries.into_iter().try_for_each(|entry| self.put_record(entry, true))

@@ -57,9 +57,11 @@ struct ChangeLogState {
 pub(super) struct ChangeLog(Mutex<ChangeLogState>);
 
 impl ChangeLog {
-    pub(super) fn read_from_database(rocksdb: &DB) -> Result<Self, rocksdb::Error> {
-        let (last_change, logs_keys) =
-            (Change::read_last(rocksdb)?, has_recent_backup(rocksdb.path()));
+    pub(super) fn read_from_database(
+        rocksdb: &DB,
+        directory: &Path,
+    ) -> Result<Self, rocksdb::Error> {
+        let (last_change, logs_keys) = (Change::read_last(rocksdb)?, has_recent_backup(directory));
         Ok(Self(Mutex::new(ChangeLogState { last_change, logs_keys })))
     }
 
@@ -106,7 +108,7 @@ pub(super) fn record_backup(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn has_recent_backup(directory: &Path) -> bool {
+pub(super) fn has_recent_backup(directory: &Path) -> bool {
     (directory.join(LAST_BACKUP_FILE).metadata().and_then(|metadata| metadata.modified()))
         .is_ok_and(|time| time.elapsed().unwrap_or_default() < CHANGE_LOG_PERIOD)
 }

@@ -4,6 +4,9 @@
 //! a RocksDB checkpoint in `checkpoints/NAME.ready`, and deletes both once the lock is released,
 //! so a killed reader leaves no erased values behind. Write access to the store's directory is the
 //! authorization.
+//!
+//! An owner that responds holds a lock on `checkpoints/`, and deletes a request that it cannot serve.
+//! Without a checkpoint, or the space for one, the reader opens the owner's own files.
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
@@ -16,51 +19,68 @@ use bytes::Bytes;
 use rocksdb::DB;
 use rocksdb::checkpoint::Checkpoint;
 
-use super::change_log::{Change, ChangeEntry, iterate_changes, record_backup};
+use super::batch::read_required_horizon;
+use super::change_log::{Change, ChangeEntry, has_recent_backup, iterate_changes, record_backup};
 use super::directory::{
     create_directory, has_space_for_recovery, list_files, lock_directory, sync_path,
 };
 use super::layout::{RecordIterator, read_value};
-use super::options::DatabaseOptions;
-use super::recovery::open_read_only;
-use super::watermark::read_watermark;
+use super::options::{DatabaseOptions, get_open_file_limit};
+use super::recovery::{list_logs, open_read_only, read_manifest_name};
+use super::watermark::{StoredWatermark, read_watermark};
 use super::{Engine, OpenError};
-use crate::StoreError;
+use crate::{HORIZON_KEY, Horizon, StoreError};
 
 pub(super) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 const REQUEST_EXTENSION: &str = "request";
 const INCOMPLETE_EXTENSION: &str = "incomplete";
 const READY_EXTENSION: &str = "ready";
+pub(super) const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 const RESPONSE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const VIEW_CACHE_BYTES: usize = 32 << 20;
 
-pub(super) fn create_checkpoint_directory(store_directory: &Path) -> io::Result<()> {
-    create_directory(&store_directory.join(CHECKPOINT_DIRECTORY))
+/// The owner's side of the protocol.
+pub(super) struct CheckpointServer {
+    directory: PathBuf,
+    _lock: File,
 }
 
-/// Creates a checkpoint for each new request, and deletes those of finished readers.
-pub(super) fn serve_checkpoint_requests(engine: &Engine) -> io::Result<()> {
-    let directory = engine.as_raw().path().join(CHECKPOINT_DIRECTORY);
-    let request_paths = list_files(&directory, REQUEST_EXTENSION)?;
-    engine.change_log.follow_backups(engine.as_raw().path());
-    for request_path in request_paths {
-        let incomplete_path = request_path.with_extension(INCOMPLETE_EXTENSION);
-        let ready_path = request_path.with_extension(READY_EXTENSION);
-        remove_directory_if_present(&incomplete_path)?;
-        match File::open(&request_path)?.try_lock() {
-            Ok(()) => {
-                remove_directory_if_present(&ready_path)?;
-                fs::remove_file(&request_path)?;
-            }
-            Err(TryLockError::WouldBlock) if ready_path.exists() => {}
-            Err(TryLockError::WouldBlock) => {
-                create_checkpoint(engine, &incomplete_path, &ready_path)?
-            }
-            Err(TryLockError::Error(error)) => return Err(error),
-        }
+impl CheckpointServer {
+    pub(super) fn new(store_directory: &Path) -> io::Result<Self> {
+        let directory = store_directory.join(CHECKPOINT_DIRECTORY);
+        create_directory(&directory)?;
+        let lock = File::open(&directory)?;
+        lock.lock()?;
+        Ok(Self { directory, _lock: lock })
     }
-    Ok(())
+
+    /// Creates a checkpoint for each new request, and deletes those of finished readers.
+    pub(super) fn serve_requests(&self, engine: &Engine) -> io::Result<()> {
+        let request_paths = list_files(&self.directory, REQUEST_EXTENSION)?;
+        engine.change_log.follow_backups(&engine.directory);
+        for request_path in request_paths {
+            let incomplete_path = request_path.with_extension(INCOMPLETE_EXTENSION);
+            let ready_path = request_path.with_extension(READY_EXTENSION);
+            remove_directory_if_present(&incomplete_path)?;
+            match File::open(&request_path)?.try_lock() {
+                Ok(()) => {
+                    remove_directory_if_present(&ready_path)?;
+                    fs::remove_file(&request_path)?;
+                }
+                Err(TryLockError::WouldBlock) if ready_path.exists() => {}
+                Err(TryLockError::WouldBlock) => {
+                    if let Err(error) = create_checkpoint(engine, &incomplete_path, &ready_path) {
+                        remove_directory_if_present(&incomplete_path)?;
+                        fs::remove_file(&request_path)?;
+                        return Err(error);
+                    }
+                }
+                Err(TryLockError::Error(error)) => return Err(error),
+            }
+        }
+        Ok(())
+    }
 }
 
 fn create_checkpoint(engine: &Engine, incomplete_path: &Path, ready_path: &Path) -> io::Result<()> {
@@ -83,7 +103,7 @@ fn remove_directory_if_present(path: &Path) -> io::Result<()> {
 pub(crate) struct StoreView {
     rocksdb: DB,
     /// The locked request file, or the lock of a store that no process has open.
-    _lock: Option<File>,
+    lock: Option<File>,
 }
 
 impl StoreView {
@@ -91,32 +111,46 @@ impl StoreView {
     pub(crate) fn open(directory: &Path) -> Result<Self, OpenError> {
         let convert_io_error = |error| OpenError::from_io(directory, error);
         let watermark = read_watermark(directory)?;
-        let is_disk_full = || matches!(has_space_for_recovery(directory), Ok(false));
-        let (view_directory, lock) = match lock_directory(directory) {
-            Ok(lock) => (directory.to_owned(), Some(lock)),
-            // The owner cannot create a checkpoint. If it does change a file, the view fails.
-            Err(OpenError::Locked { .. }) if is_disk_full() => (directory.to_owned(), None),
+        let snapshot = match lock_directory(directory) {
+            Ok(lock) => Some((directory.to_owned(), lock)),
             Err(OpenError::Locked { .. }) => {
-                let (path, lock) = request_checkpoint(directory).map_err(convert_io_error)?;
-                (path, Some(lock))
+                request_checkpoint(directory).map_err(convert_io_error)?
             }
             Err(error) => return Err(error),
         };
         let options = DatabaseOptions::new(VIEW_CACHE_BYTES);
-        let rocksdb = open_read_only(&view_directory, &options, watermark)?;
-        // The owner may have left log records in the page cache only.
-        for path in list_files(&view_directory, "log").map_err(convert_io_error)? {
-            sync_path(&path).map_err(convert_io_error)?;
-        }
-        Ok(Self { rocksdb, _lock: lock })
+        let rocksdb = match &snapshot {
+            Some((path, _)) => open_and_sync(path, &options, watermark)?,
+            None => open_live_directory(directory, options, watermark)?,
+        };
+        Ok(Self { rocksdb, lock: snapshot.map(|(_, lock)| lock) })
     }
 
     /// Opens a view after which the store logs its changes.
     pub(crate) fn open_for_backup(directory: &Path) -> Result<Self, OpenError> {
         read_watermark(directory)?;
+        let was_logging_changes = has_recent_backup(directory);
         // A full or read-only disk must not prevent this backup. Its next increment is refused.
         let _ = record_backup(directory);
-        Self::open(directory)
+        let mut view = Self::open(directory)?;
+        if view.lock.is_none() && !was_logging_changes {
+            // Without a checkpoint, the owner starts logging only at its next poll.
+            drop(view);
+            thread::sleep(2 * REQUEST_POLL_INTERVAL);
+            view = Self::open(directory)?;
+        }
+        match view
+            .has_required_horizon()
+            .map_err(|error| OpenError::from_store(directory, error))?
+        {
+            true => Ok(view),
+            false => Err(OpenError::IncompleteSnapshot { directory: directory.into() }),
+        }
+    }
+
+    fn has_required_horizon(&self) -> Result<bool, StoreError> {
+        let horizon = Horizon::decode(self.get_record(HORIZON_KEY)?.as_deref());
+        Ok(horizon.time_ms >= read_required_horizon(&self.rocksdb)?.time_ms)
     }
 
     pub(crate) fn get_record(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
@@ -140,8 +174,62 @@ impl StoreView {
     }
 }
 
-/// Returns the directory of a new checkpoint, and the lock that keeps it from being deleted.
-fn request_checkpoint(store_directory: &Path) -> io::Result<(PathBuf, File)> {
+fn open_and_sync(
+    directory: &Path,
+    options: &DatabaseOptions,
+    watermark: StoredWatermark,
+) -> Result<DB, OpenError> {
+    let rocksdb = open_read_only(directory, options, watermark)?;
+    // The owner may have left log records in the page cache only.
+    (list_logs(directory).and_then(|paths| paths.iter().try_for_each(|path| sync_path(path))))
+        .map_err(|error| OpenError::from_io(directory, error))?;
+    Ok(rocksdb)
+}
+
+/// Opens the files of an owner that may be writing. An error describes the store only if no flush
+/// or compaction overlapped the attempt.
+fn open_live_directory(
+    directory: &Path,
+    mut options: DatabaseOptions,
+    watermark: StoredWatermark,
+) -> Result<DB, OpenError> {
+    // A table file that is open stays readable after a compaction has deleted it.
+    if list_files(directory, "sst").is_ok_and(|paths| paths.len() < get_open_file_limit() as usize)
+    {
+        options.shared.set_max_open_files(-1);
+    }
+    let read_version = || {
+        let manifest_path = read_manifest_name(directory).ok().map(|name| directory.join(name));
+        let manifest_bytes =
+            manifest_path.as_ref().and_then(|path| Some(path.metadata().ok()?.len()));
+        (manifest_path, manifest_bytes, list_logs(directory).ok())
+    };
+    let deadline = Instant::now() + RESPONSE_TIMEOUT;
+    while Instant::now() < deadline {
+        let initial_version = read_version();
+        let result = open_and_sync(directory, &options, watermark);
+        if result.is_ok() || read_version() == initial_version {
+            return result;
+        }
+    }
+    let message = format!(
+        "its files changed during every attempt for {RESPONSE_TIMEOUT:?}, and the process that has \
+         it open cannot create a checkpoint; free space on its disk"
+    );
+    Err(OpenError::from_io(directory, io::Error::new(io::ErrorKind::TimedOut, message)))
+}
+
+fn has_checkpoint_server(store_directory: &Path) -> bool {
+    File::open(store_directory.join(CHECKPOINT_DIRECTORY))
+        .is_ok_and(|directory| matches!(directory.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
+/// Returns the directory of a new checkpoint, and the lock that keeps it from being deleted, or
+/// `None` if the owner cannot create one.
+fn request_checkpoint(store_directory: &Path) -> io::Result<Option<(PathBuf, File)>> {
+    if !has_checkpoint_server(store_directory) || !has_space_for_recovery(store_directory)? {
+        return Ok(None);
+    }
     let file = tempfile::Builder::new()
         .prefix("backup-")
         .tempfile_in(store_directory.join(CHECKPOINT_DIRECTORY))?;
@@ -155,6 +243,9 @@ fn request_checkpoint(store_directory: &Path) -> io::Result<(PathBuf, File)> {
     let ready_path = request_path.with_extension(READY_EXTENSION);
     let deadline = Instant::now() + RESPONSE_TIMEOUT;
     while !ready_path.try_exists()? {
+        if !request_path.try_exists()? || !has_checkpoint_server(store_directory) {
+            return Ok(None);
+        }
         if Instant::now() >= deadline {
             let message = format!(
                 "the process that has it open created no checkpoint within {RESPONSE_TIMEOUT:?}"
@@ -163,5 +254,5 @@ fn request_checkpoint(store_directory: &Path) -> io::Result<(PathBuf, File)> {
         }
         thread::sleep(RESPONSE_POLL_INTERVAL);
     }
-    Ok((ready_path, lock))
+    Ok(Some((ready_path, lock)))
 }

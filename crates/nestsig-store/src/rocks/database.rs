@@ -10,7 +10,8 @@ use bytes::Bytes;
 use tokio::sync::Semaphore;
 
 use super::change_log::trim_change_log;
-use super::checkpoint::{create_checkpoint_directory, serve_checkpoint_requests};
+use super::checkpoint::{CheckpointServer, REQUEST_POLL_INTERVAL};
+use super::damaged_tables::verify_damaged_tables;
 use super::engine::OpenMode;
 use super::maintenance::PeriodicTask;
 use super::purge::run_due_purge;
@@ -19,6 +20,8 @@ use crate::StoreError;
 
 const WATERMARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const CHANGE_LOG_TRIM_INTERVAL: Duration = Duration::from_mins(10);
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const DAMAGE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Larger reads would occupy an async worker thread for more than about 0.3 ms in a large store.
 const MAX_INLINE_READ_KEYS: usize = 16;
@@ -104,8 +107,8 @@ fn preload_table_files(engine: &Engine) {
 }
 
 fn spawn_tasks(engine: &Arc<Engine>, config: &RocksConfig) -> io::Result<Vec<PeriodicTask>> {
-    create_checkpoint_directory(&config.directory)?;
-    Ok(vec![
+    let checkpoint_server = CheckpointServer::new(&config.directory)?;
+    let mut tasks = vec![
         PeriodicTask::spawn("store-watermark", WATERMARK_SYNC_INTERVAL, {
             let engine = Arc::clone(engine);
             move || engine.watermark.sync()
@@ -118,11 +121,24 @@ fn spawn_tasks(engine: &Arc<Engine>, config: &RocksConfig) -> io::Result<Vec<Per
             let engine = Arc::clone(engine);
             move || trim_change_log(&engine)
         })?,
-        PeriodicTask::spawn("store-backup", POLL_INTERVAL, {
+        PeriodicTask::spawn("store-backup", REQUEST_POLL_INTERVAL, {
             let engine = Arc::clone(engine);
-            move || serve_checkpoint_requests(&engine)
+            move || checkpoint_server.serve_requests(&engine)
         })?,
-    ])
+        PeriodicTask::spawn("store-health", FILE_CHECK_INTERVAL, {
+            let engine = Arc::clone(engine);
+            move || {
+                engine.detect_background_error().map_err(io::Error::other)?;
+                engine.detect_deleted_files()
+            }
+        })?,
+    ];
+    if !engine.damaged_tables.lock().is_empty() {
+        let engine = Arc::clone(engine);
+        let verify_tables = move || verify_damaged_tables(&engine);
+        tasks.push(PeriodicTask::spawn("store-damage", DAMAGE_CHECK_INTERVAL, verify_tables)?);
+    }
+    Ok(tasks)
 }
 
 impl Deref for Database {
@@ -135,6 +151,11 @@ impl Deref for Database {
 
 impl Drop for Database {
     fn drop(&mut self) {
+        if !self.tasks.is_empty()
+            && let Err(error) = self.engine.detect_deleted_files()
+        {
+            tracing::error!(%error, "the record store's directory has changed");
+        }
         // An interrupted purge restarts at the next open.
         self.engine.is_closing.store(true, Ordering::SeqCst);
         self.engine.as_raw().cancel_all_background_work(false);

@@ -1,9 +1,11 @@
 //! File system operations on a store directory.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
 use super::OpenError;
 use super::checkpoint::CHECKPOINT_DIRECTORY;
@@ -60,10 +62,12 @@ pub(super) fn list_files(directory: &Path, extension: &str) -> io::Result<Vec<Pa
 }
 
 /// Returns whether the file system can hold the table files that recovery creates from the
-/// write-ahead logs in `directory` and in a database below it.
+/// write-ahead logs in `directory` and in a database below it. It needs blocks, inodes and quota.
 pub fn has_space_for_recovery(directory: &Path) -> io::Result<bool> {
     /// Covers the manifest, the options file and the first writes to the new log.
     const MARGIN_BYTES: u64 = 16 << 20;
+    /// The files that recovery and the first flush create in two databases.
+    const REQUIRED_INODES: u32 = 32;
 
     let entries = fs::read_dir(directory)?.flatten();
     let subdirectories = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
@@ -71,7 +75,32 @@ pub fn has_space_for_recovery(directory: &Path) -> io::Result<bool> {
     let logs = list_files(directory, "log")?.into_iter().chain(nested_logs);
     let log_bytes: u64 = logs.flat_map(|path| path.metadata()).map(|metadata| metadata.len()).sum();
     let required_bytes = log_bytes + MARGIN_BYTES;
-    Ok(measure_file_system(directory)?.0 >= required_bytes)
+    let statistics = nix::sys::statvfs::statvfs(directory)?;
+    // A file system without a limit on inodes reports a total of 0.
+    let has_inodes =
+        statistics.files() == 0 || statistics.files_available() >= REQUIRED_INODES.into();
+    Ok(has_inodes
+        && measure_file_system(directory)?.0 >= required_bytes
+        && !refuses_new_files(directory))
+}
+
+/// `statvfs` does not show a user's quota.
+fn refuses_new_files(directory: &Path) -> bool {
+    use io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+    (tempfile::tempfile_in(directory).and_then(|mut file| file.write_all(&[0]))).is_err_and(
+        |error| matches!(error.kind(), StorageFull | QuotaExceeded | ReadOnlyFilesystem),
+    )
+}
+
+/// Makes everything durable that a later read of the logs in `directory` returns. Needs no space.
+pub(super) fn sync_logs(directory: &Path) -> io::Result<()> {
+    for path in list_files(directory, "log")? {
+        let file = File::open(path)?;
+        file.sync_data()?;
+        // After an earlier sync has failed, Linux keeps its unwritten pages and marks them as clean.
+        posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+    }
+    sync_path(directory)
 }
 
 /// Measures the store in `directory`. Blocks for one system call per file.

@@ -1,22 +1,30 @@
 //! An open RocksDB instance: verified recovery, reads and writes.
 
 use std::fs::File;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::io;
+use std::path::PathBuf;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rocksdb::{ColumnFamily, DB, FlushOptions, IteratorMode, ReadOptions, ReadTier, WriteBatch};
+use rocksdb::{
+    ColumnFamily, DB, FlushOptions, IteratorMode, LiveFile, ReadOptions, ReadTier, WriteBatch,
+    properties,
+};
 
 use super::absent_keys::AbsentKeys;
 use super::change_log::{CHANGES_COLUMN_FAMILY, ChangeLog};
+use super::damaged_tables::{list_damaged_tables, mark_damaged_table};
+use super::deleted_files::{NewestLog, check_all_files, check_commit_files};
 use super::directory::{create_directory, lock_directory, remove_leftovers};
 use super::layout::{
     LocatedValue, RecordIterator, VALUES_COLUMN_FAMILY, get_column_family, resolve_value,
 };
 use super::options::DatabaseOptions;
 use super::purge::{PurgeQueue, PurgeTarget, is_purge_pending};
-use super::recovery::{list_column_families, open_read_only, truncate_invalid_logs};
-use super::watermark::{Watermark, contains_store, read_watermark};
+use super::recovery::{list_column_families, open_read_only, truncate_invalid_tails};
+use super::watermark::{WATERMARK_FILE_NAME, Watermark, contains_store, read_watermark};
 use super::write_counter::{WriteCounter, decode_integer};
 use super::{OpenError, RECORDS_COLUMN_FAMILY, RecordBatch, RocksConfig};
 use crate::reserved::{FIRST_CLIENT_KEY, HORIZON_KEY};
@@ -48,6 +56,14 @@ pub(super) enum OpenMode {
 /// The operations of a [`Database`](super::Database). All of them may block on disk I/O.
 pub struct Engine {
     rocksdb: DB,
+    pub(super) directory: PathBuf,
+    /// The first failed write. It may be in the log without being in the memtable, so a further
+    /// insert could give its key two values.
+    write_failure: OnceLock<StoreError>,
+    /// The number of RocksDB's background errors at the last check.
+    background_error_count: AtomicU64,
+    pub(super) damaged_tables: Mutex<Vec<LiveFile>>,
+    pub(super) newest_log: NewestLog,
     pub(super) absent_keys: AbsentKeys,
     pub(super) column_family_names: Vec<String>,
     pub(super) watermark: Watermark,
@@ -91,11 +107,17 @@ impl Engine {
         .collect();
         let rocksdb = open_rocksdb(config, &column_family_names, mode)?;
         let engine = Self {
+            directory: directory.into(),
+            write_failure: OnceLock::new(),
+            background_error_count: AtomicU64::new(0),
+            damaged_tables: list_damaged_tables(&rocksdb, directory).map_err(convert_error)?.into(),
+            newest_log: NewestLog::default(),
             absent_keys: AbsentKeys::new(),
             column_family_names,
-            watermark: Watermark::open(&rocksdb).map_err(convert_io_error)?,
+            watermark: Watermark::open(&rocksdb, directory).map_err(convert_io_error)?,
             write_counter: WriteCounter::read_from_database(&rocksdb, directory)?,
-            change_log: ChangeLog::read_from_database(&rocksdb).map_err(convert_error)?,
+            change_log: ChangeLog::read_from_database(&rocksdb, directory)
+                .map_err(convert_error)?,
             purge_queue: PurgeQueue::read_from_database(&rocksdb).map_err(convert_error)?,
             next_address: read_next_address(&rocksdb).map_err(convert_error)?.into(),
             horizon: Mutex::default(),
@@ -219,11 +241,60 @@ impl Engine {
         batch: WriteBatch,
         durability: Durability,
     ) -> Result<(), StoreError> {
-        self.write_counter.write_counted_batch(batch, durability, |batch| match durability {
-            Durability::Synced => self.watermark.commit_batch(&self.rocksdb, batch),
-            Durability::Buffered => Ok(self.rocksdb.write(batch)?),
-            Durability::Unlogged => Ok(self.rocksdb.write_without_wal(batch)?),
+        self.write_counter.write_counted_batch(batch, durability, |batch| {
+            self.check_writable()?;
+            let result = match durability {
+                Durability::Synced => {
+                    (self.watermark.commit_batch(&self.rocksdb, batch)).and_then(|()| {
+                        check_commit_files(self).map_err(|error| self.save_memtables(&error))
+                    })
+                }
+                Durability::Buffered => self.rocksdb.write(batch).map_err(Into::into),
+                Durability::Unlogged => self.rocksdb.write_without_wal(batch).map_err(Into::into),
+            };
+            result.inspect_err(|error| self.stop_writes(error))
         })
+    }
+
+    /// Fails from the first failed write, or other fault that loses writes, until a reopen.
+    pub fn check_writable(&self) -> Result<(), StoreError> {
+        self.write_failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    fn stop_writes(&self, error: &StoreError) {
+        mark_damaged_table(self, error);
+        self.write_failure.get_or_init(|| error.clone());
+    }
+
+    /// Flushes the records of a log that may be deleted, and returns the error that ends writes.
+    fn save_memtables(&self, cause: &io::Error) -> StoreError {
+        // Another store in the directory must not receive this one's files.
+        if matches!(self.watermark.is_in_directory(&self.directory), Ok(true))
+            && let Err(error) = self.flush()
+        {
+            tracing::error!(%error, "cannot flush the record store");
+        }
+        StoreError::Unavailable(format!("directory {}: {cause}", self.directory.display()))
+    }
+
+    /// Stops writes if a file of the database was deleted.
+    pub(super) fn detect_deleted_files(&self) -> io::Result<()> {
+        match self.check_writable().map_or(Ok(()), |()| check_all_files(self)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.stop_writes(&self.save_memtables(&error));
+                Err(error)
+            }
+            result => result,
+        }
+    }
+
+    /// Stops writes if a failed flush or compaction has stopped RocksDB, which only a write reveals.
+    pub(super) fn detect_background_error(&self) -> Result<(), StoreError> {
+        let count = self.rocksdb.property_int_value(properties::BACKGROUND_ERRORS)?.unwrap_or(0);
+        if self.background_error_count.swap(count, Ordering::Relaxed) == count {
+            return Ok(());
+        }
+        self.sync()
     }
 
     /// Makes all earlier [`Durability::Buffered`] writes durable.
@@ -236,6 +307,10 @@ impl Engine {
         let names = self.column_family_names.iter();
         let handles: Vec<_> =
             names.map(|name| self.get_column_family(name)).collect::<Result<_, _>>()?;
+        // The flush deletes the log, whose commit numbers make up for an outdated watermark.
+        self.watermark.sync().map_err(|error| {
+            StoreError::Unavailable(format!("cannot sync file {WATERMARK_FILE_NAME}: {error}"))
+        })?;
         Ok(self.rocksdb.flush_cfs_opt(&handles, &FlushOptions::default())?)
     }
 }
@@ -262,7 +337,11 @@ fn open_rocksdb(
         if mode == OpenMode::ReadOnly {
             return Ok(read_only);
         }
-        truncate_invalid_logs(directory).map_err(convert_io_error)?;
+        let damaged_tables = list_damaged_tables(&read_only, directory)
+            .map_err(|error| OpenError::from_rocksdb(directory, error))?;
+        options.uncompacted_names =
+            damaged_tables.into_iter().map(|file| file.column_family_name).collect();
+        truncate_invalid_tails(directory).map_err(convert_io_error)?;
     }
     remove_leftovers(directory).map_err(convert_io_error)?;
     // Recovery writes the replayed log to synced table files. A record that a crashed process

@@ -36,6 +36,11 @@ pub enum OpenError {
     CorruptLog { directory: PathBuf, recovered_commit: u64, synced_commit: u64 },
     #[error("record store {directory} is corrupt: {reason}; {REMEDY}")]
     Corrupt { directory: PathBuf, reason: String },
+    #[error(
+        "record store {directory} holds part of a snapshot, so a backup would let expired IDs be \
+         signed again; let the member catch up, or run `nestsig store recover` first"
+    )]
+    IncompleteSnapshot { directory: PathBuf },
     #[error("cannot open record store {directory}: {error}")]
     Io { directory: PathBuf, error: io::Error },
 }

@@ -184,6 +184,15 @@ impl Engine {
         bounds: Option<(&[u8], &[u8])>,
         rewrites_last_level: bool,
     ) -> Result<(), StoreError> {
+        if self
+            .damaged_tables
+            .lock()
+            .iter()
+            .any(|file| file.column_family_name == column_family_name)
+        {
+            let message = format!("column family {column_family_name:?} has a damaged table file");
+            return Err(StoreError::Unavailable(message));
+        }
         let rocksdb = self.as_raw();
         let initial_error_count = rocksdb.property_int_value(properties::BACKGROUND_ERRORS)?;
         let mut options = CompactOptions::default();
@@ -212,11 +221,11 @@ pub(super) fn run_due_purge(engine: &Engine, delay: Duration) -> Result<(), Stor
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let latest_start = now.saturating_add(delay);
     match read_start_time(engine)? {
-        Some(start) if start <= now => {
+        Some(start) if start <= now && engine.damaged_tables.lock().is_empty() => {
             // An erasure that commits after this deletion requests the next purge.
             delete_metadata(engine, PURGE_REQUEST_KEY)?;
             engine.purge()?;
-            tracing::info!(directory = %engine.as_raw().path().display(), "purged erased values");
+            tracing::info!(directory = %engine.directory.display(), "purged erased values");
             delete_metadata(engine, PURGE_START_KEY)
         }
         // The clock was set back, or the configured delay was reduced.

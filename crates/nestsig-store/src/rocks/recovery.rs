@@ -2,32 +2,30 @@
 //!
 //! The check uses a read-only open, because a writable one deletes a corrupt log together with the
 //! intact records after the damage.
+//!
+//! A power loss can leave any bytes in the unsynced tail of a log or of the manifest. Both therefore
+//! end at their first invalid record, and the store opens only if what remains is complete.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use nix::sys::memfd::{MFdFlags, memfd_create};
-use rocksdb::{DB, Options};
+use rocksdb::{DB, DBPath, Options};
 use tempfile::TempDir;
 
 use super::OpenError;
 use super::directory::{LOG_COPY_PREFIX, list_files};
+use super::log_format::{iterate_fragments, iterate_intact_fragments};
 use super::options::DatabaseOptions;
-use super::watermark::{COMMIT_NUMBER_KEY, StoredWatermark, read_commit_number};
-use super::write_counter::{WriteCounter, decode_integer};
+use super::watermark::{StoredWatermark, parse_commit_number, read_commit_number};
+use super::write_counter::WriteCounter;
 
 /// Bounds the start-up time. The checksums of later blocks are verified when they are read.
 const VERIFIED_BYTES_PER_COLUMN_FAMILY: usize = 4 << 20;
-
-// From RocksDB's `db/log_format.h`. A header is a checksum (4 bytes), a length (2) and a type (1).
-const LOG_BLOCK_BYTES: usize = 32_768;
-const LOG_HEADER_BYTES: usize = 7;
-const LOG_RECORD_TYPES: std::ops::RangeInclusive<u8> = 1..=4;
-const RECYCLABLE_RECORD_TYPES: [u8; 6] = [5, 6, 7, 8, 11, 131];
 
 /// Opens `directory` without modifying it, and checks that it holds every write up to
 /// `watermark`, and that no table file is missing or truncated.
@@ -36,12 +34,31 @@ pub(super) fn open_read_only(
     options: &DatabaseOptions,
     watermark: StoredWatermark,
 ) -> Result<DB, OpenError> {
+    let mut result = open_and_verify(directory, options, watermark);
+    if let Err(OpenError::Corrupt { .. } | OpenError::CorruptLog { .. }) = result
+        && let Some((name, offset)) = find_invalid_manifest_record(directory)
+    {
+        let reason = format!(
+            "{name} has an invalid record at offset {offset}, and is incomplete without it"
+        );
+        result = Err(OpenError::Corrupt { directory: directory.into(), reason });
+    }
+    result
+}
+
+fn open_and_verify(
+    directory: &Path,
+    options: &DatabaseOptions,
+    watermark: StoredWatermark,
+) -> Result<DB, OpenError> {
     let convert_error = |error| OpenError::from_rocksdb(directory, error);
-    let StoredWatermark { synced_commit, has_write_counter } = watermark;
-    let log_copies =
-        copy_logs_if_invalid(directory).map_err(|error| OpenError::from_io(directory, error))?;
+    let convert_io_error = |error| OpenError::from_io(directory, error);
+    // A power loss leaves an older watermark. A commit starts only after the previous one's sync.
+    let last_logged_commit = find_last_logged_commit(directory).map_err(convert_io_error)?;
+    let synced_commit = watermark.synced_commit.max(last_logged_commit.saturating_sub(1));
+    let log_copies = copy_logs_if_invalid(directory).map_err(convert_io_error)?;
     let rocksdb =
-        open_with_logs(directory, options, log_copies.as_ref().map(|(links, _)| links.path()))?;
+        open_with_logs(directory, options, log_copies.as_ref().map(FileCopies::get_path))?;
     check_table_files(&rocksdb, directory)?;
     let recovered_commit = read_commit_number(&rocksdb).map_err(convert_error)?;
     if recovered_commit < synced_commit {
@@ -49,7 +66,7 @@ pub(super) fn open_read_only(
         return Err(OpenError::CorruptLog { directory, recovered_commit, synced_commit });
     }
     WriteCounter::read_from_database(&rocksdb, directory)?;
-    if !has_write_counter {
+    if !watermark.has_write_counter {
         check_unlisted_table_files(&rocksdb, directory)?;
         check_first_logged_commit(directory, options, recovered_commit)?;
     }
@@ -59,18 +76,20 @@ pub(super) fn open_read_only(
     Ok(rocksdb)
 }
 
+/// [`DB::path`] of the result is not `directory` if the manifest has an invalid record.
 fn open_with_logs(
     directory: &Path,
     options: &DatabaseOptions,
     log_directory: Option<&Path>,
 ) -> Result<DB, OpenError> {
+    let convert_error = |error| OpenError::from_rocksdb(directory, error);
     let descriptors = options.build_descriptors(&list_column_families(directory)?);
     let mut options = options.shared.clone();
-    if let Some(log_directory) = log_directory {
-        options.set_wal_dir(log_directory);
-    }
-    DB::open_cf_descriptors_read_only(&options, directory, descriptors, false)
-        .map_err(|error| OpenError::from_rocksdb(directory, error))
+    options.set_wal_dir(log_directory.unwrap_or(directory));
+    options.set_db_paths(&[DBPath::new(directory, u64::MAX).map_err(convert_error)?]);
+    read_valid_manifest(directory, |manifest_directory| {
+        DB::open_cf_descriptors_read_only(&options, manifest_directory, descriptors, false)
+    })
 }
 
 /// Recovery creates its table files just before a new manifest, and deletes unfinished ones. Only a
@@ -126,18 +145,28 @@ fn check_first_logged_commit(
 }
 
 fn find_first_logged_commit(directory: &Path) -> io::Result<Option<u64>> {
-    // In a write batch, the key is followed by the length of its value and the value.
-    let prefix = [COMMIT_NUMBER_KEY, &[8]].concat();
     for path in list_logs(directory)? {
         let log = fs::read(path)?;
         let payloads: Vec<u8> =
             iterate_fragments(&log).flat_map(|fragment| fragment.payload).copied().collect();
-        let mut windows = payloads.windows(prefix.len() + 8);
-        if let Some(window) = windows.find(|window| window.starts_with(&prefix)) {
-            return Ok(Some(decode_integer(window)));
+        if let Some(number) =
+            (0..=payloads.len()).find_map(|end| parse_commit_number(&payloads[..end]))
+        {
+            return Ok(Some(number));
         }
     }
     Ok(None)
+}
+
+/// Returns the greatest commit number in the log, also beyond any damage, or 0 if it has none.
+fn find_last_logged_commit(directory: &Path) -> io::Result<u64> {
+    list_logs(directory)?.into_iter().try_fold(0, |last_commit, path| {
+        // Only the end of a batch counts, because a key or value can contain the same bytes.
+        Ok(iterate_intact_fragments(&fs::read(path)?)
+            .filter(|fragment| fragment.is_end_of_record())
+            .filter_map(|fragment| parse_commit_number(fragment.payload))
+            .fold(last_commit, u64::max))
+    })
 }
 
 /// Reads the first data blocks of the column family `name`.
@@ -172,59 +201,107 @@ fn check_table_files(rocksdb: &DB, directory: &Path) -> Result<(), OpenError> {
     Ok(())
 }
 
-/// The manifest has the format of the log, so RocksDB also loops forever at a "recyclable" type
-/// there. Other errors, such as an unreadable file, are left for RocksDB to report.
-fn check_manifest_headers(directory: &Path) -> Result<(), OpenError> {
-    if let Ok(name) = fs::read_to_string(directory.join("CURRENT"))
-        && let Ok(manifest) = fs::read(directory.join(name.trim_end()))
-        && let Some(offset) = find_invalid_header(&manifest)
-        && RECYCLABLE_RECORD_TYPES.contains(&manifest[offset + LOG_HEADER_BYTES - 1])
-    {
-        let reason = format!("{} has an invalid record type at offset {offset}", name.trim_end());
-        return Err(OpenError::Corrupt { directory: directory.into(), reason });
-    }
-    Ok(())
+pub(super) fn read_manifest_name(directory: &Path) -> io::Result<String> {
+    Ok(fs::read_to_string(directory.join("CURRENT"))?.trim_end().to_owned())
+}
+
+/// Returns the manifest's name and the record's offset. RocksDB reports an unreadable manifest.
+fn find_invalid_manifest_record(directory: &Path) -> Option<(String, usize)> {
+    let name = read_manifest_name(directory).ok().filter(|name| name.starts_with("MANIFEST-"))?;
+    let manifest = fs::read(directory.join(&name)).ok()?;
+    let fragment = iterate_fragments(&manifest).find(|fragment| !fragment.is_intact())?;
+    Some((name, fragment.offset))
+}
+
+/// Calls `read_manifest` with a directory whose manifest ends before the first invalid record.
+/// RocksDB would fail at a wrong checksum, and loop forever at a "recyclable" type.
+fn read_valid_manifest<T>(
+    directory: &Path,
+    read_manifest: impl FnOnce(&Path) -> Result<T, rocksdb::Error>,
+) -> Result<T, OpenError> {
+    let copy_prefix = |(name, length): (String, usize)| {
+        let mut manifest = fs::read(directory.join(&name))?;
+        manifest.truncate(length);
+        let mut copies = FileCopies::new(directory)?;
+        copies.add_file("CURRENT", format!("{name}\n").as_bytes())?;
+        copies.add_file(name, &manifest).map(|()| copies)
+    };
+    let copies = (find_invalid_manifest_record(directory).map(copy_prefix).transpose())
+        .map_err(|error| OpenError::from_io(directory, error))?;
+    read_manifest(copies.as_ref().map_or(directory, FileCopies::get_path))
+        .map_err(|error| OpenError::from_rocksdb(directory, error))
 }
 
 pub(super) fn list_column_families(directory: &Path) -> Result<Vec<String>, OpenError> {
-    check_manifest_headers(directory)?;
-    DB::list_cf(&Options::default(), directory)
-        .map_err(|error| OpenError::from_rocksdb(directory, error))
+    read_valid_manifest(directory, |directory| DB::list_cf(&Options::default(), directory))
+}
+
+/// Discards what [`open_read_only`] has ignored.
+pub(super) fn truncate_invalid_tails(directory: &Path) -> io::Result<()> {
+    if let Some((name, offset)) = find_invalid_manifest_record(directory) {
+        let path = directory.join(name);
+        tracing::warn!(path = %path.display(), offset, "discarding the manifest's invalid tail");
+        truncate_file(&path, offset)?;
+    }
+    truncate_invalid_logs(directory)
+}
+
+fn truncate_file(path: &Path, length: usize) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    file.set_len(length as u64)?;
+    file.sync_all()
 }
 
 /// Discards everything from the first invalid record header of the log in `directory`.
 ///
 /// RocksDB 11.8 does not stop its replay at such a header. It skips the rest of the block if the
 /// header is zero, which can hide lost records, and loops forever if the type is "recyclable".
-pub(super) fn truncate_invalid_logs(directory: &Path) -> io::Result<()> {
+fn truncate_invalid_logs(directory: &Path) -> io::Result<()> {
     let paths = list_logs(directory)?;
     let Some((first_index, offset)) = find_invalid_log(&paths)? else { return Ok(()) };
     // Newest first, so that a crash in between leaves no gap in the log.
     for (index, path) in paths.iter().enumerate().skip(first_index).rev() {
-        let file = File::options().write(true).open(path)?;
-        file.set_len(if index == first_index { offset as u64 } else { 0 })?;
-        file.sync_all()?;
+        truncate_file(path, if index == first_index { offset } else { 0 })?;
     }
     Ok(())
 }
 
-/// Returns a truncated copy of the log if it has an invalid header: a directory of links, and the
-/// files in memory to which they point. The copy thus needs no space, and no crash leaves it behind.
-fn copy_logs_if_invalid(directory: &Path) -> io::Result<Option<(TempDir, Vec<File>)>> {
+/// A directory of links to files in memory. They need no space, and no crash leaves them behind.
+struct FileCopies {
+    links: TempDir,
+    files: Vec<File>,
+}
+
+impl FileCopies {
+    fn new(store_directory: &Path) -> io::Result<Self> {
+        Ok(Self { links: create_log_directory(store_directory)?, files: Vec::new() })
+    }
+
+    fn add_file(&mut self, name: impl AsRef<Path>, content: &[u8]) -> io::Result<()> {
+        let mut file = File::from(memfd_create("log-copy", MFdFlags::MFD_CLOEXEC)?);
+        file.write_all(content)?;
+        symlink(format!("/proc/self/fd/{}", file.as_raw_fd()), self.get_path().join(name))?;
+        self.files.push(file);
+        Ok(())
+    }
+
+    fn get_path(&self) -> &Path {
+        self.links.path()
+    }
+}
+
+/// Returns a truncated copy of the log if it has an invalid header.
+fn copy_logs_if_invalid(directory: &Path) -> io::Result<Option<FileCopies>> {
     let paths = list_logs(directory)?;
     if find_invalid_log(&paths)?.is_none() {
         return Ok(None);
     }
-    let (links, mut copies) = (create_log_directory(directory)?, Vec::new());
+    let mut copies = FileCopies::new(directory)?;
     for path in paths {
-        let mut copy = File::from(memfd_create("log-copy", MFdFlags::MFD_CLOEXEC)?);
-        io::copy(&mut File::open(&path)?, &mut copy)?;
-        let link_path = links.path().join(path.file_name().unwrap_or_default());
-        symlink(format!("/proc/self/fd/{}", copy.as_raw_fd()), link_path)?;
-        copies.push(copy);
+        copies.add_file(path.file_name().unwrap_or_default(), &fs::read(&path)?)?;
     }
-    truncate_invalid_logs(links.path())?;
-    Ok(Some((links, copies)))
+    truncate_invalid_logs(copies.get_path())?;
+    Ok(Some(copies))
 }
 
 /// The store's volume may be full, and it may be the only writable one.
@@ -234,7 +311,7 @@ fn create_log_directory(store_directory: &Path) -> io::Result<TempDir> {
 }
 
 /// Returns the log files from oldest to newest. Their names are decimal numbers.
-fn list_logs(directory: &Path) -> io::Result<Vec<PathBuf>> {
+pub(super) fn list_logs(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths = list_files(directory, "log")?;
     paths.sort_by_key(|path| (path.as_os_str().len(), path.clone()));
     Ok(paths)
@@ -252,28 +329,6 @@ fn find_invalid_log(paths: &[PathBuf]) -> io::Result<Option<(usize, usize)>> {
 
 fn find_invalid_header(log: &[u8]) -> Option<usize> {
     iterate_fragments(log)
-        .find(|fragment| !LOG_RECORD_TYPES.contains(&fragment.record_type))
+        .find(|fragment| !fragment.has_valid_type())
         .map(|fragment| fragment.offset)
-}
-
-/// The part of a log record that is in one block.
-struct Fragment<'log> {
-    offset: usize,
-    record_type: u8,
-    payload: &'log [u8],
-}
-
-fn iterate_fragments(log: &[u8]) -> impl Iterator<Item = Fragment<'_>> {
-    log.chunks(LOG_BLOCK_BYTES).enumerate().flat_map(|(block_index, block)| {
-        let mut remainder = block;
-        std::iter::from_fn(move || {
-            let offset = block_index * LOG_BLOCK_BYTES + block.len() - remainder.len();
-            let (&[.., length_low, length_high, record_type], tail) =
-                remainder.split_first_chunk::<LOG_HEADER_BYTES>()?;
-            let length = usize::from(u16::from_le_bytes([length_low, length_high]));
-            let payload;
-            (payload, remainder) = tail.split_at(length.min(tail.len()));
-            Some(Fragment { offset, record_type, payload })
-        })
-    })
 }

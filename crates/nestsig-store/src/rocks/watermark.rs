@@ -9,7 +9,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -28,7 +28,7 @@ const FORMAT_VERSION: u64 = 2;
 const UNCOUNTED_FORMAT_VERSION: u64 = 1;
 /// Every synced commit stores its number under this key. RocksDB's own sequence number cannot
 /// serve: recovery also takes it from the manifest, even if the log has lost those writes.
-pub(super) const COMMIT_NUMBER_KEY: &[u8] = b"commit_number";
+const COMMIT_NUMBER_KEY: &[u8] = b"commit_number";
 
 /// The content of the file.
 #[derive(Clone, Copy)]
@@ -55,10 +55,10 @@ impl Watermark {
     }
 
     /// Opens the file of the recovered database `rocksdb` for updates.
-    pub(super) fn open(rocksdb: &DB) -> io::Result<Self> {
+    pub(super) fn open(rocksdb: &DB, directory: &Path) -> io::Result<Self> {
         let commit_number = read_commit_number(rocksdb).map_err(io::Error::other)?;
         Ok(Self {
-            file: File::options().write(true).open(rocksdb.path().join(WATERMARK_FILE_NAME))?,
+            file: File::options().write(true).open(directory.join(WATERMARK_FILE_NAME))?,
             commit_number: Mutex::new(commit_number),
             is_dirty: AtomicBool::new(true),
         })
@@ -96,6 +96,17 @@ impl Watermark {
             .is_ok_and(|stored| stored.synced_commit == *self.commit_number.lock())
     }
 
+    /// Returns whether `directory` still holds the open file.
+    pub(super) fn is_in_directory(&self, directory: &Path) -> io::Result<bool> {
+        let (own, current) =
+            (self.file.metadata()?, fs::metadata(directory.join(WATERMARK_FILE_NAME)));
+        match current {
+            Ok(current) => Ok((own.dev(), own.ino()) == (current.dev(), current.ino())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Syncs the file if it has changed.
     pub(super) fn sync(&self) -> io::Result<()> {
         if self.is_dirty.swap(false, Ordering::SeqCst) { self.file.sync_data() } else { Ok(()) }
@@ -105,6 +116,13 @@ impl Watermark {
 /// Returns the number of the last synced commit that `rocksdb` holds, or 0 if there is none.
 pub(super) fn read_commit_number(rocksdb: &DB) -> Result<u64, rocksdb::Error> {
     read_integer(rocksdb, COMMIT_NUMBER_KEY)
+}
+
+/// Returns the commit number that the last operation of the serialized `batch` stores.
+pub(super) fn parse_commit_number(batch: &[u8]) -> Option<u64> {
+    // The key is followed by the length of its value and the value.
+    let (prefix, number) = batch.split_last_chunk()?;
+    prefix.strip_suffix(&[8])?.ends_with(COMMIT_NUMBER_KEY).then(|| u64::from_be_bytes(*number))
 }
 
 /// Returns whether `directory` holds a store, or the remains of one. An interrupted creation is

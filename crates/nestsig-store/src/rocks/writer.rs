@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
-use super::directory::has_space_for_recovery;
+use super::directory::{has_space_for_recovery, sync_logs};
 use super::engine::OpenMode;
-use super::{Database, Durability, RocksConfig};
+use super::{Database, Durability, OpenError, RocksConfig};
 use crate::merged_requests::{CommitGroup, WriteRequest};
 use crate::{StoreError, StoreMetrics};
 
@@ -33,8 +33,7 @@ struct WriteFailure {
 pub(super) struct Writer {
     config: RocksConfig,
     state: Arc<SharedState>,
-    /// Set from a failed commit until the database has been reopened. The failed write may be in
-    /// the log without being in the memtable, so a further insert could give its key two values.
+    /// Set from a failed write until the database has been reopened.
     failure: Option<WriteFailure>,
     /// Whether the first write must reopen the database.
     is_read_only: bool,
@@ -56,6 +55,7 @@ impl Writer {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
             }
+            self.detect_failure();
             if let Some(failure) =
                 self.failure.take_if(|failure| failure.next_reopen_time <= Instant::now())
             {
@@ -70,7 +70,16 @@ impl Writer {
         if std::mem::take(&mut self.is_read_only) {
             self.enable_writes();
         }
-        let (insert_result, erase_result) = match self.commit_group(&group) {
+        let result = self.commit_group(&group);
+        // Without a write failure, a lookup has failed, which concerns only the call with that key.
+        if result.is_err() && self.failure.is_none() && group.get_request_count() > 1 {
+            let first_count = group.get_request_count() / 2;
+            let mut requests = group.into_requests();
+            self.serve_group(CommitGroup::collect_requests(requests.by_ref().take(first_count)));
+            self.serve_group(CommitGroup::collect_requests(requests));
+            return;
+        }
+        let (insert_result, erase_result) = match result {
             Ok([inserted_values, erased_values]) => (Ok(inserted_values), Ok(erased_values)),
             Err(error) => (Err(error.clone()), Err(error)),
         };
@@ -108,7 +117,21 @@ impl Writer {
         Ok(values)
     }
 
-    /// On a full disk the read-only database stays open, provided that all of its log was synced.
+    /// Notices a failure that a background task has met.
+    fn detect_failure(&mut self) {
+        let result = self
+            .state
+            .database
+            .read()
+            .as_ref()
+            .map_or(Ok(()), |database| database.check_writable());
+        if let (None, Err(error)) = (&self.failure, result) {
+            tracing::error!(%error, "writes fail until the record store is reopened");
+            self.record_failure(error);
+        }
+    }
+
+    /// On a full disk the database stays read-only, once all of its log is synced.
     fn enable_writes(&mut self) {
         let error =
             StoreError::Unavailable("it cannot be opened for writing; its disk may be full".into());
@@ -118,6 +141,14 @@ impl Writer {
             self.close_database(error.clone());
         }
         self.reopen_database(error);
+    }
+
+    fn reopen_for_reads(&self) -> Result<(), OpenError> {
+        let directory = &self.config.directory;
+        sync_logs(directory).map_err(|error| OpenError::from_io(directory, error))?;
+        let database = Database::open_read_only(&self.config, &[])?;
+        *self.state.database.write() = Ok(Arc::new(database));
+        Ok(())
     }
 
     fn record_failure(&mut self, error: StoreError) {
@@ -131,6 +162,10 @@ impl Writer {
     fn reopen_database(&mut self, previous_error: StoreError) {
         // While the disk is full a reopen would fail, and the open database still serves reads.
         if matches!(has_space_for_recovery(&self.config.directory), Ok(false)) {
+            let is_closed = self.state.database.read().is_err();
+            if is_closed && let Err(error) = self.reopen_for_reads() {
+                tracing::warn!(%error, "cannot reopen the record store for reading");
+            }
             return self.record_failure(previous_error);
         }
         self.close_database(previous_error.clone());

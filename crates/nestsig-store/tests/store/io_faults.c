@@ -41,14 +41,22 @@ ssize_t write(int descriptor, const void *buffer, size_t length) {
         errno = ENOSPC;
         return -1;
     }
+    if (is_store_file(descriptor, "") && is_fault_active("quota_exceeded")) {
+        errno = EDQUOT;
+        return -1;
+    }
     return syscall(SYS_write, descriptor, buffer, length);
 }
 
 int statvfs(const char *path, struct statvfs *statistics) {
     int (*real_statvfs)(const char *, struct statvfs *) = dlsym(RTLD_NEXT, "statvfs");
     int result = real_statvfs(path, statistics);
-    if (is_fault_active("disk_full")) {
+    if (is_fault_active("disk_full") || is_fault_active("disk_nearly_full")) {
         statistics->f_bavail = statistics->f_bfree = 0;
+    }
+    if (is_fault_active("no_inodes")) {
+        statistics->f_files = 1000;
+        statistics->f_favail = statistics->f_ffree = 0;
     }
     return result;
 }

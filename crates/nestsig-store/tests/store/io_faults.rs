@@ -6,16 +6,19 @@ use std::collections::HashSet;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
+use std::time::Duration;
 use std::{env, fs};
 
 use futures::future::join_all;
 use nestsig_store::backup::create_backup;
+use nestsig_store::rocks::{Database, Durability, has_space_for_recovery};
 use nestsig_store::testing::generate_entry;
 use nestsig_store::{Consistency, Entry, RecordStore, RocksConfig, RocksStore};
 use tempfile::{TempDir, tempdir};
 
 use crate::support::{
-    assert_records_present, get_record, insert_records, is_value_on_disk, open_store, wait_until,
+    assert_records_present, erase_record, get_record, insert_records, is_value_on_disk, open_store,
+    wait_until,
 };
 
 const DIRECTORY_VARIABLE: &str = "FAULT_DIRECTORY";
@@ -38,7 +41,7 @@ impl ActiveFault {
             check().await;
             check_count += 1;
             injection_counts.insert(fs::metadata(&self.0).unwrap().len());
-            tokio::time::sleep(std::time::Duration::from_millis(40)).await;
+            tokio::time::sleep(Duration::from_millis(40)).await;
         }
     }
 }
@@ -208,4 +211,87 @@ async fn start_up_fails_unless_replayed_records_are_synced() {
     assert!(RocksStore::open(RocksConfig::new(&directory)).is_err());
     drop(fault);
     assert_records_present(&open_store(&directory), 0..10).await;
+}
+
+#[tokio::test]
+async fn store_with_an_old_watermark_serves_reads_on_a_full_disk() {
+    let Some(directory) = get_child_store_directory() else {
+        return assert_child_process_succeeds();
+    };
+    let (store, watermark_path) = (open_store(&directory), directory.join("NESTSIG_WATERMARK"));
+    let watermark = fs::read(&watermark_path).unwrap();
+    insert_records(&store, 0..10).await;
+    drop(store);
+    fs::write(watermark_path, watermark).unwrap();
+
+    let _full_disk = ActiveFault::new(&directory, "disk_full");
+    let sync_fault = ActiveFault::new(&directory, "fail_sync");
+    let store = RocksStore::open_for_inspection(RocksConfig::new(&directory)).unwrap();
+    store.insert_if_absent(vec![generate_entry(10)]).await.unwrap_err();
+    assert!(!store.is_readable());
+    drop(sync_fault);
+    wait_until("the store is readable", async || store.is_readable()).await;
+    assert_records_present(&store, 0..10).await;
+}
+
+#[tokio::test]
+async fn exhausted_inodes_or_quota_count_as_a_full_disk() {
+    let Some(directory) = get_child_store_directory() else {
+        return assert_child_process_succeeds();
+    };
+    let store = open_store(&directory);
+    insert_records(&store, 0..10).await;
+    let fault = ActiveFault::new(&directory, "no_inodes");
+    assert!(!has_space_for_recovery(&directory).unwrap());
+    drop(fault);
+
+    ActiveFault::new(&directory, "quota_exceeded")
+        .check_during_retries(async || {
+            store.insert_if_absent(vec![generate_entry(10)]).await.unwrap_err();
+            assert_records_present(&store, 0..10).await;
+        })
+        .await;
+    wait_until("the store is ready", async || store.is_ready()).await;
+}
+
+#[tokio::test]
+async fn idle_store_completes_a_purge_after_a_failed_table_sync() {
+    let Some(directory) = get_child_store_directory() else {
+        return assert_child_process_succeeds();
+    };
+    insert_records(&open_store(&directory), 0..10).await;
+    let config =
+        RocksConfig { erasure_purge_delay: Duration::ZERO, ..RocksConfig::new(&directory) };
+    let store = RocksStore::open(config).unwrap();
+    let fault = ActiveFault::new(&directory, "fail_table_sync");
+    erase_record(&store, 0).await;
+    wait_until("the store is not ready", async || !store.is_ready()).await;
+    drop(fault);
+    wait_until("the value is purged", async || !is_value_on_disk(&directory, 0)).await;
+    insert_records(&store, 10..11).await;
+}
+
+#[test]
+fn backups_of_a_nearly_full_disk_succeed_during_flushes_and_compactions() {
+    let Some(directory) = get_child_store_directory() else {
+        return assert_child_process_succeeds();
+    };
+    let database = Database::open_or_create(&RocksConfig::new(&directory), &[]).unwrap();
+    let _fault = ActiveFault::new(&directory, "disk_nearly_full");
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for index in 0..50 {
+                let mut batch = database.create_batch();
+                batch.insert_if_absent(&[generate_entry(index)]).unwrap();
+                batch.commit(Durability::Synced).unwrap();
+                database.purge().unwrap();
+            }
+        });
+        let backup_file = directory.with_file_name("backup");
+        while !writer.is_finished() {
+            let min_count = database.scan_keys(&[]).unwrap().len() as u64;
+            assert!(create_backup(&directory, &backup_file).unwrap() >= min_count);
+            fs::remove_file(&backup_file).unwrap();
+        }
+    });
 }

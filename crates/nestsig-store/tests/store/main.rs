@@ -6,6 +6,7 @@ mod damage;
 mod erasure;
 mod gate;
 mod io_faults;
+mod live_damage;
 mod postgres;
 mod recovery;
 mod retention;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use nestsig_store::rocks::rocksdb::{BottommostLevelCompaction, CompactOptions};
 use nestsig_store::rocks::{Database, Durability, RECORDS_COLUMN_FAMILY};
-use nestsig_store::testing::generate_entry;
+use nestsig_store::testing::{copy_directory, generate_entry};
 use nestsig_store::{Consistency, OpenError, RecordStore, RocksConfig, RocksStore};
 use tempfile::{TempDir, tempdir};
 
@@ -175,6 +175,63 @@ async fn torn_unsynced_tail_is_discarded() {
         insert_records(&store, RECORD_COUNT..RECORD_COUNT + 1).await;
         drop(store);
         assert_records_present(&open_store(directory.path()), 0..RECORD_COUNT + 1).await;
+    }
+}
+
+#[tokio::test]
+async fn damage_before_a_later_commit_stops_start_up_despite_an_old_watermark() {
+    let directory = tempdir().unwrap();
+    let (store, watermark_path) =
+        (open_store(directory.path()), directory.path().join(WATERMARK_FILE));
+    let watermark = fs::read(&watermark_path).unwrap();
+    for index in 0..4 {
+        insert_records(&store, index..index + 1).await;
+    }
+    drop(store);
+    fs::write(watermark_path, watermark).unwrap();
+    let (log_path, intact_log) = read_largest_file(directory.path(), "log");
+    for header_offset in find_header_offsets(&intact_log).into_iter().rev().skip(1) {
+        // The checksum, both bytes of the length, the type and the payload.
+        for offset in [0, 4, 5, 6, 30].map(|offset| header_offset + offset) {
+            let mut log = intact_log.clone();
+            log[offset] ^= 4;
+            fs::write(&log_path, log).unwrap();
+            let error = get_open_error(directory.path());
+            assert!(matches!(error, Some(OpenError::CorruptLog { .. })), "{offset}: {error:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn torn_unsynced_manifest_tail_is_discarded() {
+    let (source, directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let database = Database::open_or_create(&RocksConfig::new(source.path()), &[]).unwrap();
+    let mut batch = database.create_batch();
+    batch.insert_if_absent(&[generate_entry(0)]).unwrap();
+    batch.commit(Durability::Synced).unwrap();
+    let synced_length = read_manifest(source.path()).1.len();
+    // The log is deleted only after the manifest's sync.
+    database.as_raw().disable_file_deletions().unwrap();
+    database.flush().unwrap();
+    let length = read_manifest(source.path()).1.len();
+    let middle = synced_length.midpoint(length);
+    // The byte 5 is a "recyclable" record type.
+    for filler in [0, 5, 0xff] {
+        for range in [synced_length..length, synced_length..middle, middle..length] {
+            copy_directory(source.path(), directory.path());
+            let (manifest_path, mut manifest) = read_manifest(directory.path());
+            manifest[range].fill(filler);
+            fs::write(manifest_path, manifest).unwrap();
+
+            let files = read_files(directory.path());
+            let store =
+                RocksStore::open_for_inspection(RocksConfig::new(directory.path())).unwrap();
+            assert_records_present(&store, 0..1).await;
+            assert!(read_files(directory.path()) == files, "a read-only open modified a file");
+            insert_records(&store, 1..2).await;
+            drop(store);
+            assert_records_present(&open_store(directory.path()), 0..2).await;
+        }
     }
 }
 
