@@ -13,8 +13,8 @@ use crate::error::{ReplicationError, Result};
 use crate::guard::check_store_id;
 use crate::network::Transport;
 use crate::network::grpc::GrpcTransport;
-use crate::network::message::{Operation, Outcome, Phase, Status};
-use crate::network::peers::Peers;
+use crate::network::message::{Operation, Outcome, Phase, Request, Response, Status};
+use crate::network::peers::{Peers, STATUS_TIMEOUT, run_with_timeout};
 use crate::router::Router;
 
 /// How long one step waits for a quorum, or for a new member that does not answer.
@@ -119,18 +119,21 @@ impl AdminClient {
 
     /// Removes a member, running or not. Refuses if the remaining voters would have no quorum.
     pub async fn remove_member(&self, member_id: MemberId) -> Result<()> {
-        let members = self.list_members().await?;
-        check_member_exists(&members, member_id)?;
-        let voters = members.iter().filter(|member| member.is_voter && member.id != member_id);
-        let voter_count = voters.clone().count();
-        let running_count = voters
-            .filter(|member| member.phase.is_some_and(|phase| phase != Phase::Rejoining))
-            .count();
-        if running_count <= voter_count / 2 {
-            return Err(ReplicationError::Invalid(format!(
-                "removing member {member_id} leaves {running_count} of {voter_count} voters \
-                 running, expected a majority"
-            )));
+        if self.is_member_removed(member_id).await? {
+            return Ok(());
+        }
+        let start_time = Instant::now();
+        loop {
+            let members = self.list_members().await?;
+            check_remaining_voters(&members, member_id, "running", |phase| {
+                phase != Phase::Rejoining
+            })?;
+            match check_remaining_voters(&members, member_id, "ready", Phase::is_ready) {
+                Err(_) if start_time.elapsed() < STEP_TIMEOUT => {
+                    tokio::time::sleep(POLL_INTERVAL).await
+                }
+                result => break result?,
+            }
         }
         // In two steps: while the member may still campaign, the rejoin guard must poll it.
         self.execute_step(Operation::DemoteVoter(member_id)).await?;
@@ -150,7 +153,12 @@ impl AdminClient {
                  member that keeps its ID only needs to be started with an empty directory"
             )));
         }
-        check_member_exists(&self.list_members().await?, old_id)?;
+        // A repeat finds the new member present, and perhaps the old one removed.
+        let members = self.list_members().await?;
+        if check_member_exists(&members, new_id).is_err() || !self.is_member_removed(old_id).await?
+        {
+            check_member_exists(&self.list_members().await?, old_id)?;
+        }
         self.add_member(new_id, address).await?;
         self.remove_member(old_id).await
     }
@@ -175,6 +183,24 @@ impl AdminClient {
         }
     }
 
+    /// Returns whether the member's removal is committed. Fails if it has never been a member.
+    async fn is_member_removed(&self, member_id: MemberId) -> Result<bool> {
+        let members = self.list_members().await?;
+        let Err(error) = check_member_exists(&members, member_id) else { return Ok(false) };
+        for member in members.iter().filter(|member| member.phase.is_some()) {
+            let call = self.peers.send_request(member.id, Request::ListMemberIds);
+            if let Ok(Response::MemberIds(member_ids)) =
+                run_with_timeout(STATUS_TIMEOUT, call).await
+                && member_ids.contains(&member_id)
+            {
+                // This commits or discards a removal that is only in a log.
+                self.execute_step(Operation::Barrier).await?;
+                return Ok(check_member_exists(&self.list_members().await?, member_id).is_err());
+            }
+        }
+        Err(error)
+    }
+
     async fn execute_step(&self, operation: Operation) -> Result<Outcome> {
         self.router.execute_operation(operation, STEP_TIMEOUT).await
     }
@@ -193,6 +219,24 @@ async fn wait_for_status(peers: &Peers, member_id: MemberId, address: &str) -> R
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+fn check_remaining_voters(
+    members: &[MemberReport],
+    removed_id: MemberId,
+    state_name: &str,
+    has_state: fn(Phase) -> bool,
+) -> Result<()> {
+    let voters = members.iter().filter(|member| member.is_voter && member.id != removed_id);
+    let voter_count = voters.clone().count();
+    let matching_count = voters.filter(|member| member.phase.is_some_and(has_state)).count();
+    if matching_count > voter_count / 2 {
+        return Ok(());
+    }
+    Err(ReplicationError::Invalid(format!(
+        "removing member {removed_id} leaves {matching_count} of {voter_count} voters \
+         {state_name}, expected a majority"
+    )))
 }
 
 fn check_member_exists(members: &[MemberReport], member_id: MemberId) -> Result<()> {

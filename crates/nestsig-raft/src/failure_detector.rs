@@ -52,10 +52,10 @@ pub(crate) async fn detect_leader_failures(
             has_leader_stopped = true;
             replica.revoke_lease(vote, contact).await?;
         }
-        // A triggered election bypasses the rejoin guard's `enable_elect`, and metrics do not yet
+        // A triggered election bypasses `enable_elect`, and metrics do not yet
         // show a vote that is being synced.
         if (has_leader_stopped || silent_tick_count >= TICKS_PER_LEASE)
-            && replica.update_guard()
+            && replica.raft.runtime_config().is_elect_enabled()
             && replica.get_consensus_state().await?.vote == Some(vote)
         {
             replica.raft.trigger().elect(true).await.map_err(ReplicationError::from_storage)?;

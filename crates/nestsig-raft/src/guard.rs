@@ -5,13 +5,13 @@
 //! others a [`Floor`]: an upper bound on everything that it promised before and that still matters.
 //! The crate's README.md has the safety argument.
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
+use crate::log_copy::can_copy_entries;
 use crate::network::message::{ConsensusState, Operation, Phase, Status};
 use crate::network::peers::{Peers, Poll};
 use crate::replica::Replica;
@@ -39,6 +39,16 @@ pub(crate) struct Floor {
 }
 
 impl Floor {
+    /// Returns the floor of a member that stopped Raft with a current log in this process, if its
+    /// reopened disk has lost nothing. The process itself then knows everything that it promised.
+    pub(crate) fn from_stopped_replica(stopped: &Status, disk: &Status) -> Option<Self> {
+        let is_complete = disk.store_id == stopped.store_id
+            && disk.state.vote >= stopped.state.vote
+            && disk.state.last_log_id >= stopped.state.last_log_id;
+        let store_id = stopped.store_id.filter(|_| is_complete)?;
+        Some(Self { store_id, vote: None, log_id: stopped.applied_log_id, is_store_stopped: false })
+    }
+
     /// Returns the vote with which the member `member_id` starts Raft.
     pub(crate) fn select_vote(&self, member_id: MemberId, disk: &ConsensusState) -> Option<Vote> {
         let vote = select_greater_vote(disk.vote, self.vote)?;
@@ -68,13 +78,24 @@ pub(crate) async fn obtain_floor(peers: &Peers, router: &Router) -> Floor {
 
 /// Polls again while the replica is below its floor. The floor may be an uncommitted entry whose
 /// only holder has since lost it, and then no candidate would ever qualify.
-pub(crate) async fn refresh_floor(peers: &Peers, replica: &Replica) -> Infallible {
+///
+/// Returns if the member must rejoin to copy the log of a holder that cannot run Raft.
+pub(crate) async fn refresh_floor(peers: &Peers, replica: &Replica) -> ReplicationError {
     loop {
         tokio::time::sleep(REFRESH_INTERVAL).await;
         if !replica.update_guard()
             && let Ok(floor) = poll_twice(peers).await
         {
             replica.lower_floor(floor);
+            if floor.is_store_stopped
+                && let Some(applied) = replica.state_machine.get_applied_log_id()
+                && can_copy_entries(peers, applied, floor).await
+                && !replica.update_guard()
+            {
+                return ReplicationError::from_unavailable(
+                    "it needs log entries that only members with failed storage hold",
+                );
+            }
         }
     }
 }

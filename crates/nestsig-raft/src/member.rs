@@ -12,12 +12,14 @@ use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
+use crate::campaign::schedule_campaigns;
 use crate::compaction::compact_log;
 use crate::config::{MemberId, ReplicationConfig};
 use crate::error::{ReplicationError, Result};
 use crate::failure_detector::detect_leader_failures;
 use crate::guard::{self, Floor};
 use crate::history::ForkDetector;
+use crate::log_copy::{copy_missing_entries, read_entries_after};
 use crate::monitor::monitor_replica;
 use crate::network::Transport;
 use crate::network::message::{Phase, Status};
@@ -28,6 +30,8 @@ use crate::router::Router;
 use crate::runtime::run_blocking;
 use crate::storage::Storage;
 use crate::storage::disk::Disk;
+use crate::types::{LogEntry, LogId};
+use crate::unreadable_records::monitor_failed_reads;
 
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 const DIVERGENCE_LOG_INTERVAL: Duration = Duration::from_secs(60);
@@ -53,6 +57,8 @@ pub(crate) struct Member {
     /// The storage while it is open, with its floor once it has one, even if Raft has stopped.
     storage: Mutex<Option<(Storage, Option<Floor>)>>,
     has_storage_failed: AtomicBool,
+    /// What the disk held when Raft last stopped in this process, if the log had reached its floor.
+    stopped_status: Mutex<Option<Arc<Status>>>,
 }
 
 impl Member {
@@ -76,6 +82,7 @@ impl Member {
             state: RwLock::new(State::Closed),
             storage: Mutex::default(),
             has_storage_failed: AtomicBool::new(false),
+            stopped_status: Mutex::default(),
         }
     }
 
@@ -143,6 +150,13 @@ impl Member {
         read_view(storage, floor.log_id, keys).await
     }
 
+    /// Fails while the storage works, because Raft then delivers the entries.
+    pub(crate) async fn read_log(&self, previous: LogId) -> Result<Vec<LogEntry>> {
+        let storage = self.storage.lock().clone().filter(|_| self.has_storage_failed());
+        let (storage, _) = storage.ok_or_else(|| self.build_state_error("offers no log"))?;
+        run_blocking(move || read_entries_after(&*storage.log, previous)).await
+    }
+
     fn build_state_error(&self, description: &str) -> ReplicationError {
         ReplicationError::Unavailable(format!("member {} {description}", self.config.member_id))
     }
@@ -162,6 +176,7 @@ impl Member {
                 error = self.fork_detector.wait_for_divergence() => error,
                 Err(error) = Box::pin(self.run_replica(&storage)) => error,
             };
+            let was_current = self.get_replica().is_ok_and(|replica| replica.update_guard());
             self.close_replica().await;
             while self.save_divergence().await {
                 self.has_storage_failed.store(false, Ordering::Relaxed);
@@ -169,6 +184,11 @@ impl Member {
             }
             tracing::error!(%error, "store member stopped; reopening its storage once it has space");
             self.has_storage_failed.store(true, Ordering::Relaxed);
+            match self.publish_disk_status(&storage).await {
+                Ok(status) if was_current => *self.stopped_status.lock() = Some(status),
+                Ok(_) => {}
+                Err(error) => tracing::error!(%error, "cannot read the store's storage"),
+            }
             storage = self.reopen_storage(storage).await;
         }
     }
@@ -189,9 +209,6 @@ impl Member {
 
     /// While the disk is full, the open databases still serve reads and other members' guards.
     async fn reopen_storage(&self, storage: Storage) -> Storage {
-        if let Err(error) = self.publish_disk_status(&storage).await {
-            tracing::error!(%error, "cannot read the store's storage");
-        }
         tokio::time::sleep(REOPEN_INTERVAL).await;
         while self.check_free_space().await.is_err() {
             tokio::time::sleep(REOPEN_INTERVAL).await;
@@ -231,17 +248,24 @@ impl Member {
     async fn run_replica(&self, storage: &Storage) -> Result<Infallible> {
         // openraft would read all of these entries into memory at once.
         let backlog = storage.clone();
-        let apply_backlog =
-            move || backlog.apply_log(backlog.log.read_summary()?.committed.next_index());
+        let apply_backlog = move || {
+            backlog.check_log_continuity()?;
+            backlog.apply_log(backlog.log.read_summary()?.committed.next_index())
+        };
         let backlog_result = run_blocking(apply_backlog).await;
-        let status = self.publish_disk_status(storage).await?;
+        let mut status = self.publish_disk_status(storage).await?;
         let floor = self.rejoin_store(storage, &status).await?;
         // A disk that is too full for the backlog needs a floor too, to serve reads.
         *self.storage.lock() = Some((storage.clone(), Some(floor)));
         self.check_free_space().await?;
         backlog_result?;
+        if floor.is_store_stopped && status.state.last_log_id < floor.log_id {
+            Box::pin(copy_missing_entries(self, storage, floor)).await?;
+            status = self.publish_disk_status(storage).await?;
+        }
 
         let replica = Arc::new(Replica::build(self, storage, &status.state, floor).await?);
+        self.stopped_status.lock().take();
         if replica.update_guard() && status.state.membership.voter_ids().eq([self.config.member_id])
         {
             // The floor says nothing about members that were added after this disk was written.
@@ -256,7 +280,9 @@ impl Member {
             error = monitor_replica(self, &replica) => error,
             // After an error here, `monitor_replica` reports why Raft stopped.
             Ok(never) = Box::pin(detect_leader_failures(self, &replica)) => match never {},
-            never = Box::pin(guard::refresh_floor(&self.peers, &replica)) => match never {},
+            never = Box::pin(schedule_campaigns(self, &replica)) => match never {},
+            never = Box::pin(monitor_failed_reads(&replica)) => match never {},
+            error = Box::pin(guard::refresh_floor(&self.peers, &replica)) => error,
             Err(error) = self.monitor_free_space() => error,
             error = compact_log(&replica, self.config.log_retention) => error,
         })
@@ -282,6 +308,13 @@ impl Member {
         if let Some(store_id) = status.store_id.filter(|_| self.config.is_guard_disabled) {
             return Ok(Floor { store_id, vote: None, log_id: None, is_store_stopped: false });
         }
+        let stopped_status = self.stopped_status.lock().clone();
+        if let Some(floor) =
+            stopped_status.and_then(|stopped| Floor::from_stopped_replica(&stopped, status))
+        {
+            tracing::info!("rejoining the store with a disk that has lost nothing");
+            return Ok(floor);
+        }
         let floor = Box::pin(guard::obtain_floor(&self.peers, &self.router)).await;
         guard::check_store_id(status.store_id, Some(floor.store_id))?;
         if status.store_id.is_none() {
@@ -300,8 +333,10 @@ impl Member {
     /// Transfers leadership, so that the others need not wait for an election timeout, and stops.
     pub(crate) async fn shut_down(&self) {
         if let Ok(replica) = self.get_replica()
-            && let Some(successor_id) = replica.transfer_leadership().await
+            && let Some(successor) = replica.select_successor().await
         {
+            replica.transfer_leadership(successor).await;
+            let successor_id = successor.id;
             let wait = replica.raft.wait(Some(self.config.get_leader_lease()));
             if wait.current_leader(successor_id, "leadership transfer").await.is_err() {
                 tracing::info!(successor_id, "leadership transfer did not complete");

@@ -83,6 +83,7 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
             None => Phase::NoLeader,
             _ if is_lagging || metrics.last_applied < replica.floor.log_id => Phase::CatchingUp,
             Some(id) if id == config.member_id => Phase::Leader,
+            Some(_) if replica.state_machine.has_unreadable_records() => Phase::CatchingUp,
             Some(_) => Phase::Follower,
         };
         *replica.phase.lock() = phase;
@@ -97,10 +98,15 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
         };
         if slow_duration > config.election_timeout
             && last_transfer_time.is_none_or(|time| time.elapsed() > MIN_TRANSFER_INTERVAL)
-            && let Some(successor_id) = replica.transfer_leadership().await
         {
             (slow_duration, last_transfer_time) = (Duration::ZERO, Some(Instant::now()));
-            tracing::warn!(successor_id, "record database is slow; transferring leadership");
+            if let Some(successor) = replica.select_successor().await {
+                replica.transfer_leadership(successor).await;
+                tracing::warn!(
+                    successor_id = successor.id,
+                    "record database is slow; transferring leadership"
+                );
+            }
         }
         tokio::time::sleep(MONITOR_INTERVAL).await;
     }
@@ -125,7 +131,10 @@ fn update_metrics(
         .collect();
 }
 
-fn find_live_leader(metrics: &RaftMetrics<Types>, config: &ReplicationConfig) -> Option<MemberId> {
+pub(crate) fn find_live_leader(
+    metrics: &RaftMetrics<Types>,
+    config: &ReplicationConfig,
+) -> Option<MemberId> {
     let leader_id = metrics.current_leader?;
     let contact_time = if leader_id != config.member_id {
         metrics.last_leader_contact?

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use nestsig_store::{HORIZON_KEY, Horizon};
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -48,6 +49,7 @@ struct LogView {
 /// The last unapplied entries that name a key.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct PendingWrites {
+    /// Also an expiry after which the key's absence has another meaning.
     insertion: Option<LogId>,
     removal: Option<LogId>,
 }
@@ -68,6 +70,10 @@ pub(crate) async fn read_view(
 
 fn scan_log(storage: &Storage, keys: &[Bytes]) -> Result<LogView> {
     let last_log_id = storage.log.read_summary()?.last;
+    let horizon_end_key = [HORIZON_KEY, &[0]].concat();
+    let horizon_page =
+        storage.state_machine.database.read_page(HORIZON_KEY, Some(&horizon_end_key))?;
+    let applied_horizon = Horizon::decode(horizon_page.first().map(|entry| &entry.value[..]));
     let applied = storage.state_machine.get_applied();
     let mut membership = applied.membership.membership().clone();
     let mut writes: HashMap<_, _> =
@@ -82,7 +88,17 @@ fn scan_log(storage: &Storage, keys: &[Bytes]) -> Result<LogView> {
                 EntryPayload::Blank => {}
                 EntryPayload::Membership(later_membership) => membership = later_membership,
                 EntryPayload::Normal(command) => {
-                    for key in command.iterate_keys() {
+                    if let Command::Expire { horizon, .. } = &command {
+                        for (key, pending) in &mut writes {
+                            if horizon.covers_key(key) && !applied_horizon.covers_key(key) {
+                                pending.insertion = Some(entry.log_id);
+                            }
+                        }
+                    }
+                    // With other keys, the horizon matters only as far as it covers them.
+                    for key in
+                        command.iterate_keys().filter(|key| *key != HORIZON_KEY || keys.len() == 1)
+                    {
                         let Some(pending) = writes.get_mut(key) else { continue };
                         match command {
                             Command::Insert(_) => pending.insertion = Some(entry.log_id),
@@ -93,6 +109,7 @@ fn scan_log(storage: &Storage, keys: &[Bytes]) -> Result<LogView> {
             }
         }
     }
+    storage.check_log_continuity()?;
     let writes = keys.iter().map(|key| writes[&key[..]]).collect();
     Ok(LogView { last_log_id: last_log_id.max(applied.log_id), membership, writes })
 }

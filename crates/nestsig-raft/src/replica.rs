@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{
     ClientWriteResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -25,6 +26,7 @@ use crate::error::{ReplicationError, Result};
 use crate::guard::Floor;
 use crate::member::Member;
 use crate::network::message::{ConsensusState, Operation, Outcome, Phase};
+use crate::network::peers::{Peers, run_with_timeout};
 use crate::network::raft_client::RaftClientFactory;
 use crate::quorum_pair::{FollowerVote, is_quorum_pair};
 use crate::retention::{ExpiryLock, check_expiry_allowed};
@@ -46,8 +48,16 @@ pub(crate) struct Replica {
     pub(crate) expiry_lock: Arc<Mutex<ExpiryLock>>,
     /// The floor's log ID, until the log has reached it.
     missing_log_id: Mutex<Option<LogId>>,
+    peers: Arc<Peers>,
     leader_lease: Duration,
     revoked_lease: Mutex<Option<RevokedLease>>,
+}
+
+/// The voter that is best able to take over the leadership.
+#[derive(Clone, Copy)]
+pub(crate) struct Successor {
+    pub(crate) id: MemberId,
+    pub(crate) is_ready: bool,
 }
 
 /// The leader that the failure detector last reported as stopped.
@@ -99,6 +109,7 @@ impl Replica {
             last_snapshot_activity,
             expiry_lock,
             missing_log_id: Mutex::new(floor.log_id.filter(|_| !has_reached_floor)),
+            peers: member.peers.clone(),
             leader_lease: config.get_leader_lease(),
             revoked_lease: Mutex::default(),
         })
@@ -118,14 +129,20 @@ impl Replica {
         self.raft.metrics().borrow_watched().clone()
     }
 
-    /// Returns whether the log has reached the floor, and enables elections when it first has.
+    /// Returns whether the log has reached the floor.
     pub(crate) fn update_guard(&self) -> bool {
         let last_log_id = self.raft.data_metrics().borrow_watched().last_log;
         let mut missing_log_id = self.missing_log_id.lock();
-        if missing_log_id.take_if(|log_id| last_log_id >= Some(*log_id)).is_some() {
-            self.raft.runtime_config().elect(true);
-        }
+        missing_log_id.take_if(|log_id| last_log_id >= Some(*log_id));
         missing_log_id.is_none()
+    }
+
+    /// Elections stay disabled until the log has reached the floor.
+    pub(crate) fn allow_campaigns(&self, is_allowed: bool) {
+        let (config, is_enabled) = (self.raft.runtime_config(), is_allowed && self.update_guard());
+        if config.is_elect_enabled() != is_enabled {
+            config.elect(is_enabled);
+        }
     }
 
     /// Every floor obtained since the member's start is sufficient, so the lowest one applies.
@@ -251,7 +268,9 @@ impl Replica {
             Operation::PromoteLearner(id) => Ok(Box::pin(self.set_voter(id, true)).await?),
             // openraft would keep a demoted leader in its role.
             Operation::DemoteVoter(id) if id == *self.raft.node_id() => {
-                self.transfer_leadership().await;
+                if let Some(successor) = Box::pin(self.select_successor()).await {
+                    self.transfer_leadership(successor).await;
+                }
                 return Err(ReplicationError::from_unavailable("leadership is in transfer"));
             }
             Operation::DemoteVoter(id) => Ok(Box::pin(self.set_voter(id, false)).await?),
@@ -271,10 +290,22 @@ impl Replica {
         member_id: MemberId,
         is_voter: bool,
     ) -> Result<ClientWriteResponse<Types>> {
-        let current = self.get_metrics().membership_config;
+        let RaftMetrics { id: leader_id, membership_config: current, heartbeat, .. } =
+            self.get_metrics();
         let old_ids = current.membership().get_joint_config().last().cloned().unwrap_or_default();
         let member_ids = BTreeSet::from([member_id]);
         let new_ids = if is_voter { &old_ids | &member_ids } else { &old_ids - &member_ids };
+        // The command's own check may have preceded another removal.
+        let has_contact = |id: &&MemberId| {
+            let time = heartbeat.as_ref().and_then(|times| *times.get(id)?);
+            **id == leader_id
+                || time.is_some_and(|time| time.into_inner().elapsed() < 2 * self.leader_lease)
+        };
+        if !is_voter && new_ids.iter().filter(has_contact).count() <= new_ids.len() / 2 {
+            return Err(ReplicationError::Unavailable(format!(
+                "removing member {member_id} leaves the voters {new_ids:?}, which have no running majority"
+            )));
+        }
         let nodes: BTreeMap<_, _> = current.nodes().map(|(id, node)| (*id, node.clone())).collect();
         let append_membership = async |voter_sets, last_membership_log_id| {
             let membership = Membership::new(voter_sets, nodes.clone())
@@ -288,17 +319,28 @@ impl Replica {
         append_membership(vec![new_ids], Some(joint.log_id)).await
     }
 
-    /// If this member leads, starts a transfer to the most current other voter and returns its ID.
-    pub(crate) async fn transfer_leadership(&self) -> Option<MemberId> {
+    /// If this member leads, returns the other voter that has synced and applied the most entries.
+    /// A ready one takes precedence.
+    pub(crate) async fn select_successor(&self) -> Option<Successor> {
         let metrics = self.get_metrics();
         let (matched, contact_times) = metrics.replication.zip(metrics.heartbeat)?;
-        let successor_id = (metrics.membership_config.voter_ids())
-            .filter(|voter_id| *voter_id != metrics.id)
-            .max_by_key(|voter_id| {
-                let contact_time = contact_times.get(voter_id).copied().flatten();
-                (matched.get(voter_id).copied(), contact_time.map(|time| time.into_inner()))
-            })?;
-        self.raft.trigger().transfer_leader(successor_id).await.ok()?;
-        Some(successor_id)
+        let voter_ids = metrics.membership_config.voter_ids().filter(|id| *id != metrics.id);
+        let calls = Vec::from_iter(voter_ids.map(|id| async move {
+            (id, run_with_timeout(self.leader_lease / 2, self.peers.get_status(id)).await.ok())
+        }));
+        let ranks = join_all(calls).await.into_iter().map(|(id, status)| {
+            let is_ready = status.as_ref().is_some_and(|status| status.phase.is_ready());
+            let synced = matched.get(&id).copied().flatten();
+            let applied = status.and_then(|status| status.applied_log_id);
+            let contact_time =
+                contact_times.get(&id).copied().flatten().map(|time| time.into_inner());
+            (is_ready, applied.min(synced), synced, contact_time, id)
+        });
+        ranks.max().map(|(is_ready, .., id)| Successor { id, is_ready })
+    }
+
+    /// Starts the transfer. `monitor` reports it if Raft has stopped.
+    pub(crate) async fn transfer_leadership(&self, successor: Successor) {
+        let _ = self.raft.trigger().transfer_leader(successor.id).await;
     }
 }

@@ -91,6 +91,10 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
             receive_snapshot(&replica, vote, run_blocking(begin_merge).await?, requests).await?
         }
         Request::ReadDisk(keys) => Response::DiskView(member.read_disk(keys).await?),
+        Request::ReadLog { previous } => Response::LogEntries(member.read_log(previous).await?),
+        Request::ListMemberIds => {
+            Response::MemberIds(member.fork_detector.history.lock().member_ids.clone())
+        }
         Request::CheckRetentionSupport => Response::Acknowledgement,
         Request::PeerStatus { sender_id, payload } => {
             member.statuses.receive_status(sender_id, payload);

@@ -173,7 +173,11 @@ impl RecordStore for ReplicatedStore {
         if consistency == Consistency::Local
             && let Some(replica) = self.member.get_ready_replica()
         {
-            return Ok(replica.state_machine.read_records(keys).await?);
+            match replica.state_machine.read_records(keys.clone()).await {
+                // The leader has another copy.
+                Err(ReplicationError::Storage(_)) => {}
+                result => return Ok(result?),
+            }
         }
         // The other disks may be full too, and then there is no leader.
         if self.member.has_storage_failed() {
@@ -230,7 +234,12 @@ impl RecordStore for ReplicatedStore {
     }
 
     fn is_readable(&self) -> bool {
-        self.is_ready() || self.member.has_storage_failed()
+        self.is_ready()
+            || self.member.has_storage_failed()
+            || self
+                .member
+                .get_replica()
+                .is_ok_and(|replica| replica.state_machine.has_unreadable_records())
     }
 
     fn publish_status(&self, payload: Bytes) -> Result<(), StoreError> {

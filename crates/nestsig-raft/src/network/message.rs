@@ -3,6 +3,7 @@
 //!
 //! New variants go last. A member of an earlier release refuses a request that it does not know.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use crate::quorum_pair::FollowerVote;
 use crate::quorum_read::DiskView;
 use crate::storage::StoreId;
 use crate::storage::state_machine::Applied;
-use crate::types::{Command, LogId, Membership, Records, Types, Values, Vote};
+use crate::types::{Command, LogEntry, LogId, Membership, Records, Types, Values, Vote};
 
 pub(crate) const PROTOCOL_VERSION: u32 = 1;
 /// A batch, a page of the log or a page of a snapshot ends with the item that reaches this size.
@@ -76,6 +77,11 @@ pub(crate) enum Request {
         sender_id: MemberId,
         payload: Bytes,
     },
+    ReadLog {
+        previous: LogId,
+    },
+    /// Asks for the present and the removed members.
+    ListMemberIds,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +96,8 @@ pub(crate) enum Response {
     Synced(LogId),
     DiskView(DiskView),
     Acknowledgement,
+    LogEntries(Vec<LogEntry>),
+    MemberIds(BTreeSet<MemberId>),
 }
 
 /// Work for the leader. Every operation may be repeated.

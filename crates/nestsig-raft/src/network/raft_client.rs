@@ -31,6 +31,8 @@ use crate::types::{Snapshot, Types, Vote};
 
 /// Delays only a follower's local reads, because results come from the leader.
 const MAX_COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(10);
+/// A transfer that makes no progress for this long ends, and expiry then resumes for as long.
+const SNAPSHOT_STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 type RpcResult<T> = Result<T, RPCError<Types>>;
 
@@ -84,7 +86,7 @@ impl RaftClient {
         if self.shared.peers.get_status(self.target_id).await?.phase == Phase::Rejoining {
             return Err(ReplicationError::from_unavailable("the snapshot's receiver is rejoining"));
         }
-        let _expiry_guard = ExpiryGuard::new(self.shared.expiry_lock.clone());
+        let expiry_guard = ExpiryGuard::new(self.shared.expiry_lock.clone());
         // openraft repeats a failed transfer with its first position, which an expiry may have
         // passed. The receiver skips the entries up to the later one.
         let applied = self.shared.state_machine.get_applied();
@@ -94,8 +96,14 @@ impl RaftClient {
         let requests = futures::stream::iter([first_request]).chain(ReceiverStream::new(receiver));
         let response = tokio::select! {
             biased;
-            response = self.shared.peers.send_requests(self.target_id, requests) => response?,
-            Err(error) = self.produce_pages(reader, sender) => return Err(error),
+            response = self.shared.peers.send_requests(self.target_id, requests) => Some(response?),
+            result = self.produce_pages(reader, sender) => result.map(|()| None)?,
+        };
+        let Some(response) = response else {
+            tracing::warn!(member_id = self.target_id, "a snapshot's receiver makes no progress");
+            drop(expiry_guard);
+            tokio::time::sleep(SNAPSHOT_STALL_TIMEOUT).await;
+            return Err(ReplicationError::from_unavailable("the snapshot's receiver is blocked"));
         };
         match response {
             Response::Snapshot(response) => Ok(response),
@@ -103,14 +111,21 @@ impl RaftClient {
         }
     }
 
+    /// Succeeds once the receiver has stalled, during the pages or after the last one.
     async fn produce_pages(
         &self,
         mut reader: SnapshotReader,
         sender: mpsc::Sender<Request>,
     ) -> Result<()> {
         let start_time = Instant::now();
-        // If the call has ended, its response gives the reason.
-        while let Ok(permit) = sender.reserve().await {
+        loop {
+            let permit = match tokio::time::timeout(SNAPSHOT_STALL_TIMEOUT, sender.reserve()).await
+            {
+                Ok(Ok(permit)) => permit,
+                // The call has ended, and its response gives the reason.
+                Ok(Err(_)) => break,
+                Err(_) => return Ok(()),
+            };
             // Short attempts do not count: a receiver with a full disk causes them indefinitely.
             if start_time.elapsed() > self.shared.compaction_interval {
                 *self.shared.last_snapshot_activity.lock() = Some(Instant::now());
@@ -123,6 +138,8 @@ impl RaftClient {
             }
             permit.send(Request::SnapshotPage(page.into()));
         }
+        drop(sender);
+        tokio::time::sleep(SNAPSHOT_STALL_TIMEOUT).await;
         Ok(())
     }
 }

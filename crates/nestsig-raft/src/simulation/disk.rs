@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use nestsig_store::{Entry, HORIZON_KEY, Horizon};
 use parking_lot::Mutex;
 
 use super::PlantedBug;
-use super::runtime::draw_number;
+use super::runtime::{delay_blocking_call, draw_number};
 use crate::error::{ReplicationError, Result};
 use crate::runtime::run_blocking;
 use crate::storage::disk::{Change, Disk, LogDatabase, LogSummary, Mutation, RecordDatabase};
@@ -23,6 +24,8 @@ pub(super) struct DiskImage {
     pub(super) log: BTreeMap<u64, LogEntry>,
     pub(super) summary: LogSummary,
     pub(super) records: BTreeMap<Bytes, Bytes>,
+    /// Reads of this record fail.
+    pub(super) damaged_key: Option<Bytes>,
     metadata: BTreeMap<&'static str, Bytes>,
     unsynced_writes: Vec<Undo>,
 }
@@ -43,6 +46,13 @@ impl DiskImage {
             self.metadata = undo.metadata;
             undo.records.into_iter().rev().for_each(|(key, value)| self.set_record(&key, value));
         }
+    }
+
+    fn read_record(&self, key: &Bytes) -> Result<Option<Bytes>> {
+        if self.damaged_key.as_ref() == Some(key) {
+            return Err(ReplicationError::from_storage("block checksum mismatch"));
+        }
+        Ok(self.records.get(key).cloned())
     }
 
     fn set_record(&mut self, key: &Bytes, value: Option<Bytes>) {
@@ -80,6 +90,7 @@ impl DiskImage {
 #[derive(Clone, Default)]
 pub(super) struct MemoryDisk {
     pub(super) image: Arc<Mutex<DiskImage>>,
+    pub(super) sync_duration: Arc<Mutex<Duration>>,
     is_full: Arc<AtomicBool>,
     planted_bug: Option<PlantedBug>,
 }
@@ -104,6 +115,10 @@ fn draw_page_length() -> usize {
 }
 
 impl Disk for MemoryDisk {
+    fn has_embedded_records(&self) -> Result<bool> {
+        Ok(false)
+    }
+
     fn open_records(&self) -> Result<Arc<dyn RecordDatabase>> {
         Ok(Arc::new(self.clone()))
     }
@@ -133,6 +148,7 @@ impl LogDatabase for MemoryDisk {
 
     fn write_mutations(&self, mutations: &[Mutation]) -> Result<()> {
         self.check_space()?;
+        delay_blocking_call(*self.sync_duration.lock());
         let DiskImage { log, summary, .. } = &mut *self.image.lock();
         for mutation in mutations {
             match mutation {
@@ -161,7 +177,11 @@ impl RecordDatabase for MemoryDisk {
         let range = (Bound::Included(start), end.map_or(Bound::Unbounded, Bound::Excluded));
         let image = self.image.lock();
         let records = image.records.range::<[u8], _>(range).take(draw_page_length());
-        Ok(records.map(|(key, value)| Entry::new(key.clone(), value.clone())).collect())
+        records
+            .map(|(key, value)| {
+                image.read_record(key).map(|_| Entry::new(key.clone(), value.clone()))
+            })
+            .collect()
     }
 
     fn has_client_records(&self) -> Result<bool> {
@@ -177,10 +197,7 @@ impl RecordDatabase for MemoryDisk {
 
     async fn read_records(&self, keys: Vec<Bytes>) -> Result<Values> {
         let image = self.image.clone();
-        run_blocking(move || {
-            Ok(keys.iter().map(|key| image.lock().records.get(key).cloned()).collect())
-        })
-        .await
+        run_blocking(move || keys.iter().map(|key| image.lock().read_record(key)).collect()).await
     }
 
     async fn prefetch_records(&self, _: Vec<Bytes>) {}
@@ -198,11 +215,14 @@ impl RecordDatabase for MemoryDisk {
                 Change::Overwrite(entry) => image.set_record(&entry.key, Some(entry.value.clone())),
                 Change::Delete(key) => image.set_record(key, None),
                 Change::SaveMetadata(key, value) => drop(image.metadata.insert(key, value.clone())),
-                // The simulation has no coordinator, and so no bookmarks.
-                Change::DeleteReservedRecords | Change::AcceptLoss(_) => {}
+                // The simulation has no coordinator, and so no bookmarks or recovery.
+                Change::DeleteReservedRecords
+                | Change::AcceptLoss(_)
+                | Change::RequireHorizon(_) => {}
             }
         }
         if durability == Durability::Synced {
+            delay_blocking_call(*self.sync_duration.lock());
             image.unsynced_writes.clear();
         }
         Ok(results)

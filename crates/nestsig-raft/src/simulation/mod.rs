@@ -5,6 +5,7 @@
 
 mod cluster;
 mod disk;
+mod disk_scenarios;
 mod faults;
 pub(crate) mod network;
 pub(crate) mod runtime;

@@ -43,6 +43,8 @@ struct Scheduler {
     random: ChaCha8Rng,
     start_time: Instant,
     trace: DefaultHasher,
+    /// The time that the current blocking call takes.
+    blocking_duration: Duration,
     /// openraft catches some panics, so the panic hook records them.
     first_panic: Option<String>,
 }
@@ -144,6 +146,7 @@ pub(super) fn run_simulation(
         random: ChaCha8Rng::seed_from_u64(seed),
         start_time: Instant::now(),
         trace: DefaultHasher::new(),
+        blocking_duration: Duration::ZERO,
         first_panic: None,
     }));
     let mut completion = Process::default().spawn_task(main);
@@ -225,6 +228,11 @@ impl Spawner {
     }
 }
 
+/// Delays the result of the current [`spawn_blocking`] call.
+pub(super) fn delay_blocking_call(duration: Duration) {
+    with_scheduler(|scheduler| scheduler.blocking_duration += duration);
+}
+
 /// In the simulation, a process can be killed before `function` runs or before its result arrives.
 pub(crate) async fn spawn_blocking<T: Send + 'static>(
     function: impl FnOnce() -> T + Send + 'static,
@@ -239,7 +247,12 @@ pub(crate) async fn spawn_blocking<T: Send + 'static>(
     };
     Runtime::spawn(async move {
         wait_for_disk().await;
+        with_scheduler(|scheduler| scheduler.blocking_duration = Duration::ZERO);
         let output = function();
+        let duration = with_scheduler(|scheduler| scheduler.blocking_duration);
+        if !duration.is_zero() {
+            tokio::time::sleep(duration).await;
+        }
         wait_for_disk().await;
         output
     })

@@ -13,17 +13,17 @@ use super::{CLIENT_PROCESS, enable_logs, start_cluster};
 use crate::network::message::Operation;
 use crate::{MemberId, Phase};
 
-const READ: Call = Call::Get(Consistency::Linearizable);
+pub(super) const READ: Call = Call::Get(Consistency::Linearizable);
 
 /// Runs `scenario` under several schedules.
-fn check_scenario<F: Future<Output = ()> + Send + 'static>(scenario: impl Fn() -> F) {
+pub(super) fn check_scenario<F: Future<Output = ()> + Send + 'static>(scenario: impl Fn() -> F) {
     let _subscriber = enable_logs();
     for seed in 0..20 {
         run_simulation(seed, scenario()).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
     }
 }
 
-async fn create_running(member_count: u64) -> (Cluster, Workload) {
+pub(super) async fn create_running(member_count: u64) -> (Cluster, Workload) {
     let mut cluster = Cluster::new(member_count, Network::new(0), None);
     let workload = start_cluster(&mut cluster).await;
     (cluster, workload)
@@ -50,7 +50,7 @@ async fn execute_operation(
 }
 
 /// Repeats a call until it succeeds. The workload checks its result.
-async fn complete_call(
+pub(super) async fn complete_call(
     cluster: &Cluster,
     workload: &Workload,
     member_id: MemberId,
@@ -212,5 +212,36 @@ fn follower_with_a_lag_within_the_limit_stays_ready_after_a_short_leader_loss() 
             !cluster.get_ready_ids().contains(&follower_id)
         })
         .await;
+    });
+}
+
+#[test]
+fn repeat_of_a_completed_membership_change_succeeds() {
+    check_scenario(async || {
+        let (mut cluster, _) = create_running(3).await;
+        cluster.start_new_member(3).await;
+        for _ in 0..2 {
+            cluster.create_admin_client().replace_member(0, 3, "3").await.unwrap();
+        }
+        let admin = cluster.create_admin_client();
+        admin.remove_member(0).await.unwrap();
+        admin.remove_member(7).await.unwrap_err();
+        let error = admin.replace_member(0, 4, "4").await.unwrap_err();
+        assert_eq!(error.to_string(), "member ID is 0, expected one of {1, 2, 3}");
+    });
+}
+
+#[test]
+fn concurrent_removals_leave_a_running_majority() {
+    check_scenario(async || {
+        let (cluster, workload) = create_running(4).await;
+        let leader_id = cluster.wait_for_leader().await;
+        cluster.kill_members(&[(leader_id + 1) % 4]);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let admin = cluster.create_admin_client();
+        let removals = [2, 3].map(|offset| admin.remove_member((leader_id + offset) % 4));
+        let results = futures::future::join_all(removals).await;
+        assert_eq!(results.iter().flatten().count(), 1, "{results:?}");
+        complete_call(&cluster, &workload, leader_id, 1, Call::Insert).await;
     });
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use nestsig_store::rocks::Durability;
-use nestsig_store::{Entry, VoidedPositions};
+use nestsig_store::{Entry, Horizon, VoidedPositions};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -20,6 +20,10 @@ use crate::types::{Command, LogEntry, LogId, Values, Vote, decode, encode};
 
 /// An empty disk yields empty databases, and a full one may yield databases whose writes fail.
 pub(crate) trait Disk: Send + Sync + 'static {
+    /// Returns whether the disk holds an embedded store with records. Modifies nothing.
+    fn has_embedded_records(&self) -> Result<bool>;
+
+    /// Converts an embedded store.
     fn open_records(&self) -> Result<Arc<dyn RecordDatabase>>;
 
     fn open_log(&self) -> Result<Arc<dyn LogDatabase>>;
@@ -63,6 +67,8 @@ pub(crate) enum Change<'a> {
     Execute(&'a Command),
     Overwrite(&'a Entry),
     Delete(&'a Bytes),
+    /// Precedes deletions that the stored horizon does not cover yet.
+    RequireHorizon(Horizon),
     /// Removes the identity of the empty embedded store that a new member may start with.
     DeleteReservedRecords,
     AcceptLoss(&'a VoidedPositions),

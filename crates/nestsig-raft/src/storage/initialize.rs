@@ -5,7 +5,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use nestsig_store::VoidedPositions;
+use nestsig_store::rocks::Database;
+use nestsig_store::{OpenError, VoidedPositions};
 use openraft::BasicNode;
 
 use super::Storage;
@@ -48,7 +49,9 @@ pub fn recover_store(config: &ReplicationConfig, positions: &VoidedPositions) ->
         "directory {} holds no complete copy of a replicated store",
         config.database.directory.display()
     ));
-    if !config.database.directory.exists() {
+    // A writable open would create a missing store, and convert an embedded one.
+    if let Ok(_) | Err(OpenError::Missing { .. }) = Database::open_read_only(&config.database, &[])
+    {
         return Err(no_data_error);
     }
     let state_machine = StateMachine::open(config, &config.database, Arc::default())?;

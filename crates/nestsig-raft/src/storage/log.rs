@@ -44,6 +44,8 @@ struct Cache {
     byte_count: usize,
     /// The greatest ID of a membership entry that was appended since the log was opened.
     last_membership_log_id: Option<LogId>,
+    /// The time that the last vote's sync took. `None` while one is in progress.
+    vote_sync: Option<Range<Instant>>,
 }
 
 impl Cache {
@@ -104,6 +106,10 @@ impl LogReader {
 
     pub(crate) fn get_last_membership_log_id(&self) -> Option<LogId> {
         self.cache.lock().last_membership_log_id
+    }
+
+    pub(crate) fn get_vote_sync(&self) -> Option<Range<Instant>> {
+        self.cache.lock().vote_sync.clone()
     }
 
     /// Returns the cached entry from `start_index` on that was proposed with `records`.
@@ -204,6 +210,7 @@ impl LogStore {
             entries: VecDeque::new(),
             byte_count: 0,
             last_membership_log_id: None,
+            vote_sync: Some(Instant::now()..Instant::now()),
         };
         let (requests, receiver) = mpsc::unbounded_channel();
         spawn_task(run_writer(storage.log.clone(), receiver, metrics));
@@ -284,8 +291,11 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let start_time = Instant::now();
+        self.reader.cache.lock().vote_sync = None;
         self.sync_mutation(Mutation::SaveVote(*vote)).await?;
-        self.reader.cache.lock().summary.vote = Some(*vote);
+        let mut cache = self.reader.cache.lock();
+        (cache.summary.vote, cache.vote_sync) = (Some(*vote), Some(start_time..Instant::now()));
         Ok(())
     }
 

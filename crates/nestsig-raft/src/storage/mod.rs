@@ -1,6 +1,7 @@
 //! openraft's log storage and state machine, on a member's [`Disk`].
 
 pub(crate) mod disk;
+mod failed_read;
 pub(crate) mod initialize;
 pub(crate) mod log;
 mod prefetch;
@@ -36,15 +37,20 @@ impl Storage {
         disk: &dyn Disk,
         fork_detector: Arc<ForkDetector>,
     ) -> Result<Self> {
+        let embedded_store_error = ReplicationError::Invalid(format!(
+            "directory {} holds an embedded store; run `nestsig store init` to replicate its \
+             records, or empty it to join an existing replicated store",
+            config.database.directory.display()
+        ));
+        if disk.has_embedded_records()? {
+            return Err(embedded_store_error);
+        }
         let state_machine = StateMachine::open(config, disk, fork_detector)?;
+        // An interrupted `store init` has converted the database, but has not stored its ID.
         if state_machine.read_store_id()?.is_none()
             && state_machine.database.has_client_records()?
         {
-            return Err(ReplicationError::Invalid(format!(
-                "directory {} holds an embedded store; run `nestsig store init` to replicate its \
-                 records, or empty it to join an existing replicated store",
-                config.database.directory.display()
-            )));
+            return Err(embedded_store_error);
         }
         Ok(Self { log: disk.open_log()?, state_machine })
     }
@@ -63,6 +69,15 @@ impl Storage {
         })
     }
 
+    /// Fails if entries are neither applied nor in the log, as when only the records are an old copy.
+    pub(crate) fn check_log_continuity(&self) -> Result<()> {
+        let first_index = self.log.read_summary()?.purged.next_index();
+        match self.state_machine.get_applied_log_id().next_index() {
+            next_index if next_index < first_index => Err(build_gap_error(first_index, next_index)),
+            _ => Ok(()),
+        }
+    }
+
     /// Durably applies the entries before `end_index`, one page at a time. At start-up,
     /// openraft takes the applied position for a durable snapshot.
     pub(crate) fn apply_log(&self, end_index: u64) -> Result<()> {
@@ -74,13 +89,15 @@ impl Storage {
                 Some(index) if index == start_index => {
                     self.state_machine.apply_entries(&entries)?
                 }
-                Some(index) => {
-                    return Err(ReplicationError::Storage(format!(
-                        "the log starts at index {index}, expected {start_index}: the records \
-                         are older than the log; empty the store directory"
-                    )));
-                }
+                Some(index) => return Err(build_gap_error(index, start_index)),
             };
         }
     }
+}
+
+fn build_gap_error(first_index: u64, expected_index: u64) -> ReplicationError {
+    ReplicationError::Storage(format!(
+        "the log starts at index {first_index}, expected {expected_index}: the records are older \
+         than the log; empty the store directory"
+    ))
 }

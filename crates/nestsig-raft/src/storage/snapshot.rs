@@ -93,8 +93,11 @@ impl SnapshotMerge {
         self.state_machine.check_valid_at(self.applied.log_id)?;
         if let Some(horizon) = page.iter().find(|entry| entry.key == HORIZON_KEY) {
             self.horizon = Some(horizon.clone());
-            let change = self.state_machine.require_position(self.applied.log_id)?;
-            database.write_changes(&[change], Durability::Buffered)?;
+            let changes = [
+                self.state_machine.require_position(self.applied.log_id)?,
+                Change::RequireHorizon(Horizon::decode(Some(&horizon.value))),
+            ];
+            database.write_changes(&changes, Durability::Buffered)?;
         }
         let end_key = compute_next_key(page);
         let mut received = page.iter().filter(|entry| entry.key != HORIZON_KEY).peekable();

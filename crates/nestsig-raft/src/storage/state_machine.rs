@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::StoreId;
 use super::disk::{Change, Disk, RecordDatabase};
+use super::failed_read::MonitoredRecords;
 use super::prefetch::Prefetcher;
 use super::snapshot::SnapshotMerge;
 use crate::config::ReplicationConfig;
@@ -58,6 +59,8 @@ impl From<Applied> for Snapshot {
 #[derive(Clone)]
 pub(crate) struct StateMachine {
     pub(crate) database: Arc<dyn RecordDatabase>,
+    /// The same object as `database`.
+    monitored_records: Arc<MonitoredRecords>,
     pub(super) prefetcher: Prefetcher,
     pub(super) fork_detector: Arc<ForkDetector>,
     applied: Arc<Mutex<Applied>>,
@@ -77,7 +80,8 @@ impl StateMachine {
         disk: &dyn Disk,
         fork_detector: Arc<ForkDetector>,
     ) -> Result<Self> {
-        let database = disk.open_records()?;
+        let monitored_records = Arc::new(MonitoredRecords::new(disk.open_records()?));
+        let database: Arc<dyn RecordDatabase> = monitored_records.clone();
         let version = database.decode_metadata(FORMAT_VERSION_KEY)?.unwrap_or(FORMAT_VERSION);
         if version > FORMAT_VERSION {
             return Err(ReplicationError::Invalid(format!(
@@ -102,7 +106,17 @@ impl StateMachine {
             last_expiry: Arc::default(),
             write_generation: Arc::default(),
             database,
+            monitored_records,
         })
+    }
+
+    /// Returns true from a failed read until [`Self::repeat_failed_read`] succeeds.
+    pub(crate) fn has_unreadable_records(&self) -> bool {
+        self.monitored_records.has_failed_read()
+    }
+
+    pub(crate) async fn repeat_failed_read(&self) -> Result<()> {
+        self.monitored_records.repeat_failed_read().await
     }
 
     pub(crate) fn get_applied(&self) -> Applied {

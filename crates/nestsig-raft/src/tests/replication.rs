@@ -6,9 +6,10 @@ use nestsig_store::testing::{
     check_status_exchange, generate_entry, is_on_disk, run_conformance_suite, wait_for_value,
     wait_until,
 };
-use nestsig_store::{Entry, RecordStore};
+use nestsig_store::{Entry, RecordStore, RocksStore, VoidedPositions};
 
 use super::cluster::Cluster;
+use crate::recover_store;
 
 #[tokio::test]
 async fn leader_and_follower_pass_the_conformance_suite() {
@@ -178,4 +179,18 @@ async fn statuses_reach_the_running_members_without_a_quorum() {
     let cluster = Cluster::create_running(1).await;
     check_status_exchange(&[&*cluster.get_store(0)]).await;
     cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn refused_start_or_recovery_leaves_an_embedded_store_unchanged() {
+    let cluster = Cluster::new(1);
+    let config = cluster.get_config(0);
+    RocksStore::create(&config.database.directory).unwrap();
+    let store = RocksStore::open(config.database.clone()).unwrap();
+    store.insert_if_absent(vec![generate_entry(0)]).await.unwrap();
+    drop(store);
+    let image = cluster.read_disk(0);
+    cluster.try_start_member(0).await.unwrap_err();
+    recover_store(&config, &VoidedPositions::default()).unwrap_err();
+    assert!(cluster.read_disk(0) == image, "a file has changed");
 }

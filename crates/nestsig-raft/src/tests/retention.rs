@@ -1,11 +1,15 @@
 //! The horizon, on real databases.
 
 use bytes::Bytes;
+use nestsig_store::backup::create_backup;
 use nestsig_store::testing::{check_expiry, is_on_disk, wait_for_value, wait_until};
-use nestsig_store::{Entry, HORIZON_KEY, Horizon, RecordStore};
+use nestsig_store::{Entry, HORIZON_KEY, Horizon, RecordStore, VoidedPositions};
 
 use super::cluster::Cluster;
-use crate::simulation::workload::encode_key;
+use crate::history::History;
+use crate::recover_store;
+use crate::simulation::workload::{encode_key, is_tombstone_of};
+use crate::storage::snapshot::SnapshotMerge;
 
 const HORIZON: Horizon = Horizon { time_ms: 100, clock_ms: 100 };
 
@@ -59,5 +63,34 @@ async fn snapshot_carries_the_horizon_and_deletes_only_expired_records() {
     cluster.start_member(2).await;
     wait_for_values(vec![None, Some(kept.value), Some(HORIZON.encode())]).await;
     wait_until("the value leaves the disk", async || !is_on_disk(&directory, &expired.value)).await;
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn interrupted_snapshot_prevents_a_backup_and_gives_a_recovery_its_horizon() {
+    let cluster = Cluster::create_running(1).await;
+    let (entry, store) = (Entry::new(encode_key(2), "value"), cluster.get_store(0));
+    wait_for_value("an insert", async || store.insert_if_absent(vec![entry.clone()]).await.ok())
+        .await;
+    cluster.crash_all().await;
+
+    let state_machine = cluster.open_storage(0).state_machine;
+    let mut applied = state_machine.get_applied();
+    applied.log_id.as_mut().unwrap().index += 10;
+    let page = [Entry::new(HORIZON_KEY, HORIZON.encode()), Entry::new(encode_key(3), "value")];
+    SnapshotMerge::new(state_machine, is_tombstone_of, applied, History::default())
+        .merge_page(&page)
+        .unwrap();
+
+    let config = cluster.get_config(0);
+    let (directory, backup_file) =
+        (&config.database.directory, config.database.directory.with_file_name("backup"));
+    let error = create_backup(directory, &backup_file).unwrap_err();
+    assert!(error.to_string().contains("holds part of a snapshot"), "{error}");
+    recover_store(&config, &VoidedPositions::default()).unwrap();
+    create_backup(directory, &backup_file).unwrap();
+    cluster.start_all().await;
+    let insert = async || cluster.get_store(0).insert_if_absent(vec![entry.clone()]).await.ok();
+    assert_eq!(wait_for_value("an insert", insert).await, [None]);
     cluster.crash_all().await;
 }
