@@ -11,7 +11,7 @@ import secrets
 from pathlib import Path
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
@@ -19,7 +19,6 @@ from support.disk_faults import FaultyDisk
 from support.processes import is_ready, restart_with_log
 
 
-@known_issue
 def test_damaged_synced_log_passes_as_torn_tail():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -12,7 +12,7 @@ import shutil
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory, set_store_options
@@ -20,7 +20,6 @@ from support.disk_faults import FaultyDisk
 from support.processes import find_leader_index, is_ready, read_log_tail
 
 
-@known_issue
 def test_quorum_read_misses_log_gap():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from support.api import create_uuid7, get_error_code, open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
@@ -23,7 +23,6 @@ from support.config import get_config_path, get_store_directory, set_store_optio
 from support.processes import is_ready, restart_with_log
 
 
-@known_issue
 def test_recover_after_partial_snapshot_forgets_horizon():
     with create_two_signer_cluster("--coordinators", 3, "--retention-s", 12) as cluster:
         members = cluster.find_processes("coordinator")

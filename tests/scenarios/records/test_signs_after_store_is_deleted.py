@@ -14,7 +14,7 @@ import time
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
@@ -23,7 +23,6 @@ from support.processes import is_ready, is_running, read_log_tail, restart_with_
 DETECTION_TIMEOUT_S = 12
 
 
-@known_issue
 @pytest.mark.parametrize("variant", ["default", "directory"])
 def test_signs_after_store_is_deleted(variant):
     with create_two_signer_cluster() as cluster:

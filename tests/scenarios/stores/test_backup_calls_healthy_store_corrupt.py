@@ -15,7 +15,7 @@ import tempfile
 from pathlib import Path
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import start_bench
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
@@ -23,7 +23,6 @@ from support.config import get_config_path
 from support.processes import is_ready
 
 
-@known_issue
 def test_backup_calls_healthy_store_corrupt():
     with tempfile.TemporaryDirectory() as root, contextlib.ExitStack() as stack:
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", root], check=True)

@@ -9,7 +9,7 @@ follower is killed instead.
 import time
 
 from support.api import create_uuid7, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import set_store_options
@@ -19,7 +19,6 @@ from support.processes import find_leader_index, is_ready, read_log_tail, read_m
 TIMEOUT_S = 70
 
 
-@known_issue
 def test_blocked_follower_stops_retention():
     with create_two_signer_cluster("--coordinators", 3, "--retention-s", 2) as cluster:
         members = cluster.find_processes("coordinator")

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from support.api import create_uuid7, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
@@ -19,7 +19,6 @@ from support.config import get_config_path, get_store_directory
 from support.processes import read_log_tail, restart_with_log
 
 
-@known_issue
 def test_corrupt_block_fails_unrelated_sessions():
     with create_two_signer_cluster("--erasure-purge-delay-s", 1) as cluster:
         [coordinator] = cluster.find_processes("coordinator")

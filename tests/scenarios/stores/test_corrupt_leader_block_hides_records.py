@@ -11,7 +11,7 @@ import shutil
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -19,7 +19,6 @@ from support.config import get_store_directory
 from support.processes import find_leader_index, is_ready, read_log_tail, restart_with_log
 
 
-@known_issue
 def test_corrupt_leader_block_hides_records():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")

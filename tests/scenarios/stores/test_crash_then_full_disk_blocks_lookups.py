@@ -11,14 +11,13 @@ import tempfile
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import start_bench
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.disk_faults import FaultyDisk
 
 
-@known_issue
 def test_crash_then_full_disk_blocks_lookups():
     volume = tempfile.TemporaryDirectory()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", volume.name], check=True)

@@ -14,12 +14,11 @@ import time
 from pathlib import Path
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 
 
-@known_issue
 def test_exhausted_inodes_block_lookups():
     volume = tempfile.TemporaryDirectory()
     subprocess.run(

@@ -9,7 +9,7 @@ one.
 import shutil
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
 from support.concurrency import wait_until
@@ -19,7 +19,6 @@ from support.processes import read_metric, restart_with_log
 TIMEOUT_S = 20
 
 
-@known_issue
 def test_export_hangs_on_refused_store():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -11,7 +11,7 @@ import errno
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
@@ -19,7 +19,6 @@ from support.disk_faults import FaultyDisk
 from support.processes import is_ready
 
 
-@known_issue
 def test_failed_background_sync_stops_purge():
     def list_files_with(content):
         names = []

@@ -13,7 +13,7 @@ import threading
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
@@ -21,7 +21,6 @@ from support.config import get_config_path
 from support.processes import find_leader_index, is_ready
 
 
-@known_issue
 def test_full_member_blocks_healthy_majority():
     volumes = tempfile.TemporaryDirectory()
     paths = [Path(volumes.name) / str(index) for index in range(3)]

@@ -6,7 +6,7 @@ Expected: a refused start leaves the embedded store usable. With `--control`, th
 configuration is never started.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
@@ -14,7 +14,6 @@ from support.processes import is_ready, read_log_tail, restart_with_log, stop_pr
 from support.tcp_proxy import find_free_port
 
 
-@known_issue
 def test_refused_start_converts_embedded_store():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -11,7 +11,7 @@ import shutil
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_command
 from support.concurrency import wait_until
@@ -20,7 +20,6 @@ from support.disk_faults import FaultyDisk
 from support.processes import find_leader_index, is_ready, read_log_tail
 
 
-@known_issue
 def test_remove_counts_member_without_records():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")

@@ -8,7 +8,7 @@ killed before its last step. Syncs take 80 ms.
 
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_command
 from support.concurrency import wait_until
@@ -17,7 +17,6 @@ from support.disk_faults import FaultyDisk
 from support.processes import find_leader_index, is_ready, read_metric
 
 
-@known_issue
 def test_repeated_remove_reports_failure():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")

@@ -8,14 +8,13 @@ fault.
 import errno
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.disk_faults import FaultyDisk
 from support.processes import is_ready, restart_with_log
 
 
-@known_issue
 def test_restart_with_one_member_down():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")

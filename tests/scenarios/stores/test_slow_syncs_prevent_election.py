@@ -13,7 +13,7 @@ import time
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
@@ -22,7 +22,6 @@ from support.disk_faults import FaultyDisk
 from support.processes import find_leader_index, is_ready
 
 
-@known_issue
 @pytest.mark.parametrize("variant", ["default", "one-slow", "restart"])
 def test_slow_syncs_prevent_election(variant):
     with create_two_signer_cluster("--coordinators", 3) as cluster:

@@ -14,7 +14,7 @@ import threading
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import set_store_options
@@ -22,7 +22,6 @@ from support.disk_faults import FaultyDisk
 from support.processes import find_leader_index, is_ready
 
 
-@known_issue
 def test_successor_with_apply_backlog():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")

@@ -10,7 +10,7 @@ same tear in the log. With `--control` the file ends at that page boundary inste
 import os
 import re
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
@@ -21,7 +21,6 @@ from support.processes import read_log_tail
 PAGE_BYTES = 4096
 
 
-@known_issue
 def test_torn_manifest_tail_blocks_start():
     def find_unsynced_boundary():
         """Return the manifest's synced size, a page boundary within its unsynced append, and its

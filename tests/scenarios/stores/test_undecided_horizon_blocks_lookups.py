@@ -9,14 +9,13 @@ there is no retention.
 import time
 
 from support.api import create_uuid7, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.disk_faults import FaultyDisk
 from support.processes import find_leader_index, is_ready
 
 
-@known_issue
 def test_undecided_horizon_blocks_lookups():
     retention_options = [] if IS_CONTROL else ["--retention-s", 3600]
     with create_two_signer_cluster("--coordinators", 3, *retention_options) as cluster:
