@@ -263,3 +263,32 @@ fn copy_of_a_cancellation_is_forwarded_only_after_a_reservation_or_a_second() {
     let forwarded = fixture.sent_to_first_child.iter();
     assert_eq!(forwarded.filter(|record| **record == cancellation).count(), 2);
 }
+
+#[test]
+fn link_without_a_hello_is_dialed_again_and_at_once_for_a_request() {
+    let mut fixture = Fixture::start_group();
+    let peer = PEERS[0];
+    fixture.deliver_event(Event::OutboundClosed { peer });
+    fixture.deliver_event(Event::OutboundOpened { peer });
+    let run_ticks = |fixture: &mut Fixture, tick_count| {
+        let mut actions = Vec::new();
+        for _ in 0..tick_count {
+            fixture.now += Duration::from_millis(50);
+            fixture.group.advance(fixture.now, &mut actions);
+        }
+        actions.retain(|action| {
+            matches!(action, Action::ResetOutbound { .. } | Action::Redial { .. })
+        });
+        actions
+    };
+    assert!(run_ticks(&mut fixture, 190).is_empty());
+    assert!(matches!(
+        run_ticks(&mut fixture, 20)[..],
+        [Action::ResetOutbound { peer: PeerId(0), .. }]
+    ));
+
+    let (timeout, tree_key) = (Duration::from_secs(2), fixture.tree.tree_key());
+    let header = RequestHeader { request_id: 1, timeout, attempt_id: [1; 16], tree_key };
+    fixture.send_parent_records(vec![ParentRecord::Commit { header, is_reserved: false }]);
+    assert!(matches!(run_ticks(&mut fixture, 1)[..], [Action::Redial { peer: PeerId(0) }]));
+}

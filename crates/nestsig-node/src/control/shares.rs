@@ -26,10 +26,16 @@ struct StageLoad {
 }
 
 #[derive(Default)]
+struct FlowLoad {
+    round_count: usize,
+    signed_at: Option<Instant>,
+}
+
+#[derive(Default)]
 pub(crate) struct Shares {
     /// By [`Stage::get_index`].
     stages: Vec<StageLoad>,
-    flow_loads: FxHashMap<FlowKey, usize>,
+    flow_loads: FxHashMap<FlowKey, FlowLoad>,
 }
 
 impl Shares {
@@ -43,7 +49,7 @@ impl Shares {
         flow: FlowKey,
         stages: impl Iterator<Item = Stage>,
     ) {
-        let flow_load = self.flow_loads.entry(flow).or_default();
+        let flow_load = &mut self.flow_loads.entry(flow).or_default().round_count;
         for stage in stages {
             let stage = &mut self.stages[stage.get_index()];
             stage.round_count += 1;
@@ -57,14 +63,25 @@ impl Shares {
     pub(crate) fn remove_round(&mut self, flow: &FlowKey, stages: impl Iterator<Item = Stage>) {
         stages.for_each(|stage| self.stages[stage.get_index()].round_count -= 1);
         match self.flow_loads.get_mut(flow) {
-            Some(flow_load @ 2..) => *flow_load -= 1,
+            Some(FlowLoad { round_count: count @ 2.., .. }) => *count -= 1,
             _ => _ = self.flow_loads.remove(flow),
         }
     }
 
     /// Returns the number of unfinished rounds of `flow`.
     pub(crate) fn get_flow_load(&self, flow: &FlowKey) -> usize {
-        self.flow_loads.get(flow).copied().unwrap_or_default()
+        self.flow_loads.get(flow).map_or(0, |load| load.round_count)
+    }
+
+    pub(crate) fn record_signature(&mut self, now: Instant, flow: &FlowKey) {
+        if let Some(load) = self.flow_loads.get_mut(flow) {
+            load.signed_at = Some(now);
+        }
+    }
+
+    /// Returns when an attempt of `flow` was last answered, since it has had unfinished rounds.
+    pub(crate) fn get_signature_time(&self, flow: &FlowKey) -> Option<Instant> {
+        self.flow_loads.get(flow)?.signed_at
     }
 
     /// Returns the rounds that a flow may have in `stage`, although its window of `window_size` is full.

@@ -152,6 +152,10 @@ impl Slots {
         self.shares.remove_round(&permit.flow, permit.list_stages());
     }
 
+    pub(super) fn record_signature(&mut self, now: Instant, permit: &RoundPermit) {
+        self.shares.record_signature(now, &permit.flow);
+    }
+
     pub(super) fn get_shares(&self) -> &Shares {
         &self.shares
     }
