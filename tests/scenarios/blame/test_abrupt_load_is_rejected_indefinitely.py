@@ -11,7 +11,7 @@ import operator
 import time
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.link_proxy import LinkProxy
@@ -31,7 +31,6 @@ async def run_load(cluster):
     return await asyncio.gather(*tasks)
 
 
-@known_issue
 def test_abrupt_load_is_rejected_indefinitely():
     with Cluster(write_small_topology()) as cluster:
         proxy = LinkProxy(cluster)

@@ -13,7 +13,7 @@ import signal
 import time
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
@@ -42,7 +42,6 @@ async def run_load(cluster, bodies):
     )[0]
 
 
-@known_issue
 def test_draining_group_rejects_calls():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         proxy = LinkProxy(cluster)

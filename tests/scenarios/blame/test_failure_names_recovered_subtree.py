@@ -10,13 +10,12 @@ import signal
 import time
 
 from support.api import count_answers, describe_answer, get_culprit_paths, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_topology
 from support.concurrency import start_thread
 from support.processes import get_process
 
 
-@known_issue
 def test_failure_names_recovered_subtree():
     topology = write_topology(["a", "b", "c"], {}, {"t": ["a", "b"], "other": ["a", "c"]})
     with Cluster(topology) as cluster:

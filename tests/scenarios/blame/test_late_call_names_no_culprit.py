@@ -9,7 +9,7 @@ import asyncio
 import time
 
 from support.api import count_answers, describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread
 from support.http2 import create_clients, create_sessions, send_at_rate
@@ -25,7 +25,6 @@ def run_load(cluster, prefix):
     )
 
 
-@known_issue
 def test_late_call_names_no_culprit():
     with Cluster(write_small_topology()) as cluster:
         proxy, leaf, answers = LinkProxy(cluster), get_process(cluster, "c"), []

@@ -13,7 +13,7 @@ import ssl
 from pathlib import Path
 
 from support.api import can_sign, describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import start_thread, wait_until
 from support.config import get_config_path, get_listen_address, replace_text
@@ -49,7 +49,6 @@ def accept_connections(listener, tls, signer_address, connections):
             start_thread(forward_bytes, upstream, connections[-1])
 
 
-@known_issue
 def test_link_without_hello_is_not_dialed_again():
     with create_two_signer_cluster() as cluster:
         coordinator, signer, connections = (

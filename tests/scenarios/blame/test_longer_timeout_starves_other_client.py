@@ -11,7 +11,7 @@ import threading
 import time
 
 from support.approvers import start_approver
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_outcomes, finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.identities import add_client
@@ -20,7 +20,6 @@ from support.processes import set_policy
 TIMEOUTS_MS = [(2000, 2000)] if IS_CONTROL else [(10000, 2000), (2000, 1000)]
 
 
-@known_issue
 def test_longer_timeout_starves_other_client():
     approver_lock = threading.Lock()
 

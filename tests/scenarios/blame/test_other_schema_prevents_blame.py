@@ -12,12 +12,11 @@ import contextlib
 import time
 
 from support.api import can_sign, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.postgres import execute_sql, start_cluster, start_on_new_store, start_server
 from support.processes import is_running
 
 
-@known_issue
 def test_other_schema_prevents_blame():
     with start_cluster() as (other_cluster, _, _), start_cluster() as (cluster, root, stack):
         port, _ = start_server(cluster, stack, root / "primary")

@@ -10,14 +10,13 @@ group is overloaded. Needs 3 cores.
 
 import os
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_culprits, count_outcomes, finish_bench, start_bench
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path, replace_text
 from support.processes import read_log_tail, restart_with_log
 
 
-@known_issue
 def test_overloaded_group_silences_cohosted_group():
     topology = write_topology(
         ["a", "b", "c", "d"],

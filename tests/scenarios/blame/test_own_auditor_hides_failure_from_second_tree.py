@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from support.api import count_answers, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_topology
 from support.commands import run_nestsig
 from support.http2 import create_clients, create_sessions, send_at_rate
@@ -33,7 +33,6 @@ async def run_load(cluster):
     )
 
 
-@known_issue
 def test_own_auditor_hides_failure_from_second_tree():
     with Cluster(write_topology(list("abcd"), {"g": ["b", "c"]}, TREES)) as cluster:
         audit_key = run_nestsig(

@@ -12,14 +12,13 @@ import signal
 import time
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread
 from support.processes import get_process, read_metric
 
 
-@known_issue
 def test_paused_group_blames_healthy_child():
     with Cluster(write_small_topology(), "--allow-counterparty", "--group-replicas", 2) as cluster:
         cluster.wait_until_signing("t")

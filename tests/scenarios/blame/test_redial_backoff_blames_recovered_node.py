@@ -10,7 +10,7 @@ import asyncio
 import time
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
@@ -39,7 +39,6 @@ async def run_sessions(cluster, proxy, link, bodies):
     ]
 
 
-@known_issue
 def test_redial_backoff_blames_recovered_node():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         proxy = LinkProxy(cluster)

@@ -12,7 +12,7 @@ import socket
 import time
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.concurrency import start_thread
 from support.config import get_config_path, replace_text
@@ -28,7 +28,6 @@ def set_policy(process, old, new):
 ALLOW_ALL = 'kind = "allow-all"'
 
 
-@known_issue
 def test_refusal_is_recorded_for_another_session():
     with Cluster(
         write_topology(["a", "c", "d"], {"outer": ["c", "d"]}, {"t": ["a", "outer"]})

@@ -11,14 +11,13 @@ import threading
 import time
 
 from support.api import describe_answer, sign_as
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.config import append_text, get_config_path
 from support.identities import create_client_tls
 from support.processes import reload_process, set_policy
 
 
-@known_issue
 def test_refusal_of_another_client_is_recorded():
     with create_two_signer_cluster() as cluster:
         [coordinator], [signer] = (

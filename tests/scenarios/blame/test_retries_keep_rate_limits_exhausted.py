@@ -14,7 +14,7 @@ import signal
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.config import get_config_path, replace_text
@@ -43,7 +43,6 @@ async def run_load(cluster, bodies):
     )
 
 
-@known_issue
 def test_retries_keep_rate_limits_exhausted():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         for signer in cluster.find_processes("signer"):

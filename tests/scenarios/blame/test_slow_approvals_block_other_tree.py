@@ -11,7 +11,7 @@ import threading
 import time
 
 from support.approvers import start_approver
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.bench import count_outcomes, finish_bench, start_bench
 from support.cluster import Cluster, write_topology
 from support.identities import add_client
@@ -25,7 +25,6 @@ def approve_request(fields):
     return True
 
 
-@known_issue
 def test_slow_approvals_block_other_tree():
     with Cluster(
         write_topology(["a", "b", "c"], {}, {"treasury": ["a", "b"], "channels": ["a", "c"]})

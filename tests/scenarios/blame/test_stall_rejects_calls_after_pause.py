@@ -9,7 +9,7 @@ import asyncio
 import time
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.link_proxy import LinkProxy
@@ -29,7 +29,6 @@ async def run_rounds(cluster):
     return answers
 
 
-@known_issue
 def test_stall_rejects_calls_after_pause():
     with Cluster(write_small_topology()) as cluster:
         proxy = LinkProxy(cluster)

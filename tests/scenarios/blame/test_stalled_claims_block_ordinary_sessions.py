@@ -10,7 +10,7 @@ sessions with reserved nonces.
 import asyncio
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
@@ -32,7 +32,6 @@ async def run_load(cluster, bodies, signer):
     )
 
 
-@known_issue
 def test_stalled_claims_block_ordinary_sessions():
     with Cluster(write_small_topology(), "--allow-counterparty", "--signer-replicas", 2) as cluster:
         cluster.wait_until_signing("t")

@@ -11,14 +11,13 @@ import asyncio
 import time
 
 from support.api import count_answers, describe_answer, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.link_proxy import LinkProxy
 from support.processes import get_process
 
 
-@known_issue
 def test_stopped_leaf_below_distant_group_is_not_named():
     with Cluster(write_small_topology()) as cluster:
         proxy = LinkProxy(cluster)

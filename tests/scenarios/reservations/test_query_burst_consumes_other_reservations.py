@@ -9,7 +9,7 @@ is within the API's limits. The control sends the same calls 5,000 at a time.
 import collections
 import time
 
-from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_culprits, count_outcomes, finish_bench, start_bench
 from support.cluster import Cluster, write_topology
 from support.identities import add_client
@@ -28,7 +28,6 @@ def create_batches(field_number, other_fields=b""):
     ]
 
 
-@intermittent_known_issue
 def test_query_burst_consumes_other_reservations():
     with Cluster(
         write_topology(["a", "b", "c"], {"g": ["b", "c"]}, {"t": ["a", "g"]}),
