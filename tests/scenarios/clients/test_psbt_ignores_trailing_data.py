@@ -11,12 +11,11 @@ import json
 import secrets
 import struct
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.psbt import build_psbt, encode_output, encode_psbt, run_psbt_sign
 
 
-@known_issue
 def test_psbt_ignores_trailing_data():
     with create_two_signer_cluster() as cluster:
         cluster.wait_until_signing("t")

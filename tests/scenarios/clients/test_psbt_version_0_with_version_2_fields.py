@@ -9,12 +9,11 @@ Expected: each such PSBT is refused. `--control` omits the invalid field, and ex
 import secrets
 import struct
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.psbt import build_version_0, encode_output, encode_u32, generate_outpoint, sign_psbt
 
 
-@known_issue
 def test_psbt_version_0_with_version_2_fields():
     with create_two_signer_cluster() as cluster:
         key, outpoint = cluster.compute_public_key("t", 5, b""), generate_outpoint()

@@ -3,9 +3,13 @@
 //! The `bitcoin` crate knows only version 0, and keeps the fields of version 2 as unknown ones. The
 //! versions therefore differ only in the global map: one has the transaction, the other its number.
 //! See `journal/psbt-version-2.md`.
+//!
+//! Invariant: a file is accepted only if it describes exactly one transaction, so that no other
+//! program shows a different one than is signed.
 
 use std::collections::BTreeMap;
 use std::io::Read;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -32,6 +36,11 @@ const IN_REQUIRED_HEIGHT_LOCKTIME: u8 = 0x12;
 const OUT_AMOUNT: u8 = 0x03;
 const OUT_SCRIPT: u8 = 0x04;
 
+/// The field types that only version 2 has.
+const VERSION_2_GLOBAL_TYPES: RangeInclusive<u8> = GLOBAL_TX_VERSION..=GLOBAL_TX_MODIFIABLE;
+const VERSION_2_INPUT_TYPES: RangeInclusive<u8> = IN_PREVIOUS_TXID..=IN_REQUIRED_HEIGHT_LOCKTIME;
+const VERSION_2_OUTPUT_TYPES: RangeInclusive<u8> = OUT_AMOUNT..=OUT_SCRIPT;
+
 /// A PSBT, with the version in which it is written.
 pub(super) struct VersionedPsbt {
     pub(super) psbt: Psbt,
@@ -46,12 +55,19 @@ impl VersionedPsbt {
             Some("-") => std::io::stdin().read_to_end(&mut bytes)?,
             _ => std::fs::File::open(path)?.read_to_end(&mut bytes)?,
         };
-        if !bytes.starts_with(MAGIC) {
+        Self::parse(bytes)
+    }
+
+    fn parse(mut bytes: Vec<u8>) -> Result<Self> {
+        let is_binary = bytes.starts_with(MAGIC);
+        if !is_binary {
             let text = String::from_utf8_lossy(&bytes);
             let text: String = text.trim_start_matches('\u{feff}').split_whitespace().collect();
             bytes = match text.get(..6) {
-                Some("cHNidP") => BASE64_STANDARD.decode(text)?,
-                Some("707362") => hex::decode(text)?,
+                Some("cHNidP") => {
+                    BASE64_STANDARD.decode(text).context("expected one base64 text")?
+                }
+                Some("707362") => hex::decode(text).context("expected one hex text")?,
                 _ => Vec::new(),
             };
         }
@@ -59,17 +75,43 @@ impl VersionedPsbt {
             "expected the magic bytes of BIP-174, in binary or in base64 or hex as UTF-8",
         )?;
         let mut global = FieldMap::decode(&mut body)?;
-        match global.get_optional::<u32>(GLOBAL_VERSION)?.unwrap_or(0) {
-            0 => Ok(Self { psbt: Psbt::deserialize(&bytes)?, is_version_2: false }),
-            2 => {
-                let transaction = consensus::serialize(&build_transaction(&global, body)?);
-                let duplicate = global.0.insert(vec![GLOBAL_UNSIGNED_TX], transaction);
-                ensure!(duplicate.is_none(), "version 2 must not have an unsigned transaction");
-                global.0.remove(&[GLOBAL_VERSION][..]);
-                Ok(Self { psbt: Psbt::deserialize(&global.encode_psbt(body))?, is_version_2: true })
-            }
-            version => bail!("expected version 0 or 2, got {version}"),
+        let (is_version_2, mut rest) = (is_version_2(&global)?, body);
+        global.check_keys(VERSION_2_GLOBAL_TYPES, is_version_2).context("global map")?;
+        let (input_count, output_count) = if is_version_2 {
+            let get_count = |field_type| global.get(field_type).map(|VarInt(count)| count);
+            (get_count(GLOBAL_INPUT_COUNT)?, get_count(GLOBAL_OUTPUT_COUNT)?)
+        } else {
+            let psbt = Psbt::deserialize(&bytes)?;
+            (psbt.inputs.len() as u64, psbt.outputs.len() as u64)
+        };
+        let mut decode_maps = |name: &str, count: u64, types: RangeInclusive<u8>| {
+            let maps = (0..count).map(|index| {
+                FieldMap::decode(&mut rest)
+                    .and_then(|map| map.check_keys(types.clone(), is_version_2).map(|()| map))
+                    .with_context(|| format!("{name} {index}"))
+            });
+            maps.collect::<Result<Vec<_>>>()
+        };
+        let inputs = decode_maps("input", input_count, VERSION_2_INPUT_TYPES)?;
+        let outputs = decode_maps("output", output_count, VERSION_2_OUTPUT_TYPES)?;
+        ensure!(
+            rest.is_empty() || is_binary && matches!(rest, b"\n" | b"\r\n"),
+            "expected the end of the file after {input_count} input and {output_count} output \
+             maps, got {} bytes of trailing data",
+            rest.len()
+        );
+        if is_version_2 {
+            global.get_optional::<u8>(GLOBAL_TX_MODIFIABLE)?;
+            let transaction = consensus::serialize(&build_transaction(&global, &inputs, &outputs)?);
+            global.0.insert(vec![GLOBAL_UNSIGNED_TX], transaction);
+            global.0.remove(&[GLOBAL_VERSION][..]);
         }
+        let psbt = Psbt::deserialize(&global.encode_psbt(body))?;
+        for (index, output) in psbt.unsigned_tx.output.iter().enumerate() {
+            let amount = output.value.to_sat().cast_signed();
+            ensure!(amount >= 0, "output {index}: expected an amount of at least 0, got {amount}");
+        }
+        Ok(Self { psbt, is_version_2 })
     }
 
     /// Returns the binary form.
@@ -105,13 +147,22 @@ pub(super) fn restrict_modifications(psbt: &mut Psbt, sighash_type: TapSighashTy
     }
 }
 
-/// Builds the transaction of a version 2 PSBT, whose input and output maps are `body`.
-fn build_transaction(global: &FieldMap, mut body: &[u8]) -> Result<Transaction> {
-    let mut decode_maps = |count_type| {
-        let VarInt(count) = global.get(count_type)?;
-        (0..count).map(|_| FieldMap::decode(&mut body)).collect::<Result<Vec<_>>>()
-    };
-    let (inputs, outputs) = (decode_maps(GLOBAL_INPUT_COUNT)?, decode_maps(GLOBAL_OUTPUT_COUNT)?);
+fn is_version_2(global: &FieldMap) -> Result<bool> {
+    let has_transaction = global.0.contains_key(&[GLOBAL_UNSIGNED_TX][..]);
+    match global.get_optional::<u32>(GLOBAL_VERSION)?.unwrap_or(0) {
+        0 => Ok(false),
+        2 if has_transaction => bail!("version 2 must not have an unsigned transaction"),
+        2 => Ok(true),
+        version => bail!("expected version 0 or 2, got {version}"),
+    }
+}
+
+/// Builds the transaction of a version 2 PSBT.
+fn build_transaction(
+    global: &FieldMap,
+    inputs: &[FieldMap],
+    outputs: &[FieldMap],
+) -> Result<Transaction> {
     let convert_input = |input: &FieldMap| {
         let previous_output =
             OutPoint::new(input.get(IN_PREVIOUS_TXID)?, input.get(IN_OUTPUT_INDEX)?);
@@ -125,7 +176,7 @@ fn build_transaction(global: &FieldMap, mut body: &[u8]) -> Result<Transaction> 
     ensure!(!inputs.is_empty(), "expected at least 1 input, got 0");
     Ok(Transaction {
         version: global.get(GLOBAL_TX_VERSION)?,
-        lock_time: absolute::LockTime::from_consensus(compute_lock_time(global, &inputs)?),
+        lock_time: absolute::LockTime::from_consensus(compute_lock_time(global, inputs)?),
         input: inputs.iter().map(convert_input).collect::<Result<_>>()?,
         output: outputs.iter().map(convert_output).collect::<Result<_>>()?,
     })
@@ -137,6 +188,7 @@ fn compute_lock_time(global: &FieldMap, inputs: &[FieldMap]) -> Result<u32> {
     for input in inputs {
         let height = input.get_optional(IN_REQUIRED_HEIGHT_LOCKTIME)?;
         let time = input.get_optional(IN_REQUIRED_TIME_LOCKTIME)?;
+        ensure!(height != Some(0), "expected a required lock height of at least 1, got 0");
         height.map(absolute::Height::from_consensus).transpose()?;
         time.map(absolute::Time::from_consensus).transpose()?;
         requirements.extend(height.or(time).map(|_| [height, time]));
@@ -167,6 +219,19 @@ impl FieldMap {
         }
     }
 
+    /// Checks that `version_2_types` occur only in version 2, and without key data.
+    fn check_keys(&self, version_2_types: RangeInclusive<u8>, is_version_2: bool) -> Result<()> {
+        for key in self.0.keys() {
+            let (VarInt(field_type), _) = consensus::deserialize_partial(key)
+                .context("a key's type is not a minimal CompactSize")?;
+            if u8::try_from(field_type).is_ok_and(|value| version_2_types.contains(&value)) {
+                ensure!(is_version_2, "version 0 must not have a field of type {field_type:#04x}");
+                ensure!(key.len() == 1, "a field of type {field_type:#04x} must not have key data");
+            }
+        }
+        Ok(())
+    }
+
     fn get_optional<T: Decodable>(&self, field_type: u8) -> Result<Option<T>> {
         let value = self.0.get(&[field_type][..]).map(|value| consensus::deserialize(value));
         value.transpose().with_context(|| format!("invalid field of type {field_type:#04x}"))
@@ -184,3 +249,6 @@ impl FieldMap {
         [MAGIC, &Vec::from_iter(fields), &[0], body].concat()
     }
 }
+
+#[cfg(test)]
+mod tests;
