@@ -26,15 +26,21 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
+    /// Fails in a forked child, where a lock of the runtime may be held forever.
+    pub(crate) fn check_process(&self) -> PyResult<()> {
+        if self.process_id != std::process::id() {
+            return Err(PyRuntimeError::new_err("the client was created in another process"));
+        }
+        Ok(())
+    }
+
     /// Starts `future`. With a `tag`, its completion is reported through [`Self::take_tags`].
     pub(crate) fn spawn_task(
         &self,
         tag: Option<u64>,
         future: impl Future<Output: Output> + Send + 'static,
     ) -> PyResult<Task> {
-        if self.process_id != std::process::id() {
-            return Err(PyRuntimeError::new_err("the client was created in another process"));
-        }
+        self.check_process()?;
         match &*self.runtime.lock() {
             Some(runtime) => {
                 Ok(Task::spawn(runtime, tag.map(|tag| (self.completions.clone(), tag)), future))
@@ -147,5 +153,9 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.close();
+        if self.check_process().is_err() {
+            // Dropping the last clone would wake a task of the parent's runtime.
+            std::mem::forget(self.client.clone());
+        }
     }
 }

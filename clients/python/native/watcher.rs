@@ -16,6 +16,15 @@ pub(crate) struct Watcher {
     watcher: Arc<NonceWatcher>,
 }
 
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        if self.connection.get().check_process().is_err() {
+            // Dropping the last reference would abort a task of the parent's runtime.
+            std::mem::forget(self.watcher.clone());
+        }
+    }
+}
+
 /// Lost reservations. If Python never takes them, they are tracked, and so reported, again.
 struct Losses {
     watcher: Arc<NonceWatcher>,
@@ -37,9 +46,10 @@ impl Drop for Losses {
 #[pymethods]
 impl Watcher {
     #[new]
-    fn new(connection: Py<Connection>, tree: &str) -> Self {
+    fn new(connection: Py<Connection>, tree: &str) -> PyResult<Self> {
+        connection.get().check_process()?;
         let watcher = Arc::new(NonceWatcher::new(connection.get().client.clone(), tree));
-        Self { connection, watcher }
+        Ok(Self { connection, watcher })
     }
 
     fn start_reservation(&self, fields: &Bound<'_, PyDict>, tag: Option<u64>) -> PyResult<Task> {

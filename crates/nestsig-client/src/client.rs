@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use nestsig_proto::limits::MAX_REQUEST_BYTES;
+use nestsig_proto::limits::{MAX_REQUEST_BYTES, MAX_TIMEOUT_MS, MIN_TIMEOUT_MS};
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use crate::batch::execute_batch;
 use crate::connection::{CALL_OVERHEAD_BYTES, Connector, CredentialSource};
-use crate::dispatcher::{Callback, MAX_COORDINATOR_COUNT, Submission};
+use crate::dispatcher::{Callback, MAX_COORDINATOR_COUNT, Route, Submission, find_timeout_field};
 use crate::driver::Driver;
 use crate::verification::Expectation;
 use crate::{
@@ -17,9 +18,6 @@ use crate::{
     NonceEpoch, NonceRequest, NonceStatus, Request, Reservation, ReserveNonceRequest, Response,
     Session, SessionRequest, SignRequest, Taproot, TreePins,
 };
-
-/// How many calls of one batch method are in progress at once: a coordinator's lowest limit.
-const BATCH_CONCURRENCY: usize = 256;
 
 type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -83,19 +81,26 @@ pub struct Client {
     pins: Option<Arc<TreePins>>,
     verifies_replies: bool,
     timeout_ms: Option<u32>,
+    coordinator_count: usize,
+    runtime: Handle,
 }
 
 /// Executes `request` and unwraps the response variant `variant`.
 macro_rules! execute_typed {
     ($client:ident, $request:expr, $variant:ident) => {
-        match $client.execute_call($request).await? {
+        execute_typed!($client, $request, $variant, Route::Any)
+    };
+    ($client:ident, $request:expr, $variant:ident, $route:expr) => {
+        match wait_for_callback(|callback| $client.submit_routed($request, $route, callback))
+            .await?
+        {
             Response::$variant(response) => Ok(response),
             _ => Err(create_reply_type_error()),
         }
     };
 }
 
-pub(crate) fn create_reply_type_error() -> Error {
+fn create_reply_type_error() -> Error {
     Error::new(ErrorCode::OutcomeUnknown, "the reply's type does not match the call")
 }
 
@@ -130,7 +135,24 @@ impl Client {
         let permits = Arc::new(Semaphore::new(options.max_pending_call_count as usize));
         let pins = cluster.trees.clone().map(Arc::new);
         let ClientOptions { verifies_replies, timeout_ms, .. } = *options;
-        Ok(Self { submissions, permits, credentials, pins, verifies_replies, timeout_ms })
+        Ok(Self {
+            submissions,
+            permits,
+            credentials,
+            pins,
+            verifies_replies,
+            timeout_ms,
+            coordinator_count: cluster.coordinators.len(),
+            runtime: Handle::current(),
+        })
+    }
+
+    pub(crate) fn get_coordinator_count(&self) -> usize {
+        self.coordinator_count
+    }
+
+    pub(crate) fn get_runtime(&self) -> &Handle {
+        &self.runtime
     }
 
     /// Uses the PEM files in `tls` for all later connections. Files that are replaced under the
@@ -161,8 +183,17 @@ impl Client {
         request: Request,
         callback: impl FnOnce(Result<Response>) + Send + 'static,
     ) {
+        self.submit_routed(request, Route::Any, callback);
+    }
+
+    fn submit_routed(
+        &self,
+        request: Request,
+        route: Route,
+        callback: impl FnOnce(Result<Response>) + Send + 'static,
+    ) {
         match self.create_expectation(&request) {
-            Ok(expectation) => self.submit_with_expectation(request, expectation, callback),
+            Ok(expectation) => self.submit_with_expectation(request, route, expectation, callback),
             Err(error) => callback(Err(error)),
         }
     }
@@ -173,7 +204,8 @@ impl Client {
 
     fn submit_with_expectation(
         &self,
-        request: Request,
+        mut request: Request,
+        route: Route,
         expectation: Option<Arc<Expectation>>,
         callback: impl FnOnce(Result<Response>) + Send + 'static,
     ) {
@@ -182,6 +214,15 @@ impl Client {
         if size > MAX_REQUEST_BYTES {
             let message =
                 format!("request: expected at most {MAX_REQUEST_BYTES} bytes, got {size}");
+            return callback(Err(Error::new(ErrorCode::InvalidRequest, message)));
+        }
+        // A call that waits for a coordinator is sent with its remaining time instead.
+        if let Some(&mut Some(timeout_ms)) = find_timeout_field(&mut request)
+            && !(MIN_TIMEOUT_MS..=MAX_TIMEOUT_MS).contains(&timeout_ms)
+        {
+            let message = format!(
+                "timeout_ms is {timeout_ms}, expected {MIN_TIMEOUT_MS} to {MAX_TIMEOUT_MS}"
+            );
             return callback(Err(Error::new(ErrorCode::InvalidRequest, message)));
         }
         let Ok(permit) = self.permits.clone().try_acquire_owned() else {
@@ -193,7 +234,7 @@ impl Client {
             callback(result);
         });
         if let Err(error) =
-            self.submissions.send(Box::new(Submission { request, expectation, callback }))
+            self.submissions.send(Box::new(Submission { request, route, expectation, callback }))
         {
             (error.0.callback)(Err(create_stopped_error()));
         }
@@ -212,10 +253,12 @@ impl Client {
     /// Returns the verified, recorded outcome of the signing `request`, and never starts it.
     pub async fn look_up_session(&self, request: &Request) -> Result<Session> {
         let session_id = request.get_session_id().unwrap_or_default().into();
-        let lookup =
-            Request::GetSession(SessionRequest { session_id, timeout_ms: self.timeout_ms });
+        let timeout_ms = find_timeout_field(&mut request.clone()).and_then(|field| *field);
+        let timeout_ms = timeout_ms.or(self.timeout_ms);
+        let lookup = Request::GetSession(SessionRequest { session_id, timeout_ms });
         let expectation = self.create_expectation(request)?;
-        let submit = |callback| self.submit_with_expectation(lookup, expectation, callback);
+        let submit =
+            |callback| self.submit_with_expectation(lookup, Route::Any, expectation, callback);
         match wait_for_callback(submit).await? {
             Response::Session(session) => Ok(session),
             _ => Err(create_reply_type_error()),
@@ -294,14 +337,22 @@ impl Client {
 
     /// Asks the signers whether they still hold a reserved nonce.
     pub async fn get_nonce(&self, nonce_id: &str) -> Result<NonceStatus> {
-        let request = NonceRequest { nonce_id: nonce_id.into(), timeout_ms: self.timeout_ms };
-        execute_typed!(self, Request::GetNonce(request), NonceStatus)
+        execute_typed!(self, Request::GetNonce(self.build_nonce_request(nonce_id)), NonceStatus)
+    }
+
+    /// Like [`Self::get_nonce`], on the coordinator that `turn` selects.
+    pub(crate) async fn query_nonce(&self, nonce_id: &str, turn: usize) -> Result<NonceStatus> {
+        let request = Request::GetNonce(self.build_nonce_request(nonce_id));
+        execute_typed!(self, request, NonceStatus, Route::Turn(turn))
     }
 
     /// Discards a reserved nonce, unless a session consumed it.
     pub async fn release_nonce(&self, nonce_id: &str) -> Result<NonceStatus> {
-        let request = NonceRequest { nonce_id: nonce_id.into(), timeout_ms: self.timeout_ms };
-        execute_typed!(self, Request::ReleaseNonce(request), NonceStatus)
+        execute_typed!(self, Request::ReleaseNonce(self.build_nonce_request(nonce_id)), NonceStatus)
+    }
+
+    fn build_nonce_request(&self, nonce_id: &str) -> NonceRequest {
+        NonceRequest { nonce_id: nonce_id.into(), timeout_ms: self.timeout_ms }
     }
 
     /// Reserves one nonce per `(nonce_id, channel)`. The results are independent and in order.
@@ -310,24 +361,45 @@ impl Client {
         tree: &str,
         reservations: Vec<(String, u32)>,
     ) -> Vec<Result<Reservation>> {
-        execute_batch(reservations, |(nonce_id, channel)| async move {
-            self.reserve_nonce(&nonce_id, tree, channel).await
-        })
-        .await
+        let requests = reservations.iter().map(|(nonce_id, channel)| {
+            Request::ReserveNonce(self.build_reservation(nonce_id, tree, *channel))
+        });
+        let execute = |request| async move { execute_typed!(self, request, Reservation) };
+        execute_batch(requests.collect(), execute).await
     }
 
     /// Queries many reservations. The results are independent and in order.
     pub async fn get_nonces(&self, nonce_ids: Vec<String>) -> Vec<Result<NonceStatus>> {
-        execute_batch(nonce_ids, |nonce_id| async move { self.get_nonce(&nonce_id).await }).await
+        self.execute_status_batch(nonce_ids, Request::GetNonce).await
     }
 
     /// Releases many reservations. The results are independent and in order.
     pub async fn release_nonces(&self, nonce_ids: Vec<String>) -> Vec<Result<NonceStatus>> {
-        execute_batch(nonce_ids, |nonce_id| async move { self.release_nonce(&nonce_id).await })
-            .await
+        self.execute_status_batch(nonce_ids, Request::ReleaseNonce).await
     }
 
-    /// Returns or long-polls a tree's nonce epoch. [`NonceWatcher`](crate::NonceWatcher) uses it.
+    async fn execute_status_batch(
+        &self,
+        nonce_ids: Vec<String>,
+        wrap_request: fn(NonceRequest) -> Request,
+    ) -> Vec<Result<NonceStatus>> {
+        let requests = nonce_ids.iter().map(|id| wrap_request(self.build_nonce_request(id)));
+        let execute = |request| async move { execute_typed!(self, request, NonceStatus) };
+        execute_batch(requests.collect(), execute).await
+    }
+
+    /// Like [`Self::get_nonce_epoch`], only on the coordinator at `coordinator_index`.
+    pub(crate) async fn poll_nonce_epoch(
+        &self,
+        request: GetNonceEpochRequest,
+        coordinator_index: usize,
+    ) -> Result<NonceEpoch> {
+        let route = Route::Only(coordinator_index);
+        execute_typed!(self, Request::GetNonceEpoch(request), NonceEpoch, route)
+    }
+
+    /// Returns or long-polls a tree's nonce epoch, as the first healthy coordinator sees it.
+    /// [`NonceWatcher`](crate::NonceWatcher) polls every coordinator.
     pub async fn get_nonce_epoch(&self, request: GetNonceEpochRequest) -> Result<NonceEpoch> {
         execute_typed!(self, Request::GetNonceEpoch(request), NonceEpoch)
     }
@@ -342,8 +414,4 @@ async fn wait_for_callback(submit: impl FnOnce(Callback)) -> Result<Response> {
     let (sender, receiver) = oneshot::channel();
     submit(Box::new(move |result| drop(sender.send(result))));
     receiver.await.unwrap_or_else(|_| Err(create_stopped_error()))
-}
-
-async fn execute_batch<T, F: Future>(items: Vec<T>, execute: impl Fn(T) -> F) -> Vec<F::Output> {
-    stream::iter(items).map(execute).buffered(BATCH_CONCURRENCY).collect().await
 }

@@ -14,7 +14,7 @@ use nestsig_proto::limits::{DEFAULT_TIMEOUT_MS, DEFAULT_WAIT_MS, MIN_TIMEOUT_MS}
 use nestsig_proto::v1::{Call, Reply, ReplyBatch};
 
 use self::coordinators::{Coordinators, Mask};
-use crate::verification::Expectation;
+use crate::verification::{Expectation, create_invalid_reply_error};
 use crate::{ClientOptions, Error, ErrorCode, Request, Response};
 
 /// The most coordinators of one client.
@@ -25,12 +25,23 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(20);
 const DEADLINE_GRACE: Duration = Duration::from_millis(500);
 /// Consecutive calls that go to one coordinator. Alternating more often would divide the size of
 /// every batch in the tree by the number of coordinators.
-const TURN_LENGTH: u64 = 128;
+pub(crate) const TURN_LENGTH: u64 = 128;
 
 pub(crate) type Callback = Box<dyn FnOnce(Result<Response, Error>) + Send>;
 
+/// Which coordinators may get a call.
+#[derive(Clone, Copy)]
+pub(crate) enum Route {
+    Any,
+    /// Any. Consecutive values prefer different coordinators.
+    Turn(usize),
+    /// Only the coordinator at this index.
+    Only(usize),
+}
+
 pub(crate) struct Submission {
     pub(crate) request: Request,
+    pub(crate) route: Route,
     pub(crate) expectation: Option<Arc<Expectation>>,
     pub(crate) callback: Callback,
 }
@@ -43,6 +54,7 @@ struct PendingCall {
     overdue_at: Option<Instant>,
     /// The coordinators whose reply is pending.
     sent_to: Mask,
+    was_sent: bool,
     /// The coordinators that rejected it during an outage. They get it again only once they are available.
     rejected_by: Mask,
     /// Whether an outage delayed the call. Its rejection then reflects the backlog, not the demand.
@@ -76,7 +88,9 @@ impl Router {
     fn reconcile_call(&mut self, tag: u64, call: &mut PendingCall, now: Instant) -> Decision {
         let remaining = call.deadline.saturating_duration_since(now);
         let remaining_ms = u32::try_from(remaining.as_millis()).unwrap_or(u32::MAX);
-        if remaining_ms < MIN_TIMEOUT_MS || self.coordinators.find_refusal().is_some() {
+        // The first copy may use the grace period, or the shortest timeout could never be held.
+        let min_remaining_ms = if call.was_sent { MIN_TIMEOUT_MS } else { 1 };
+        if remaining_ms < min_remaining_ms || self.coordinators.is_client_refused() {
             let expects_reply = call.sent_to != 0 && now < call.deadline + DEADLINE_GRACE;
             return if expects_reply { Decision::Keep } else { Decision::Fail };
         }
@@ -89,7 +103,7 @@ impl Router {
         {
             self.repeat_budget -= 1;
             call.overdue_at = call.overdue_at.map(|_| now + remaining / 2);
-            set_timeout(&mut call.submission.request, remaining_ms);
+            set_timeout(&mut call.submission.request, remaining_ms.max(MIN_TIMEOUT_MS));
             self.send_call(index, tag, call);
         }
         Decision::Keep
@@ -99,14 +113,19 @@ impl Router {
         // These answers are one coordinator's view, so successive calls should reach the same one.
         let is_sticky =
             matches!(call.submission.request, Request::GetNonceEpoch(_) | Request::GetStatus(_));
-        let turn = (!is_sticky).then_some((tag / TURN_LENGTH) as usize);
+        let (turn, excluded) = match call.submission.route {
+            Route::Any => ((!is_sticky).then_some((tag / TURN_LENGTH) as usize), call.sent_to),
+            Route::Turn(turn) => (Some(turn), call.sent_to),
+            Route::Only(index) => (None, call.sent_to | !(1 << index)),
+        };
         // Any call may be a repeat, which only reads its record.
-        let select_reader = || self.coordinators.select_reader(call.sent_to | call.rejected_by);
-        self.coordinators.select_best(call.sent_to, turn).or_else(select_reader)
+        let select_reader = || self.coordinators.select_reader(excluded | call.rejected_by);
+        self.coordinators.select_best(excluded, turn).or_else(select_reader)
     }
 
     fn send_call(&mut self, index: usize, tag: u64, call: &mut PendingCall) {
         call.sent_to |= 1 << index;
+        call.was_sent = true;
         let request = Some(call.submission.request.clone());
         self.coordinators.enqueue_call(index, Call { tag, request });
     }
@@ -131,8 +150,8 @@ impl Dispatcher {
         self.calls.is_empty()
     }
 
-    pub(crate) fn get_expectation(&self, tag: u64) -> Option<Arc<Expectation>> {
-        self.calls.get(&tag)?.submission.expectation.clone()
+    pub(crate) fn get_submission(&self, tag: u64) -> Option<&Submission> {
+        Some(&self.calls.get(&tag)?.submission)
     }
 
     /// A new call ignores backoff and pacing: its admission is the coordinator's decision.
@@ -145,6 +164,7 @@ impl Dispatcher {
             submission,
             deadline: now + timeout,
             sent_to: 0,
+            was_sent: false,
             rejected_by: 0,
             was_held: self.router.coordinators.get_available_mask() == 0,
             unknown_outcome: None,
@@ -174,7 +194,7 @@ impl Dispatcher {
         match response {
             Some(Response::Error(error)) => self.handle_error(index, tag, error, now),
             Some(response) => self.finish_call(tag, Ok(response)),
-            None => self.finish_call(tag, Err(crate::client::create_reply_type_error())),
+            None => self.handle_error(index, tag, create_invalid_reply_error("it is empty"), now),
         }
     }
 
@@ -268,7 +288,7 @@ fn uses_fresh_nonces(request: &Request) -> bool {
     }
 }
 
-fn find_timeout_field(request: &mut Request) -> Option<&mut Option<u32>> {
+pub(crate) fn find_timeout_field(request: &mut Request) -> Option<&mut Option<u32>> {
     match request {
         Request::Sign(request) => Some(&mut request.timeout_ms),
         Request::SignWithCounterparty(request) => Some(&mut request.timeout_ms),
@@ -286,7 +306,7 @@ fn find_timeout_field(request: &mut Request) -> Option<&mut Option<u32>> {
     }
 }
 
-fn get_timeout(request: &mut Request) -> Duration {
+pub(crate) fn get_timeout(request: &mut Request) -> Duration {
     let timeout_ms = match request {
         Request::GetNonceEpoch(poll) if poll.known_epoch.is_some() => {
             poll.wait_ms.unwrap_or(DEFAULT_WAIT_MS).saturating_add(DEFAULT_TIMEOUT_MS)

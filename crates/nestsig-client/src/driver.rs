@@ -11,6 +11,7 @@ use tokio::time::MissedTickBehavior;
 
 use crate::connection::{Connector, Event};
 use crate::dispatcher::{Dispatcher, Submission, TICK_INTERVAL};
+use crate::reply_format::enforce_format;
 use crate::verification::{UnverifiedReply, verify_replies};
 use crate::{ClientOptions, ConnectError, ErrorCode, Response};
 
@@ -23,6 +24,7 @@ const MAX_VERIFICATION_BATCH_SIZE: usize = 256;
 
 pub(crate) struct Driver {
     dispatcher: Dispatcher,
+    verifies_replies: bool,
     senders: Vec<Option<UnboundedSender<Vec<Call>>>>,
     events: mpsc::UnboundedReceiver<(usize, Event)>,
     /// The replies that wait for verification, each with its coordinator's index.
@@ -42,6 +44,7 @@ impl Driver {
         });
         Self {
             dispatcher: Dispatcher::new(coordinator_count, options, rand::random()),
+            verifies_replies: options.verifies_replies,
             senders: vec![None; coordinator_count],
             events,
             unverified: VecDeque::new(),
@@ -105,8 +108,12 @@ impl Driver {
     }
 
     fn handle_batch(&mut self, index: usize, mut batch: ReplyBatch) {
-        for Reply { tag, response } in std::mem::take(&mut batch.replies) {
-            match (response, self.dispatcher.get_expectation(tag)) {
+        for Reply { tag, mut response } in std::mem::take(&mut batch.replies) {
+            let Some(submission) = self.dispatcher.get_submission(tag) else { continue };
+            if self.verifies_replies {
+                response = response.map(|response| enforce_format(&submission.request, response));
+            }
+            match (response, submission.expectation.clone()) {
                 (Some(response), Some(expectation)) if !matches!(response, Response::Error(_)) => {
                     self.unverified
                         .push_back((index, UnverifiedReply { tag, response, expectation }));

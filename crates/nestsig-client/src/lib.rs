@@ -22,6 +22,7 @@
 //! ```
 
 mod backoff;
+mod batch;
 mod client;
 mod cluster;
 mod connection;
@@ -29,6 +30,7 @@ mod dispatcher;
 mod driver;
 pub mod metrics;
 mod pins;
+mod reply_format;
 mod verification;
 mod watcher;
 
@@ -47,7 +49,7 @@ pub use nestsig_proto::v1::{
     ReserveNonceRequest, Session, SessionRequest, SignRequest, Taproot, TreeStatus,
 };
 pub use pins::TreePins;
-pub use watcher::NonceWatcher;
+pub use watcher::{FinalScan, NonceWatcher};
 
 /// Returns a new session ID or nonce ID. It is a UUIDv7, so a retention period applies to it.
 pub fn generate_id() -> String {

@@ -1,4 +1,6 @@
 //! Checks the keys and signatures in replies, so that a client need not trust a coordinator.
+//!
+//! Each reply has already passed [`crate::reply_format`].
 
 use std::iter::zip;
 use std::sync::Arc;
@@ -10,6 +12,7 @@ use nestsig_musig::{
 use nestsig_proto::v1::Reply;
 
 use crate::pins::parse_selector;
+use crate::reply_format::TYPE_MISMATCH;
 use crate::{Bytes, Error, ErrorCode, NonceStatus, Request, Response, Session, TreePins};
 
 type CheckResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
@@ -59,7 +62,7 @@ impl Expectation {
                 check_funding_key(pins, &request.tree, request.channel(), &reply.funding_key)?;
             }
             (
-                _,
+                Request::GetNonce(_) | Request::ReleaseNonce(_),
                 Response::NonceStatus(NonceStatus { funding_key, tree, channel, .. }),
                 Some(pins),
             ) => {
@@ -68,7 +71,7 @@ impl Expectation {
                     None => funding_key.clear(),
                 }
             }
-            (_, Response::CoordinatorStatus(status), Some(pins)) => {
+            (Request::GetStatus(_), Response::CoordinatorStatus(status), Some(pins)) => {
                 for tree in &mut status.trees {
                     let actual = &mut tree.plain_public_key;
                     match pins.get_top_node(&tree.name) {
@@ -77,7 +80,7 @@ impl Expectation {
                     }
                 }
             }
-            _ => return Err(crate::client::create_reply_type_error().message.into()),
+            _ => return Err(TYPE_MISMATCH.into()),
         }
         Ok(None)
     }
@@ -103,7 +106,7 @@ impl Expectation {
                     is_complete,
                 )
             }
-            _ => return Err(crate::client::create_reply_type_error().message.into()),
+            _ => return Err(TYPE_MISMATCH.into()),
         };
         if is_complete && session.signature.is_none() {
             return Err("missing field `signature`".into());
@@ -203,13 +206,15 @@ pub(crate) fn verify_replies(mut replies: Vec<UnverifiedReply>) -> Vec<Reply> {
     }
 
     let replies = zip(replies, results).map(|(UnverifiedReply { tag, response, .. }, result)| {
-        let response = result.map(|()| response).unwrap_or_else(|cause| {
-            let message = format!("the coordinator's reply is invalid: {cause}");
-            Response::Error(Error::new(ErrorCode::OutcomeUnknown, message))
-        });
+        let response = result
+            .map_or_else(|cause| Response::Error(create_invalid_reply_error(cause)), |()| response);
         Reply { tag, response: Some(response) }
     });
     replies.collect()
+}
+
+pub(crate) fn create_invalid_reply_error(cause: impl std::fmt::Display) -> Error {
+    Error::new(ErrorCode::OutcomeUnknown, format!("the coordinator's reply is invalid: {cause}"))
 }
 
 fn check_funding_key(pins: &TreePins, tree: &str, channel: u32, actual: &[u8]) -> CheckResult {

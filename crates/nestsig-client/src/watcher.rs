@@ -1,160 +1,194 @@
-//! Finds the reservations that a restart invalidated.
+//! Finds the reservations that were lost.
+//!
+//! Invariant: every tracked reservation is queried after its tracking starts, and after any
+//! coordinator's nonce epoch changes, until some coordinator knows its state. The queries run in
+//! the background, so they do not depend on how long a caller waits.
 
-use std::collections::{HashSet, VecDeque};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+mod table;
+
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
 
-use crate::{
-    Bytes, Client, Error, ErrorCode, GetNonceEpochRequest, NonceState, Reservation,
-    ReserveNonceRequest,
-};
+use self::table::{NonceTable, Query};
+use crate::{Client, Error, GetNonceEpochRequest, Reservation, ReserveNonceRequest};
 
-/// The reservations queried at once, between two polls of the epoch: half of the burst that a
-/// coordinator admits. A query that it rejects is repeated later.
+/// The reservations queried at once: half of the burst that a coordinator admits. A query that it
+/// rejects is repeated later.
 const QUERY_BATCH_SIZE: usize = 2_048;
-/// Also the longest delay before a newly tracked reservation is queried.
+/// The longest delay of a new reservation's query. One that is untracked earlier needs none.
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_WAIT_MS: u32 = 1_000;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// Tracks the reservations of one tree, and queries them whenever the tree's nonce epoch changes.
+/// Tracks reservations. It queries each one once, and again whenever the nonce epoch of its tree
+/// changes on any coordinator, until the watcher is dropped.
 ///
 /// One task loops on [`wait_for_losses`](Self::wait_for_losses) while others reserve nonces.
 pub struct NonceWatcher {
-    client: Client,
-    tree: String,
-    state: Mutex<State>,
-    /// Held during a whole wait, which makes concurrent waits take turns.
-    known_epoch: tokio::sync::Mutex<Option<Bytes>>,
+    scanner: Arc<Scanner>,
+    /// Dropping the set stops the scanner.
+    tasks: JoinSet<()>,
 }
 
-#[derive(Default)]
-struct State {
-    tracked_ids: HashSet<String>,
-    /// The reservations that have not been seen live since the last epoch change.
-    unchecked_ids: VecDeque<String>,
-    epoch_change_count: u64,
+/// The result of [`NonceWatcher::run_final_scan`].
+#[derive(Debug)]
+pub struct FinalScan {
+    /// The lost reservations that no wait has returned.
+    pub lost_ids: Vec<String>,
+    /// The reservations whose state no coordinator reported.
+    pub unknown_ids: Vec<String>,
 }
 
 impl NonceWatcher {
-    /// Creates a watcher that tracks no reservation yet.
+    /// Creates a watcher that reserves nonces of `tree`, and tracks no reservation yet.
     pub fn new(client: Client, tree: &str) -> Self {
-        Self { client, tree: tree.into(), state: Mutex::default(), known_epoch: Default::default() }
+        let table = Mutex::new(NonceTable::new(client.get_coordinator_count()));
+        let (has_queries, has_results) = (Notify::new(), Notify::new());
+        let scanner =
+            Arc::new(Scanner { client, tree: tree.into(), table, has_queries, has_results });
+        let mut tasks = JoinSet::new();
+        tasks.spawn_on(scanner.clone().run_queries(), scanner.client.get_runtime());
+        Self { scanner, tasks }
     }
 
-    /// Reserves a new nonce and tracks it. Unlike [`Self::track_nonce`], this needs no query.
+    /// Reserves a nonce, or repeats its reservation, and tracks it.
     pub async fn reserve_nonce(&self, nonce_id: &str, channel: u32) -> Result<Reservation, Error> {
-        let request = self.client.build_reservation(nonce_id, &self.tree, channel);
-        self.execute_reservation(request).await
+        let Scanner { client, tree, .. } = &*self.scanner;
+        self.execute_reservation(client.build_reservation(nonce_id, tree, channel)).await
     }
 
-    /// Like [`Self::reserve_nonce`], for a request with its own timeout. It must name this tree.
+    /// Like [`Self::reserve_nonce`], for a request with its own timeout.
     pub async fn execute_reservation(
         &self,
         request: ReserveNonceRequest,
     ) -> Result<Reservation, Error> {
-        let initial_change_count = self.lock_state().epoch_change_count;
         let nonce_id = request.nonce_id.clone();
-        let reservation = self.client.execute_reservation(request).await?;
-        let mut state = self.lock_state();
-        if state.epoch_change_count != initial_change_count {
-            state.unchecked_ids.push_back(nonce_id.clone());
-        }
-        state.tracked_ids.insert(nonce_id);
+        let reservation = self.scanner.client.execute_reservation(request).await?;
+        self.scanner.lock_table().track_nonce(&nonce_id);
         Ok(reservation)
     }
 
     /// Tracks an existing reservation, which may already be lost.
     pub fn track_nonce(&self, nonce_id: &str) {
-        let mut state = self.lock_state();
-        if state.tracked_ids.insert(nonce_id.into()) {
-            state.unchecked_ids.push_back(nonce_id.into());
-        }
+        self.scanner.lock_table().track_nonce(nonce_id);
+        self.scanner.has_queries.notify_one();
     }
 
     /// Stops tracking a reservation that was consumed or released.
     pub fn untrack_nonce(&self, nonce_id: &str) {
-        self.lock_state().tracked_ids.remove(nonce_id);
+        self.scanner.lock_table().untrack_nonce(nonce_id);
     }
 
     /// Waits until tracked reservations are lost, and returns their IDs, each only once. Many
     /// losses take several calls. An outage delays the result and is not an error. Cancel safe.
+    ///
+    /// Fails if the coordinators reject the tree, or a nonce ID, which the error names and which
+    /// stays tracked.
     pub async fn wait_for_losses(&self) -> Result<Vec<String>, Error> {
-        let mut known_epoch = self.known_epoch.lock().await;
         loop {
-            let scan = async {
-                self.poll_epoch(&mut known_epoch).await?;
-                self.query_unchecked_nonces().await
-            };
-            match scan.await {
-                Ok(lost_ids) if lost_ids.is_empty() => {}
-                Err(error) if !is_permanent(&error) => tokio::time::sleep(RETRY_DELAY).await,
-                result => return result,
+            let notification = self.scanner.has_results.notified();
+            if let Some(result) = self.scanner.lock_table().take_result() {
+                return result;
             }
+            notification.await;
         }
     }
 
-    async fn poll_epoch(&self, known_epoch: &mut Option<Bytes>) -> Result<(), Error> {
-        let wait_ms =
-            Some(if self.lock_state().unchecked_ids.is_empty() { POLL_WAIT_MS } else { 0 });
-        let request = GetNonceEpochRequest {
-            tree: self.tree.clone(),
-            known_epoch: known_epoch.clone(),
-            wait_ms,
-        };
-        let epoch = Some(self.client.get_nonce_epoch(request).await?.epoch);
-        if epoch != *known_epoch {
-            *known_epoch = epoch;
-            let mut state = self.lock_state();
-            state.epoch_change_count += 1;
-            state.unchecked_ids = state.tracked_ids.iter().cloned().collect();
-        }
-        Ok(())
-    }
-
-    /// Queries one batch, and returns the lost IDs in it.
-    async fn query_unchecked_nonces(&self) -> Result<Vec<String>, Error> {
-        let nonce_ids: Vec<_> =
-            self.lock_state().unchecked_ids.iter().take(QUERY_BATCH_SIZE).cloned().collect();
-        let results = join_all(nonce_ids.iter().map(|id| self.client.get_nonce(id))).await;
-        let nonce_states = results.into_iter().map(|result| match result {
-            Ok(status) => Ok(status.state()),
-            // For example after the store was restored from a backup. No session can use it.
-            Err(error) if matches!(error.code(), ErrorCode::NotFound | ErrorCode::Expired) => {
-                Ok(NonceState::Lost)
-            }
-            Err(error) if is_permanent(&error) => Err(error),
-            Err(_) => Ok(NonceState::Unknown),
-        });
-        let nonce_states = nonce_states.collect::<Result<Vec<_>, _>>()?;
-        if nonce_states.contains(&NonceState::Unknown) && !nonce_states.contains(&NonceState::Lost)
-        {
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
-
-        let mut state = self.lock_state();
-        state.unchecked_ids.drain(..nonce_ids.len());
-        let mut lost_ids = Vec::new();
-        for (nonce_id, nonce_state) in nonce_ids.into_iter().zip(nonce_states) {
-            match nonce_state {
-                _ if !state.tracked_ids.contains(&nonce_id) => {}
-                NonceState::Live => {}
-                NonceState::Unknown => state.unchecked_ids.push_back(nonce_id),
-                NonceState::Lost => lost_ids.extend(state.tracked_ids.take(&nonce_id)),
-                NonceState::Consumed | NonceState::Released => {
-                    drop(state.tracked_ids.take(&nonce_id))
-                }
+    /// Stops watching, and queries every tracked reservation once more, if need be on each
+    /// coordinator.
+    pub async fn run_final_scan(mut self) -> FinalScan {
+        self.tasks.shutdown().await;
+        let scanner = self.scanner;
+        scanner.lock_table().enqueue_all();
+        for _ in 0..=scanner.client.get_coordinator_count() {
+            let queries = scanner.lock_table().take_queries(usize::MAX);
+            for batch in queries.chunks(QUERY_BATCH_SIZE) {
+                scanner.query_batch(batch, |_| ()).await;
             }
         }
-        Ok(lost_ids)
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+        let mut table = scanner.lock_table();
+        let unknown_ids = table.take_queries(usize::MAX).into_iter().map(|query| query.nonce_id);
+        FinalScan { unknown_ids: unknown_ids.collect(), lost_ids: table.take_lost_ids() }
     }
 }
 
-fn is_permanent(error: &Error) -> bool {
-    matches!(error.code(), ErrorCode::InvalidRequest | ErrorCode::Unauthorized)
+/// Runs a watcher's polls and queries.
+struct Scanner {
+    client: Client,
+    tree: String,
+    table: Mutex<NonceTable>,
+    has_queries: Notify,
+    has_results: Notify,
+}
+
+impl Scanner {
+    async fn run_queries(self: Arc<Self>) {
+        let (mut polled_trees, mut polls) = (HashSet::new(), JoinSet::new());
+        let mut watch_tree = |tree: &str| {
+            if polled_trees.insert(tree.to_owned()) {
+                for index in 0..self.client.get_coordinator_count() {
+                    polls.spawn(self.clone().poll_epoch(tree.into(), index));
+                }
+            }
+        };
+        watch_tree(&self.tree);
+        loop {
+            let queries = self.lock_table().take_queries(QUERY_BATCH_SIZE);
+            self.query_batch(&queries, &mut watch_tree).await;
+            if queries.len() < QUERY_BATCH_SIZE {
+                let _ = tokio::time::timeout(QUERY_INTERVAL, self.has_queries.notified()).await;
+            }
+        }
+    }
+
+    /// Records the results of `queries`, and passes each reservation's tree to `watch_tree`.
+    async fn query_batch(&self, queries: &[Query], mut watch_tree: impl FnMut(&str)) {
+        let calls =
+            queries.iter().map(|query| self.client.query_nonce(&query.nonce_id, query.turn));
+        let mut needs_retry = false;
+        for (query, result) in queries.iter().zip(join_all(calls).await) {
+            if let Some(tree) = result.as_ref().ok().and_then(|status| status.tree.as_deref()) {
+                watch_tree(tree);
+            }
+            let state = result.map(|status| status.state());
+            needs_retry |= !self.lock_table().record_query(&query.nonce_id, state);
+        }
+        self.has_results.notify_waiters();
+        if needs_retry {
+            tokio::time::sleep(RETRY_DELAY).await;
+            self.has_queries.notify_one();
+        }
+    }
+
+    /// An epoch is one coordinator's view: that of a coordinator which is cut off from a signer,
+    /// or has not been reloaded, does not change with the others.
+    async fn poll_epoch(self: Arc<Self>, tree: String, coordinator_index: usize) {
+        let mut request =
+            GetNonceEpochRequest { tree, known_epoch: None, wait_ms: Some(POLL_WAIT_MS) };
+        loop {
+            let result = self.client.poll_nonce_epoch(request.clone(), coordinator_index).await;
+            if request.tree == self.tree {
+                self.lock_table().record_poll(coordinator_index, result.as_ref().err().cloned());
+                self.has_results.notify_waiters();
+            }
+            match result {
+                Ok(reply) if request.known_epoch.as_ref() == Some(&reply.epoch) => {}
+                Ok(reply) => {
+                    request.known_epoch = Some(reply.epoch);
+                    self.lock_table().enqueue_all();
+                    self.has_queries.notify_one();
+                }
+                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    fn lock_table(&self) -> MutexGuard<'_, NonceTable> {
+        self.table.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }

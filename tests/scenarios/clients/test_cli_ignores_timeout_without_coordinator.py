@@ -11,7 +11,7 @@ import signal
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_nestsig
 
@@ -36,7 +36,6 @@ def run_sign(cluster):
     )
 
 
-@known_issue
 def test_cli_ignores_timeout_without_coordinator():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [coordinator] = cluster.find_processes("coordinator")

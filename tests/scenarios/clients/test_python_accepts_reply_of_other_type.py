@@ -15,7 +15,7 @@ import grpc
 from coincurve import PublicKeyXOnly
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.protobuf import decode_fields, encode_field, list_fields
 
@@ -59,7 +59,6 @@ def start_proxy(cluster):
     return server, port
 
 
-@known_issue
 def test_python_accepts_reply_of_other_type():
     with Cluster(
         write_topology(["a", "b", "c"], {}, {"t": ["a", "b"], "other": ["b", "c"]}),

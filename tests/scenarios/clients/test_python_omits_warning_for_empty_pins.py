@@ -9,11 +9,10 @@ import json
 import warnings
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 
 
-@known_issue
 def test_python_omits_warning_for_empty_pins():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         document = {name: cluster.info[name] for name in ("coordinators", "client_tls")} | (

@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.python_client import create_client
 
@@ -28,7 +28,6 @@ def time_call(client, timeout_ms):
         return error.code, round(time.monotonic() - started_at, 1)
 
 
-@known_issue
 def test_recorded_only_ignores_timeout():
     with (
         create_two_signer_cluster("--allow-counterparty") as cluster,

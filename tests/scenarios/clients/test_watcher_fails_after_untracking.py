@@ -8,14 +8,13 @@ import contextlib
 import time
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import restart_and_wait
 from support.python_client import create_client
 
 
-@known_issue
 def test_watcher_fails_after_untracking():
     with (
         create_two_signer_cluster("--allow-counterparty") as cluster,

@@ -9,14 +9,13 @@ restarts. The command must exit: with the lost ID, or with an error. With `--con
 import subprocess
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.commands import BINARY
 from support.concurrency import wait_until
 from support.processes import restart_and_wait
 
 
-@known_issue
 def test_watcher_ignores_reservation_of_other_tree():
     with Cluster(
         write_topology(["a", "b", "c"], {}, {"t": ["a", "b"], "u": ["a", "c"]}),

@@ -10,7 +10,7 @@ import subprocess
 import time
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
 from support.concurrency import wait_until
@@ -19,7 +19,6 @@ from support.python_client import LossCollector, create_client
 from support.tcp_proxy import insert_proxies
 
 
-@known_issue
 def test_watcher_misses_loss_behind_isolated_coordinator():
     with create_two_signer_cluster("--allow-counterparty", "--coordinators", 3) as cluster:
         [signer] = cluster.find_processes("signer", "a")

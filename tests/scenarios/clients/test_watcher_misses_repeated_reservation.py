@@ -12,7 +12,7 @@ import time
 from urllib.parse import urlparse
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import restart_and_wait
@@ -20,7 +20,6 @@ from support.python_client import LossCollector
 from support.tcp_proxy import TcpProxy, parse_port
 
 
-@known_issue
 def test_watcher_misses_repeated_reservation():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [signer] = cluster.find_processes("signer", "a")

@@ -13,7 +13,7 @@ import time
 import tomllib
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path
@@ -22,7 +22,6 @@ from support.python_client import LossCollector, create_client
 NONCE_IDS = [f"n{index}" for index in range(900)]
 
 
-@known_issue
 def test_watcher_misses_replica_removal():
     with (
         create_two_signer_cluster(

@@ -9,14 +9,13 @@ import contextlib
 from urllib.parse import urlparse
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.link_proxy import LinkProxy
 from support.processes import restart_and_wait
 
 
-@known_issue
 def test_watcher_with_short_timeout_reports_nothing():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         cluster.send_request("PUT", "/v1/nonces/n1", {"tree": "t", "channel": 1})

@@ -40,7 +40,7 @@ class AsyncClient:
         self._runner: AsyncRunner | BlockingRunner = AsyncRunner(self._connection)
         for warning in self._connection.list_expiry_warnings():
             warnings.warn(warning, stacklevel=2)
-        if cluster.trees is None:
+        if not cluster.trees:
             message = "no tree is pinned, so keys from the coordinators are unverified"
             warnings.warn(f"{message}; see `nestsig pin`", stacklevel=2)
 
@@ -203,7 +203,7 @@ class AsyncClient:
     ) -> bytes:
         """Return the nonce epoch of `tree`, once it differs from `known_epoch` or after `wait_ms`.
 
-        After a change, `get_nonces` tells which reservations are lost.
+        It is the view of the first healthy coordinator. `NonceWatcher` polls every coordinator.
         """
         wait_ms = 0 if known_epoch is None else wait_ms
         reply = await self._submit_call(

@@ -1,6 +1,6 @@
 """The results of calls, and their conversion from the JSON form of the API."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal, TypeAlias
 
 Json: TypeAlias = Any
@@ -47,10 +47,15 @@ class Reservation:
 
 @dataclass(frozen=True, slots=True)
 class NonceStatus(Reservation):
-    """A reservation's state. `session_id` names the session that consumed it."""
+    """A reservation's state. `session_id` names the session that consumed it.
+
+    With pins, `funding_key` is verified for the `tree` and `channel` that the coordinator names.
+    """
 
     state: NonceState
     session_id: str | None
+    tree: str | None = field(default=None, compare=False)
+    channel: int | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -114,7 +119,8 @@ def parse_reservation(reservation: Json) -> Reservation:
 
 def parse_nonce_status(status: Json) -> NonceStatus:
     funding_key, public_nonce = parse_bytes(status, "funding_key", "public_nonce")
-    return NonceStatus(funding_key, public_nonce, status["state"], status.get("session_id"))
+    optional_fields = map(status.get, ("session_id", "tree", "channel"))
+    return NonceStatus(funding_key, public_nonce, status["state"], *optional_fields)
 
 
 def parse_culprit(culprit: Json) -> Culprit:

@@ -48,7 +48,7 @@ class BaseWatcher:
 
 
 class AsyncNonceWatcher(BaseWatcher):
-    """Tracks the reservations of one tree, and queries them whenever its nonce epoch changes.
+    """Queries each tracked reservation once, and whenever any coordinator's nonce epoch changes.
 
     One task loops on `wait_for_losses` while others reserve nonces.
     """
@@ -56,7 +56,7 @@ class AsyncNonceWatcher(BaseWatcher):
     async def reserve_nonce(
         self, nonce_id: str, *, channel: int, timeout_ms: int = DEFAULT_TIMEOUT_MS
     ) -> Reservation:
-        """Reserve a new nonce and track it. Unlike `track_nonce`, this needs no query."""
+        """Reserve a nonce, or repeat its reservation, and track it."""
         return await self._reserve_nonce(nonce_id=nonce_id, channel=channel, timeout_ms=timeout_ms)
 
     async def wait_for_losses(self) -> list[str]:
@@ -78,7 +78,7 @@ class NonceWatcher(BaseWatcher):
     def reserve_nonce(
         self, nonce_id: str, *, channel: int, timeout_ms: int = DEFAULT_TIMEOUT_MS
     ) -> Reservation:
-        """Reserve a new nonce and track it."""
+        """Reserve a nonce, or repeat its reservation, and track it."""
         return run_blocking(
             self._reserve_nonce(nonce_id=nonce_id, channel=channel, timeout_ms=timeout_ms)
         )

@@ -12,6 +12,8 @@ use crate::{Error, ErrorCode};
 pub(super) type Mask = u32;
 
 enum State {
+    /// The first attempt to connect is in progress.
+    Connecting,
     /// No stream is open. The error is `unauthorized` if the coordinator refused this client.
     Disconnected(Error),
     Ready,
@@ -42,7 +44,7 @@ pub(super) struct Coordinators {
 impl Coordinators {
     pub(super) fn new(count: usize, silence_timeout: Duration, seed: u64) -> Self {
         let entries = (0..count).map(|index| Coordinator {
-            state: State::Disconnected(Error::new(ErrorCode::OutcomeUnknown, "not yet connected")),
+            state: State::Connecting,
             has_replied: false,
             silence: None,
             backoff: Backoff::new(seed ^ index as u64),
@@ -77,7 +79,7 @@ impl Coordinators {
     pub(super) fn handle_tick(&mut self, now: Instant) {
         for entry in &mut self.entries {
             entry.backoff_until.take_if(|until| *until <= now);
-            let is_connected = !matches!(entry.state, State::Disconnected(_));
+            let is_connected = !matches!(entry.state, State::Connecting | State::Disconnected(_));
             if !std::mem::take(&mut entry.has_replied) && is_connected {
                 entry.needs_heartbeat |= entry.silence.is_none();
                 entry.silence =
@@ -125,12 +127,23 @@ impl Coordinators {
         indexes.min_by_key(|index| self.is_backing_off(*index))
     }
 
+    /// Returns whether a coordinator has refused this client, and every other has failed too.
+    pub(super) fn is_client_refused(&self) -> bool {
+        self.find_refusal().is_some()
+            && !self.entries.iter().any(|entry| matches!(entry.state, State::Connecting))
+    }
+
     /// Returns a coordinator's `unauthorized`, unless another one has accepted this client.
-    pub(super) fn find_refusal(&self) -> Option<&Error> {
+    fn find_refusal(&self) -> Option<&Error> {
         let mut refusal = None;
         for entry in &self.entries {
-            let State::Disconnected(error) = &entry.state else { return None };
-            refusal = refusal.or((error.code() == ErrorCode::Unauthorized).then_some(error));
+            match &entry.state {
+                State::Disconnected(error) if error.code() == ErrorCode::Unauthorized => {
+                    refusal = refusal.or(Some(error));
+                }
+                State::Connecting | State::Disconnected(_) => {}
+                _ => return None,
+            }
         }
         refusal
     }
@@ -139,6 +152,7 @@ impl Coordinators {
     pub(super) fn describe_unavailability(&self) -> Error {
         self.find_refusal().cloned().unwrap_or_else(|| {
             let reasons = self.entries.iter().map(|entry| match &entry.state {
+                State::Connecting => "not yet connected",
                 State::Disconnected(error) => &error.message,
                 State::Ready => "the coordinator is silent or overloaded",
                 State::Draining => "the coordinator is shutting down",

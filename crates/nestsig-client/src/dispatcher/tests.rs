@@ -50,12 +50,18 @@ impl Scenario {
     }
 
     fn submit_request(&mut self, request: Request) -> Outcome {
+        self.submit_routed(request, Route::Any)
+    }
+
+    fn submit_routed(&mut self, request: Request, route: Route) -> Outcome {
         let (sender, receiver) = mpsc::channel();
         let callback: Callback = Box::new(move |result| {
             let _ = sender.send(result.map(drop).map_err(|error| error.code()));
         });
-        self.dispatcher
-            .submit_call(Box::new(Submission { request, expectation: None, callback }), self.now);
+        self.dispatcher.submit_call(
+            Box::new(Submission { request, route, expectation: None, callback }),
+            self.now,
+        );
         self.flush_outboxes();
         receiver
     }
@@ -188,8 +194,12 @@ fn unknown_outcome_is_repeated_only_with_the_minimum_timeout() {
 fn repeat_with_little_time_keeps_the_first_late_subtree() {
     let (mut scenario, (sender, receiver)) = (Scenario::new(2), mpsc::channel());
     let callback: Callback = Box::new(move |result| drop(sender.send(result)));
-    let submission =
-        Submission { request: Request::Sign(SignRequest::default()), expectation: None, callback };
+    let submission = Submission {
+        request: Request::Sign(SignRequest::default()),
+        route: Route::Any,
+        expectation: None,
+        callback,
+    };
     scenario.dispatcher.submit_call(Box::new(submission), scenario.now);
     let culprit =
         crate::Culprit { path: vec!["desk".into()], reason: "late".into(), sealed_report: None };
@@ -382,4 +392,41 @@ fn held_call_outlasts_a_rejection_while_other_calls_are_rejected_continuously() 
     assert_eq!(scenario.sent.iter().filter(|(_, tag, _)| *tag == 0).count(), 2);
     scenario.deliver_reply(0, 0, Ok(()));
     assert_eq!(outcome.try_recv(), Ok(Ok(())));
+}
+
+#[test]
+fn call_for_one_coordinator_never_goes_to_another() {
+    let mut scenario = Scenario::new(3);
+    let outcome = scenario.submit_routed(Request::GetNonce(Default::default()), Route::Only(1));
+    scenario.close_connection(1);
+    scenario.advance_time(2000);
+    assert_eq!(scenario.sent, [(1, 0, None)]);
+    assert_eq!(outcome.try_recv(), Ok(Err(ErrorCode::OutcomeUnknown)));
+}
+
+fn create_connecting_scenario(coordinator_count: usize) -> Scenario {
+    let dispatcher = Dispatcher::new(coordinator_count, &ClientOptions::default(), 0);
+    Scenario { dispatcher, ..Scenario::new(coordinator_count) }
+}
+
+#[test]
+fn refusal_fails_calls_only_after_every_coordinator_has_failed() {
+    let mut scenario = create_connecting_scenario(2);
+    let outcome = scenario.submit_call();
+    let refusal = Error::new(ErrorCode::Unauthorized, "");
+    scenario.dispatcher.handle_disconnection(0, refusal, scenario.now);
+    scenario.advance_time(100);
+    assert!(outcome.try_recv().is_err());
+    scenario.close_connection(1);
+    assert_eq!(outcome.try_recv(), Ok(Err(ErrorCode::Unauthorized)));
+}
+
+#[test]
+fn call_with_the_minimum_timeout_waits_for_the_first_connection() {
+    let mut scenario = create_connecting_scenario(1);
+    let request = SignRequest { timeout_ms: Some(MIN_TIMEOUT_MS), ..Default::default() };
+    scenario.submit_request(Request::Sign(request));
+    scenario.advance_time(40);
+    scenario.deliver_batch(0, ReplyBatch::default());
+    assert_eq!(scenario.sent, [(0, 0, Some(MIN_TIMEOUT_MS))]);
 }

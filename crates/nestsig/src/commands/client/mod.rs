@@ -14,7 +14,7 @@ mod verify;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use nestsig_client::{Client, ClusterFile};
+use nestsig_client::{Client, ClientOptions, ClusterFile};
 use nestsig_runtime::process::build_runtime;
 use serde_json::{Value, json};
 
@@ -70,12 +70,13 @@ struct CommonArguments {
 }
 
 impl CommonArguments {
-    /// Connects and runs `action`.
+    /// Runs `action`, whose calls wait for a coordinator within their timeouts.
     fn run_with_client(&self, action: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
         let cluster = ClusterFile::load(&self.cluster)?;
         let runtime = build_runtime(tokio::runtime::Builder::new_current_thread().enable_all())?;
         self.print_api_error(runtime.block_on(async {
-            let client = Client::connect(&cluster).await?;
+            let options = ClientOptions { waits_for_connection: false, ..ClientOptions::default() };
+            let client = Client::connect_with_options(&cluster, &options).await?;
             client.list_expiry_warnings().iter().for_each(print_warning);
             action(client).await
         }))

@@ -1,10 +1,12 @@
 //! `nestsig nonce`.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail};
-use nestsig_client::NonceWatcher;
+use nestsig_client::{Client, FinalScan, NonceStatus, NonceWatcher};
 use serde_json::json;
 
-use super::{CommonArguments, warn_unless_pinned};
+use super::{CommonArguments, print_warning, warn_unless_pinned};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -62,13 +64,18 @@ pub(super) fn run(mut command: Command) -> Result<()> {
             let reservations = nonce_ids.into_iter().map(|nonce_id| (nonce_id, *channel));
             arguments.print_results(client.reserve_nonces(tree, reservations.collect()).await)
         }
-        Command::Get(_) => arguments.print_results(client.get_nonces(nonce_ids).await),
-        Command::Release(_) => arguments.print_results(client.release_nonces(nonce_ids).await),
+        Command::Get(_) => arguments.print_statuses(&client, client.get_nonces(nonce_ids).await),
+        Command::Release(_) => {
+            arguments.print_statuses(&client, client.release_nonces(nonce_ids).await)
+        }
         Command::Watch { tree, .. } => {
             let watcher = NonceWatcher::new(client, tree);
             nonce_ids.iter().for_each(|nonce_id| watcher.track_nonce(nonce_id));
-            for nonce_id in watcher.wait_for_losses().await? {
-                arguments.common.print_fields(json!({ "nonce_id": nonce_id, "state": "lost" }))?;
+            arguments.print_losses(watcher.wait_for_losses().await?)?;
+            let FinalScan { lost_ids, unknown_ids } = watcher.run_final_scan().await;
+            arguments.print_losses(lost_ids)?;
+            for nonce_id in unknown_ids {
+                print_warning(format!("the state of reservation {nonce_id:?} is unknown"));
             }
             Ok(())
         }
@@ -76,6 +83,22 @@ pub(super) fn run(mut command: Command) -> Result<()> {
 }
 
 impl Arguments {
+    fn print_losses(&self, nonce_ids: Vec<String>) -> Result<()> {
+        nonce_ids.iter().try_for_each(|nonce_id| {
+            self.common.print_fields(json!({ "nonce_id": nonce_id, "state": "lost" }))
+        })
+    }
+
+    fn print_statuses(
+        &self,
+        client: &Client,
+        results: Vec<Result<NonceStatus, nestsig_client::Error>>,
+    ) -> Result<()> {
+        let trees = BTreeSet::from_iter(results.iter().flatten().map(NonceStatus::tree));
+        trees.into_iter().for_each(|tree| warn_unless_pinned(client, tree));
+        self.print_results(results)
+    }
+
     fn print_results(
         &self,
         results: Vec<Result<impl serde::Serialize, nestsig_client::Error>>,

@@ -1,0 +1,205 @@
+//! Which reservations a watcher must query, and what it must report, without I/O or a clock.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use crate::dispatcher::TURN_LENGTH;
+use crate::{Error, ErrorCode, NonceState};
+
+pub(super) struct Query {
+    pub(super) nonce_id: String,
+    /// Selects the coordinator.
+    pub(super) turn: usize,
+}
+
+struct Entry {
+    is_queued: bool,
+    /// Advances after each query without a state, so that its repeat goes to another coordinator.
+    turn: usize,
+}
+
+#[derive(Default)]
+pub(super) struct NonceTable {
+    entries: HashMap<String, Entry>,
+    /// First in, first out, so that frequent epoch changes starve no reservation. An ID counts
+    /// only while its entry `is_queued`.
+    queue: VecDeque<String>,
+    insertion_count: u64,
+    lost_ids: BTreeSet<String>,
+    /// The unreported rejection of each tracked ID's latest query.
+    rejections: BTreeMap<String, Error>,
+    /// The unreported error of each coordinator's latest poll.
+    poll_errors: Vec<Option<Error>>,
+}
+
+impl NonceTable {
+    pub(super) fn new(coordinator_count: usize) -> Self {
+        Self { poll_errors: vec![None; coordinator_count], ..Self::default() }
+    }
+
+    pub(super) fn track_nonce(&mut self, nonce_id: &str) {
+        if !self.entries.contains_key(nonce_id) && !self.lost_ids.contains(nonce_id) {
+            let turn = (self.insertion_count / TURN_LENGTH) as usize;
+            self.insertion_count += 1;
+            self.entries.insert(nonce_id.into(), Entry { is_queued: true, turn });
+            self.queue.push_back(nonce_id.into());
+        }
+    }
+
+    pub(super) fn untrack_nonce(&mut self, nonce_id: &str) {
+        self.entries.remove(nonce_id);
+        self.lost_ids.remove(nonce_id);
+        self.rejections.remove(nonce_id);
+    }
+
+    /// Also enqueues the reservations whose query is in progress, since its answer may be stale.
+    pub(super) fn enqueue_all(&mut self) {
+        for (nonce_id, entry) in &mut self.entries {
+            if !std::mem::replace(&mut entry.is_queued, true) {
+                self.queue.push_back(nonce_id.clone());
+            }
+        }
+    }
+
+    pub(super) fn take_queries(&mut self, max_count: usize) -> Vec<Query> {
+        let queries = std::iter::from_fn(|| self.queue.pop_front()).filter_map(|nonce_id| {
+            let entry = self.entries.get_mut(&nonce_id)?;
+            std::mem::take(&mut entry.is_queued).then_some(Query { nonce_id, turn: entry.turn })
+        });
+        queries.take(max_count).collect()
+    }
+
+    /// Returns whether `result` is conclusive. Otherwise the query is enqueued again.
+    pub(super) fn record_query(
+        &mut self,
+        nonce_id: &str,
+        result: Result<NonceState, Error>,
+    ) -> bool {
+        let Some(entry) = self.entries.get_mut(nonce_id) else { return true };
+        self.rejections.remove(nonce_id);
+        let state = result.unwrap_or_else(|mut error| {
+            // For example after the store was restored from a backup. No session can use it.
+            if matches!(error.code(), ErrorCode::NotFound | ErrorCode::Expired) {
+                return NonceState::Lost;
+            }
+            if is_permanent(&error) {
+                error.message = format!("reservation {nonce_id:?}: {}", error.message);
+                self.rejections.insert(nonce_id.into(), error);
+            }
+            NonceState::Unknown
+        });
+        match state {
+            NonceState::Live => {}
+            NonceState::Unknown => {
+                entry.turn += 1;
+                if !std::mem::replace(&mut entry.is_queued, true) {
+                    self.queue.push_back(nonce_id.into());
+                }
+            }
+            NonceState::Lost => {
+                self.untrack_nonce(nonce_id);
+                self.lost_ids.insert(nonce_id.into());
+            }
+            NonceState::Consumed | NonceState::Released => self.untrack_nonce(nonce_id),
+        }
+        state != NonceState::Unknown
+    }
+
+    pub(super) fn record_poll(&mut self, coordinator_index: usize, error: Option<Error>) {
+        self.poll_errors[coordinator_index] = error;
+    }
+
+    pub(super) fn take_lost_ids(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.lost_ids).into_iter().collect()
+    }
+
+    /// Returns losses before errors. A rejected poll counts only if no coordinator has an epoch.
+    pub(super) fn take_result(&mut self) -> Option<Result<Vec<String>, Error>> {
+        if !self.lost_ids.is_empty() {
+            return Some(Ok(self.take_lost_ids()));
+        }
+        if !self.poll_errors.contains(&None)
+            && let Some(error) = (self.poll_errors.iter_mut())
+                .find_map(|error| error.take_if(|error| is_permanent(error)))
+        {
+            return Some(Err(error));
+        }
+        self.rejections.pop_first().map(|(_, error)| Err(error))
+    }
+}
+
+fn is_permanent(error: &Error) -> bool {
+    matches!(error.code(), ErrorCode::InvalidRequest | ErrorCode::Unauthorized)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_table(nonce_ids: &[&str]) -> NonceTable {
+        let mut table = NonceTable::new(2);
+        nonce_ids.iter().for_each(|nonce_id| table.track_nonce(nonce_id));
+        table
+    }
+
+    fn take_ids(table: &mut NonceTable, max_count: usize) -> Vec<String> {
+        table.take_queries(max_count).into_iter().map(|query| query.nonce_id).collect()
+    }
+
+    #[test]
+    fn answer_from_before_an_epoch_change_does_not_count() {
+        let mut table = create_table(&["a"]);
+        assert_eq!(take_ids(&mut table, 9), ["a"]);
+        table.enqueue_all();
+        table.record_query("a", Ok(NonceState::Live));
+        assert_eq!(take_ids(&mut table, 9), ["a"]);
+        table.record_query("a", Ok(NonceState::Live));
+        assert!(table.take_queries(9).is_empty());
+    }
+
+    #[test]
+    fn frequent_epoch_changes_starve_no_reservation() {
+        let mut table = create_table(&["a", "b", "c"]);
+        for expected in ["a", "b", "c", "a", "b", "c"] {
+            assert_eq!(take_ids(&mut table, 1), [expected]);
+            table.enqueue_all();
+        }
+    }
+
+    #[test]
+    fn inconclusive_query_moves_to_the_next_coordinator() {
+        let mut table = create_table(&["a"]);
+        let results = [Ok(NonceState::Unknown), Err(Error::new(ErrorCode::Overloaded, ""))];
+        for (turn, result) in results.into_iter().enumerate() {
+            assert_eq!(table.take_queries(1)[0].turn, turn);
+            assert!(!table.record_query("a", result));
+        }
+        assert_eq!((table.take_queries(1)[0].turn, table.take_result()), (2, None));
+    }
+
+    #[test]
+    fn rejected_id_hides_no_loss_and_is_forgotten_when_untracked() {
+        let mut table = create_table(&["a/b", "lost"]);
+        let rejection = Err(Error::new(ErrorCode::InvalidRequest, "invalid"));
+        table.take_queries(2);
+        table.record_query("a/b", rejection.clone());
+        table.record_query("lost", Ok(NonceState::Lost));
+        table.track_nonce("lost");
+        assert_eq!(table.take_result(), Some(Ok(vec!["lost".into()])));
+        let error = table.take_result().unwrap().unwrap_err();
+        assert_eq!(error.message, "reservation \"a/b\": invalid");
+
+        assert_eq!(take_ids(&mut table, 2), ["a/b"]);
+        table.record_query("a/b", rejection);
+        table.untrack_nonce("a/b");
+        assert_eq!((table.take_queries(2).len(), table.take_result()), (0, None));
+    }
+
+    #[test]
+    fn rejected_poll_is_reported_only_if_every_poll_fails() {
+        let (mut table, rejection) = (create_table(&[]), Error::new(ErrorCode::Unauthorized, ""));
+        table.record_poll(0, Some(rejection.clone()));
+        assert_eq!(table.take_result(), None);
+        table.record_poll(1, Some(Error::new(ErrorCode::Overloaded, "")));
+        assert_eq!(table.take_result(), Some(Err(rejection)));
+    }
+}
