@@ -44,6 +44,13 @@ enum AnswerFields<'a> {
     Error { error_code: String, culprits: &'a [Culprit] },
 }
 
+/// Returns whether a file that starts with `header` is a history.
+pub fn is_history(header: &[u8]) -> bool {
+    let mut lines = serde_json::Deserializer::from_slice(header).into_iter::<serde_json::Value>();
+    let Some(Ok(line)) = lines.next() else { return false };
+    ["session_id", "start_ms", "latency_ms"].iter().all(|field| line.get(field).is_some())
+}
+
 pub(crate) fn write_history(
     file: File,
     workload: &Workload,

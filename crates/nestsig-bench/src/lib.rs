@@ -29,6 +29,7 @@ use anyhow::{Context, Result};
 use nestsig_client::ClusterFile;
 
 use crate::channel_updates::Channels;
+pub use crate::history::is_history;
 pub use crate::options::{Options, TransportKind};
 use crate::recorder::Recorder;
 pub use crate::report::Report;

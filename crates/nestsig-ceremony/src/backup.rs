@@ -36,6 +36,8 @@ struct Backup {
 pub struct RestoreOptions {
     /// The secret that protects the restored key.
     pub protection: KeyProtection,
+    /// The original keeps running, so this signer gets a TLS key and an audit log of its own.
+    pub is_replica: bool,
     /// Replaces `listen`.
     pub listen: Option<SocketAddr>,
     /// Is added to the addresses in the descriptor.
@@ -72,13 +74,13 @@ impl NodeDirectory {
         Ok(backup_protection.create_encrypted_file(backup_path, &plaintext)?)
     }
 
-    /// Creates this directory from a signer's backup.
+    /// Creates this directory from a signer's backup. Returns warnings.
     pub fn restore_backup(
         &self,
         backup_path: &Path,
         backup_protection: &KeyProtection,
         options: &RestoreOptions,
-    ) -> Result<()> {
+    ) -> Result<Vec<String>> {
         let backup: Backup =
             serde_json::from_slice(&backup_protection.read_encrypted_file(backup_path)?)
                 .with_context(|| {
@@ -86,15 +88,11 @@ impl NodeDirectory {
                 })?;
         self.create_atomically(|directory| {
             directory.get_key_file(&options.protection).write_secret_key(&backup.secret_key)?;
-            files::create_secret_file(
-                &directory.join(file_names::TLS_KEY),
-                backup.tls_key.as_bytes(),
-            )?;
+            let mut warnings = Vec::new();
             let public_files = [
                 (file_names::CONFIG, &backup.config),
                 (file_names::ENROLLMENTS, &backup.enrollments),
                 (file_names::CA_CERTIFICATE, &backup.ca_certificate),
-                (file_names::TLS_CERTIFICATE, &backup.tls_certificate),
             ];
             let descriptor = backup.descriptor.as_ref().map(|text| (file_names::DESCRIPTOR, text));
             for (file_name, contents) in public_files.into_iter().chain(descriptor) {
@@ -115,6 +113,16 @@ impl NodeDirectory {
                 config["tls"]["key"] = file_names::TLS_KEY.into();
                 config["key"]["file"] = file_names::SIGNER_KEY.into();
                 config["key"]["protection"] = encode_item(&options.protection)?;
+                let log_path = config.get("audit_log").and_then(|log| log.get("file")?.as_str());
+                if options.is_replica
+                    && let Some(path) = log_path
+                    && let Some((_, file_name)) = path.rsplit_once('/')
+                {
+                    warnings.push(format!(
+                        "audit_log.file is {file_name} in the new directory, since the original writes {path}"
+                    ));
+                    config["audit_log"]["file"] = file_name.into();
+                }
                 if let Some(listen) = &options.listen {
                     config["listen"] = encode_item(listen)?;
                 }
@@ -130,7 +138,15 @@ impl NodeDirectory {
                 }
                 Ok(())
             })?;
-            Ok(SignerConfig::load(&config_path).map(drop)?)
+            let config = SignerConfig::load(&config_path)?;
+            if options.is_replica {
+                directory.create_request_file(&config.node.name, &[])?;
+                warnings.push("the replica has a new TLS key: install a certificate for its tls.csr".into());
+            } else {
+                files::create_secret_file(&config.tls.key, backup.tls_key.as_bytes())?;
+                files::create_public_file(&config.tls.certificate, &backup.tls_certificate)?;
+            }
+            Ok(warnings)
         })
     }
 

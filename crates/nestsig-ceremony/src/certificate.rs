@@ -32,6 +32,14 @@ pub struct NewCertificate {
     pub peer_ca: Option<PathBuf>,
 }
 
+/// What `certificate install` tells the owner.
+pub struct InstallationReport {
+    /// The pin of the key that was deleted.
+    pub superseded_pin: Option<HexBytes<32>>,
+    /// What will or may fail.
+    pub warnings: Vec<String>,
+}
+
 impl NodeDirectory {
     /// Returns a certificate signing request for `tls.key`, which is generated if absent.
     pub fn request_certificate(&self, name: &Name, hosts: &[String]) -> Result<String> {
@@ -47,6 +55,7 @@ impl NodeDirectory {
     /// certificate. With `use_new_key` the request is for a new key beside the configured one, and
     /// the node keeps its current key until the certificate is installed.
     pub fn request_renewal(&self, mut hosts: Vec<String>, use_new_key: bool) -> Result<()> {
+        let _lock = self.lock_directory()?;
         let TlsSettings { name, files: tls, .. } = self.read_tls_settings()?;
         let name = match name {
             Some(name) => name,
@@ -56,14 +65,21 @@ impl NodeDirectory {
             hosts = read_hosts(&tls.certificate)?;
         }
         let key_path = if use_new_key { get_next_key_path(&tls) } else { tls.key };
+        // A pending key may have been copied or stolen with the directory.
+        ensure!(
+            !use_new_key || !key_path.exists(),
+            "--new-key: {} is pending from an earlier request; install its certificate, or delete it \
+             and revoke any certificate for it",
+            key_path.display()
+        );
         let request = build_request(&key_path, &name, &hosts)?;
         Ok(files::replace_public_file(&self.join(TLS_REQUEST), request)?)
     }
 
     /// Writes `new` to the configured paths, if peers would accept it and it matches the current or
-    /// the next key. A superseded key is kept with its pin in its name, and a witness's descriptor
-    /// gets the new pin. Returns warnings.
-    pub fn install_certificate(&self, new: NewCertificate) -> Result<Vec<String>> {
+    /// the next key. The next key replaces the current one, which another copy of the directory
+    /// may still use, and a witness's descriptor gets the new pin.
+    pub fn install_certificate(&self, new: NewCertificate) -> Result<InstallationReport> {
         let _lock = self.lock_directory()?;
         let TlsSettings { name, files: installed, sides } = self.read_tls_settings()?;
         ensure!(
@@ -96,32 +112,38 @@ impl NodeDirectory {
         }));
 
         let mut outputs =
-            vec![(&installed.certificate, encode_certificates(&candidate.certificate)?)];
+            vec![(installed.certificate, encode_certificates(&candidate.certificate)?)];
         if let Some(ca) = &new.ca {
-            outputs.push((&installed.ca, encode_certificates(ca)?));
+            outputs.push((installed.ca, encode_certificates(ca)?));
         }
         for (path, _) in &outputs {
             let has_key = files::read_text(path).is_ok_and(|text| text.contains("PRIVATE KEY-"));
             ensure!(!has_key, "cannot replace {}: it also contains a private key", path.display());
         }
+        outputs.extend(self.encode_witness_descriptor(HexBytes(identity.pin))?);
+        let mut superseded_pin = None;
+        if uses_next_key && installed.key.exists() {
+            superseded_pin = Some(TlsKey::read(&installed.key)?.compute_pin());
+            files::copy_owner_and_mode(&installed.key, &fs::File::open(&candidate.key)?)
+                .with_context(|| candidate.key.display().to_string())?;
+        }
+        // The key comes last, since renaming it needs no space. A repeat finishes after a crash.
+        files::replace_public_files(&outputs)?;
         if uses_next_key {
             replace_key(&files::resolve_file(&installed.key)?, &candidate.key)?;
         }
-        outputs.into_iter().try_for_each(|(path, text)| files::replace_public_file(path, text))?;
-        self.update_witness_pin(HexBytes(identity.pin))?;
-        Ok(warnings)
+        Ok(InstallationReport { superseded_pin, warnings })
     }
 
-    /// Does nothing in the directory of another role.
-    fn update_witness_pin(&self, pin: HexBytes<32>) -> Result<()> {
+    /// Returns the path and text of a witness's descriptor with `pin`, if it has another one.
+    fn encode_witness_descriptor(&self, pin: HexBytes<32>) -> Result<Option<(PathBuf, String)>> {
         let path = self.join(DESCRIPTOR);
-        if let Ok(descriptor) = files::read_toml::<WitnessDescriptor>(&path)
-            && descriptor.pin != pin
-        {
-            let descriptor = WitnessDescriptor { pin, ..descriptor };
-            files::replace_public_file(&path, files::encode_toml(&descriptor)?)?;
+        match files::read_toml::<WitnessDescriptor>(&path) {
+            Ok(descriptor) if descriptor.pin != pin => {
+                Ok(Some((path, files::encode_toml(&WitnessDescriptor { pin, ..descriptor })?)))
+            }
+            _ => Ok(None),
         }
-        Ok(())
     }
 }
 
@@ -160,14 +182,8 @@ fn get_next_key_path(tls: &TlsFiles) -> PathBuf {
 }
 
 fn replace_key(key_path: &Path, next_key_path: &Path) -> Result<()> {
-    let describe_failure = || format!("cannot replace {}", key_path.display());
-    if key_path.exists() {
-        files::copy_owner_and_mode(key_path, &fs::File::open(next_key_path)?)
-            .with_context(describe_failure)?;
-        let extension = format!("{}.key", TlsKey::read(key_path)?.compute_pin());
-        fs::rename(key_path, key_path.with_extension(extension)).with_context(describe_failure)?;
-    }
-    fs::rename(next_key_path, key_path).with_context(describe_failure)?;
+    fs::rename(next_key_path, key_path)
+        .with_context(|| format!("cannot replace {}", key_path.display()))?;
     Ok(fs::File::open(files::get_parent_directory(key_path))?.sync_all()?)
 }
 

@@ -15,7 +15,7 @@ use crate::certificate::{read_hosts, verify_certificate};
 use crate::descriptor::{compute_group_key, parse_key};
 use crate::directory::{read_audit_public_key, read_public_key};
 use crate::file_kind::FileKind;
-use crate::tls_settings::{TlsSettings, read_json};
+use crate::tls_settings::{TlsSettings, is_json, read_json};
 use crate::{checklist, load_credentials, verify_enrollments};
 
 /// What [`check_file`] found in a valid file.
@@ -31,7 +31,7 @@ pub struct CheckReport {
 
 /// Validates a role's configuration, a topology or the TLS files of a cluster file.
 pub fn check_file(path: &Path) -> Result<CheckReport> {
-    if path.extension().is_some_and(|extension| extension == "json") {
+    if is_json(path) {
         let mut warnings = check_tls_files(path, &TlsSettings::read_cluster_file(path)?)?;
         warnings.extend(checklist::review_cluster_file(&read_json(path)?));
         return Ok(CheckReport {

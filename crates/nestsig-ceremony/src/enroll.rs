@@ -10,6 +10,7 @@ use nestsig_config::{
 
 use crate::descriptor::{compute_group_key, parse_key};
 use crate::directory::read_public_key;
+use crate::edit::edit_toml;
 use crate::file_kind::FileKind;
 use crate::{Descriptor, Invitation, NodeDirectory, file_names, verify_enrollments};
 
@@ -38,7 +39,7 @@ pub struct Review {
     parents: Option<Vec<Name>>,
     enrollments: Vec<Enrollment>,
     enrollments_path: PathBuf,
-    _lock: std::fs::File,
+    _lock: files::FileLock,
 }
 
 /// Sets `parent` where none is named, for `trees` or else for all trees. Returns the number changed.
@@ -87,7 +88,9 @@ impl NodeDirectory {
         let _lock = self.lock_directory()?;
         let (path, descriptor_path) =
             (self.join(file_names::CONFIG), self.join(file_names::DESCRIPTOR));
-        let is_device = !path.exists() && descriptor_path.exists();
+        let is_device = descriptor_path.exists()
+            && self.list_settings_files()?.is_empty()
+            && !self.join(file_names::SIGNER_KEY).exists();
         let (own_key, parents, enrollments_path, mut child_invitation) =
             match (!is_device).then(|| FileKind::detect(&path)).transpose()? {
                 None => {
@@ -96,10 +99,20 @@ impl NodeDirectory {
                 }
                 Some(FileKind::Signer) => {
                     let config = SignerConfig::load(&path)?;
+                    // A peer with the signer's own name is its owner.
+                    ensure!(
+                        invitation.parent != config.node.name,
+                        "parent of the invitation: expected another name than node.name, got `{}`",
+                        invitation.parent
+                    );
                     (read_public_key(&config.key)?, Some(config.parents), config.enrollments, None)
                 }
                 Some(FileKind::Group) => {
                     let config = GroupConfig::load(&path)?;
+                    ensure!(
+                        options.allow_counterparty != Some(false),
+                        "--allow-counterparty=false: expected a signer, got a group; give it to the group's signers"
+                    );
                     let keys = config.children.iter().map(|child| child.key);
                     let extended = Some(invitation.extend_path(&config.node.name, keys.clone()));
                     (compute_group_key(keys)?, Some(config.parents), config.enrollments, extended)
@@ -109,9 +122,12 @@ impl NodeDirectory {
         // Counterparties put only secret keys at risk, so a group leaves the decision to its signers.
         let mut enrollment = invitation.to_enrollment(&own_key, child_invitation.is_some())?;
         verify_enrollments(std::slice::from_ref(&enrollment), parse_key(&own_key)?, &[])?;
-        let enrollments = read_enrollments(&enrollments_path)?;
+        let mut enrollments = read_enrollments(&enrollments_path)?;
         let existing = enrollments.iter().find(|entry| entry.tree == enrollment.tree);
-        let warnings = apply_options(&mut enrollment, existing, options)?;
+        let mut warnings = apply_options(&mut enrollment, existing, options)?;
+        if existing.is_some() {
+            warnings.extend(update_aliases(&mut enrollments, &enrollment));
+        }
         if let Some(child_invitation) = &mut child_invitation {
             child_invitation.audit_public_key = enrollment.audit_public_key;
         }
@@ -162,6 +178,24 @@ fn apply_options(
     Ok(warnings)
 }
 
+/// Trees with one key share their settings. Returns a warning for each alias of `changed` that gets
+/// new ones.
+fn update_aliases(enrollments: &mut [Enrollment], changed: &Enrollment) -> Vec<String> {
+    let mut warnings = Vec::new();
+    for alias in enrollments {
+        if alias.tree == changed.tree || alias.key_path != changed.key_path {
+            continue;
+        }
+        let (tree, parent) = (alias.tree.clone(), alias.parent.clone());
+        let updated = Enrollment { tree, parent, ..changed.clone() };
+        if *alias != updated {
+            warnings.push(format!("tree `{}` has the same key, and gets the same settings", alias.tree));
+            *alias = updated;
+        }
+    }
+    warnings
+}
+
 impl Review {
     /// Enrolls the path and authorizes the inviting parent, if the tree key is `expected_tree_key`.
     ///
@@ -195,16 +229,19 @@ impl Review {
         if let Some((invitation, path)) = self.child_invitation.as_ref().zip(output_path) {
             invitation.write_file(path)?;
         }
-        files::replace_public_file(&self.enrollments_path, encode_enrollments(&enrollments)?)?;
-        match parent.zip(self.parents) {
-            Some((parent, parents)) if !parents.contains(&parent) => {
-                self.directory.edit_config(|document| {
-                    let parents = document["parents"].as_array_mut();
-                    parents.context("parents: expected an array")?.push(parent.as_str());
-                    Ok(())
-                })
-            }
-            _ => Ok(()),
+        let mut outputs =
+            vec![(self.enrollments_path, String::from_utf8(encode_enrollments(&enrollments)?)?)];
+        if let Some((parent, parents)) = parent.zip(self.parents)
+            && !parents.contains(&parent)
+        {
+            let config_path = self.directory.join(file_names::CONFIG);
+            let text = edit_toml(&config_path, |document| {
+                let parents = document["parents"].as_array_mut();
+                parents.context("parents: expected an array")?.push(parent.as_str());
+                Ok(())
+            })?;
+            outputs.push((config_path, text));
         }
+        Ok(files::replace_public_files(&outputs)?)
     }
 }

@@ -2,14 +2,14 @@
 
 use std::net::SocketAddr;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use nestsig_config::{
     Address, CoordinatorConfig, FormatVersion, Name, NodeConfig, SignerConfig, WitnessConfig, files,
 };
 use serde::Serialize;
 
 use crate::descriptor::parse_key;
-use crate::file_names::{CONFIG, DESCRIPTOR, ENROLLMENTS, TLS_REQUEST};
+use crate::file_names::{CONFIG, DESCRIPTOR, ENROLLMENTS, REVOKED_KEYS, TLS_REQUEST};
 use crate::{Descriptor, NodeDirectory, WitnessDescriptor, defaults};
 
 impl NodeDirectory {
@@ -58,6 +58,11 @@ impl NodeDirectory {
         children: &[Descriptor],
         addresses: Vec<Address>,
     ) -> Result<Descriptor> {
+        ensure!(
+            children.iter().all(|child| child.name != node.name),
+            "--name: expected another name than those of the children, got `{}`",
+            node.name
+        );
         let config = defaults::build_group_config(node, listen, children);
         config.validate()?;
         let descriptor = Descriptor::combine(config.node.name.clone(), addresses, children)?;
@@ -78,6 +83,14 @@ impl NodeDirectory {
             directory.generate_audit_key()?;
             directory.create_request_file(&config.node.name, hosts)?;
             directory.create_toml_file(CONFIG, config)
+        })
+    }
+
+    /// Creates the directory of an approver.
+    pub fn initialize_approver(&self, name: &Name) -> Result<()> {
+        self.create_atomically(|directory| {
+            files::create_public_file(&directory.join(REVOKED_KEYS), "")?;
+            directory.create_request_file(name, &[])
         })
     }
 

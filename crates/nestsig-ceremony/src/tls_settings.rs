@@ -1,15 +1,16 @@
 //! A directory's TLS settings, read from the file from which its node or client reads them.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nestsig_config::{HexBytes, Name, NodeConfig, TlsFiles, files};
 use nestsig_tls::Side;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
-use crate::edit::encode_item;
+use crate::edit::{edit_toml, encode_item};
 use crate::file_kind::FileKind;
-use crate::file_names::{CLUSTER, CONFIG, REVOKED_KEYS};
+use crate::file_names::{CLUSTER, CONFIG, DESCRIPTOR, REVOKED_KEYS};
 use crate::{NodeDirectory, defaults};
 
 pub(crate) struct TlsSettings {
@@ -27,7 +28,16 @@ struct CommonTables {
     tls: TlsFiles,
 }
 
+#[derive(Deserialize)]
+struct OptionalTls {
+    tls: Option<IgnoredAny>,
+}
+
 impl TlsSettings {
+    fn read_file(path: &Path) -> Result<Self> {
+        if is_json(path) { Self::read_cluster_file(path) } else { Self::read_config(path) }
+    }
+
     pub(crate) fn read_config(path: &Path) -> Result<Self> {
         let CommonTables { node, tls } = files::read_toml(path)?;
         let sides: &[_] = match FileKind::detect(path)? {
@@ -45,59 +55,107 @@ impl TlsSettings {
 }
 
 impl NodeDirectory {
-    /// A directory with neither a configuration nor a cluster file is an approver's or a device's.
+    /// Returns the configurations and cluster files, those with the default names first. An
+    /// approver's or a device's directory has none.
+    pub(crate) fn list_settings_files(&self) -> Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for entry in self.path().read_dir().with_context(|| self.path().display().to_string())? {
+            paths.push(entry?.path());
+        }
+        paths.retain(|path| may_have_tls_settings(path));
+        paths.sort_by_key(|path| (!path.ends_with(CONFIG), !path.ends_with(CLUSTER), path.clone()));
+        Ok(paths)
+    }
+
     pub(crate) fn read_tls_settings(&self) -> Result<TlsSettings> {
-        let (config_path, cluster_path) = (self.join(CONFIG), self.join(CLUSTER));
-        if config_path.exists() {
-            return TlsSettings::read_config(&config_path);
+        if let Some(path) = self.list_settings_files()?.first() {
+            return TlsSettings::read_file(path);
         }
-        if cluster_path.exists() {
-            return TlsSettings::read_cluster_file(&cluster_path);
-        }
-        let mut files = defaults::build_tls_files().resolve_paths(&config_path);
+        let files = self.read_default_tls_files()?;
         ensure!(
             files.key.exists(),
             "{}: expected {CONFIG}, {CLUSTER} or a TLS key",
             self.path().display()
         );
-        if self.join(REVOKED_KEYS).exists() {
-            let text = files::read_text(&self.join(REVOKED_KEYS))?;
-            files.revoked_keys = text
-                .split_whitespace()
-                .map(str::parse)
-                .collect::<Result<_, _>>()
-                .context(REVOKED_KEYS)?;
-        }
         Ok(TlsSettings { name: None, files, sides: &[Side::Server] })
     }
 
-    /// Adds `pin` to the revoked keys of this node, client or approver.
-    pub fn revoke_key(&self, pin: HexBytes<32>) -> Result<()> {
-        let _lock = self.lock_directory()?;
-        let TlsFiles { certificate, mut revoked_keys, .. } = self.read_tls_settings()?.files;
-        ensure!(
-            !nestsig_tls::read_identity(&certificate).is_ok_and(|identity| identity.pin == pin.0),
-            "{pin} is the key of {}: install a certificate for a new key first",
-            certificate.display()
-        );
-        if !revoked_keys.contains(&pin) {
-            revoked_keys.push(pin);
+    fn read_default_tls_files(&self) -> Result<TlsFiles> {
+        let list_path = self.join(REVOKED_KEYS);
+        let mut tls = defaults::build_tls_files().resolve_paths(&list_path);
+        if list_path.exists() {
+            let text = files::read_text(&list_path)?;
+            let pins = text.split_whitespace().map(str::parse);
+            tls.revoked_keys = pins.collect::<Result<_, _>>().context(REVOKED_KEYS)?;
         }
-        let cluster_path = self.join(CLUSTER);
-        if self.join(CONFIG).exists() {
-            self.edit_config(|config| {
+        Ok(tls)
+    }
+
+    /// Adds `pins` to the revoked keys of every node, client and approver in this directory.
+    pub fn revoke_keys(&self, pins: &[HexBytes<32>]) -> Result<()> {
+        let mut paths = self.list_settings_files()?;
+        paths.extend(Some(self.join(REVOKED_KEYS)).filter(|path| path.exists()));
+        ensure!(
+            !paths.is_empty(),
+            "{}: expected a node's *.toml, a client's *.json or an approver's {REVOKED_KEYS}; give \
+             the directory of the configuration, or create that empty file for an approver",
+            self.path().display()
+        );
+        let _lock = files::lock_files(&paths)?;
+        let outputs = paths.into_iter().map(|path| {
+            let text = self.add_revoked_keys(&path, pins)?;
+            Ok((path, text))
+        });
+        Ok(files::replace_public_files(&outputs.collect::<Result<Vec<_>>>()?)?)
+    }
+
+    /// Returns the text of the file at `path` with `pins` among its revoked keys.
+    fn add_revoked_keys(&self, path: &Path, pins: &[HexBytes<32>]) -> Result<String> {
+        let is_list = path.ends_with(REVOKED_KEYS);
+        let TlsFiles { certificate, mut revoked_keys, .. } =
+            if is_list { self.read_default_tls_files()? } else { TlsSettings::read_file(path)?.files };
+        let own_pin = nestsig_tls::read_identity(&certificate).ok().map(|identity| identity.pin);
+        for pin in pins {
+            ensure!(
+                own_pin != Some(pin.0),
+                "{pin} is the key of {}: install a certificate for a new key first",
+                certificate.display()
+            );
+            if !revoked_keys.contains(pin) {
+                revoked_keys.push(*pin);
+            }
+        }
+        if is_list {
+            Ok(revoked_keys.iter().map(|pin| format!("{pin}\n")).collect())
+        } else if is_json(path) {
+            let mut cluster = read_json(path)?;
+            cluster["client_tls"]["revoked_keys"] = serde_json::to_value(revoked_keys)?;
+            Ok(serde_json::to_string_pretty(&cluster)?)
+        } else {
+            edit_toml(path, |config| {
                 config["tls"]["revoked_keys"] = encode_item(&revoked_keys)?;
                 Ok(())
             })
-        } else if cluster_path.exists() {
-            let mut cluster = read_json(&cluster_path)?;
-            cluster["client_tls"]["revoked_keys"] = serde_json::to_value(revoked_keys)?;
-            Ok(files::replace_public_file(&cluster_path, serde_json::to_vec_pretty(&cluster)?)?)
-        } else {
-            let lines = String::from_iter(revoked_keys.iter().map(|pin| format!("{pin}\n")));
-            Ok(files::replace_public_file(&self.join(REVOKED_KEYS), lines)?)
         }
     }
+}
+
+/// An unreadable file counts, so that its error is reported.
+fn may_have_tls_settings(path: &Path) -> bool {
+    if path.ends_with(CONFIG) || path.ends_with(CLUSTER) {
+        true
+    } else if !path.is_file() || path.ends_with(DESCRIPTOR) {
+        false
+    } else if is_json(path) {
+        files::read_text(path).ok().is_none_or(|text| text.contains("\"client_tls\""))
+    } else {
+        path.extension().is_some_and(|extension| extension == "toml")
+            && !matches!(files::read_toml(path), Ok(OptionalTls { tls: None }))
+    }
+}
+
+pub(crate) fn is_json(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "json")
 }
 
 pub(crate) fn read_json(path: &Path) -> Result<serde_json::Value> {

@@ -1,14 +1,17 @@
 //! Atomic, durable file writes with explicit modes and owners, and TOML encoding.
 //!
 //! A public file is written through a symbolic link, a pipe or a device. A secret never is.
+//! A command replaces only a file of the expected kind, which it has read under [`lock_files`].
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
 use crate::SecretBytes;
@@ -18,6 +21,8 @@ const PRIVATE_FILE_MODE: u32 = 0o600;
 const PUBLIC_FILE_MODE: u32 = 0o644;
 /// Linux follows this many links in a path.
 const MAX_LINK_COUNT: usize = 40;
+/// The kind of an existing output is decided by this many of its bytes.
+const MAX_HEADER_BYTES: u64 = 1 << 20;
 
 pub(crate) const BYTE_ORDER_MARK: char = '\u{feff}';
 
@@ -111,6 +116,60 @@ pub fn replace_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()
     write_public_file(path, contents.as_ref(), true).in_file(path)
 }
 
+/// Like [`replace_public_file`] for several regular files, none of which changes unless there is
+/// space for all.
+pub fn replace_public_files(outputs: &[(PathBuf, String)]) -> Result<()> {
+    let mut staged_files = Vec::new();
+    for (path, contents) in outputs {
+        if !has_contents(path, contents.as_bytes()) {
+            let path = resolve_file(path)?;
+            let file = stage_file(&path, contents.as_bytes(), PUBLIC_FILE_MODE, true);
+            staged_files.push((file.in_file(&path)?, path));
+        }
+    }
+    (staged_files.into_iter())
+        .try_for_each(|(file, path)| commit_file(file, &path, true).in_file(&path))
+}
+
+/// Excludes other commands from the same files until it is dropped.
+#[must_use]
+pub struct FileLock {
+    _directories: Vec<File>,
+}
+
+/// Locks the directories that contain `paths`, or their links' targets, since a replaced file does
+/// not keep its own lock. A process must hold only one [`FileLock`] at a time.
+pub fn lock_files(paths: impl IntoIterator<Item = impl AsRef<Path>>) -> Result<FileLock> {
+    // One order for all processes prevents a deadlock.
+    let mut directories = BTreeMap::new();
+    for path in paths {
+        if let Some(file) = follow_links(path.as_ref()).in_file(path.as_ref())? {
+            let directory = get_parent_directory(&file);
+            let handle = File::open(directory).in_file(directory)?;
+            let metadata = handle.metadata().in_file(directory)?;
+            directories.insert((metadata.dev(), metadata.ino()), (handle, directory.to_owned()));
+        }
+    }
+    let handles = (directories.into_values())
+        .map(|(handle, directory)| handle.lock().in_file(&directory).map(|()| handle));
+    Ok(FileLock { _directories: handles.collect::<Result<_>>()? })
+}
+
+/// Fails if `path` is a regular file that is neither empty nor of `kind`, as `has_kind` decides from
+/// its first bytes. A mistyped output path could otherwise destroy a key.
+pub fn check_output(path: &Path, kind: &str, has_kind: impl FnOnce(&[u8]) -> bool) -> Result<()> {
+    let mut header = Vec::new();
+    if let Some(file) = follow_links(path).in_file(path)?.filter(|file| file.exists()) {
+        let file = File::open(file).in_file(path)?;
+        file.take(MAX_HEADER_BYTES).read_to_end(&mut header).in_file(path)?;
+    }
+    if header.is_empty() || has_kind(&header) {
+        return Ok(());
+    }
+    Err(format!("expected a new file or {kind} to replace, got a file of another kind"))
+        .in_file(path)
+}
+
 /// Deletes a file durably, if it exists.
 pub fn remove_file(path: &Path) -> Result<()> {
     if fs::symlink_metadata(path).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
@@ -175,6 +234,10 @@ fn write_public_file(path: &Path, contents: &[u8], overwrite: bool) -> io::Resul
 }
 
 fn write_atomically(path: &Path, contents: &[u8], mode: u32, overwrite: bool) -> io::Result<()> {
+    commit_file(stage_file(path, contents, mode, overwrite)?, path, overwrite)
+}
+
+fn stage_file(path: &Path, contents: &[u8], mode: u32, overwrite: bool) -> io::Result<NamedTempFile> {
     let directory = get_parent_directory(path);
     let mut file = tempfile::Builder::new()
         .permissions(Permissions::from_mode(mode))
@@ -186,6 +249,10 @@ fn write_atomically(path: &Path, contents: &[u8], mode: u32, overwrite: bool) ->
     }
     file.write_all(contents)?;
     file.as_file().sync_all()?;
+    Ok(file)
+}
+
+fn commit_file(file: NamedTempFile, path: &Path, overwrite: bool) -> io::Result<()> {
     if overwrite { file.persist(path) } else { file.persist_noclobber(path) }?;
-    File::open(directory)?.sync_all()
+    File::open(get_parent_directory(path))?.sync_all()
 }

@@ -1,12 +1,12 @@
 //! `nestsig freeze`, `cordon` and `uncordon`: an owner's requests to running replicas.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use nestsig_config::{Address, ConfigFields, NodeConfig};
 use nestsig_host::owner::OwnerRequest;
@@ -40,30 +40,43 @@ pub struct CordonArguments {
 pub(crate) async fn freeze_replicas(arguments: FreezeArguments) -> Result<()> {
     let FreezeArguments { config_path, mut addresses } = arguments;
     let descriptor_path = config_path.with_file_name("descriptor.toml");
-    let published = ConfigFields::read(&descriptor_path).ok();
-    let published = published.and_then(|fields| fields.get::<Vec<_>>("addresses"));
-    let knows_replicas = published.is_some() || !addresses.is_empty();
-    addresses.extend(published.unwrap_or_default());
+    let descriptor_result = match descriptor_path.symlink_metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound && !addresses.is_empty() => Ok(()),
+        _ => add_published_addresses(&descriptor_path, &mut addresses),
+    };
+    let replica = Replica::read(&config_path, OwnerRequest::Freeze)?;
     addresses.sort_by(|first, second| first.as_str().cmp(second.as_str()));
     addresses.dedup();
+    addresses.retain(|address| Some(address.as_str()) != replica.get_address().as_deref());
 
-    let replica = Replica::read(&config_path, OwnerRequest::Freeze)?;
-    let results = join_all(addresses.iter().map(|address| replica.send_request(address))).await;
-    let is_applied = replica.is_marker_updated() || replica.apply_locally().await;
+    let requests = join_all(addresses.iter().map(|address| replica.send_request(address)));
+    let (is_applied, results) = join(replica.apply_locally(), requests).await;
     let (expected, actual) = (results.len(), results.iter().filter(|&&is_done| is_done).count());
     ensure!(
         actual == expected,
-        "expected {expected} replicas of `{}` to confirm, got {actual}. On each other one, create \
+        "expected {expected} other replicas of `{}` to confirm, got {actual}. On each remaining one, create \
          the file `frozen` beside its configuration and send SIGHUP",
         replica.node.name
     );
     ensure!(is_applied, "the replica of {} did not confirm", config_path.display());
-    ensure!(
-        knows_replicas,
-        "cannot read the other replicas' addresses from {}; give them as arguments",
-        descriptor_path.display()
-    );
-    Ok(())
+    descriptor_result.context(
+        "cannot tell whether every replica is frozen; correct the descriptor, or remove it and give \
+         all addresses as arguments",
+    )
+}
+
+/// Adds each valid address in the descriptor at `path`, even if it returns an error for another one.
+fn add_published_addresses(path: &Path, addresses: &mut Vec<Address>) -> Result<()> {
+    let published: Vec<String> = (ConfigFields::read(path)?.get("addresses"))
+        .with_context(|| format!("{}: expected a list of `addresses`", path.display()))?;
+    let mut result = Ok(());
+    for text in published {
+        match text.parse() {
+            Ok(address) => addresses.push(address),
+            Err(error) => result = Err(error),
+        }
+    }
+    result.with_context(|| path.display().to_string())
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -104,7 +117,12 @@ impl Replica {
         Ok(Self { request, config_path, fields, node, initial_marker })
     }
 
-    /// An address does not identify a replica, but the file that it writes beside its configuration does.
+    fn get_address(&self) -> Option<String> {
+        Some(get_local_address(self.fields.get("listen")?).to_string())
+    }
+
+    /// `listen` may have changed since the start, and replicas may share a directory. Only the address
+    /// and the file together identify the replica of a configuration.
     fn is_marker_updated(&self) -> bool {
         let marker = self.request.get_marker(&self.config_path);
         match self.request {
@@ -116,8 +134,8 @@ impl Replica {
     /// Sends the request to the configuration's `listen` address, and returns whether its replica
     /// confirmed. If not, records the request for that replica's next start or reload.
     async fn apply_locally(&self) -> bool {
-        if let Some(address) = self.fields.get("listen").map(get_local_address)
-            && self.send_request(&address.to_string()).await
+        if let Some(address) = self.get_address()
+            && self.send_request(&address).await
             && self.is_marker_updated()
         {
             return true;

@@ -57,7 +57,7 @@ pub struct Identity {
 impl Identity {
     /// Parses an end-entity certificate without verifying it. Host names and IP addresses beside
     /// the node name are ignored.
-    pub(crate) fn from_certificate(certificate: &CertificateDer<'_>) -> Result<Self> {
+    pub fn from_certificate(certificate: &CertificateDer<'_>) -> Result<Self> {
         let pin = crate::compute_pin(certificate)?;
         let certificate = webpki::EndEntityCert::try_from(certificate)?;
         let names: Vec<_> = certificate.valid_dns_names().filter_map(parse_dns_name).collect();

@@ -51,6 +51,10 @@ fn no_command_overwrites_a_key() {
         &[
             ("nestsig ca create --dir ca", "ca.key: File exists"),
             (
+                "nestsig bench --cluster c.json --tree t --rate 1 --duration-s 1 --history ca/ca.key",
+                "ca.key: expected a new file or a history",
+            ),
+            (
                 &format!("{INIT_SIGNER} --dir a --name a --identity-file a.identity"),
                 "cannot create a",
             ),
@@ -150,6 +154,36 @@ fn repeated_enrollment_keeps_the_owners_settings_and_names_other_changes() {
 }
 
 #[test]
+fn enrollment_changes_the_settings_of_all_trees_with_one_key() {
+    let script = "enroll=\"nestsig enroll --dir a --tree-key $(cat t.hex) --invitation\"
+        nestsig tree create --dir top --name u --child a/descriptor.toml --child b/descriptor.toml --output u.toml
+        for tree in t u; do $enroll $tree.toml --allow-counterparty; done
+        nestsig audit create --dir auditor > auditor.hex
+        $enroll u.toml --allow-counterparty=false --audit-key $(cat auditor.hex)
+        [ $(grep -c \"$(cat auditor.hex).*allow_counterparty.:false\" a/enrollments.jsonl) = 2 ]";
+    prepare_workspace().run_script(".", script).unwrap();
+}
+
+#[test]
+fn enrollment_that_cannot_take_effect_is_refused() {
+    let init = "nestsig init group --address 127.0.0.1:7102 --child b/descriptor.toml";
+    let script = format!(
+        "{init} --dir g --name g; sed 's/\"top\"/\"a\"/' t.toml > own-name.toml
+        nestsig tree create --dir top --name u --child a/descriptor.toml --child g/descriptor.toml --output u.toml"
+    );
+    let workspace = prepare_workspace();
+    workspace.run_script(".", &script).unwrap();
+    assert_refusals(
+        &workspace,
+        &[
+            (&format!("{init} --dir h --name b"), "expected another name"),
+            ("nestsig enroll --dir a --invitation own-name.toml --tree-key $(cat t.hex)", "expected another name"),
+            ("nestsig enroll --dir g --invitation u.toml --allow-counterparty=false", "got a group"),
+        ],
+    );
+}
+
+#[test]
 fn device_joins_a_tree_with_only_its_public_key() {
     let init = "nestsig init device --dir d --name d --address 127.0.0.1:7105 --public-key";
     let workspace = prepare_workspace();
@@ -172,10 +206,13 @@ fn device_joins_a_tree_with_only_its_public_key() {
 #[test]
 fn replica_from_a_backup_stays_frozen_and_is_in_its_descriptor() {
     let script = "umask 077; echo words > passphrase; touch a/frozen
+        printf \"[audit_log]\\nfile = '$PWD/audit.jsonl'\" >> a/config.toml
         options='--backup-passphrase-file passphrase --file a.age'
         nestsig backup create --dir a $options
         nestsig backup replicate --dir a2 $options --identity-file a.identity \\
             --witness w/descriptor.toml --listen 127.0.0.1:7111 --address host-2:7111
+        if cmp a/tls.key a2/tls.key; then exit 1; fi
+        grep '^file = \"audit.jsonl' a2/config.toml
         test -e a2/frozen; test ! -e a2/cordoned
         grep '127.0.0.1:7101.*host-2:7111' a2/descriptor.toml";
     prepare_workspace().run_script(".", script).unwrap();

@@ -2,6 +2,9 @@
 
 use std::os::unix::fs::MetadataExt;
 
+use nestsig_client::ClusterFile;
+use nestsig_config::{HexBytes, SignerConfig};
+
 use crate::ceremony::{assert_refusals, prepare_workspace};
 use crate::deployment_guide::GUIDE;
 
@@ -128,4 +131,66 @@ fn longest_name_gets_a_certificate_without_a_common_name() {
         openssl req -in long/tls.csr -noout -subject"
     );
     assert_eq!(prepare_workspace().run_script(".", &script).unwrap().trim(), "subject=");
+}
+
+#[test]
+fn rotation_neither_reuses_a_pending_key_nor_keeps_the_previous_one() {
+    let workspace = prepare_workspace();
+    let request = "nestsig certificate request --dir a --new-key";
+    let script = format!(
+        "{request}; nestsig ca issue --dir ca --name a --request a/tls.csr --output new.crt
+        cp -a a unwritable; ln -sf missing/ca.crt unwritable/ca.crt"
+    );
+    workspace.run_script(".", &script).unwrap();
+    let install = "nestsig certificate install --certificate new.crt --ca ca/ca.crt --dir";
+    assert_refusals(
+        &workspace,
+        &[(request, "tls.next.key is pending"), (&format!("{install} unwritable"), "missing/ca.crt")],
+    );
+    let output = workspace.run_script(".", &format!("{install} a; ls a/*.key")).unwrap();
+    let old_pin = hex::encode(nestsig_tls::read_identity(&workspace.join("a.crt")).unwrap().pin);
+    let (notice, key_files) = output.split_once('\n').unwrap();
+    assert!(notice.contains(&old_pin), "{output}");
+    assert_eq!(key_files, "a/tls.key\n");
+}
+
+#[test]
+fn revocation_reaches_every_configuration_and_covers_every_node_of_a_bundle() {
+    let script = "mv a/config.toml a/first.toml; cp a/first.toml a/second.toml
+        cat b.crt ca/ca.crt c.crt > bundle.pem
+        nestsig certificate revoke --dir a --certificate bundle.pem
+        mv b/config.toml elsewhere.toml; echo '[' > c/second.toml";
+    let workspace = prepare_workspace();
+    workspace.run_script(".", script).unwrap();
+    let read_pin = |path| HexBytes(nestsig_tls::read_identity(&workspace.join(path)).unwrap().pin);
+    for path in ["a/first.toml", "a/second.toml"] {
+        let config = SignerConfig::load(&workspace.join(path)).unwrap();
+        assert_eq!(config.tls.revoked_keys, ["b.crt", "c.crt"].map(read_pin));
+    }
+    assert_refusals(
+        &workspace,
+        &[
+            ("nestsig certificate revoke --dir b --certificate a.crt", "expected a node's"),
+            ("nestsig certificate revoke --dir c --certificate a.crt", "second.toml: invalid"),
+            ("nestsig enroll --dir a --invitation t.toml --tree-key $(cat t.hex)", "a/config.toml"),
+        ],
+    );
+}
+
+#[test]
+fn concurrent_pins_and_revocations_through_a_link_all_last() {
+    let script = "nestsig init client --dir client --name client --grpc-address h:1 --http-address h:2
+        mkdir managed; mv client/cluster.json managed; ln -s ../managed/cluster.json client
+        for index in $(seq 16); do
+            sed \"s/^tree = .*/tree = 't$index'/\" t.toml > $index.toml
+            nestsig pin --cluster managed/cluster.json --invitation $index.toml &
+            nestsig certificate revoke --dir client --pin $(printf %064d $index) &
+        done
+        wait";
+    let workspace = prepare_workspace();
+    workspace.run_script(".", script).unwrap();
+    let cluster = ClusterFile::load(workspace.join("client/cluster.json")).unwrap();
+    assert_eq!(cluster.client_tls.revoked_keys.len(), 16);
+    let pins = cluster.trees.unwrap();
+    assert!((1..=16).all(|index| pins.get_top_node(&format!("t{index}")).is_ok()), "{pins:?}");
 }

@@ -31,11 +31,26 @@ impl Deployment {
 
     /// Runs each block of a section of `page` for each of its owners, and returns the output.
     pub(crate) fn run_blocks(&mut self, page: &'static str, heading: &str) -> String {
+        self.run_scripts(page, heading, str::to_owned)
+    }
+
+    /// Also repeats each block at once.
+    pub(crate) fn run_blocks_twice(&mut self, page: &'static str, heading: &str) -> String {
+        self.run_scripts(page, heading, |script| format!("{script}{}", ignore_errors(script)))
+    }
+
+    /// Runs a section that has already run. Its blocks may fail.
+    pub(crate) fn repeat_blocks(&mut self, page: &'static str, heading: &str) {
+        self.run_scripts(page, heading, ignore_errors);
+    }
+
+    fn run_scripts(&mut self, page: &'static str, heading: &str, build_script: fn(&str) -> String) -> String {
         let section = page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
         let mut output = String::new();
         for block in section.split("```").filter_map(|block| block.strip_prefix("sh\n# Owners: ")) {
             let (owners, script) = block.split_once('\n').unwrap();
             assert!(!script.replace("../public", "").contains(".."), "private path in {script}");
+            let script = build_script(script);
             for owner in owners.split(' ') {
                 let host = self.hosts.entry(owner).or_insert_with(allocate_host);
                 let script = format!("OWNER={owner} HOST={host}; export no_proxy=$HOST\n{script}");
@@ -56,7 +71,7 @@ impl Deployment {
         });
         let certificate_path = self.workspace.join("alice/signer/tls.crt");
         let old_pin = nestsig_tls::read_identity(&certificate_path).unwrap().pin;
-        self.run_section("Rotate a certificate");
+        self.run_blocks_twice(GUIDE, "Rotate a certificate");
         let new_pin = nestsig_tls::read_identity(&certificate_path).unwrap().pin;
         assert_ne!(new_pin, old_pin);
 
@@ -70,6 +85,11 @@ impl Deployment {
         stop_sender.send(()).unwrap();
         load.await.unwrap();
     }
+}
+
+/// A shell into which a block is pasted continues after an error.
+fn ignore_errors(script: &str) -> String {
+    format!("set +e\n{script}true")
 }
 
 pub(crate) async fn connect_client(workspace: &Workspace, cluster_path: &str) -> Client {
@@ -86,7 +106,7 @@ pub(crate) async fn connect_client(workspace: &Workspace, cluster_path: &str) ->
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn owners_sign_rotate_and_add_a_tree_and_a_replica() {
     let mut deployment = Deployment::new();
-    assert!(deployment.run_section("The ceremony").contains("\ntr(xpub"));
+    assert!(deployment.run_blocks_twice(GUIDE, "The ceremony").contains("\ntr(xpub"));
     let client = connect_client(&deployment.workspace, "operator/client/cluster.json").await;
     let session = sign_and_verify(&client, &build_request("custody")).await;
     let tree_key = deployment.workspace.read_file("public/custody.hex");
@@ -94,12 +114,14 @@ async fn owners_sign_rotate_and_add_a_tree_and_a_replica() {
 
     deployment.rotate_certificate_under_load(client.clone()).await;
 
-    deployment.run_section("Add a tree");
+    deployment.run_blocks_twice(GUIDE, "Add a tree");
     let client = connect_client(&deployment.workspace, "operator/client/cluster.json").await;
     wait_until_signing(&client, "treasury").await;
     sign_and_verify(&client, &build_request("treasury")).await;
 
-    deployment.run_section("Add a replica");
+    deployment.run_blocks_twice(GUIDE, "Add a replica");
+    let script = "grep -rlF -- \"$(sed -n 3p signer/tls.key)\" .";
+    assert_eq!(deployment.workspace.run_script("bob", script).unwrap(), "./signer/tls.key\n");
     deployment.workspace.run_script("bob", "kill -KILL $(cat signer.pid witness.pid)").unwrap();
     sign_and_verify(&client, &build_request("treasury")).await;
 

@@ -1,9 +1,11 @@
 //! Follows `docs/runbook.md` on the deployment of `docs/deployment.md`.
 
 use nestsig_client::{Client, SignRequest};
+use nestsig_config::{CoordinatorConfig, HexBytes};
+use nestsig_harness::fetch_text;
 use nestsig_tls::{CredentialFiles, Credentials, Target};
 
-use crate::deployment_guide::{Deployment, connect_client};
+use crate::deployment_guide::{Deployment, GUIDE, connect_client};
 use crate::support::{assert_culprit, build_request, sign_and_verify, wait_until_signing};
 
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
@@ -21,6 +23,14 @@ async fn start_deployment() -> (Deployment, Client) {
     (deployment, client)
 }
 
+async fn assert_repeat_keeps_records(deployment: &mut Deployment, heading: &str) {
+    let request = build_request("custody");
+    let session = sign_and_verify(&connect_when_signing(deployment, "custody").await, &request).await;
+    deployment.repeat_blocks(RUNBOOK, heading);
+    let client = connect_when_signing(deployment, "custody").await;
+    assert_eq!(sign_and_verify(&client, &request).await, session);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn owners_handle_a_slow_leaf_a_full_disk_and_a_stolen_key() {
     let (mut deployment, client) = start_deployment().await;
@@ -33,14 +43,28 @@ async fn owners_handle_a_slow_leaf_a_full_disk_and_a_stolen_key() {
 
     let request = build_request("custody");
     let session = sign_and_verify(&client, &request).await;
-    deployment.run_blocks(RUNBOOK, "A full disk");
-    assert!(!deployment.workspace.join("operator/coordinator/store").exists());
+    let script = r#"sed -i "s|= \"store\"|= \"$PWD/coordinator/store\"|" coordinator/config.toml"#;
+    deployment.workspace.run_script("operator", script).unwrap();
+    deployment.run_blocks_twice(RUNBOOK, "A full disk");
+    let stores = deployment.workspace.run_script("operator", "find . -name CURRENT").unwrap();
+    assert_eq!(stores, "./large-volume/store/CURRENT\n");
     assert_eq!(sign_and_verify(&client, &request).await, session);
 
     let [ca, certificate, key] = ["ca.crt", "tls.crt", "tls.key"]
         .map(|name| deployment.workspace.join("alice/signer").join(name));
     let old_credentials = Credentials::load(&CredentialFiles { ca, certificate, key }).unwrap();
-    deployment.run_blocks(RUNBOOK, "A stolen TLS key");
+    let script = "nestsig certificate request --dir signer --new-key; cp -a signer old-files";
+    deployment.workspace.run_script("alice", script).unwrap();
+    deployment.run_blocks_twice(RUNBOOK, "A stolen TLS key");
+    let [pending_key, new_key] = ["alice/old-files/tls.next.key", "alice/signer/tls.key"]
+        .map(|path| deployment.workspace.read_file(path));
+    assert_ne!(new_key, pending_key);
+    let url = format!("http://{}:9101/metrics", deployment.hosts["alice"]);
+    let has_reloaded = || async { !fetch_text(&url).await.unwrap().contains("config_reloads_total 0") };
+    nestsig_harness::wait_until("the signer has reloaded", has_reloaded).await.unwrap();
+    let script = "nestsig freeze --config old-files/config.toml";
+    deployment.workspace.run_script("alice", script).unwrap_err();
+    assert!(!deployment.workspace.join("alice/signer/frozen").exists());
     let witness = Target::for_node("alice-witness", &format!("{}:7100", deployment.hosts["alice"]));
     let is_refused = || async {
         let _stream = nestsig_tls::connect(&old_credentials, &witness).await;
@@ -59,11 +83,15 @@ async fn owners_replace_the_coordinator_and_a_signer_from_backups() {
     deployment.run_blocks(RUNBOOK, "What to back up");
     sign_and_verify(&client, &build_request("custody")).await;
 
-    deployment.run_blocks(RUNBOOK, "A compromised coordinator");
+    deployment.run_blocks_twice(RUNBOOK, "A compromised coordinator");
     let client = connect_when_signing(&deployment, "custody").await;
     assert_eq!(sign_and_verify(&client, &request).await, session);
+    let config = CoordinatorConfig::load(&deployment.workspace.join("operator/coordinator/config.toml"));
+    let old_identity = nestsig_tls::read_identity(&deployment.workspace.join("public/coordinator.crt"));
+    assert_eq!(config.unwrap().tls.revoked_keys, [HexBytes(old_identity.unwrap().pin)]);
+    assert_repeat_keeps_records(&mut deployment, "A compromised coordinator").await;
 
-    deployment.run_blocks(RUNBOOK, "Replacing a signer");
+    deployment.run_blocks_twice(RUNBOOK, "Replacing a signer");
     let client = connect_when_signing(&deployment, "custody-2").await;
     sign_and_verify(&client, &build_request("custody")).await;
 }
@@ -76,9 +104,38 @@ async fn operator_replaces_a_lost_store() {
     deployment.run_blocks(RUNBOOK, "What to back up");
     sign_and_verify(&client, &build_request("custody")).await;
 
-    deployment.run_blocks(RUNBOOK, "A lost store");
+    deployment.run_blocks_twice(RUNBOOK, "A lost store");
     let client = connect_when_signing(&deployment, "custody").await;
     assert_eq!(sign_and_verify(&client, &request).await, session);
+    assert_repeat_keeps_records(&mut deployment, "A lost store").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn store_is_not_moved_while_a_process_uses_it() {
+    let (mut deployment, client) = start_deployment().await;
+    deployment.workspace.run_script("operator", "rm coordinator.pid").unwrap();
+    deployment.repeat_blocks(RUNBOOK, "A full disk");
+    let stores = deployment.workspace.run_script("operator", "find . -name CURRENT").unwrap();
+    assert_eq!(stores, "./coordinator/store/CURRENT\n");
+    sign_and_verify(&client, &build_request("custody")).await;
+}
+
+#[test]
+fn first_passphrase_opens_the_latest_backup() {
+    let mut deployment = Deployment::new();
+    deployment.run_section("The ceremony");
+    deployment.run_blocks(RUNBOOK, "What to back up");
+    let script = "cp -a bob/backup.passphrase bob/first; mv carol/backup.passphrase carol/first";
+    deployment.workspace.run_script(".", script).unwrap();
+    deployment.run_blocks(GUIDE, "Add a tree");
+    deployment.repeat_blocks(RUNBOOK, "What to back up");
+    deployment.run_blocks(GUIDE, "Add a replica");
+    let script = "nestsig backup restore --dir restored --file backup/signer.backup \
+            --backup-passphrase-file first --identity-file identity.key
+        cmp restored/enrollments.jsonl signer/enrollments.jsonl";
+    for owner in ["bob", "carol"] {
+        deployment.workspace.run_script(owner, script).unwrap();
+    }
 }
 
 #[test]

@@ -90,7 +90,7 @@ async fn freeze_command_stops_all_replicas_until_each_is_unfrozen_locally() {
     assert_eq!(run_command(&mut freeze).unwrap().matches(": frozen\n").count(), 2);
     assert!(reload_process(&cluster, "carol", 0).await);
     cluster.kill_process("carol", 1).await.unwrap();
-    assert!(run_command(&mut freeze).unwrap_err().to_string().contains("to confirm, got 1"));
+    assert!(run_command(&mut freeze).unwrap_err().to_string().contains("to confirm, got 0"));
     cluster.restart_process("carol", 1).await.unwrap();
     for _ in 0..20 {
         assert_refused(&client, "pair/carol").await;
@@ -131,6 +131,32 @@ async fn freeze_covers_the_named_replica_although_its_descriptor_lacks_it() {
     assert!(error.contains("config.toml did not confirm"), "{error}");
     cluster.restart_process("bob", 1).await.unwrap();
     assert_eq!(read_gauge().await.unwrap(), 1.0);
+}
+
+#[tokio::test]
+async fn freeze_stops_the_known_replicas_and_fails_if_the_descriptor_is_invalid() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &["--signer-replicas", "2"]).await;
+    let config_path = get_path(&cluster, "bob", 0, "config.toml");
+    replace_text(&config_path.with_file_name("descriptor.toml"), "= [", "= ['no-port', ");
+    let address = SignerConfig::load(&config_path).unwrap().listen.to_string();
+    let mut freeze = Command::new(BINARY);
+    let error = run_command(freeze.args(["freeze", &address, "--config"]).arg(config_path));
+    assert!(error.unwrap_err().to_string().contains("no-port"));
+    for replica in 0..2 {
+        let gauge = cluster.read_metric("bob", replica, "nestsig_signer_frozen", &[]).await;
+        assert_eq!(gauge.unwrap(), 1.0);
+    }
+}
+
+#[tokio::test]
+async fn freeze_covers_the_named_replica_although_another_one_writes_its_file() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &["--signer-replicas", "2"]).await;
+    let config_path = get_path(&cluster, "bob", 0, "second.toml");
+    fs::copy(get_path(&cluster, "bob", 1, "config.toml"), &config_path).unwrap();
+    let listen = SignerConfig::load(&config_path).unwrap().listen;
+    replace_text(&config_path.with_file_name("descriptor.toml"), &format!(", \"{listen}\""), "");
+    run_command(Command::new(BINARY).args(["freeze", "--config"]).arg(config_path)).unwrap();
+    assert_eq!(cluster.read_metric("bob", 1, "nestsig_signer_frozen", &[]).await.unwrap(), 1.0);
 }
 
 #[tokio::test]

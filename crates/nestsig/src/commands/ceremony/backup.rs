@@ -16,7 +16,7 @@ pub(crate) enum Command {
     Create(BackupOptions),
     /// Create a signer's directory from a backup, to replace the original.
     Restore(RestoreArguments),
-    /// Create the directory of a further replica from a backup, with witnesses of its own.
+    /// Create the directory of a further replica from a backup, with a TLS key and witnesses of its own.
     #[command(mut_arg("witnesses", |argument| argument.required(true)))]
     Replicate(RestoreArguments),
 }
@@ -55,6 +55,7 @@ pub(crate) struct BackupOptions {
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {
+    let is_replica = matches!(command, Command::Replicate(_));
     match command {
         Command::Create(backup) => {
             let passphrase = KeyProtection::PassphraseFile(backup.backup_passphrase_file);
@@ -72,11 +73,13 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let options = RestoreOptions {
                 witnesses: read_descriptors(&witnesses)?,
                 protection: protection.prepare_protection()?,
+                is_replica,
                 listen,
                 address,
                 metrics_listen,
             };
-            backup.directory.restore_backup(&backup.file, &passphrase, &options)?;
+            let warnings = backup.directory.restore_backup(&backup.file, &passphrase, &options)?;
+            warnings.into_iter().for_each(print_warning);
             print_warning(
                 "the policy, enrollments, revoked keys, freeze and cordon are those of the backup; \
                  `freeze` reaches this replica from another one only if that one's descriptor.toml \

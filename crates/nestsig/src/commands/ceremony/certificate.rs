@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use nestsig_ceremony::{NewCertificate, NodeDirectory};
 use nestsig_config::HexBytes;
+use nestsig_tls::Identity;
 
 use crate::commands::{print_line, print_warning};
 
@@ -18,11 +19,11 @@ pub(crate) enum Command {
         /// For a coordinator, a DNS name or IP address in clients' URLs. Repeatable. [default: those in the installed certificate]
         #[arg(long = "host", value_name = "HOST")]
         hosts: Vec<String>,
-        /// Also rotate the TLS key. For a witness this changes the pin in its signers' files.
+        /// Also rotate the TLS key. Fails while an earlier new key is pending. For a witness this changes the pin in its signers' files.
         #[arg(long)]
         new_key: bool,
     },
-    /// Check a certificate and copy it to the configured path. A running node loads it within seconds.
+    /// Check a certificate and copy it to the configured path. A new key replaces the old one. A running node loads it within seconds.
     Install {
         /// The node's or client's directory.
         #[arg(long = "dir", value_name = "DIR")]
@@ -50,7 +51,7 @@ pub(crate) enum Command {
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub(crate) struct RevokedKey {
-    /// A file whose first certificate has the key. It may be a CA's.
+    /// A file with the certificates to revoke: the first, which may be a CA's, and each later one of a node or client.
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
     /// The SHA-256 hash of the key's SubjectPublicKeyInfo.
@@ -59,10 +60,15 @@ pub(crate) struct RevokedKey {
 }
 
 impl RevokedKey {
-    fn read_pin(self) -> Result<HexBytes<32>> {
-        let Some(path) = self.certificate else { return self.pin.context("expected --pin") };
-        let pin = nestsig_tls::compute_pin(&nestsig_tls::read_certificates(&path)?[0]);
-        pin.map(HexBytes).with_context(|| path.display().to_string())
+    fn read_pins(self) -> Result<Vec<HexBytes<32>>> {
+        let Some(path) = self.certificate else { return Ok(Vec::from_iter(self.pin)) };
+        let certificates = nestsig_tls::read_certificates(&path)?;
+        let first_pin =
+            nestsig_tls::compute_pin(&certificates[0]).with_context(|| path.display().to_string())?;
+        // The issuers in a chain have no identity.
+        let identities = certificates[1..].iter().flat_map(Identity::from_certificate);
+        let pins = [first_pin].into_iter().chain(identities.map(|identity| identity.pin));
+        Ok(pins.map(HexBytes).collect())
     }
 }
 
@@ -70,15 +76,17 @@ pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Request { directory, hosts, new_key } => directory.request_renewal(hosts, new_key),
         Command::Install { directory, certificate, ca, peer_ca } => {
-            let warnings =
+            let report =
                 directory.install_certificate(NewCertificate { certificate, ca, peer_ca })?;
-            warnings.into_iter().for_each(print_warning);
-            Ok(())
+            report.warnings.into_iter().for_each(print_warning);
+            report.superseded_pin.into_iter().try_for_each(|pin| {
+                print_line(format!("Deleted the previous key {pin}. Its copies work until it is revoked."))
+            })
         }
         Command::Revoke { directory, key } => {
-            let pin = key.read_pin()?;
-            directory.revoke_key(pin)?;
-            print_line(pin)
+            let pins = key.read_pins()?;
+            directory.revoke_keys(&pins)?;
+            pins.into_iter().try_for_each(print_line)
         }
     }
 }

@@ -227,9 +227,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             node.identity
         }
         Command::Approver(identity) => {
-            identity.directory.create_atomically(|directory| {
-                directory.create_request_file(&identity.name, &[])
-            })?;
+            identity.directory.initialize_approver(&identity.name)?;
             identity
         }
         Command::Client { identity, grpc_addresses, http_addresses } => {

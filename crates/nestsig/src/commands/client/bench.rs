@@ -14,6 +14,9 @@ pub(crate) struct Arguments {
 }
 
 pub(super) fn run(Arguments { common, options }: Arguments) -> Result<()> {
+    if let Some(path) = &options.history {
+        nestsig_config::files::check_output(path, "a history", nestsig_bench::is_history)?;
+    }
     let report = nestsig_bench::run_benchmark(&ClusterFile::load(&common.cluster)?, options)?;
     print_line(if common.json { serde_json::to_string(&report)? } else { report.to_string() })?;
     let invalid_count = report.get_invalid_count();

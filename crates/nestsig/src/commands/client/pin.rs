@@ -24,11 +24,13 @@ pub(crate) struct Arguments {
 }
 
 pub(super) fn run(Arguments { cluster: path, invitations, tree_key }: Arguments) -> Result<()> {
+    let invitations = invitations.iter().map(|path| files::read_toml::<Invitation>(path));
+    let invitations = invitations.collect::<Result<Vec<_>, _>>()?;
+    let _lock = files::lock_files([&path])?;
     let mut cluster = ClusterFile::load_verbatim(&path)?;
     let pins = cluster.trees.get_or_insert_default();
     let mut lines = Vec::new();
-    for invitation_path in invitations {
-        let invitation: Invitation = files::read_toml(&invitation_path)?;
+    for invitation in invitations {
         let (tree, top_node) = (&invitation.tree, invitation.compute_tree_key()?);
         let pinned_key = pins.get_top_node(tree).ok().map(|pinned| pinned.key());
         let actual = top_node.key();

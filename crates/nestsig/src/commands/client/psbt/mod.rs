@@ -5,7 +5,7 @@ mod inputs;
 mod pacing;
 mod policy_data;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
@@ -15,6 +15,7 @@ use bitcoin::{
     Psbt, TapSighash, TapSighashType, TxOut, Witness, consensus, psbt, secp256k1, taproot,
 };
 use nestsig_client::{Client, SignRequest};
+use nestsig_config::files;
 use serde_json::json;
 
 use self::encoding::{VersionedPsbt, restrict_modifications};
@@ -37,7 +38,7 @@ pub(crate) struct Arguments {
     tree: String,
     /// The PSBT, of version 0 or 2, in base64, hex or binary, or `-` for standard input.
     file: PathBuf,
-    /// Write the signed PSBT to this file, in binary, instead of printing it in base64.
+    /// Write the signed PSBT to this file, in binary, instead of printing it in base64. An existing file must be a PSBT.
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
     /// Also try this channel's key for inputs that have no derivation path. Repeatable.
@@ -68,12 +69,15 @@ pub(super) fn run(Command::Sign(arguments): Command) -> Result<()> {
     let mut document = VersionedPsbt::read(file)
         .with_context(|| format!("cannot read the PSBT {}", file.display()))?;
     let spent_outputs = list_spent_outputs(&document.psbt)?;
+    output.as_deref().map(check_output).transpose()?;
     common.run_with_client(async |client| {
         let signed_inputs =
             sign_inputs(&client, &arguments, &mut document.psbt, &spent_outputs).await?;
         let bytes = document.serialize()?;
         if let Some(path) = output {
-            nestsig_config::files::replace_public_file(path, &bytes)?;
+            let _lock = files::lock_files([path])?;
+            check_output(path)?;
+            files::replace_public_file(path, &bytes)?;
         }
         let (psbt, text) = (document.psbt, BASE64_STANDARD.encode(bytes));
         if common.json {
@@ -86,6 +90,15 @@ pub(super) fn run(Command::Sign(arguments): Command) -> Result<()> {
             print_line(text)?;
         }
         Ok(())
+    })
+}
+
+/// Accepts the magic bytes of BIP-174 in binary, base64 and hex.
+fn check_output(path: &Path) -> nestsig_config::Result<()> {
+    files::check_output(path, "a PSBT", |header| {
+        let header = header.strip_prefix("\u{feff}".as_bytes()).unwrap_or(header).trim_ascii_start();
+        let prefixes: [&[u8]; _] = [b"psbt\xff", b"cHNidP", b"70736274ff", b"70736274FF"];
+        prefixes.iter().any(|prefix| header.starts_with(prefix))
     })
 }
 
