@@ -40,7 +40,7 @@ pub struct RestoreOptions {
     pub is_replica: bool,
     /// Replaces `listen`.
     pub listen: Option<SocketAddr>,
-    /// Is added to the addresses in the descriptor.
+    /// Is added to the descriptor. A signer without other replicas loses its previous address.
     pub address: Option<Address>,
     /// Replaces `node.metrics_listen`.
     pub metrics_listen: Option<SocketAddr>,
@@ -104,7 +104,9 @@ impl NodeDirectory {
                     request.get_marker(&config_path).record_request(request)?;
                 }
             }
-            options.address.iter().try_for_each(|address| directory.publish_address(address))?;
+            if let Some(address) = &options.address {
+                directory.publish_address(address, options.is_replica)?;
+            }
             // The original may have kept these files outside its directory.
             directory.edit_config(|config| {
                 config["enrollments"] = file_names::ENROLLMENTS.into();
@@ -150,9 +152,12 @@ impl NodeDirectory {
         })
     }
 
-    fn publish_address(&self, address: &Address) -> Result<()> {
+    fn publish_address(&self, address: &Address, is_replica: bool) -> Result<()> {
         let path = self.join(file_names::DESCRIPTOR);
         let mut descriptor: Descriptor = files::read_toml(&path)?;
+        if !is_replica && descriptor.addresses.len() == 1 {
+            descriptor.addresses.clear();
+        }
         if !descriptor.addresses.contains(address) {
             descriptor.addresses.push(address.clone());
         }

@@ -91,34 +91,36 @@ impl NodeDirectory {
         let is_device = descriptor_path.exists()
             && self.list_settings_files()?.is_empty()
             && !self.join(file_names::SIGNER_KEY).exists();
-        let (own_key, parents, enrollments_path, mut child_invitation) =
-            match (!is_device).then(|| FileKind::detect(&path)).transpose()? {
-                None => {
-                    let key = files::read_toml::<Descriptor>(&descriptor_path)?.key;
-                    (key, None, self.join(file_names::ENROLLMENTS), None)
-                }
-                Some(FileKind::Signer) => {
-                    let config = SignerConfig::load(&path)?;
-                    // A peer with the signer's own name is its owner.
-                    ensure!(
-                        invitation.parent != config.node.name,
-                        "parent of the invitation: expected another name than node.name, got `{}`",
-                        invitation.parent
-                    );
-                    (read_public_key(&config.key)?, Some(config.parents), config.enrollments, None)
-                }
-                Some(FileKind::Group) => {
-                    let config = GroupConfig::load(&path)?;
-                    ensure!(
-                        options.allow_counterparty != Some(false),
-                        "--allow-counterparty=false: expected a signer, got a group; give it to the group's signers"
-                    );
-                    let keys = config.children.iter().map(|child| child.key);
-                    let extended = Some(invitation.extend_path(&config.node.name, keys.clone()));
-                    (compute_group_key(keys)?, Some(config.parents), config.enrollments, extended)
-                }
-                _ => bail!("{}: expected the configuration of a signer or a group", path.display()),
-            };
+        let (own_key, parents, enrollments_path, mut child_invitation) = match (!is_device)
+            .then(|| FileKind::detect(&path))
+            .transpose()?
+        {
+            None => {
+                let key = files::read_toml::<Descriptor>(&descriptor_path)?.key;
+                (key, None, self.join(file_names::ENROLLMENTS), None)
+            }
+            Some(FileKind::Signer) => {
+                let config = SignerConfig::load(&path)?;
+                // A peer with the signer's own name is its owner.
+                ensure!(
+                    invitation.parent != config.node.name,
+                    "parent of the invitation: expected another name than node.name, got `{}`",
+                    invitation.parent
+                );
+                (read_public_key(&config.key)?, Some(config.parents), config.enrollments, None)
+            }
+            Some(FileKind::Group) => {
+                let config = GroupConfig::load(&path)?;
+                ensure!(
+                    options.allow_counterparty != Some(false),
+                    "--allow-counterparty=false: expected a signer, got a group; give it to the group's signers"
+                );
+                let keys = config.children.iter().map(|child| child.key);
+                let extended = Some(invitation.extend_path(&config.node.name, keys.clone()));
+                (compute_group_key(keys)?, Some(config.parents), config.enrollments, extended)
+            }
+            _ => bail!("{}: expected the configuration of a signer or a group", path.display()),
+        };
         // Counterparties put only secret keys at risk, so a group leaves the decision to its signers.
         let mut enrollment = invitation.to_enrollment(&own_key, child_invitation.is_some())?;
         verify_enrollments(std::slice::from_ref(&enrollment), parse_key(&own_key)?, &[])?;
@@ -189,7 +191,10 @@ fn update_aliases(enrollments: &mut [Enrollment], changed: &Enrollment) -> Vec<S
         let (tree, parent) = (alias.tree.clone(), alias.parent.clone());
         let updated = Enrollment { tree, parent, ..changed.clone() };
         if *alias != updated {
-            warnings.push(format!("tree `{}` has the same key, and gets the same settings", alias.tree));
+            warnings.push(format!(
+                "tree `{}` has the same key, and gets the same settings",
+                alias.tree
+            ));
             *alias = updated;
         }
     }

@@ -112,8 +112,11 @@ impl NodeDirectory {
     /// Returns the text of the file at `path` with `pins` among its revoked keys.
     fn add_revoked_keys(&self, path: &Path, pins: &[HexBytes<32>]) -> Result<String> {
         let is_list = path.ends_with(REVOKED_KEYS);
-        let TlsFiles { certificate, mut revoked_keys, .. } =
-            if is_list { self.read_default_tls_files()? } else { TlsSettings::read_file(path)?.files };
+        let TlsFiles { certificate, mut revoked_keys, .. } = if is_list {
+            self.read_default_tls_files()?
+        } else {
+            TlsSettings::read_file(path)?.files
+        };
         let own_pin = nestsig_tls::read_identity(&certificate).ok().map(|identity| identity.pin);
         for pin in pins {
             ensure!(

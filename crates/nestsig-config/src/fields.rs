@@ -8,22 +8,25 @@ use crate::error::Result;
 use crate::{TlsFiles, files};
 
 /// The settings of a configuration file, each of which is validated only when it is read.
-#[derive(Default)]
 pub struct ConfigFields {
     directory: PathBuf,
-    document: Option<toml::Value>,
+    document: toml::Value,
 }
 
 impl ConfigFields {
     /// Reads the file at `path`, which must be valid TOML.
     pub fn read(path: &Path) -> Result<Self> {
         let directory = files::get_parent_directory(path).to_owned();
-        Ok(Self { directory, document: Some(files::read_toml(path)?) })
+        Ok(Self { directory, document: files::read_toml(path)? })
     }
 
     /// Returns the setting with the dotted `name`, or `None` if it is absent or invalid.
     pub fn get<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        name.split('.').try_fold(self.document.as_ref()?, toml::Value::get)?.clone().try_into().ok()
+        self.find_value(name)?.clone().try_into().ok()
+    }
+
+    pub(crate) fn find_value(&self, name: &str) -> Option<&toml::Value> {
+        name.split('.').try_fold(&self.document, toml::Value::get)
     }
 
     /// Like [`get`](Self::get), for a path relative to the file's directory.

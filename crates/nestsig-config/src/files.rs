@@ -237,7 +237,12 @@ fn write_atomically(path: &Path, contents: &[u8], mode: u32, overwrite: bool) ->
     commit_file(stage_file(path, contents, mode, overwrite)?, path, overwrite)
 }
 
-fn stage_file(path: &Path, contents: &[u8], mode: u32, overwrite: bool) -> io::Result<NamedTempFile> {
+fn stage_file(
+    path: &Path,
+    contents: &[u8],
+    mode: u32,
+    overwrite: bool,
+) -> io::Result<NamedTempFile> {
     let directory = get_parent_directory(path);
     let mut file = tempfile::Builder::new()
         .permissions(Permissions::from_mode(mode))

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use nestsig_config::{ConfigFields, Enrollment, HexBytes, Name, read_enrollments};
+use nestsig_config::{Enrollment, HexBytes, Name, ValidSettings, read_enrollments};
 use nestsig_musig::{GroupKey, KeyPath, PublicKey};
 use nestsig_node::enrollment::{self, Enrollments};
 use nestsig_node::report::AuditPublicKey;
@@ -17,10 +17,17 @@ pub fn load_enrollments(path: &Path, own_key: PublicKey, parents: &[Name]) -> Re
         .with_context(|| path.display().to_string())
 }
 
-/// Like [`load_enrollments`], for a configuration that is invalid as a whole.
-pub fn load_valid_enrollments(fields: &ConfigFields, own_key: PublicKey) -> Option<Enrollments> {
-    let parents: Vec<_> = fields.get("parents").unwrap_or_default();
-    load_enrollments(&fields.get_path("enrollments")?, own_key, &parents).ok()
+/// Like [`load_enrollments`], after a failed reload. Unless `settings` name a valid file, it reads the
+/// one at `running_path`.
+pub fn load_valid_enrollments(
+    settings: &mut ValidSettings,
+    running_path: &Path,
+    own_key: PublicKey,
+    parents: &[Name],
+) -> Option<Enrollments> {
+    let mut paths = settings.get_path("enrollments").into_iter().chain([running_path.into()]);
+    let enrollments = paths.find_map(|path| load_enrollments(&path, own_key, parents).ok());
+    settings.require_value("enrollments", enrollments)
 }
 
 /// Verifies that each path leads from `own_key` to a tree key, and that no two conflict. An

@@ -96,9 +96,9 @@ impl Cordon {
         self.is_configured.load(SeqCst) || self.marker.is_set()
     }
 
-    /// Replaces the setting `cordoned`, if given, and returns whether the replica is cordoned.
-    pub fn reconfigure(&self, is_configured: Option<bool>) -> bool {
-        is_configured.inspect(|&value| self.is_configured.store(value, SeqCst));
+    /// Replaces the setting `cordoned`, and returns whether the replica is cordoned.
+    pub fn reconfigure(&self, is_configured: bool) -> bool {
+        self.is_configured.store(is_configured, SeqCst);
         self.is_set()
     }
 

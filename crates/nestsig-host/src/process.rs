@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use nestsig_config::{Arithmetic, NodeConfig};
-use nestsig_node::machine::{Metric, StateMachine};
+use nestsig_node::machine::Metric;
 use nestsig_runtime::logging::{create_unlimited_span, flush_log, write_last_line};
 use nestsig_runtime::process::{SignalRequest, Signals, build_runtime, initialize_process};
 use nestsig_runtime::{Dependency, Handle, Monitor, WorkerPool};
 use tokio::runtime::Builder;
 use tracing::Instrument;
 
-use crate::reload::{ReloadStatus, RunningNode};
+use crate::reload::{NodeHost, ReloadStatus, RunningNode};
 use crate::settings::load_pem_files;
 
 /// The arguments of a role that runs one node.
@@ -81,9 +81,9 @@ pub fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
 
 /// Serves the monitoring endpoints, follows the TLS files and reloads on SIGHUP. On SIGTERM or SIGINT,
 /// awaits `stop_intake` and then drains the nodes.
-pub async fn serve_nodes<M: StateMachine>(
+pub async fn serve_nodes<H: NodeHost>(
     mut signals: Signals,
-    nodes: &[RunningNode<M>],
+    nodes: &mut [RunningNode<H>],
     mut dependencies: Vec<Arc<dyn Dependency>>,
     stop_intake: impl Future<Output = ()>,
 ) -> Result<()> {
@@ -92,7 +92,8 @@ pub async fn serve_nodes<M: StateMachine>(
     dependencies.push(Arc::new(collect_build_info));
     let handles = nodes.iter().map(|node| node.handle.clone()).collect();
     let monitor = Arc::new(Monitor { nodes: handles, dependencies });
-    for address in BTreeSet::from_iter(nodes.iter().filter_map(|node| node.config.metrics_listen)) {
+    for address in BTreeSet::from_iter(nodes.iter().filter_map(|node| node.initial.metrics_listen))
+    {
         monitor.clone().start_server(address).await?;
     }
     for handle in &monitor.nodes {

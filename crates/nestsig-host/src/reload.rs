@@ -1,7 +1,7 @@
 //! Applies changed files to running nodes.
 //!
-//! A fault in one file or setting must not keep a peer authorized or a signer signing. The TLS files
-//! and each setting that restricts access therefore take effect even if the rest is invalid.
+//! A reload applies either all of the files or only restrictions. After a failed one, a node permits
+//! only what both its running settings and the [`ValidSettings`] permit.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,88 +9,115 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use nestsig_config::{ConfigFields, HexBytes, NodeConfig};
+use nestsig_config::{NodeConfig, RoleConfig, ValidSettings};
 use nestsig_node::machine::{Metric, StateMachine};
 use nestsig_runtime::{AccessPolicy, Dependency, Handle};
+use nestsig_tls::Credentials;
 
 use crate::settings::load_credentials;
 
-type MachineChange<M> = Box<dyn FnOnce(&mut M) -> Result<()> + Send>;
+/// Runs on a node's thread, and must change nothing if it fails.
+pub type MachineChange<M> = Box<dyn FnOnce(&mut M) -> Result<()> + Send>;
 
-/// A node's new settings.
-pub struct Reconfiguration<M> {
-    /// The `[node]` table.
-    pub node: NodeConfig,
-    /// The peers that the node accepts.
-    pub access_policy: AccessPolicy,
-    /// Must leave the machine unchanged if it fails.
-    pub change_machine: MachineChange<M>,
+/// Runs on a node's thread, and grants nothing.
+pub type Restriction<M> = Box<dyn FnOnce(&mut M) + Send>;
+
+/// The part of a reload that depends on the role. Its methods may block.
+pub trait NodeHost: Send + Sync + 'static {
+    /// The role's state machine.
+    type Machine: StateMachine;
+    /// The role's configuration.
+    type Config: RoleConfig;
+
+    /// Returns the peers that a node with `config` accepts.
+    fn build_access_policy(config: &Self::Config) -> AccessPolicy;
+
+    /// Reads the files that a valid `config` names, and returns the change that applies it.
+    fn prepare_change(
+        self: Arc<Self>,
+        config: Self::Config,
+    ) -> Result<MachineChange<Self::Machine>>;
+
+    /// Returns the change after a failed reload. `config` is already restricted by `settings`.
+    fn prepare_restriction(
+        self: Arc<Self>,
+        config: Self::Config,
+        settings: &mut ValidSettings,
+    ) -> Restriction<Self::Machine>;
 }
-
-/// The valid access settings of a configuration that is invalid as a whole.
-pub struct Restrictions<M> {
-    /// The peers that the node accepts, or `None` to keep them.
-    pub access_policy: Option<AccessPolicy>,
-    /// Applies the role's own settings.
-    pub change_machine: Box<dyn FnOnce(&mut M) + Send>,
-}
-
-type RestrictionReader<M> = Arc<dyn Fn(&ConfigFields) -> Restrictions<M> + Send + Sync>;
 
 /// A node that was started from configuration files.
-pub struct RunningNode<M: StateMachine> {
-    /// The running machine.
-    pub handle: Handle<M>,
-    /// The settings with which the node started.
-    pub config: NodeConfig,
-    /// The configuration file.
-    pub config_path: PathBuf,
-    /// Runs after a failed reconfiguration. It may block.
-    pub read_restrictions: RestrictionReader<M>,
-    /// Reads the node's files again. It may block.
-    pub read_reconfiguration: Arc<dyn Fn() -> Result<Reconfiguration<M>> + Send + Sync>,
+pub struct RunningNode<H: NodeHost> {
+    pub(crate) handle: Handle<H::Machine>,
+    /// The `[node]` table with which it started.
+    pub(crate) initial: NodeConfig,
+    host: Arc<H>,
+    config_path: PathBuf,
+    /// The last valid configuration, with the restrictions of every later reload.
+    config: H::Config,
 }
 
-impl<M: StateMachine> RunningNode<M> {
-    async fn reload_files(&self) -> Result<()> {
-        let fields = ConfigFields::read(&self.config_path).unwrap_or_default();
-        let revoked_keys = fields.get::<Vec<String>>("tls.revoked_keys").unwrap_or_default();
-        let pins = revoked_keys.iter().filter_map(|pin| pin.parse::<HexBytes<32>>().ok());
-        self.handle.get_credentials().revoke_keys(pins.map(|pin| pin.0));
-        let (result, tls) = (self.apply_reconfiguration().await, fields.get_tls_files());
-        if result.is_err() {
-            self.apply_restrictions(fields).await?;
-        }
-        let credentials = tls.map(|tls| load_credentials(&self.config, &tls)).transpose();
-        if let Ok(Some(credentials)) = &credentials {
-            self.handle.get_credentials().replace(credentials);
-        }
-        result.and(credentials.map(drop))
+impl<H: NodeHost> RunningNode<H> {
+    /// Describes the node that was started with `config`, which is in the file at `config_path`.
+    pub fn new(
+        handle: Handle<H::Machine>,
+        host: Arc<H>,
+        config_path: PathBuf,
+        config: H::Config,
+    ) -> Self {
+        Self { handle, initial: config.get_node().clone(), host, config_path, config }
     }
 
-    async fn apply_reconfiguration(&self) -> Result<()> {
-        let read_reconfiguration = self.read_reconfiguration.clone();
-        let Reconfiguration { node, access_policy, change_machine } =
-            run_blocking(move || read_reconfiguration()).await??;
-        let (expected, actual) = (&self.config.name, &node.name);
-        ensure!(actual == expected, "node.name: expected `{expected}`, got `{actual}`");
-        warn_about_fixed_fields!(self.config, node, [metrics_listen, worker_threads, arithmetic]);
-        let result = self.handle.call_machine(|machine, _| change_machine(machine)).await;
+    async fn apply_files(&mut self) -> Result<()> {
+        let (host, path, initial) =
+            (self.host.clone(), self.config_path.clone(), self.initial.clone());
+        let (config, credentials, change) = run_blocking(move || {
+            let config = H::Config::load_file(&path)?;
+            let node = config.get_node();
+            let (expected, actual) = (&initial.name, &node.name);
+            ensure!(actual == expected, "node.name: expected `{expected}`, got `{actual}`");
+            warn_about_fixed_fields!(initial, node, [metrics_listen, worker_threads, arithmetic]);
+            let credentials = load_credentials(node, config.get_tls_files())?;
+            let change = host.prepare_change(config.clone())?;
+            Ok((config, credentials, change))
+        })
+        .await??;
+        let result = self.handle.call_machine(|machine, _| change(machine)).await;
         result.context("the node has stopped")??;
-        self.handle.set_access_policy(access_policy).await;
+        self.handle.get_credentials().replace(&credentials);
+        self.set_config(config).await;
         Ok(())
     }
 
-    async fn apply_restrictions(&self, fields: ConfigFields) -> Result<()> {
-        let read_restrictions = self.read_restrictions.clone();
-        let Restrictions { access_policy, change_machine } =
-            run_blocking(move || read_restrictions(&fields)).await?;
-        self.handle.call_machine(|machine, _| change_machine(machine)).await;
-        if let Some(access_policy) = access_policy {
-            self.handle.set_access_policy(access_policy).await;
-        }
-        Ok(())
+    /// Returns the names of the settings that were ignored.
+    async fn apply_restrictions(&mut self) -> Result<String> {
+        let (host, path, mut config) =
+            (self.host.clone(), self.config_path.clone(), self.config.clone());
+        let credentials = self.handle.get_credentials().clone();
+        let (config, settings, change) = run_blocking(move || {
+            let mut settings = ValidSettings::read(&path, &config.get_node().name);
+            restrict_credentials(&credentials, &mut settings);
+            config.restrict_access(&mut settings);
+            let change = host.prepare_restriction(config.clone(), &mut settings);
+            (config, settings, change)
+        })
+        .await?;
+        self.handle.call_machine(|machine, _| change(machine)).await;
+        self.set_config(config).await;
+        Ok(Vec::from_iter(settings.get_ignored_names().iter().copied()).join(", "))
     }
+
+    async fn set_config(&mut self, config: H::Config) {
+        self.handle.set_access_policy(H::build_access_policy(&config)).await;
+        self.config = config;
+    }
+}
+
+fn restrict_credentials(credentials: &Credentials, settings: &mut ValidSettings) {
+    credentials.revoke_keys(settings.list_revoked_keys().into_iter().map(|pin| pin.0));
+    let ca_path = settings.get_path("tls.ca");
+    let result = ca_path.and_then(|path| credentials.restrict_authorities(&path).ok());
+    settings.require_value("tls.ca", result);
 }
 
 async fn run_blocking<T: Send + 'static>(
@@ -140,22 +167,22 @@ pub(crate) struct ReloadStatus {
 }
 
 impl ReloadStatus {
-    pub(crate) async fn reload_nodes<M: StateMachine>(&self, nodes: &[RunningNode<M>]) {
+    pub(crate) async fn reload_nodes<H: NodeHost>(&self, nodes: &mut [RunningNode<H>]) {
         let mut has_failed = false;
         for running_node in nodes {
-            let node = running_node.handle.get_name();
-            match running_node.reload_files().await {
-                Ok(()) => tracing::info!(node, "configuration reloaded"),
-                Err(error) => {
-                    has_failed = true;
-                    let error = format!("{error:#}");
-                    tracing::error!(
-                        node,
-                        error,
-                        "reload failed; the valid access settings were applied"
-                    );
-                }
-            }
+            let node = running_node.initial.name.to_string();
+            let Err(error) = running_node.apply_files().await else {
+                tracing::info!(node, "configuration reloaded");
+                continue;
+            };
+            has_failed = true;
+            let result = running_node.apply_restrictions().await;
+            tracing::error!(
+                node,
+                ignored_settings = result.unwrap_or_else(|error| format!("all: {error}")),
+                error = format!("{error:#}"),
+                "reload failed; only the restrictions of valid settings were applied"
+            );
         }
         self.has_last_failed.store(has_failed, Ordering::SeqCst);
         self.finished_count.fetch_add(1, Ordering::SeqCst);

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use nestsig_config::PolicyConfig;
+use futures::future::join_all;
+use nestsig_config::{Address, Name, PolicyConfig};
 use nestsig_musig::Taproot;
 use nestsig_node::machine::Metric;
 use nestsig_node::signer::{Approval, ApprovalRequest, Signer};
@@ -19,11 +20,13 @@ use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
 
-const MAX_RESPONSE_BYTES: usize = 4096;
+const MAX_RESPONSE_BYTES: usize = 1 << 20;
+const MAX_LOGGED_REASON_BYTES: usize = 1024;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The connection to the approver that the current policy names.
+/// The connection to the approver that the current policy names. After a failed reload that names
+/// another one, both must approve.
 pub(crate) struct Approver {
     credentials: Credentials,
     state: Mutex<State>,
@@ -31,7 +34,7 @@ pub(crate) struct Approver {
 
 #[derive(Default)]
 struct State {
-    channel: Option<FilteredChannel>,
+    channels: Vec<(Name, Address, FilteredChannel)>,
     is_up: bool,
     /// Indexed by [`Approval`].
     call_counts: [u64; 3],
@@ -44,33 +47,36 @@ impl Approver {
     }
 
     /// Directs later calls to the approver in `policy`. The connection runs on the calling thread,
-    /// which should be the signer's, so that a call needs no thread switch.
-    pub(crate) fn set_policy(&self, policy: &PolicyConfig) {
-        self.lock_state().channel = policy.get_approver().map(|(name, address)| {
-            let target = Target::for_node(name, address);
-            remove_status_details(create_channel(&self.credentials, target, create_endpoint()))
-        });
+    /// which should be the signer's, so that a call needs no thread switch. Returns whether the
+    /// approver is a new one.
+    pub(crate) fn set_policy(&self, policy: &PolicyConfig) -> bool {
+        let approver = policy.get_approver();
+        self.lock_state().channels.retain(|(name, address, _)| Some((name, address)) == approver);
+        self.add_policy(policy)
+    }
+
+    /// Like [`set_policy`](Self::set_policy), but keeps consulting the current approver too.
+    pub(crate) fn add_policy(&self, policy: &PolicyConfig) -> bool {
+        let Some(approver @ (name, address)) = policy.get_approver() else { return false };
+        let channels = &mut self.lock_state().channels;
+        let is_new = channels.iter().all(|(name, address, _)| (name, address) != approver);
+        if is_new {
+            let channel = create_channel(
+                &self.credentials,
+                Target::for_node(name, address),
+                create_endpoint(),
+            );
+            channels.push((name.clone(), address.clone(), remove_status_details(channel)));
+        }
+        is_new
     }
 
     /// Keeps the connection open and the health metric current while nothing is signed. An approver
     /// need not implement the gRPC health service.
     pub(crate) async fn probe_periodically(self: Arc<Self>) {
         loop {
-            if let Some(channel) = self.get_channel() {
-                let mut client =
-                    HealthClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
-                let is_up = match tokio::time::timeout(
-                    PROBE_TIMEOUT,
-                    client.check(HealthCheckRequest::default()),
-                )
-                .await
-                {
-                    Ok(Ok(response)) => response.get_ref().status() == ServingStatus::Serving,
-                    Ok(Err(status)) => status.code() == tonic::Code::Unimplemented,
-                    Err(_) => false,
-                };
-                self.lock_state().is_up = is_up;
-            }
+            let results = join_all(self.list_channels().into_iter().map(check_health)).await;
+            self.lock_state().is_up = !results.is_empty() && !results.contains(&false);
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
     }
@@ -91,6 +97,7 @@ impl Approver {
                 Err(error) => (Approval::Unavailable, Some(error.to_string())),
             };
             if let Some(reason) = reason {
+                let reason = &reason[..reason.floor_char_boundary(MAX_LOGGED_REASON_BYTES)];
                 let (tree, channel) = (&request.enrollment.tree_name, request.selector.channel);
                 tracing::warn!(tree, channel, ?approval, ?reason, "the approver did not approve");
             }
@@ -104,27 +111,22 @@ impl Approver {
     }
 
     async fn call_approver(&self, request: &ApprovalRequest) -> Result<v1::ApproveResponse> {
-        let channel = self.get_channel().context("the policy names no approver")?;
-        let mut client = ApproverClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
-        let message = encode_request(request);
-        let request_id = message.compute_request_id();
-        let call = client.approve(message);
-        let response = tokio::time::timeout(request.timeout, call).await??.into_inner();
-        ensure!(
-            !response.is_approved || response.request_id == request_id,
-            "request_id: expected {} as computed from the request's fields, got {}",
-            hex::encode(&request_id),
-            if response.request_id.is_empty() {
-                "none; an approver must compute it, not copy it"
-            } else {
-                "that of another request"
+        let ask_all = async {
+            let mut approval = None;
+            for channel in self.list_channels() {
+                let response = send_request(channel, request).await?;
+                if !response.is_approved {
+                    return Ok(response);
+                }
+                approval = Some(response);
             }
-        );
-        Ok(response)
+            approval.context("the policy names no approver")
+        };
+        tokio::time::timeout(request.timeout, ask_all).await?
     }
 
-    fn get_channel(&self) -> Option<FilteredChannel> {
-        self.lock_state().channel.clone()
+    fn list_channels(&self) -> Vec<FilteredChannel> {
+        self.lock_state().channels.iter().map(|(.., channel)| channel.clone()).collect()
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -144,7 +146,7 @@ impl Dependency for Approver {
 
     fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         let state = self.lock_state();
-        let is_up = state.is_up || state.channel.is_none();
+        let is_up = state.is_up || state.channels.is_empty();
         metrics.extend([
             Metric::new(
                 "signer_approver_up",
@@ -169,6 +171,36 @@ impl Dependency for Approver {
             );
         }
     }
+}
+
+async fn check_health(channel: FilteredChannel) -> bool {
+    let mut client = HealthClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
+    match tokio::time::timeout(PROBE_TIMEOUT, client.check(HealthCheckRequest::default())).await {
+        Ok(Ok(response)) => response.get_ref().status() == ServingStatus::Serving,
+        Ok(Err(status)) => status.code() == tonic::Code::Unimplemented,
+        Err(_) => false,
+    }
+}
+
+async fn send_request(
+    channel: FilteredChannel,
+    request: &ApprovalRequest,
+) -> Result<v1::ApproveResponse> {
+    let mut client = ApproverClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
+    let message = encode_request(request);
+    let request_id = message.compute_request_id();
+    let response = client.approve(message).await?.into_inner();
+    ensure!(
+        !response.is_approved || response.request_id == request_id,
+        "request_id: expected {} as computed from the request's fields, got {}",
+        hex::encode(&request_id),
+        if response.request_id.is_empty() {
+            "none; an approver must compute it, not copy it"
+        } else {
+            "that of another request"
+        }
+    );
+    Ok(response)
 }
 
 fn encode_request(request: &ApprovalRequest) -> ApproveRequest {

@@ -4,46 +4,60 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
-use nestsig_config::WitnessConfig;
+use nestsig_config::{ValidSettings, WitnessConfig};
 use nestsig_node::witness::Witness;
-use nestsig_runtime::{IoThread, NodeOptions, WorkerPool};
+use nestsig_runtime::{AccessPolicy, IoThread, NodeOptions, WorkerPool};
 
 use nestsig_host::process::{run_process, serve_nodes};
-use nestsig_host::reload::{Reconfiguration, Restrictions, RunningNode, warn_about_fixed_fields};
+use nestsig_host::reload::{
+    MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
+};
 use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
 
 pub(super) fn run(config_path: PathBuf) -> Result<()> {
     run_process(0, async |signals| {
         let thread = IoThread::start()?;
-        serve_nodes(signals, &[start_witness(&thread, config_path)?], Vec::new(), async {}).await
+        serve_nodes(signals, &mut [start_witness(&thread, config_path)?], Vec::new(), async {})
+            .await
     })
 }
 
-fn start_witness(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<Witness>> {
+fn start_witness(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<WitnessHost>> {
     let initial = WitnessConfig::load(&config_path)?;
     let options = NodeOptions {
         credentials: load_credentials(&initial.node, &initial.tls)?,
         listen: Some(initial.listen),
-        access_policy: build_access_policy(&initial.signers),
+        access_policy: WitnessHost::build_access_policy(&initial),
         workers: WorkerPool::new(0)?,
     };
     let witness = Witness::new(*generate_seed()?);
-    Ok(RunningNode {
-        handle: thread.spawn_node(witness, options, |effect, _| match effect {})?,
-        config: initial.node.clone(),
-        config_path: config_path.clone(),
-        read_restrictions: Arc::new(|fields| Restrictions {
-            access_policy: fields.get::<Vec<_>>("signers").as_deref().map(build_access_policy),
-            change_machine: Box::new(|_| {}),
-        }),
-        read_reconfiguration: Arc::new(move || {
-            let config = WitnessConfig::load(&config_path)?;
-            warn_about_fixed_fields!(initial, config, [listen]);
-            Ok(Reconfiguration {
-                access_policy: build_access_policy(&config.signers),
-                node: config.node,
-                change_machine: Box::new(|_| Ok(())),
-            })
-        }),
-    })
+    let handle = thread.spawn_node(witness, options, |effect, _| match effect {})?;
+    let host = Arc::new(WitnessHost { initial: initial.clone() });
+    Ok(RunningNode::new(handle, host, config_path, initial))
+}
+
+struct WitnessHost {
+    initial: WitnessConfig,
+}
+
+impl NodeHost for WitnessHost {
+    type Machine = Witness;
+    type Config = WitnessConfig;
+
+    fn build_access_policy(config: &WitnessConfig) -> AccessPolicy {
+        build_access_policy(&config.signers)
+    }
+
+    fn prepare_change(self: Arc<Self>, config: WitnessConfig) -> Result<MachineChange<Witness>> {
+        warn_about_fixed_fields!(self.initial, config, [listen]);
+        Ok(Box::new(|_| Ok(())))
+    }
+
+    fn prepare_restriction(
+        self: Arc<Self>,
+        _: WitnessConfig,
+        _: &mut ValidSettings,
+    ) -> Restriction<Witness> {
+        Box::new(|_| {})
+    }
 }

@@ -132,12 +132,13 @@ impl Credentials {
     }
 
     /// Switches to the result of `load_files` whenever the files change, as when an agent renews the
-    /// certificate. The name and the revoked keys stay. Never returns.
+    /// certificate. The name and the revoked keys stay. A failed load is repeated, since a certificate
+    /// may not be valid yet. Never returns.
     pub async fn follow_files<E: From<Error> + std::fmt::Display>(
         self,
         load_files: impl Fn(&CredentialFiles) -> std::result::Result<Self, E>,
     ) {
-        let mut previous_versions = None;
+        let (mut previous_versions, mut failed_versions) = (None, None);
         loop {
             tokio::time::sleep(FILE_CHECK_INTERVAL).await;
             let current = self.get_state();
@@ -157,8 +158,13 @@ impl Credentials {
                     State::clone(&renewed)
                 }
                 Err(error) => {
-                    tracing::error!(error = format!("{error:#}"), "keeping the previous TLS files");
-                    State { file_versions: versions, ..State::clone(&current) }
+                    if failed_versions.replace(versions) != Some(versions) {
+                        tracing::error!(
+                            error = format!("{error:#}"),
+                            "keeping the previous TLS files"
+                        );
+                    }
+                    continue;
                 }
             };
             state.trust.revoked_keys.clone_from(&current.trust.revoked_keys);
@@ -172,6 +178,13 @@ impl Credentials {
     /// Rejects every peer whose own, intermediate or root certificate has a key in `pins`.
     pub fn revoke_keys(&self, pins: impl IntoIterator<Item = PublicKeyPin>) {
         self.state.send_modify(|state| Arc::make_mut(state).trust.revoked_keys.extend(pins));
+    }
+
+    /// Rejects every peer whose CA is not in the file `ca_path`, without trusting any further CA.
+    pub fn restrict_authorities(&self, ca_path: &Path) -> Result<()> {
+        let other = Trust::new(&read_certificates(ca_path)?).map_err(blame_file(ca_path))?;
+        self.state.send_modify(|state| Arc::make_mut(state).trust.revoke_other_roots(&other));
+        Ok(())
     }
 
     /// Fails if a peer that has the CAs and revoked keys of these credentials would reject their

@@ -37,6 +37,12 @@ impl Trust {
         })
     }
 
+    /// Revokes the key of each root that `other` lacks.
+    pub(crate) fn revoke_other_roots(&mut self, other: &Self) {
+        let missing_pins = self.root_pins.iter().filter(|pin| !other.root_pins.contains(pin));
+        self.revoked_keys.extend(missing_pins.flatten());
+    }
+
     /// Returns whether every chain that `previous` accepts is still accepted.
     pub(crate) fn includes(&self, previous: &Self) -> bool {
         self.revoked_keys.is_subset(&previous.revoked_keys)

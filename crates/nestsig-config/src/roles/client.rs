@@ -1,15 +1,20 @@
 //! What a coordinator lets each client do.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
 use super::ChannelRange;
+use super::restrictions::intersect_trees;
 use crate::Name;
 use crate::error::{Result, ensure, invalid};
 
 /// Leaves room for a UUID in an ID of 128 characters.
 const MAX_ID_PREFIX_LENGTH: usize = 92;
+
+/// For each tree, all trees that have its key.
+pub(super) type TreeAliases = HashMap<Name, Rc<[Name]>>;
 
 /// A `[[clients]]` entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,17 +72,34 @@ impl ClientConfig {
         Self { name, trees: None, calls, channels: None, id_prefix: None, read_records_of }
     }
 
-    /// `find_aliases` returns all trees that have the key of a tree, or `None` if it is unknown.
-    pub(super) fn validate<'a>(
-        &self,
-        find_aliases: impl Fn(&Name) -> Option<&'a Vec<&'a Name>>,
-    ) -> Result<()> {
+    /// Returns the entry that permits only what both `self` and `other` permit.
+    pub fn intersect(&self, other: &Self) -> Self {
+        let mut client = Self {
+            trees: intersect_trees(&self.trees, &other.trees),
+            channels: ChannelRange::intersect_all(&self.channels, &other.channels),
+            ..self.clone()
+        };
+        client.calls.retain(|call| other.calls.contains(call));
+        client.read_records_of.retain(|name| other.read_records_of.contains(name));
+        let [own_prefix, other_prefix] =
+            [self, other].map(|entry| entry.id_prefix.as_deref().unwrap_or_default());
+        if other_prefix.starts_with(own_prefix) {
+            client.id_prefix.clone_from(&other.id_prefix);
+        } else if !own_prefix.starts_with(other_prefix) {
+            // No ID has both prefixes.
+            client.calls.retain(|call| [CallKind::GetKey, CallKind::Status].contains(call));
+        }
+        client
+    }
+
+    pub(super) fn validate(&self, aliases: &TreeAliases) -> Result<()> {
         let name = &self.name;
         let allowed_trees: HashSet<_> = self.trees.iter().flatten().collect();
         for tree in self.trees.iter().flatten() {
-            let aliases = find_aliases(tree)
+            let aliases = aliases
+                .get(tree)
                 .ok_or_else(|| invalid!("client `{name}`: unknown tree `{tree}`"))?;
-            for alias in aliases {
+            for alias in aliases.iter() {
                 ensure!(
                     allowed_trees.contains(alias),
                     "client `{name}`: `trees` has `{tree}` but not `{alias}`, which has the same \

@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
 use super::audit_log::AuditLogConfig;
-use super::client::ClientConfig;
+use super::client::{ClientConfig, TreeAliases};
 use super::common::{
     ChildConfig, NodeConfig, TlsFiles, ensure_unique, resolve_paths, validate_children,
 };
+use super::restrictions::{RoleConfig, ValidSettings, intersect_trees};
 use super::store::StoreConfig;
 use crate::error::{FileContext, Result, ensure, invalid};
 use crate::{FormatVersion, Name, SecretBytes, files};
@@ -91,28 +93,100 @@ impl CoordinatorConfig {
         self.store.validate()?;
         validate_children(&self.children)?;
         ensure_unique("clients", self.clients.iter().map(|client| &client.name))?;
-        let keys: HashMap<_, _> =
-            self.children.iter().map(|child| (&child.name, &child.key)).collect();
-        let mut trees_by_keys: HashMap<_, Vec<_>> = HashMap::new();
-        for (tree, children) in &self.trees {
-            let child_count = children.len();
-            ensure!(
-                child_count >= 2,
-                "tree `{tree}`: expected at least 2 children, got {child_count}"
-            );
-            let child_keys = children.iter().map(|child| {
-                keys.get(child).ok_or_else(|| invalid!("tree `{tree}`: unknown child `{child}`"))
-            });
-            let mut child_keys = child_keys.collect::<Result<Vec<_>>>()?;
-            ensure_unique(format_args!("child keys of tree `{tree}`"), &child_keys)?;
-            child_keys.sort_unstable();
-            trees_by_keys.entry(child_keys).or_default().push(tree);
-        }
-        let aliases: HashMap<_, _> = (trees_by_keys.values())
-            .flat_map(|trees| trees.iter().map(move |tree| (*tree, trees)))
-            .collect();
-        self.clients
-            .iter()
-            .try_for_each(|client| client.validate(|tree| aliases.get(tree).copied()))
+        let aliases = validate_trees(&self.children, &self.trees)?;
+        self.clients.iter().try_for_each(|client| client.validate(&aliases))
     }
+}
+
+impl RoleConfig for CoordinatorConfig {
+    fn load_file(path: &Path) -> Result<Self> {
+        Self::load(path)
+    }
+
+    fn get_node(&self) -> &NodeConfig {
+        &self.node
+    }
+
+    fn get_tls_files(&self) -> &TlsFiles {
+        &self.tls
+    }
+
+    fn restrict_access(&mut self, settings: &mut ValidSettings) {
+        let running_aliases = validate_trees(&self.children, &self.trees).unwrap_or_default();
+        let trees = settings.get_or_default("trees");
+        let children: Vec<_> = settings.get_or_default("children").unwrap_or_default();
+        let new_aliases = trees.and_then(|trees| {
+            [&children, &self.children]
+                .into_iter()
+                .find_map(|children| validate_trees(children, &trees).ok())
+        });
+        let new_aliases = settings.require_value("trees", new_aliases);
+        restrict_clients(&mut self.clients, settings, |client| {
+            new_aliases
+                .iter()
+                .chain([&running_aliases])
+                .any(|aliases| client.validate(aliases).is_ok())
+        });
+        // A removed tree keeps its links and reservations. Only the clients' access to its key ends.
+        let Some(new_aliases) = new_aliases else { return };
+        let is_kept = |tree: &&Name| {
+            running_aliases
+                .get(*tree)
+                .is_some_and(|aliases| aliases.iter().any(|alias| new_aliases.contains_key(alias)))
+        };
+        if !self.trees.keys().all(|tree| is_kept(&tree)) {
+            let kept_trees = Some(self.trees.keys().filter(is_kept).cloned().collect());
+            for client in &mut self.clients {
+                client.trees = intersect_trees(&client.trees, &kept_trees);
+            }
+        }
+    }
+}
+
+/// An invalid entry leaves its own client as it is, and does not affect the others.
+fn restrict_clients(
+    clients: &mut Vec<ClientConfig>,
+    settings: &mut ValidSettings,
+    is_valid: impl Fn(&ClientConfig) -> bool,
+) {
+    let Some(entries) = settings.get_or_default::<Vec<toml::Value>>("clients") else { return };
+    let mut entries_by_name: HashMap<Option<Name>, Vec<_>> = HashMap::new();
+    for entry in entries {
+        let name = entry.get("name").and_then(|name| name.as_str()?.parse().ok());
+        let client = settings.require_value("clients", entry.try_into().ok().filter(&is_valid));
+        entries_by_name.entry(name).or_default().push(client);
+    }
+    clients.retain_mut(|client| {
+        // An entry without a valid name grants nothing to anyone.
+        let Some(entries) = entries_by_name.get(&Some(client.name.clone())) else { return false };
+        let entry = entries[0].as_ref().filter(|_| entries.len() == 1);
+        if let Some(entry) = settings.require_value("clients", entry) {
+            *client = client.intersect(entry);
+        }
+        true
+    });
+}
+
+fn validate_trees(
+    children: &[ChildConfig],
+    trees: &BTreeMap<Name, Vec<Name>>,
+) -> Result<TreeAliases> {
+    let keys: HashMap<_, _> = children.iter().map(|child| (&child.name, &child.key)).collect();
+    let mut trees_by_keys: HashMap<_, Vec<_>> = HashMap::new();
+    for (tree, children) in trees {
+        let child_count = children.len();
+        ensure!(child_count >= 2, "tree `{tree}`: expected at least 2 children, got {child_count}");
+        let child_keys = children.iter().map(|child| {
+            keys.get(child).ok_or_else(|| invalid!("tree `{tree}`: unknown child `{child}`"))
+        });
+        let mut child_keys = child_keys.collect::<Result<Vec<_>>>()?;
+        ensure_unique(format_args!("child keys of tree `{tree}`"), &child_keys)?;
+        child_keys.sort_unstable();
+        trees_by_keys.entry(child_keys).or_default().push(tree.clone());
+    }
+    let mut aliases = TreeAliases::new();
+    for trees in trees_by_keys.into_values().map(Rc::<[Name]>::from) {
+        aliases.extend(trees.iter().map(|tree| (tree.clone(), trees.clone())));
+    }
+    Ok(aliases)
 }

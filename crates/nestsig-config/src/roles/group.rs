@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::common::{
     ChildConfig, NodeConfig, TlsFiles, ensure_unique, resolve_paths, validate_children,
 };
+use super::restrictions::{RoleConfig, ValidSettings};
 use crate::error::{FileContext, Result, ensure};
 use crate::{FormatVersion, Name, files};
 
@@ -52,5 +53,25 @@ impl GroupConfig {
         ensure!(!self.children.is_empty(), "children: expected at least 1, got 0");
         validate_children(&self.children)?;
         ensure_unique("keys of children", self.children.iter().map(|child| &child.key))
+    }
+}
+
+impl RoleConfig for GroupConfig {
+    fn load_file(path: &Path) -> Result<Self> {
+        Self::load(path)
+    }
+
+    fn get_node(&self) -> &NodeConfig {
+        &self.node
+    }
+
+    fn get_tls_files(&self) -> &TlsFiles {
+        &self.tls
+    }
+
+    fn restrict_access(&mut self, settings: &mut ValidSettings) {
+        settings
+            .restrict_names("parents", &mut self.parents, |names| ensure_unique("parents", names));
+        self.cordoned |= settings.is_set("cordoned");
     }
 }

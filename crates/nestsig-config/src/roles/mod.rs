@@ -6,6 +6,7 @@ mod common;
 mod coordinator;
 mod group;
 mod policy;
+mod restrictions;
 mod signer;
 mod store;
 mod witness;
@@ -18,6 +19,7 @@ pub use common::{
 pub use coordinator::{CoordinatorConfig, HedgingPolicy};
 pub use group::GroupConfig;
 pub use policy::{ChannelRange, PolicyConfig, PolicyKind};
+pub use restrictions::{RoleConfig, ValidSettings};
 pub use signer::{NonceQuotas, SignerConfig, WitnessPeer};
 pub use store::{StoreConfig, StoreMember};
 pub use witness::WitnessConfig;

@@ -1,11 +1,13 @@
 //! A signer's `[policy]` table.
 
+use std::collections::HashSet;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::common::ensure_in_range;
+use super::restrictions::{intersect_rules, intersect_trees};
 use crate::error::{Result, ensure};
 use crate::{Address, Name};
 
@@ -34,8 +36,8 @@ pub struct PolicyConfig {
     pub timeout_ms: Option<u64>,
 }
 
-/// The `kind` of a policy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The `kind` of a policy. Each accepts the fields of the previous ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum PolicyKind {
     /// Has no rule but `frozen`.
@@ -57,6 +59,25 @@ pub struct ChannelRange {
 }
 
 impl ChannelRange {
+    pub(super) fn intersect_all(
+        left: &Option<Vec<Self>>,
+        right: &Option<Vec<Self>>,
+    ) -> Option<Vec<Self>> {
+        intersect_rules(left, right, |left, right| {
+            let overlaps = left.iter().flat_map(|left| {
+                right.iter().map(|right| Self {
+                    first: left.first.max(right.first),
+                    last: left.last.min(right.last),
+                })
+            });
+            // Without repeats, any number of intersections with one list has a bounded length.
+            let mut seen = HashSet::new();
+            overlaps
+                .filter(|range| range.first <= range.last && seen.insert((range.first, range.last)))
+                .collect()
+        })
+    }
+
     pub(super) fn validate_all(
         field: impl std::fmt::Display,
         ranges: &Option<Vec<Self>>,
@@ -95,6 +116,23 @@ impl PolicyConfig {
     pub fn get_approver_timeout(&self) -> Option<Duration> {
         let timeout = Duration::from_millis(self.timeout_ms.unwrap_or(DEFAULT_APPROVER_TIMEOUT_MS));
         (self.kind == PolicyKind::Approver).then_some(timeout)
+    }
+
+    /// Returns the rules of both policies, with the approver of `self` if it has one.
+    pub(super) fn intersect(&self, other: &Self) -> Self {
+        let approver_source = if self.kind == PolicyKind::Approver { self } else { other };
+        Self {
+            kind: self.kind.max(other.kind),
+            frozen: self.frozen || other.frozen,
+            trees: intersect_trees(&self.trees, &other.trees),
+            channels: ChannelRange::intersect_all(&self.channels, &other.channels),
+            max_signatures_per_second: intersect_rules(
+                &self.max_signatures_per_second,
+                &other.max_signatures_per_second,
+                |first, second| *first.min(second),
+            ),
+            ..approver_source.clone()
+        }
     }
 
     /// Checks the limits, and that the fields belong to `kind`.

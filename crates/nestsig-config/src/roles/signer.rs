@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use super::common::{NodeConfig, TlsFiles, ensure_in_range, ensure_unique, resolve_paths};
+use super::restrictions::{RoleConfig, ValidSettings};
 use crate::error::{FileContext, Result, ensure};
 use crate::{Address, AuditLogConfig, FormatVersion, HexBytes, KeyFile, Name, PolicyConfig, files};
 
@@ -110,14 +111,51 @@ impl SignerConfig {
     pub fn validate(&self) -> Result<()> {
         self.node.validate()?;
         self.nonces.validate()?;
-        ensure_unique("parents", &self.parents)?;
-        ensure!(!self.witnesses.is_empty(), "witnesses: expected at least 1, got 0");
-        ensure_unique("witnesses", self.witnesses.iter().map(|witness| &witness.address))?;
-        ensure!(
-            !self.parents.contains(&self.node.name),
-            "parents: expected other names than node.name, got `{}`",
-            self.node.name
-        );
+        validate_parents(&self.parents, &self.node.name)?;
+        validate_witnesses(&self.witnesses)?;
         self.policy.validate()
     }
+}
+
+impl RoleConfig for SignerConfig {
+    fn load_file(path: &Path) -> Result<Self> {
+        Self::load(path)
+    }
+
+    fn get_node(&self) -> &NodeConfig {
+        &self.node
+    }
+
+    fn get_tls_files(&self) -> &TlsFiles {
+        &self.tls
+    }
+
+    fn restrict_access(&mut self, settings: &mut ValidSettings) {
+        settings.restrict_names("parents", &mut self.parents, |names| {
+            validate_parents(names, &self.node.name)
+        });
+        let witnesses =
+            settings.get_validated("witnesses", |list: &Vec<_>| validate_witnesses(list));
+        if let Some(witnesses) = witnesses {
+            self.witnesses.retain(|running| witnesses.iter().any(|new| new.pin == running.pin));
+        }
+        if let Some(policy) = settings.get_policy() {
+            self.policy = self.policy.intersect(&policy);
+        }
+        self.policy.frozen |= settings.is_set("policy.frozen");
+        self.cordoned |= settings.is_set("cordoned");
+    }
+}
+
+fn validate_parents(parents: &[Name], own_name: &Name) -> Result<()> {
+    ensure!(
+        !parents.contains(own_name),
+        "parents: expected other names than node.name, got `{own_name}`"
+    );
+    ensure_unique("parents", parents)
+}
+
+fn validate_witnesses(witnesses: &[WitnessPeer]) -> Result<()> {
+    ensure!(!witnesses.is_empty(), "witnesses: expected at least 1, got 0");
+    ensure_unique("witnesses", witnesses.iter().map(|witness| &witness.address))
 }

@@ -6,6 +6,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::common::{NodeConfig, TlsFiles, ensure_unique, resolve_paths};
+use super::restrictions::{RoleConfig, ValidSettings};
 use crate::error::{FileContext, Result};
 use crate::{FormatVersion, Name, files};
 
@@ -39,5 +40,24 @@ impl WitnessConfig {
     pub fn validate(&self) -> Result<()> {
         self.node.validate()?;
         ensure_unique("signers", &self.signers)
+    }
+}
+
+impl RoleConfig for WitnessConfig {
+    fn load_file(path: &Path) -> Result<Self> {
+        Self::load(path)
+    }
+
+    fn get_node(&self) -> &NodeConfig {
+        &self.node
+    }
+
+    fn get_tls_files(&self) -> &TlsFiles {
+        &self.tls
+    }
+
+    fn restrict_access(&mut self, settings: &mut ValidSettings) {
+        settings
+            .restrict_names("signers", &mut self.signers, |names| ensure_unique("signers", names));
     }
 }

@@ -4,9 +4,12 @@ use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
+use nestsig_signer_core::Nonce;
 use rustc_hash::FxHashSet;
 
+use super::signing::SigningTask;
 use crate::enrollment::Enrollments;
+use crate::parents::Parents;
 use crate::report::Reason;
 use crate::token_bucket::TokenBucket;
 use crate::wire::KeyBytes;
@@ -68,18 +71,12 @@ impl Rule {
     }
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Decision {
-    Allow,
-    Refuse(Rule),
-    AskApprover { timeout: Duration },
-}
-
 /// Evaluates a [`Policy`].
 pub(super) struct PolicyEngine {
     policy: Policy,
     allowed_tree_keys: FxHashSet<KeyBytes>,
     rate_limit: TokenBucket,
+    approver_generation: u64,
 }
 
 impl PolicyEngine {
@@ -90,7 +87,12 @@ impl PolicyEngine {
             .flatten()
             .filter_map(|name| enrollments.find_tree_key(name))
             .collect();
-        Self { policy, allowed_tree_keys, rate_limit: TokenBucket::default() }
+        Self {
+            policy,
+            allowed_tree_keys,
+            rate_limit: TokenBucket::default(),
+            approver_generation: 0,
+        }
     }
 
     pub(super) fn policy(&self) -> &Policy {
@@ -99,33 +101,68 @@ impl PolicyEngine {
 
     /// Replaces the policy without refilling the token bucket.
     pub(super) fn reload(&mut self, policy: Policy, enrollments: &Enrollments) {
-        *self = Self { rate_limit: self.rate_limit, ..Self::new(policy, enrollments) };
+        *self = Self {
+            rate_limit: self.rate_limit,
+            approver_generation: self.approver_generation,
+            ..Self::new(policy, enrollments)
+        };
     }
 
-    pub(crate) fn decide_request(
-        &mut self,
-        now: Instant,
-        tree_key: &KeyBytes,
-        channel: Option<u32>,
-    ) -> Decision {
-        let rules = &self.policy;
-        if rules.is_frozen {
-            return Decision::Refuse(Rule::Frozen);
-        }
-        if rules.trees.is_some() && !self.allowed_tree_keys.contains(tree_key) {
-            return Decision::Refuse(Rule::Trees);
-        }
-        if let Some(ranges) = &rules.channels
-            && !channel.is_some_and(|channel| ranges.iter().any(|range| range.contains(&channel)))
-        {
-            return Decision::Refuse(Rule::Channels);
-        }
-        if rules
+    pub(super) fn invalidate_approvals(&mut self) {
+        self.approver_generation += 1;
+    }
+
+    /// Identifies the current approver, if there is one.
+    pub(super) fn get_approver_generation(&self) -> Option<u64> {
+        self.policy.approver_timeout.map(|_| self.approver_generation)
+    }
+
+    pub(super) fn allows_tree(&self, tree_key: &KeyBytes) -> bool {
+        self.policy.trees.is_none() || self.allowed_tree_keys.contains(tree_key)
+    }
+
+    /// Charges one request to the rate limit, and returns whether it is within the limit.
+    pub(super) fn take_token(&mut self, now: Instant) -> bool {
+        self.policy
             .max_signatures_per_second
-            .is_some_and(|rate| !self.rate_limit.take_token(now, rate))
+            .is_none_or(|rate| self.rate_limit.take_token(now, rate))
+    }
+
+    /// Returns the enrollment or local rule that now forbids `task`, other than the rate limit.
+    pub(super) fn find_violated_rule(
+        &self,
+        parents: &Parents<Nonce>,
+        task: &SigningTask,
+    ) -> Option<Rule> {
+        let (tree_key, selector) = (&task.request.header.tree_key, &task.context.selector);
+        let enrollments = parents.enrollments();
+        if !enrollments.allows_parent(tree_key, parents.get_parent_name(&task.request))
+            || enrollments.get_for_mode(tree_key, selector.counterparty.is_some()).is_none()
         {
-            return Decision::Refuse(Rule::RateLimit);
+            return Some(Rule::Enrollment);
         }
-        rules.approver_timeout.map_or(Decision::Allow, |timeout| Decision::AskApprover { timeout })
+        if self.policy.is_frozen {
+            return Some(Rule::Frozen);
+        }
+        if !self.allows_tree(tree_key) {
+            return Some(Rule::Trees);
+        }
+        let ranges = self.policy.channels.as_ref()?;
+        let is_allowed = selector
+            .channel
+            .is_some_and(|channel| ranges.iter().any(|range| range.contains(&channel)));
+        (!is_allowed).then_some(Rule::Channels)
+    }
+
+    /// Returns the rule that now forbids sending the finished signature of `task`.
+    pub(super) fn find_withholding_rule(
+        &self,
+        parents: &Parents<Nonce>,
+        task: &SigningTask,
+    ) -> Option<Rule> {
+        let generation = self.get_approver_generation();
+        let lacks_approval = generation.is_some() && generation != task.approver_generation;
+        self.find_violated_rule(parents, task)
+            .or(lacks_approval.then_some(Rule::ApproverUnavailable))
     }
 }

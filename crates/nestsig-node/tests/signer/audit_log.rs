@@ -41,3 +41,19 @@ fn refusals_and_failures_are_logged_with_their_parent() {
     let expected = [AuditDecision::Refused("frozen"), AuditDecision::Failed(Reason::NonceLost)];
     assert_eq!(Vec::from_iter(entries), expected.map(|decision| ("parent", decision)));
 }
+
+#[test]
+fn last_entry_of_a_withheld_signature_is_a_refusal() {
+    let mut network = Network::start();
+    network.signer.enable_audit_log();
+    let nonces = [(); 2].map(|()| network.commit_nonce(false));
+    let ids = nonces.map(|nonce| network.start_signing(nonce, TREE_KEY));
+    network.signer.set_policy(network.now, Policy { trees: Some(Vec::new()), ..Policy::default() });
+    finish_write(&mut network, true);
+    finish_write(&mut network, true);
+    assert_eq!(ids.map(|id| network.get_reply(id)), [Some(REFUSED), Some(REFUSED)]);
+    // The first request's entry was already being written.
+    let decisions = Vec::from_iter(network.audit_entries.iter().map(|entry| entry.decision));
+    let refusal = AuditDecision::Refused("trees");
+    assert_eq!(decisions, [AuditDecision::Signed, refusal, refusal]);
+}

@@ -112,13 +112,62 @@ fn local_rules_apply_before_the_approver() {
 }
 
 #[test]
-fn freeze_stops_a_signature_that_awaits_its_witness() {
+fn restriction_stops_a_signature_that_awaits_its_witness() {
+    let enrollments = || Network::start().enrollments;
+    for (enrollments, policy, expected) in [
+        (enrollments(), Policy::default(), Reply::Signed),
+        (enrollments(), Policy { is_frozen: true, ..Policy::default() }, REFUSED),
+        (enrollments(), Policy { trees: Some(Vec::new()), ..Policy::default() }, REFUSED),
+        (enrollments(), Policy { channels: Some(Vec::new()), ..Policy::default() }, REFUSED),
+        (enrollments(), APPROVER, UNAVAILABLE),
+        (Enrollments::default(), Policy::default(), REFUSED),
+    ] {
+        let mut network = Network::start();
+        let nonce = network.commit_nonce(false);
+        network.witnesses[0].is_paused = true;
+        let request_id = network.start_signing(nonce, TREE_KEY);
+        network.witnesses[0].is_paused = false;
+        network.signer.set_enrollments(enrollments, LIMITS.parent_count);
+        set_policy(&mut network, policy);
+        assert_eq!(network.get_reply(request_id), Some(expected));
+    }
+}
+
+#[test]
+fn unchanged_policy_neither_charges_nor_asks_again() {
     let mut network = Network::start();
-    let nonce = network.commit_nonce(false);
-    network.witnesses[0].is_paused = true;
-    let request_id = network.start_signing(nonce, TREE_KEY);
-    network.witnesses[0].is_paused = false;
-    set_policy(&mut network, Policy { is_frozen: true, ..Policy::default() });
+    let policy = Policy { max_signatures_per_second: NonZeroU32::new(2), ..APPROVER };
+    set_policy(&mut network, policy.clone());
+    let nonces = [(); 2].map(|()| network.commit_nonce(false));
+    let request_ids = nonces.map(|nonce| network.start_signing(nonce, TREE_KEY));
+    set_policy(&mut network, policy);
+    assert_eq!(network.approval_requests.len(), 2);
+    answer_approval(&mut network, 0, Approval::Approved);
+    answer_approval(&mut network, 1, Approval::Denied);
+    assert_eq!(request_ids.map(|id| network.get_reply(id)), [Some(Reply::Signed), Some(REFUSED)]);
+}
+
+#[test]
+fn no_nonce_is_reserved_for_a_tree_that_the_policy_forbids() {
+    let mut network = Network::start();
+    for policy in
+        [Policy { is_frozen: true, ..APPROVER }, Policy { trees: Some(Vec::new()), ..APPROVER }]
+    {
+        set_policy(&mut network, policy);
+        network.signer.set_cordoned(network.now, false);
+        assert_eq!(network.request_nonce(true), REFUSED);
+        set_policy(&mut network, APPROVER);
+        assert!(matches!(network.request_nonce(true), Reply::Nonce(_)));
+    }
+}
+
+#[test]
+fn new_approver_decides_the_waiting_requests() {
+    let (mut network, [request_id]) = start_with_pending_approvals();
+    network.signer.invalidate_approvals();
+    set_policy(&mut network, APPROVER);
+    answer_approval(&mut network, 0, Approval::Approved);
+    answer_approval(&mut network, 1, Approval::Denied);
     assert_eq!(network.get_reply(request_id), Some(REFUSED));
 }
 

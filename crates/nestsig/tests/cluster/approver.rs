@@ -23,7 +23,7 @@ use crate::support::{
 };
 
 /// Returns a request to spend a 1,000,000 sat output, of which all but `spent_sat` is change.
-fn build_spend(spent_sat: u64) -> SignRequest {
+pub(crate) fn build_spend(spent_sat: u64) -> SignRequest {
     let create_output = |key_byte: u8, value_sat| TxOut {
         value: Amount::from_sat(value_sat),
         script_pubkey: ScriptBuf::from_bytes([&[0x51, 32][..], &[key_byte; 32]].concat()),

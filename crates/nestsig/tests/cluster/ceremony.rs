@@ -177,8 +177,14 @@ fn enrollment_that_cannot_take_effect_is_refused() {
         &workspace,
         &[
             (&format!("{init} --dir h --name b"), "expected another name"),
-            ("nestsig enroll --dir a --invitation own-name.toml --tree-key $(cat t.hex)", "expected another name"),
-            ("nestsig enroll --dir g --invitation u.toml --allow-counterparty=false", "got a group"),
+            (
+                "nestsig enroll --dir a --invitation own-name.toml --tree-key $(cat t.hex)",
+                "expected another name",
+            ),
+            (
+                "nestsig enroll --dir g --invitation u.toml --allow-counterparty=false",
+                "got a group",
+            ),
         ],
     );
 }
@@ -214,7 +220,9 @@ fn replica_from_a_backup_stays_frozen_and_is_in_its_descriptor() {
         if cmp a/tls.key a2/tls.key; then exit 1; fi
         grep '^file = \"audit.jsonl' a2/config.toml
         test -e a2/frozen; test ! -e a2/cordoned
-        grep '127.0.0.1:7101.*host-2:7111' a2/descriptor.toml";
+        grep '127.0.0.1:7101.*host-2:7111' a2/descriptor.toml
+        nestsig backup restore --dir moved $options --identity-file a.identity --address host-3:7101
+        grep -F '[\"host-3:7101\"]' moved/descriptor.toml";
     prepare_workspace().run_script(".", script).unwrap();
 }
 

@@ -145,7 +145,10 @@ fn rotation_neither_reuses_a_pending_key_nor_keeps_the_previous_one() {
     let install = "nestsig certificate install --certificate new.crt --ca ca/ca.crt --dir";
     assert_refusals(
         &workspace,
-        &[(request, "tls.next.key is pending"), (&format!("{install} unwritable"), "missing/ca.crt")],
+        &[
+            (request, "tls.next.key is pending"),
+            (&format!("{install} unwritable"), "missing/ca.crt"),
+        ],
     );
     let output = workspace.run_script(".", &format!("{install} a; ls a/*.key")).unwrap();
     let old_pin = hex::encode(nestsig_tls::read_identity(&workspace.join("a.crt")).unwrap().pin);
@@ -179,7 +182,8 @@ fn revocation_reaches_every_configuration_and_covers_every_node_of_a_bundle() {
 
 #[test]
 fn concurrent_pins_and_revocations_through_a_link_all_last() {
-    let script = "nestsig init client --dir client --name client --grpc-address h:1 --http-address h:2
+    let script =
+        "nestsig init client --dir client --name client --grpc-address h:1 --http-address h:2
         mkdir managed; mv client/cluster.json managed; ln -s ../managed/cluster.json client
         for index in $(seq 16); do
             sed \"s/^tree = .*/tree = 't$index'/\" t.toml > $index.toml

@@ -6,7 +6,9 @@ use nestsig_client::{Client, ClientTls, ClusterFile, ErrorCode, SignRequest};
 use nestsig_harness::{Cluster, Signal, wait_until};
 use serde_json::{Value, json};
 
-use crate::support::{BINARY, SMALL_TOPOLOGY, build_request, start_cluster, wait_until_signing};
+use crate::support::{
+    BINARY, SMALL_TOPOLOGY, build_request, reload_process, start_cluster, wait_until_signing,
+};
 
 /// Makes the signer `alice`, which has a certificate, a second client.
 const SECOND_CLIENT: &str =
@@ -22,7 +24,7 @@ fn extend_coordinator_config(cluster: &Cluster, text: &str) {
     cluster.send_signal("coordinator", 0, Signal::SIGHUP).unwrap();
 }
 
-async fn connect_as(cluster: &Cluster, name: &str) -> Client {
+pub(crate) async fn connect_as(cluster: &Cluster, name: &str) -> Client {
     let directory = &cluster.get_process(name, 0).unwrap().data_dir;
     let (certificate, key) = (directory.join("tls.crt"), directory.join("tls.key"));
     let client_tls = ClientTls { certificate, key, ..cluster.file().client_tls.clone() };
@@ -52,18 +54,14 @@ async fn client_reads_the_records_of_another_only_with_a_grant() {
     assert_eq!(other.release_nonce("nonce").await.unwrap_err().code(), ErrorCode::Unauthorized);
 }
 
-/// The reload fails, but its `clients` apply regardless, since they may be a restriction.
 #[tokio::test]
 async fn second_name_of_a_key_does_not_grant_it() {
     let topology = SMALL_TOPOLOGY.replace("main =", r#"test = ["pair", "alice"], main ="#);
     let cluster = start_cluster(&topology, &[]).await;
-    extend_coordinator_config(&cluster, &format!("{SECOND_CLIENT}\ntrees = ['test']"));
-    let client = connect_as(&cluster, "alice").await;
-    let names_other_tree = || async {
-        let error = client.sign(build_request("test")).await.unwrap_err();
-        error.to_string() == r#"unauthorized: client "alice" may not use tree "main""#
-    };
-    wait_until("the rejection names the other tree", names_other_tree).await.unwrap();
+    append_config(&cluster, "coordinator", &format!("{SECOND_CLIENT}\ntrees = ['test']"));
+    assert!(!reload_process(&cluster, "coordinator", 0).await);
+    let error = connect_as(&cluster, "alice").await.sign(build_request("test")).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::Unauthorized);
 }
 
 #[tokio::test]

@@ -44,7 +44,12 @@ impl Deployment {
         self.run_scripts(page, heading, ignore_errors);
     }
 
-    fn run_scripts(&mut self, page: &'static str, heading: &str, build_script: fn(&str) -> String) -> String {
+    fn run_scripts(
+        &mut self,
+        page: &'static str,
+        heading: &str,
+        build_script: fn(&str) -> String,
+    ) -> String {
         let section = page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
         let mut output = String::new();
         for block in section.split("```").filter_map(|block| block.strip_prefix("sh\n# Owners: ")) {

@@ -15,6 +15,7 @@ mod counterparty;
 mod deployment_guide;
 mod dev_up;
 mod enrollment;
+mod failed_reloads;
 mod released_stores;
 mod secret_rotation;
 mod store_backup;

@@ -131,6 +131,18 @@ async fn key_path_is_signed_for_each_kind_of_output_and_encoding() {
 }
 
 #[tokio::test]
+async fn output_replaces_a_psbt_but_no_key() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let unsigned = build_sweep(&mut create_wallet(&cluster, "tr(XPUB/*)", 1), 500).to_string();
+    let key_path = cluster.get_process("alice", 0).unwrap().data_dir.join("signer.key.age");
+    for (path, is_psbt) in [(key_path, false), (cluster.directory().join("unsigned.psbt"), true)] {
+        let result = sign_file(&cluster, &unsigned, &format!("--output {}", path.display())).await;
+        assert_eq!(result.is_ok(), is_psbt, "{result:?}");
+        assert_eq!(std::fs::read(path).unwrap().starts_with(b"psbt"), is_psbt);
+    }
+}
+
+#[tokio::test]
 async fn unusual_inputs_are_skipped_or_need_an_option() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     let mut wallet = create_wallet(&cluster, "tr(XPUB/*)", 2);

@@ -25,7 +25,8 @@ async fn start_deployment() -> (Deployment, Client) {
 
 async fn assert_repeat_keeps_records(deployment: &mut Deployment, heading: &str) {
     let request = build_request("custody");
-    let session = sign_and_verify(&connect_when_signing(deployment, "custody").await, &request).await;
+    let session =
+        sign_and_verify(&connect_when_signing(deployment, "custody").await, &request).await;
     deployment.repeat_blocks(RUNBOOK, heading);
     let client = connect_when_signing(deployment, "custody").await;
     assert_eq!(sign_and_verify(&client, &request).await, session);
@@ -60,7 +61,8 @@ async fn owners_handle_a_slow_leaf_a_full_disk_and_a_stolen_key() {
         .map(|path| deployment.workspace.read_file(path));
     assert_ne!(new_key, pending_key);
     let url = format!("http://{}:9101/metrics", deployment.hosts["alice"]);
-    let has_reloaded = || async { !fetch_text(&url).await.unwrap().contains("config_reloads_total 0") };
+    let has_reloaded =
+        || async { !fetch_text(&url).await.unwrap().contains("config_reloads_total 0") };
     nestsig_harness::wait_until("the signer has reloaded", has_reloaded).await.unwrap();
     let script = "nestsig freeze --config old-files/config.toml";
     deployment.workspace.run_script("alice", script).unwrap_err();
@@ -86,8 +88,10 @@ async fn owners_replace_the_coordinator_and_a_signer_from_backups() {
     deployment.run_blocks_twice(RUNBOOK, "A compromised coordinator");
     let client = connect_when_signing(&deployment, "custody").await;
     assert_eq!(sign_and_verify(&client, &request).await, session);
-    let config = CoordinatorConfig::load(&deployment.workspace.join("operator/coordinator/config.toml"));
-    let old_identity = nestsig_tls::read_identity(&deployment.workspace.join("public/coordinator.crt"));
+    let config =
+        CoordinatorConfig::load(&deployment.workspace.join("operator/coordinator/config.toml"));
+    let old_identity =
+        nestsig_tls::read_identity(&deployment.workspace.join("public/coordinator.crt"));
     assert_eq!(config.unwrap().tls.revoked_keys, [HexBytes(old_identity.unwrap().pin)]);
     assert_repeat_keeps_records(&mut deployment, "A compromised coordinator").await;
 

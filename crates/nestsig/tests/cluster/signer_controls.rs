@@ -155,8 +155,13 @@ async fn freeze_covers_the_named_replica_although_another_one_writes_its_file() 
     fs::copy(get_path(&cluster, "bob", 1, "config.toml"), &config_path).unwrap();
     let listen = SignerConfig::load(&config_path).unwrap().listen;
     replace_text(&config_path.with_file_name("descriptor.toml"), &format!(", \"{listen}\""), "");
+    cluster.kill_process("bob", 1).await.unwrap();
+    let mut command = tokio::process::Command::new(BINARY);
+    let _signer = command.args(["signer", "--config"]).arg(&config_path).kill_on_drop(true).spawn();
+    let read_gauge = || cluster.read_metric("bob", 1, "nestsig_signer_frozen", &[]);
+    wait_until("the signer has started", || async { read_gauge().await.is_ok() }).await.unwrap();
     run_command(Command::new(BINARY).args(["freeze", "--config"]).arg(config_path)).unwrap();
-    assert_eq!(cluster.read_metric("bob", 1, "nestsig_signer_frozen", &[]).await.unwrap(), 1.0);
+    assert_eq!(read_gauge().await.unwrap(), 1.0);
 }
 
 #[tokio::test]

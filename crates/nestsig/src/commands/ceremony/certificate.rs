@@ -63,8 +63,8 @@ impl RevokedKey {
     fn read_pins(self) -> Result<Vec<HexBytes<32>>> {
         let Some(path) = self.certificate else { return Ok(Vec::from_iter(self.pin)) };
         let certificates = nestsig_tls::read_certificates(&path)?;
-        let first_pin =
-            nestsig_tls::compute_pin(&certificates[0]).with_context(|| path.display().to_string())?;
+        let first_pin = nestsig_tls::compute_pin(&certificates[0])
+            .with_context(|| path.display().to_string())?;
         // The issuers in a chain have no identity.
         let identities = certificates[1..].iter().flat_map(Identity::from_certificate);
         let pins = [first_pin].into_iter().chain(identities.map(|identity| identity.pin));
@@ -80,7 +80,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 directory.install_certificate(NewCertificate { certificate, ca, peer_ca })?;
             report.warnings.into_iter().for_each(print_warning);
             report.superseded_pin.into_iter().try_for_each(|pin| {
-                print_line(format!("Deleted the previous key {pin}. Its copies work until it is revoked."))
+                print_line(format!(
+                    "Deleted the previous key {pin}. Its copies work until it is revoked."
+                ))
             })
         }
         Command::Revoke { directory, key } => {

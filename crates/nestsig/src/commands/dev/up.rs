@@ -37,7 +37,8 @@ pub(crate) fn run(Arguments { data_dir, options }: Arguments) -> Result<()> {
     let topology = Topology::load(&options.topology)?;
     files::create_private_directory(&data_dir)?;
     let directory = fs::canonicalize(&data_dir)?;
-    let lock = File::open(&directory)?;
+    // The directory's own lock belongs to the commands that edit its cluster file.
+    let lock = File::options().create(true).append(true).open(directory.join("dev-up.lock"))?;
     lock.try_lock()
         .with_context(|| format!("another `dev up` is using {}", directory.display()))?;
     // Scripts wait for this file, so one left by a killed `dev up` must not be visible.

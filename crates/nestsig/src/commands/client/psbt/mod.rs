@@ -75,7 +75,6 @@ pub(super) fn run(Command::Sign(arguments): Command) -> Result<()> {
             sign_inputs(&client, &arguments, &mut document.psbt, &spent_outputs).await?;
         let bytes = document.serialize()?;
         if let Some(path) = output {
-            let _lock = files::lock_files([path])?;
             check_output(path)?;
             files::replace_public_file(path, &bytes)?;
         }
@@ -96,7 +95,8 @@ pub(super) fn run(Command::Sign(arguments): Command) -> Result<()> {
 /// Accepts the magic bytes of BIP-174 in binary, base64 and hex.
 fn check_output(path: &Path) -> nestsig_config::Result<()> {
     files::check_output(path, "a PSBT", |header| {
-        let header = header.strip_prefix("\u{feff}".as_bytes()).unwrap_or(header).trim_ascii_start();
+        let header =
+            header.strip_prefix("\u{feff}".as_bytes()).unwrap_or(header).trim_ascii_start();
         let prefixes: [&[u8]; _] = [b"psbt\xff", b"cHNidP", b"70736274ff", b"70736274FF"];
         prefixes.iter().any(|prefix| header.starts_with(prefix))
     })
