@@ -9,7 +9,7 @@ signer sent. With `--control`, the signer is not frozen.
 import json
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
@@ -17,7 +17,6 @@ from support.config import get_config_path
 from support.processes import read_metric, reload_process, restart_with_log, stop_process
 
 
-@known_issue
 def test_audit_line_for_withheld_signature():
     with create_two_signer_cluster() as cluster:
         [signer] = cluster.find_processes("signer", "a")

@@ -13,13 +13,12 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.commands import BINARY, run_setup_command
 
 TREE_COUNT, ROUND_COUNT = 4, 20
 
 
-@known_issue
 def test_concurrent_pins_lose_updates():
     with tempfile.TemporaryDirectory() as root:
         os.chdir(root)

@@ -9,7 +9,7 @@ runbook demands "after each change", or follows "Add a replica". With `--control
 after the first backup.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.concurrency import wait_until
 from support.deployment import Deployment, read_blocks
 
@@ -18,7 +18,6 @@ def read_owner_block(page, heading, owner):
     return next(script for owners, script in read_blocks(page, heading) if owner in owners)
 
 
-@known_issue
 def test_documented_blocks_destroy_backup_passphrase():
     with Deployment() as deployment:
         deployment.run_section("deployment", "The ceremony")

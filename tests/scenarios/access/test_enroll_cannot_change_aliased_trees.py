@@ -8,13 +8,12 @@ reservations. With `--control`, the signer has only one tree.
 
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_topology
 from support.commands import run_command, run_nestsig
 from support.processes import reload_process
 
 
-@known_issue
 def test_enroll_cannot_change_aliased_trees():
     trees = {"t": ["a", "b"]} if IS_CONTROL else {"t": ["a", "b"], "u": ["a", "b"]}
     with Cluster(write_topology(["a", "b"], {}, trees), "--allow-counterparty") as cluster:

@@ -6,11 +6,10 @@ Expected: a command refuses the name, or the signer's configuration stays valid.
 signer is in a tree already, names his group `bob`. With `--control` he names it `desk`.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.deployment import Deployment
 
 
-@known_issue
 def test_enroll_writes_invalid_config():
     with Deployment() as deployment:
         deployment.run_section("deployment", "The ceremony")

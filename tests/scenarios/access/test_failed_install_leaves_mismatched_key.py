@@ -12,14 +12,13 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
 from support.processes import is_ready, read_log_tail, restart_with_log, stop_process
 
 
-@known_issue
 def test_failed_install_leaves_mismatched_key():
     with create_two_signer_cluster() as cluster, contextlib.ExitStack() as stack:
         [signer], root = cluster.find_processes("signer", "a"), Path(cluster.directory.name)

@@ -11,13 +11,12 @@ import re
 from pathlib import Path
 
 from support.api import describe_answer, get_error_code, sign_as
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path, replace_text
 from support.processes import reload_process
 
 
-@known_issue
 def test_failed_reload_keeps_removed_access():
     with Cluster(
         write_topology(["a", "b", "c"], {}, {"t": ["a", "b"], "left": ["a", "c"]})

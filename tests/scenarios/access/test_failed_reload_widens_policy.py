@@ -15,7 +15,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 
 from support.api import is_signed
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path
@@ -44,7 +44,6 @@ def is_restriction_removed(cluster, signer, preceding_line, restriction):
     return is_removed
 
 
-@known_issue
 def test_failed_reload_widens_policy():
     with create_two_signer_cluster() as cluster:
         [signer], [coordinator] = (

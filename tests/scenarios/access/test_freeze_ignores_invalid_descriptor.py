@@ -10,14 +10,13 @@ import re
 import tomllib
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path
 from support.processes import read_metric, stop_process
 
 
-@known_issue
 def test_freeze_ignores_invalid_descriptor():
     with create_two_signer_cluster("--signer-replicas", 3) as cluster:
         replicas = cluster.find_processes("signer", "a")

@@ -11,7 +11,7 @@ import shutil
 import tomllib
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_command
 from support.concurrency import wait_until
@@ -19,7 +19,6 @@ from support.config import get_config_path
 from support.processes import is_ready, read_metric, restart_with_log, stop_process
 
 
-@known_issue
 def test_freeze_trusts_shared_marker():
     with create_two_signer_cluster("--signer-replicas", 2) as cluster:
         first, second = cluster.find_processes("signer", "a")

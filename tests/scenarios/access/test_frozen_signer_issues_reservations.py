@@ -5,13 +5,12 @@ Expected (docs/policy.md): a frozen replica "refuses everything". Trigger: `nest
 then a reservation. With `--control` the signer is also cordoned.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_nestsig
 from support.config import get_config_path
 
 
-@known_issue
 def test_frozen_signer_issues_reservations():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [signer] = cluster.find_processes("signer", "a")

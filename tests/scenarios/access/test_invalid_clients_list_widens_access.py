@@ -8,7 +8,7 @@ Triggers: (1) a second [[clients]] entry with the same name; (2) an empty `id_pr
 import secrets
 
 from support.api import describe_answer, get_error_code, sign_as
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.commands import run_command
 from support.config import get_config_path
@@ -30,7 +30,6 @@ FORBIDDEN_CALLS = {
 }
 
 
-@known_issue
 def test_invalid_clients_list_widens_access():
     with Cluster(
         write_topology(["a", "b", "c"], {}, {"t": ["a", "b"], "treasury": ["a", "c"]})

@@ -10,13 +10,12 @@ import collections
 from pathlib import Path
 
 from support.api import describe_answer, sign_as
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, replace_text
 from support.processes import reload_process
 
 
-@known_issue
 def test_invalid_parents_drop_enrollments():
     with create_two_signer_cluster() as cluster:
         [signer] = cluster.find_processes("signer", "a")

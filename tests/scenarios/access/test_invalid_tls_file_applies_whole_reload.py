@@ -13,7 +13,7 @@ import secrets
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states, reserve_nonces
 from support.cluster import Cluster, write_topology
 from support.commands import run_nestsig
@@ -34,7 +34,6 @@ def reload_invalid_file(signer, text):
     return has_failed
 
 
-@known_issue
 def test_invalid_tls_file_applies_whole_reload():
     problems = []
     with Cluster(

@@ -14,14 +14,13 @@ import grpc
 
 from support.api import describe_answer
 from support.approvers import compute_request_id
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.identities import create_identity
 from support.processes import set_policy
 from support.protobuf import decode_fields, encode_field
 
 
-@known_issue
 def test_long_denial_reason_is_retried():
     call_times = []
 

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from support.api import open_connection, send_call, verify_signature
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import build_completion, reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -61,7 +61,6 @@ def is_signed_after(restrict_signer):
         return verify_signature(output_key, bytes.fromhex(body["message"]), answer.result())
 
 
-@known_issue
 def test_narrowed_policy_releases_waiting_signature():
     names = [
         function.__name__

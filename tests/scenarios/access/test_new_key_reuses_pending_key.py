@@ -11,14 +11,13 @@ import shutil
 import ssl
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_nestsig, run_setup_command
 from support.config import get_config_path
 from support.processes import reload_config
 
 
-@known_issue
 def test_new_key_reuses_pending_key():
     with create_two_signer_cluster() as cluster:
         root, directory = (

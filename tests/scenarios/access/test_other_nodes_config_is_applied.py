@@ -10,7 +10,7 @@ the other node's file has the restriction too.
 import secrets
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
@@ -55,7 +55,6 @@ def is_restriction_removed(role, original_text, restricted_text):
         return wait_until(lambda: is_signed(cluster), 4)
 
 
-@known_issue
 def test_other_nodes_config_is_applied():
     removed_names = [
         name for name, restriction in RESTRICTIONS.items() if is_restriction_removed(*restriction)

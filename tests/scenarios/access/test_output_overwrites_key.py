@@ -7,13 +7,12 @@ files.
 
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_nestsig
 from support.psbt import build_psbt, run_psbt_sign
 
 
-@known_issue
 def test_output_overwrites_key():
     with create_two_signer_cluster() as cluster:
         cluster.wait_until_signing("t")

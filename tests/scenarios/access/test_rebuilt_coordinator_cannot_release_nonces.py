@@ -11,7 +11,7 @@ section "A lost store" runs instead, which keeps the audit key.
 import re
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.config import replace_text
 from support.deployment import Deployment
@@ -22,7 +22,6 @@ WAIT_UNTIL_READY = (
 )
 
 
-@known_issue
 def test_rebuilt_coordinator_cannot_release_nonces():
     def run_checked(owner, script):
         status, output = deployment.run_script(owner, script)

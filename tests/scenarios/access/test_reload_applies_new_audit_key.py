@@ -12,13 +12,12 @@ import secrets
 from pathlib import Path
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.concurrency import wait_until
 from support.processes import read_log_tail, reload_process, set_policy
 
 
-@known_issue
 def test_reload_applies_new_audit_key():
     with Cluster(write_topology(["a", "b", "c"], {"g": ["b", "c"]}, {"t": ["a", "g"]})) as cluster:
         [coordinator], [signer] = (

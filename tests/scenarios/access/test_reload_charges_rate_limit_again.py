@@ -13,7 +13,7 @@ import grpc
 from coincurve import PrivateKey
 
 from support.approvers import compute_request_id
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path, replace_text
@@ -28,7 +28,6 @@ def approve_request(request, _context):
     return encode_field(1, 1) + encode_field(3, compute_request_id(decode_fields(request)))
 
 
-@known_issue
 def test_reload_charges_rate_limit_again():
     def sign_with_reservation(index):
         key, *nonce = (PrivateKey().public_key.format().hex() for _ in range(3))

@@ -13,14 +13,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 from support.api import describe_answer, open_connection, send_call
 from support.approvers import start_approver
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import build_completion, reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import reload_process, set_policy
 
 
-@known_issue
 def test_reload_discards_approver_decision():
     call_times = []
 

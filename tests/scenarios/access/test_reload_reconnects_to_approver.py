@@ -13,7 +13,7 @@ import tomllib
 
 from support.api import describe_answer
 from support.approvers import start_approver
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import build_completion, reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.link_proxy import LinkProxy
@@ -22,7 +22,6 @@ from support.processes import reload_process, set_policy
 SESSION_COUNT, ROUND_TRIP_MS = 6, 300
 
 
-@known_issue
 def test_reload_reconnects_to_approver():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [signer] = cluster.find_processes("signer", "a")

@@ -15,7 +15,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
 from support.api import can_sign, describe_answer, sign_as
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path
@@ -45,7 +45,6 @@ def renew_certificate(cluster, directory, start_offset_s):
     (directory / "tls.new").rename(directory / "tls.crt")
 
 
-@known_issue
 def test_renewed_certificate_is_never_retried():
     with create_two_signer_cluster() as cluster:
         [signer] = cluster.find_processes("signer", "a")

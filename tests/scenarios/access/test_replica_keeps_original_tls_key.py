@@ -9,11 +9,10 @@ its directory is accepted. With `--control`, the owner deletes the superseded ke
 
 import shutil
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.deployment import Deployment
 
 
-@known_issue
 def test_replica_keeps_original_tls_key():
     with Deployment() as deployment:
         for heading in ("The ceremony", "Add a tree", "Add a replica"):

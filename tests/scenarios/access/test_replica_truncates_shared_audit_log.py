@@ -17,7 +17,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import finish_bench, start_bench
 from support.cluster import Cluster, write_topology
 from support.commands import BINARY, run_command
@@ -34,7 +34,6 @@ from support.processes import (
 from support.tcp_proxy import find_free_port
 
 
-@known_issue
 def test_replica_truncates_shared_audit_log():
     topology = write_topology(["a", "b", "c"], {"g": ["a"]}, {"t": ["a", "b"], "u": ["g", "c"]})
     with Cluster(topology) as cluster, contextlib.ExitStack() as stack:

@@ -9,14 +9,13 @@ the file is `config.toml`.
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_nestsig
 from support.config import get_config_path
 from support.processes import reload_process, restart_with_log, stop_process
 
 
-@known_issue
 def test_revoke_succeeds_without_effect():
     with create_two_signer_cluster() as cluster:
         [coordinator], [signer] = (

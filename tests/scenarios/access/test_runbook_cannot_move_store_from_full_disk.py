@@ -11,12 +11,11 @@ import os
 import shutil
 import subprocess
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.deployment import Deployment, read_blocks
 
 
-@known_issue
 def test_runbook_cannot_move_store_from_full_disk():
     with Deployment() as deployment, contextlib.ExitStack() as stack:
         deployment.run_section("deployment", "The ceremony")

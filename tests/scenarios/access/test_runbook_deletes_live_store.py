@@ -7,7 +7,7 @@ Expected: a session that is signed after the block is still recorded after a res
 fails and deletes nothing. With `--control`, the setting is `directory = "store"`.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.commands import run_command
 from support.concurrency import wait_until
 from support.config import replace_text
@@ -19,7 +19,6 @@ nestsig coordinator --config coordinator/config.toml >> coordinator.log 2>&1 &
 echo $! > coordinator.pid"""
 
 
-@known_issue
 def test_runbook_deletes_live_store():
     with Deployment() as deployment:
         deployment.run_section("deployment", "The ceremony")

@@ -12,14 +12,13 @@ import shutil
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command, run_nestsig
 from support.deployment import read_blocks
 from support.processes import reload_process
 
 
-@known_issue
 def test_stolen_coordinator_key_survives_runbook():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         coordinator, data = cluster.find_processes("coordinator")[0], cluster.cluster_file.parent

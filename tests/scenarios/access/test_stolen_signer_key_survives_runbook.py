@@ -8,12 +8,11 @@ signer. With `--control`, the signer's owner also revokes the old key at the sig
 
 import shutil
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.deployment import Deployment
 
 
-@known_issue
 def test_stolen_signer_key_survives_runbook():
     with Deployment() as deployment:
         deployment.run_section("deployment", "The ceremony")

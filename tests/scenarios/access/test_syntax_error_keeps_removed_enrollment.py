@@ -11,13 +11,12 @@ import json
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path
 from support.processes import read_log_tail, read_metric, reload_process
 
 
-@known_issue
 def test_syntax_error_keeps_removed_enrollment():
     with Cluster(
         write_topology(["a", "b", "c"], {"g": ["b", "c"]}, {"t": ["a", "b"], "u": ["g", "a"]})

@@ -3,13 +3,16 @@
 use std::fs;
 use std::path::PathBuf;
 
+use futures::{StreamExt, stream};
 use nestsig_client::{Client, ClientTls, ErrorCode, SignRequest};
 use nestsig_config::ConfigFields;
 use nestsig_harness::Cluster;
+use nestsig_proto::v1::Frame;
 use nestsig_proto::v1::link_client::LinkClient;
 use nestsig_tls::{Target, create_channel, create_endpoint};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tonic::Code;
 
 use crate::approver::{bind_example_approver, build_spend, set_approver};
 use crate::client_access::connect_as;
@@ -82,7 +85,10 @@ async fn can_open_link(cluster: &Cluster, name: &str) -> bool {
     let target = Target::for_node(name, &fields.get::<String>("listen").unwrap());
     let credentials = ClientTls::load_credentials(&cluster.file().client_tls).unwrap();
     let mut client = LinkClient::new(create_channel(&credentials, target, create_endpoint()));
-    client.open(futures::stream::pending()).await.is_ok()
+    // The invalid frame ends an accepted link.
+    let frames = stream::iter([Frame { records: vec![0xff].into() }]).chain(stream::pending());
+    let Ok(mut replies) = client.open(frames).await else { return false };
+    !replies.get_mut().message().await.is_err_and(|status| status.code() == Code::PermissionDenied)
 }
 
 async fn assert_peer_stays_excluded(cluster: &Cluster, name: &str, setting: &str) {
