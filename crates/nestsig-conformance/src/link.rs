@@ -68,6 +68,7 @@ fn describe_record(record: &ChildRecord) -> (&'static str, Option<u64>) {
         }
         ChildRecord::NonceState { request_id, .. } => ("a nonce state", Some(request_id)),
         ChildRecord::Failure { request_id, .. } => ("a failure", Some(request_id)),
+        ChildRecord::Loss { request_id, .. } => ("a loss", Some(request_id)),
     }
 }
 

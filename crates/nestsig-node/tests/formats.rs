@@ -125,6 +125,7 @@ fn parent_records_match_their_snapshots() {
             );
         }
     }
+    assert_link_record(ParentRecord::Check { header, nonce_id }, &format!("0c {header_hex} bb*16"));
 }
 
 #[test]
@@ -160,6 +161,8 @@ fn child_records_match_their_snapshots() {
         ChildRecord::Failure { request_id, failure },
         "05 0000000000000102 01 55*912",
     );
+    let report = Box::new([0x55; REPORT_BYTES]);
+    assert_link_record(ChildRecord::Loss { request_id, report }, "09 0000000000000102 55*912");
     for (kind, code) in
         [(NoticeKind::Stale, "00"), (NoticeKind::Lost, "01"), (NoticeKind::Draining, "02")]
     {

@@ -66,6 +66,8 @@ pub struct Simulation {
     pub(crate) network: Network,
     pub(crate) store: StoreModel,
     pub(crate) calls: Vec<CallEntry>,
+    /// The statuses that the coordinators exchanged last.
+    pub(crate) exchanged_statuses: Vec<(crate::process::ProcessId, bytes::Bytes)>,
     pub(crate) checkers: Checkers,
     /// How often each kind of fault and answer occurred.
     pub(crate) counts: BTreeMap<String, u64>,
@@ -91,6 +93,7 @@ impl Simulation {
             network: Network::default(),
             store: StoreModel::default(),
             calls: Vec::new(),
+            exchanged_statuses: Vec::new(),
             checkers: Checkers::default(),
             counts: BTreeMap::new(),
             traffic_hasher: DefaultHasher::new(),
@@ -106,6 +109,16 @@ impl Simulation {
 
     /// Edits the cluster's description. Running processes reload, and others start or stop.
     pub fn reconfigure_cluster(&mut self, edit_spec: impl FnOnce(&mut ClusterSpec)) {
+        self.reconfigure_replicas(edit_spec, |_, _| true);
+    }
+
+    /// Like [`Self::reconfigure_cluster`], but a process reloads only if `is_reloaded` holds for its name
+    /// and replica index.
+    pub fn reconfigure_replicas(
+        &mut self,
+        edit_spec: impl FnOnce(&mut ClusterSpec),
+        is_reloaded: impl Fn(&str, usize) -> bool,
+    ) {
         let mut spec = self.cluster.spec.clone();
         edit_spec(&mut spec);
         self.print_trace(|| format!("{spec:?} {:?}", self.timing));
@@ -117,6 +130,9 @@ impl Simulation {
         let replicas = self.cluster.list_replicas();
         for id in self.list_running_processes() {
             let (name, replica) = (self.processes[id].name.clone(), self.processes[id].replica);
+            if !is_reloaded(&name, replica) {
+                continue;
+            }
             if replicas.contains(&(name.clone(), replica)) {
                 self.deliver_input(
                     id,

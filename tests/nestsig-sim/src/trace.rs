@@ -119,6 +119,6 @@ fn format_child_record(record: &ChildRecord) -> String {
         ChildRecord::Announcement(_) => "Announcement".into(),
         ChildRecord::Bookmark(_) => "Bookmark".into(),
         ChildRecord::NonceState { .. } => format!("{record:?}"),
-        ChildRecord::Hello { .. } => format_variant(record),
+        ChildRecord::Hello { .. } | ChildRecord::Loss { .. } => format_variant(record),
     }
 }

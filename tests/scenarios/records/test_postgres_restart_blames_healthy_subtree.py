@@ -94,7 +94,8 @@ def test_postgres_restart_blames_healthy_subtree():
             link.one_way_delay_s = 1
         with ThreadPoolExecutor(20) as executor:
             outcomes = executor.map(sign_with_nonce, range(20))
-            time.sleep(0.4)
+            # The signing requests follow the round trip that checks the nonces.
+            time.sleep(2.4)
             if IS_CONTROL:
                 execute_sql(
                     port,

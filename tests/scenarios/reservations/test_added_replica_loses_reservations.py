@@ -13,7 +13,7 @@ import time
 import tomllib
 
 from support.api import verify_signature
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import build_completion, count_states, reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.commands import run_nestsig
@@ -22,7 +22,6 @@ from support.config import get_config_path
 NONCE_IDS = [f"n{index}" for index in range(100)]
 
 
-@known_issue
 def test_added_replica_loses_reservations():
     def reload_coordinators(indexes, texts):
         for index in indexes:

@@ -12,7 +12,7 @@ import collections
 import time
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.link_proxy import LinkProxy
@@ -52,7 +52,6 @@ async def run_load(cluster, bodies):
         return (await asyncio.gather(pause_coordinators(cluster), *sessions))[1:]
 
 
-@intermittent_known_issue
 def test_client_failover_loses_reserved_nonce():
     with Cluster(write_small_topology(), "--allow-counterparty", "--coordinators", 3) as cluster:
         proxy = LinkProxy(cluster)

@@ -23,7 +23,7 @@ from support.api import (
     send_call,
     verify_signature,
 )
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import build_completion, reserve_nonces
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path, replace_text
@@ -72,7 +72,6 @@ class Relay:
         await self.open_listener()
 
 
-@known_issue
 def test_closed_group_link_consumes_reservations():
     def complete_commitment(nonce_id):
         body, key = completions[nonce_id]

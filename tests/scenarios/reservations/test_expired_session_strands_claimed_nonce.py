@@ -16,7 +16,7 @@ import uuid
 from pathlib import Path
 
 from support.api import can_sign, count_answers, get_error_code, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import Cluster, write_topology
 from support.concurrency import start_thread, wait_until
@@ -30,7 +30,6 @@ def generate_uuid7():
     )
 
 
-@known_issue
 def test_expired_session_strands_claimed_nonce():
     def run_sessions():
         joiners = [

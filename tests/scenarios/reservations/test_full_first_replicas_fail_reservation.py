@@ -8,7 +8,7 @@ With `--control`, the first replicas have room for it.
 import time
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions, reserve_nonce
 from support.cluster import Cluster, write_topology
 from support.commands import run_command
@@ -18,7 +18,6 @@ from support.processes import get_process, read_metric
 QUOTA, SIGNERS = 50, [f"s{index}" for index in range(16)]
 
 
-@known_issue
 def test_full_first_replicas_fail_reservation():
     with Cluster(
         write_topology(SIGNERS, {}, {"t": SIGNERS}),

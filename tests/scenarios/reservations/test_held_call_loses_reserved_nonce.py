@@ -15,7 +15,7 @@ from urllib.parse import urlparse
 from coincurve import PrivateKey
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.link_proxy import LinkProxy
 from support.processes import get_process
@@ -66,7 +66,6 @@ async def run_sessions(settings, proxy):
         )
 
 
-@known_issue
 def test_held_call_loses_reserved_nonce():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         link_proxy = LinkProxy(cluster)

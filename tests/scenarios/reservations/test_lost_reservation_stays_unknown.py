@@ -9,7 +9,7 @@ the losses within 10 s. With `--control`, replica 1 stays up.
 import subprocess
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states, reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_nestsig
@@ -20,7 +20,6 @@ from support.processes import read_metric
 NONCE_IDS = [f"n{index}" for index in range(20)]
 
 
-@known_issue
 def test_lost_reservation_stays_unknown():
     with create_two_signer_cluster("--allow-counterparty", "--signer-replicas", 2) as cluster:
         cluster.wait_until_signing("t")

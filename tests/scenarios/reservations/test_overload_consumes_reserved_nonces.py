@@ -9,7 +9,7 @@ second with the default timeout. No process stops and no link closes. With `--co
 import os
 import subprocess
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_culprits, count_outcomes, finish_bench, start_bench
 from support.cluster import Cluster
 from support.commands import REPOSITORY
@@ -17,7 +17,6 @@ from support.commands import REPOSITORY
 RATE = 50 if IS_CONTROL else 4000
 
 
-@known_issue
 def test_overload_consumes_reserved_nonces():
     with Cluster(REPOSITORY / "topologies/large.toml", "--allow-counterparty") as cluster:
         cluster.wait_until_signing("large")

@@ -9,7 +9,7 @@ not paused.
 import asyncio
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
@@ -33,7 +33,6 @@ async def run_rounds(cluster, bodies):
     return await send_at_rate(client, 1000, claims)
 
 
-@known_issue
 def test_paused_coordinator_blames_healthy_child():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         cluster.wait_until_signing("t")

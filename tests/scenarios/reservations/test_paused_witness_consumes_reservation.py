@@ -10,13 +10,12 @@ import signal
 import time
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completion, reserve_nonce
 from support.cluster import Cluster, write_small_topology
 from support.processes import get_process, read_metric
 
 
-@known_issue
 def test_paused_witness_consumes_reservation():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         cluster.wait_until_signing("t")

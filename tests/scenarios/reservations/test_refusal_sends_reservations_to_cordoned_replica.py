@@ -10,7 +10,7 @@ import tomllib
 from pathlib import Path
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import reserve_nonce
 from support.cluster import Cluster, write_topology
 from support.commands import run_command
@@ -18,7 +18,6 @@ from support.config import get_config_path
 from support.processes import get_process, reload_process
 
 
-@known_issue
 def test_refusal_sends_reservations_to_cordoned_replica():
     topology = write_topology(["a", "b", "c"], {}, {"t": ["a", "b"], "u": ["a", "c"]})
     with Cluster(topology, "--allow-counterparty", "--signer-replicas", 2) as cluster:

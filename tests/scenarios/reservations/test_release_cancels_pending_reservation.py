@@ -10,12 +10,11 @@ import threading
 import time
 
 from support.api import can_sign, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.postgres import start_cluster, start_on_new_store, start_server
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_release_cancels_pending_reservation():
     with start_cluster("--allow-counterparty") as (cluster, root, stack):
         port, _ = start_server(

@@ -8,11 +8,10 @@ released ID is correct too. With --control there is no release.
 import time
 
 from support.api import count_answers, open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_small_topology
 
 
-@known_issue
 def test_release_overtakes_next_reservation():
     with Cluster(write_small_topology(), "--allow-counterparty", "--group-replicas", 2) as cluster:
         cluster.wait_until_signing("t")

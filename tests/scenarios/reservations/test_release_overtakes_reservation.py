@@ -13,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states
 from support.cluster import create_two_signer_cluster
 from support.processes import read_metric
@@ -29,7 +29,6 @@ def get_outcome(call, *arguments, **options):
         return type(error).__name__
 
 
-@known_issue
 def test_release_overtakes_reservation():
     def release_nonce(nonce_id):
         for _ in range(5):

@@ -11,7 +11,7 @@ import os
 import signal
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import build_completion, reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, replace_text
@@ -20,7 +20,6 @@ from support.processes import read_metric
 NONCE_IDS = [f"n{index}" for index in range(20)]
 
 
-@known_issue
 def test_removed_tree_name_strands_reservations():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         cluster.wait_until_signing("t")

@@ -12,7 +12,7 @@ import time
 import tomllib
 
 from support.api import count_answers, get_error_code, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import Cluster, write_topology
 from support.concurrency import start_thread
@@ -21,7 +21,6 @@ from support.link_proxy import LinkProxy
 from support.processes import get_process, reload_process
 
 
-@known_issue
 def test_reordered_addresses_bypass_link_check():
     def complete_session(index, body):
         for coordinator_index in (0, 1, 1, 1):

@@ -9,7 +9,7 @@ must be signed. With --control the repeat goes to coordinator 0.
 import time
 
 from support.api import count_answers, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread
@@ -17,7 +17,6 @@ from support.link_proxy import LinkProxy
 from support.processes import get_process
 
 
-@known_issue
 def test_repeat_interrupts_running_claim():
     with Cluster(write_small_topology(), "--allow-counterparty", "--coordinators", 3) as cluster:
         proxy, outcomes = LinkProxy(cluster), []

@@ -9,7 +9,7 @@ import asyncio
 import time
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.link_proxy import LinkProxy
@@ -26,7 +26,6 @@ async def run_load(cluster):
     )
 
 
-@known_issue
 def test_reservations_ignore_working_replica():
     with Cluster(write_small_topology(), "--allow-counterparty", "--group-replicas", 2) as cluster:
         proxy, group = LinkProxy(cluster), get_process(cluster, "outer", 0)

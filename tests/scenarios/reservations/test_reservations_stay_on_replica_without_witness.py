@@ -9,7 +9,7 @@ import asyncio
 import tomllib
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path
 from support.http2 import create_clients, create_sessions, send_at_rate
@@ -26,7 +26,6 @@ async def run_load(cluster):
     )
 
 
-@known_issue
 def test_reservations_stay_on_replica_without_witness():
     with create_two_signer_cluster("--allow-counterparty", "--signer-replicas", 2) as cluster:
         cluster.wait_until_signing("t")

@@ -11,7 +11,7 @@ import asyncio
 import time
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, send_at_rate
@@ -42,7 +42,6 @@ async def run_round(cluster, requests):
     return await send_at_rate(second, 100, requests)
 
 
-@known_issue
 def test_resumed_claim_overwrites_repeat():
     with Cluster(write_small_topology(), "--allow-counterparty", "--coordinators", 3) as cluster:
         proxy = LinkProxy(cluster)

@@ -9,14 +9,13 @@ import json
 import time
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path, replace_text
 from support.processes import reload_process
 
 
-@known_issue
 def test_reused_tree_name_changes_funding_key():
     with Cluster(
         write_topology(["a", "b", "c"], {}, {"t": ["a", "b"], "u": ["a", "c"]}),

@@ -8,7 +8,7 @@ correct. With `--control`, the queries follow the second reload.
 """
 
 from support.api import count_answers, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states, create_completions
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path, replace_text
@@ -17,7 +17,6 @@ from support.processes import reload_process
 NONCE_IDS = [f"n{index}" for index in range(20)]
 
 
-@known_issue
 def test_reused_tree_name_loses_reservations():
     topology = write_topology(["a", "b", "c"], {}, {"t": ["a", "b"], "u": ["a", "c"]})
     with Cluster(topology, "--allow-counterparty", "--coordinators", 3) as cluster:

@@ -17,7 +17,7 @@ import signal
 import time
 
 from support.api import get_error_code, open_connection, send_call, verify_signature
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import build_completion, count_states, get_epoch
 from support.cluster import Cluster, write_topology
 
@@ -112,7 +112,6 @@ def run_with_reconnection():
         return failures.total(), len(reservations)
 
 
-@known_issue
 def test_stale_release_destroys_reservation():
     results = [run_without_fault(), run_with_reconnection()]
     check_promise(

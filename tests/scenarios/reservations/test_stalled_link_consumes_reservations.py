@@ -10,7 +10,7 @@ coordinator 1. With `--control`, the link is closed instead.
 import time
 
 from support.api import count_answers, get_error_code, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import create_two_signer_cluster
 from support.concurrency import start_thread
@@ -18,7 +18,6 @@ from support.link_proxy import LinkProxy
 from support.processes import get_process
 
 
-@known_issue
 def test_stalled_link_consumes_reservations():
     def complete_session(index, body):
         for coordinator_index in (0, 1, 1, 1):

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from support import musig
 from support.api import can_sign, count_answers, get_error_code, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import Cluster, write_topology
 from support.postgres import start_on_new_store, start_server
@@ -42,7 +42,6 @@ class ResettingProxy(TcpProxy):
         chunks.put((0, b""))
 
 
-@known_issue
 def test_store_error_discards_finished_signature():
     def complete_session(session_id, body):
         # A session's record has the key `s` + ID, and a value with the output key.

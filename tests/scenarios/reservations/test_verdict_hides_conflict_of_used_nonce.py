@@ -1,10 +1,9 @@
 """A session with a released or consumed nonce must not be recorded as `failed`: it is a `conflict`,
 and its ID stays unused.
 
-The signer `b` is paused, and 100 sessions with reserved nonces fill its window. Two further
+The signer `b` is paused, and 100 sessions with reserved nonces wait for it. Two further
 sessions name a released nonce and one that another session has consumed. After `b` has resumed,
-their repeats must answer `conflict`. With `--control`, only 2 sessions wait, so the window has
-room.
+their repeats must answer `conflict`. With `--control`, only 2 sessions wait.
 """
 
 import os
@@ -12,14 +11,13 @@ import signal
 import time
 
 from support.api import describe_answer, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import create_two_signer_cluster
 from support.concurrency import start_thread
 from support.processes import get_process
 
 
-@known_issue
 def test_verdict_hides_conflict_of_used_nonce():
     def send_session(session_id, body):
         return send_long_request(cluster, "PUT", f"/v1/counterparty-sessions/{session_id}", body)
@@ -29,10 +27,10 @@ def test_verdict_hides_conflict_of_used_nonce():
         released_body, consumed_body, *bodies = create_completions(
             cluster, 3 if IS_CONTROL else 101
         )
+        first = send_session("first", consumed_body)
+        require("signature" in first, f"the first session answers {describe_answer(first)}")
         os.kill(get_process(cluster, "b")["pid"], signal.SIGSTOP)
-        joiners = [start_thread(send_session, "first", consumed_body)]
-        time.sleep(0.2)
-        joiners += [
+        joiners = [
             start_thread(send_session, f"s{index}", {**body, "timeout_ms": 5000})
             for index, body in enumerate(bodies)
         ]

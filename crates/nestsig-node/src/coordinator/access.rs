@@ -1,11 +1,9 @@
 //! Which client may read, use and erase which record.
 
-use std::sync::Arc;
-
 use super::call::{CallError, Caller, ErrorCode};
 use super::records::{ReservationRecord, SessionRecord};
 use super::store_queue::StoreReply;
-use super::trees::{Tree, Trees, check_tree_access};
+use super::trees::check_tree_access;
 
 /// Returns the record of `session_id`, if it exists and `caller` may read it.
 pub(super) fn authorize_session(
@@ -21,18 +19,21 @@ pub(super) fn authorize_session(
     Ok(record)
 }
 
-/// Returns the record of `nonce_id` and its tree, if it exists and `caller` may read it.
+/// Returns the `record` of `nonce_id`, if it is a reservation and `caller` may read those of its owner.
 pub(super) fn authorize_reservation(
-    trees: &Trees,
     caller: &Caller,
     nonce_id: &str,
-    reply: StoreReply,
-) -> Result<(Arc<Tree>, ReservationRecord), CallError> {
-    let record: ReservationRecord = reply.decode_read()?.ok_or_else(|| {
-        CallError::new(ErrorCode::NotFound, format!("nonce {nonce_id:?} has no reservation"))
-    })?;
+    record: Option<ReservationRecord>,
+) -> Result<ReservationRecord, CallError> {
+    let record = record
+        .filter(|record| !record.is_unreserved())
+        .ok_or_else(|| report_missing_reservation(nonce_id))?;
     check_read_access(caller, &record.owner, nonce_id)?;
-    Ok((trees.find_tree(caller, &record.tree)?, record))
+    Ok(record)
+}
+
+pub(super) fn report_missing_reservation(nonce_id: &str) -> CallError {
+    CallError::new(ErrorCode::NotFound, format!("nonce {nonce_id:?} has no reservation"))
 }
 
 pub(super) fn check_owner(caller: &Caller, owner: &str, id: &str) -> Result<(), CallError> {

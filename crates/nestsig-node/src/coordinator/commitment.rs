@@ -88,25 +88,19 @@ pub(super) fn create_parts(replicas: &ReplicaSet, nonces: &[ChildNonce]) -> Vec<
     nonces.iter().map(create_part).collect()
 }
 
-/// Returns the nonces of `record`, or the name of the subtree that no longer has its part.
+/// Returns the nonces of the unfinished `record`, unless a reload has removed a child of `tree`.
 pub(super) fn restore_nonces(
     replicas: &ReplicaSet,
     tree: &Tree,
     record: &ReservationRecord,
-) -> Result<Vec<ChildNonce>, Arc<str>> {
-    if record.is_finished() || record.tree_key != tree.key_bytes {
-        // For a finished reservation, the caller then finds the record of how it ended.
-        return Err(tree.name.clone());
-    }
+) -> Option<Vec<ChildNonce>> {
     let nonces = tree.child_ids.iter().zip(&record.parts).map(|(child_id, part)| {
-        replicas
-            .restore_reserved_nonce(
-                *child_id,
-                part.replica_index as usize,
-                part.nonce_id,
-                part.contribution,
-            )
-            .ok_or_else(|| replicas.get_child_name(*child_id).clone())
+        replicas.restore_reserved_nonce(
+            *child_id,
+            part.replica_index as usize,
+            part.nonce_id,
+            part.contribution,
+        )
     });
     nonces.collect()
 }

@@ -31,9 +31,9 @@ fn select_keys(key: &[u8], get_value: &mut GetValue) -> Result<Vec<Bytes>, Undec
     let (&prefix, id) = key.split_first().ok_or(Undecided::RecordUnreadable)?;
     let id = str::from_utf8(id).map_err(|_| Undecided::RecordUnreadable)?;
     let mut keys = vec![Bytes::copy_from_slice(key)];
-    let is_expired = match prefix {
-        SessionRecord::KEY_PREFIX => {
-            match read_record(id, get_value)? {
+    let is_expired =
+        match prefix {
+            SessionRecord::KEY_PREFIX => match read_record(id, get_value)? {
                 Some(SessionRecord {
                     outcome: SessionOutcome::PartiallySigned(partial), ..
                 }) if partial.is_complete => false,
@@ -42,16 +42,18 @@ fn select_keys(key: &[u8], get_value: &mut GetValue) -> Result<Vec<Bytes>, Undec
                     keys.extend(completion.is_some().then(|| encode_key::<CompletionRecord>(id)));
                     completion.is_none_or(|completion| completion.0.is_none())
                 }
+            },
+            ReservationRecord::KEY_PREFIX => {
+                keys.push(encode_key::<ConsumptionRecord>(id));
+                has_reservation_ended(id, get_value)?
             }
-        }
-        ReservationRecord::KEY_PREFIX => {
-            keys.push(encode_key::<ConsumptionRecord>(id));
-            has_reservation_ended(id, get_value)?
-        }
-        // A call can insert it just after its reservation was deleted.
-        ConsumptionRecord::KEY_PREFIX => read_record::<ReservationRecord>(id, get_value)?.is_none(),
-        _ => false,
-    };
+            // A call can insert it just after its reservation was deleted.
+            ConsumptionRecord::KEY_PREFIX => {
+                read_record::<ReservationRecord>(ConsumptionRecord::parse_nonce_id(id), get_value)?
+                    .is_none()
+            }
+            _ => false,
+        };
     Ok(if is_expired { keys } else { Vec::new() })
 }
 

@@ -1,21 +1,24 @@
-//! The agreement between coordinators on which replicas are silent.
+//! The agreement between coordinators on which replicas are silent, and on which exist.
 //!
 //! A coordinator that lacks a link cannot tell whose fault that is. Each therefore publishes a status: a
 //! version byte, its calls per second in 4 bytes, and for each replica that misses heartbeats a 4-byte tag
-//! and the number of missed ticks in 2.
+//! and the number of missed ticks in 2. Entries with 0 ticks follow, which list its replicas' own tags.
 
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
+use rustc_hash::FxHashSet;
 
 use crate::fanout::Fanout;
 use crate::hash::hash_parts;
+use crate::wire::reservation_id::ReplicaTag;
 
 /// How often the driver must exchange statuses.
 pub const PEER_STATUS_INTERVAL: Duration = Duration::from_millis(50);
 /// An older status counts as no answer.
 const STATUS_LIFETIME: Duration = Duration::from_millis(200);
 const FORMAT_VERSION: u8 = 1;
+const HEADER_BYTES: usize = 5;
 const ENTRY_BYTES: usize = 6;
 /// Keeps a status within every store's limit. A replica that is left out is not blamed.
 const MAX_ENTRY_COUNT: usize = 640;
@@ -42,7 +45,7 @@ impl PeerStatuses {
 
     /// Returns whether a peer misses a replica, and so needs this coordinator to watch idle links too.
     pub(super) fn has_missing_replica(&self, now: Instant) -> bool {
-        self.list_current(now).any(|entries| !entries.is_empty())
+        self.list_current(now).any(|entries| !matches!(entries[..], [] | [_, _, _, _, 0, 0, ..]))
     }
 
     /// Tells `fanout` what each peer has last observed.
@@ -69,7 +72,26 @@ pub(super) fn create_status<T>(rate: f64, fanout: &Fanout<T>) -> Bytes {
         status.put_slice(&compute_tag(child_name, index));
         status.put_u16(tick_count.try_into().unwrap_or(u16::MAX));
     }
+    for tag in fanout.replicas().list_tags() {
+        status.put_slice(&tag);
+        status.put_u16(0);
+    }
+    status.truncate(HEADER_BYTES + MAX_ENTRY_COUNT * ENTRY_BYTES);
     status.into()
+}
+
+/// Returns the replica tags that `statuses` list, or `None` without a status. An old status counts too,
+/// since the replicas of a coordinator outlast it.
+pub(super) fn collect_replica_tags(
+    statuses: &[(Duration, Bytes)],
+) -> Option<FxHashSet<ReplicaTag>> {
+    let entries = (statuses.iter())
+        .filter(|(_, status)| status.starts_with(&[FORMAT_VERSION]))
+        .flat_map(|(_, status)| {
+            status.get(HEADER_BYTES..).unwrap_or_default().as_chunks::<ENTRY_BYTES>().0
+        });
+    let tags = entries.filter_map(|entry| ReplicaTag::try_from(entry.strip_suffix(&[0, 0])?).ok());
+    (!statuses.is_empty()).then(|| tags.collect())
 }
 
 /// Coordinators may reach one replica under different addresses, so the tag has none.

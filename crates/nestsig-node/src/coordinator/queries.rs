@@ -1,16 +1,19 @@
-//! Queries for the state of reserved nonces, while they wait for their turn on the children's links.
+//! Queries and checks of reserved nonces, while they wait for their turn on the children's links.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::call::TaskId;
+use super::blame::Blame;
+use super::call::{Culprit, CulpritReason, TaskId};
 use super::records::ReservationRecord;
+use super::task::{CheckResult, Event};
 use super::trees::Tree;
 use crate::control::admission::{Blocker, FlowKey, Stage, Stages, Waiter};
 use crate::control::shares::Shares;
+use crate::wire::{AttemptId, NonceState};
 
-/// The [`FlowKey::kind`] of queries.
+/// The [`FlowKey::kind`] of queries. Checks have the next one, so that no scan delays a session.
 const FLOW_KIND: u8 = 3;
 
 pub(super) struct Query {
@@ -19,11 +22,28 @@ pub(super) struct Query {
     pub(super) record: Arc<ReservationRecord>,
     pub(super) queued_at: Instant,
     pub(super) deadline: Instant,
+    /// For a check, the ID that binds its reports.
+    pub(super) check_id: Option<AttemptId>,
+}
+
+impl Query {
+    /// Returns its result if it is never sent, after waiting for the child `blocker_name`.
+    pub(super) fn create_unanswered_event(&self, blocker_name: Option<&str>) -> Event {
+        if self.check_id.is_none() {
+            return Event::Queried(NonceState::Unknown, None);
+        }
+        let culprit = blocker_name.map(|name| Culprit::new(vec![name.into()], CulpritReason::Late));
+        Event::Checked(CheckResult::Unavailable(Blame::Awaited(culprit)))
+    }
 }
 
 impl Waiter for Query {
     fn get_flow_key(&self) -> FlowKey {
-        FlowKey { client: self.record.owner.clone(), tree_id: self.tree.id, kind: FLOW_KIND }
+        FlowKey {
+            client: self.record.owner.clone(),
+            tree_id: self.tree.id,
+            kind: FLOW_KIND + u8::from(self.check_id.is_some()),
+        }
     }
 
     fn get_period(&self) -> (Instant, Instant) {

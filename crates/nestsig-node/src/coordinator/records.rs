@@ -1,11 +1,12 @@
 //! The stored formats. A key is a one-byte prefix and an ID; a value starts with a version byte.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use nestsig_musig::{Contribution, PublicNonce};
 
-use super::call::{Culprit, Reservation};
+use super::call::{Culprit, MAX_TIMEOUT, Reservation};
 use crate::wire::{
     AttemptId, DecodeError, KeyBytes, NonceId, REPORT_BYTES, Reader, Record, put_bytes,
 };
@@ -166,6 +167,25 @@ pub struct ReservationRecord {
 }
 
 impl ReservationRecord {
+    /// Returns the record of an ID that `owner` has released without a reservation. It has no tree, so it
+    /// matches no later call.
+    pub(super) fn create_unreserved(owner: Arc<str>) -> Self {
+        Self {
+            tree: "".into(),
+            tree_key: [0; _],
+            owner,
+            channel: 0,
+            attempt_id: AttemptId::default(),
+            reservation: Reservation { funding_key: [0; _], public_nonce: [0; _] },
+            parts: Vec::new(),
+        }
+    }
+
+    /// Returns whether the ID was released without a reservation.
+    pub fn is_unreserved(&self) -> bool {
+        self.tree.is_empty()
+    }
+
     /// Returns whether the reservation has ended and its record was shrunk.
     pub fn is_finished(&self) -> bool {
         self.parts.is_empty()
@@ -204,9 +224,40 @@ pub struct ReservedPart {
 pub struct ConsumptionRecord {
     /// What ended the reservation.
     pub consumption: Consumption,
-    /// The attempt that wrote the record, or the first half of its ID. It tells two coordinators that
-    /// run one session apart.
+    /// The attempt that wrote the record. In a session's claim it is `first half of the ID (8) || timeout in
+    /// ms (4) || zeros (4)`, which tells two runs of that session apart.
     pub attempt_id: AttemptId,
+}
+
+impl ConsumptionRecord {
+    /// Returns the ID of the record that follows `generation` claims of `nonce_id` without an outcome. No
+    /// client's ID contains a slash.
+    pub(super) fn format_id(nonce_id: &str, generation: u32) -> String {
+        if generation == 0 { nonce_id.into() } else { format!("{generation}/{nonce_id}") }
+    }
+
+    /// Returns the nonce ID in a result of [`Self::format_id`].
+    pub(super) fn parse_nonce_id(id: &str) -> &str {
+        id.split_once('/').map_or(id, |(_, nonce_id)| nonce_id)
+    }
+
+    /// Returns the claim of the session `session_id` for its attempt `attempt_id`, which has `timeout`.
+    pub(super) fn create_claim(
+        session_id: &str,
+        mut attempt_id: AttemptId,
+        timeout: Duration,
+    ) -> Self {
+        attempt_id[8..12].copy_from_slice(&(timeout.as_millis() as u32).to_be_bytes());
+        attempt_id[12..].fill(0);
+        Self { consumption: Consumption::Session(session_id.into()), attempt_id }
+    }
+
+    /// Returns the timeout of the attempt that has written this claim, if it states one.
+    pub(super) fn get_attempt_timeout(&self) -> Option<Duration> {
+        let [.., a, b, c, d, 0, 0, 0, 0] = self.attempt_id else { return None };
+        let timeout_ms = u32::from_be_bytes([a, b, c, d]);
+        (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()).min(MAX_TIMEOUT))
+    }
 }
 
 /// What ended a reservation.
@@ -216,9 +267,17 @@ pub enum Consumption {
     Released,
     /// The session with this ID consumed it.
     Session(Arc<str>),
-    /// A query found it lost in the subtree with this name. The other subtrees then discard their
-    /// parts, so only this record can still name the responsible one.
+    /// It is lost at the node with this path, whose names are joined by slashes. The other nodes then
+    /// discard their parts, so only this record can still name the responsible one.
     Lost(Arc<str>),
+}
+
+impl Consumption {
+    /// Returns the loss at `path`, or at its lowest ancestor whose path fits into a record.
+    pub(super) fn from_lost_path(path: &[String]) -> Self {
+        let mut texts = (0..=path.len()).rev().map(|depth| path[..depth].join("/"));
+        Self::Lost(texts.find(|text| text.len() <= MAX_TEXT_BYTES).unwrap_or_default().into())
+    }
 }
 
 impl StoredRecord for SessionRecord {

@@ -1,9 +1,12 @@
 //! Queries or releases a reservation.
+//!
+//! A cancellation can arrive, or be repeated, at any later time. It is therefore sent only after the store
+//! has recorded that the nonce ID has ended, even if that ID has no reservation.
 
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::access::{authorize_reservation, check_owner};
+use super::access::{authorize_reservation, check_owner, report_missing_reservation};
 use super::call::{Answer, CallError, ErrorCode, Origin, ReservationState};
 use super::records::{
     Consumption, ConsumptionRecord, ReservationRecord, SessionRecord, encode_key, encode_record,
@@ -12,7 +15,7 @@ use super::reservation::restore_reservation;
 use super::store_queue::{StoreReply, StoreRequest};
 use super::task::{Command, Commands, Counter, Event, Step, Task, TreeCommand};
 use super::trees::{Tree, Trees};
-use crate::wire::NonceState;
+use crate::wire::{AttemptId, NonceState};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Intent {
@@ -29,7 +32,7 @@ enum State {
     /// Records a release or a loss, unless the reservation has already ended.
     Ending,
     /// The coordinator that ran the consuming session may have stopped before its cancellation
-    /// reached the signers. Once that session is recorded, it is safe to cancel again.
+    /// reached the signers. Once that session is recorded or has expired, it is safe to cancel again.
     ReadingSession,
 }
 
@@ -38,8 +41,8 @@ pub(super) struct ReservationCall {
     nonce_id: Arc<str>,
     intent: Intent,
     trees: Arc<Trees>,
-    /// `None` until the record is read.
-    reservation: Option<(Arc<Tree>, Arc<ReservationRecord>)>,
+    /// `None` until the record is read. It has no tree if none with its key is configured here.
+    reservation: Option<(Option<Arc<Tree>>, Arc<ReservationRecord>)>,
     state: State,
 }
 
@@ -54,26 +57,28 @@ impl Task for ReservationCall {
             return Ok(None);
         };
         let create_answer = |state| {
-            let reservation = restore_reservation(&tree, &record)?;
-            Ok(Answer::ReservationState(reservation, state, (record.tree.clone(), record.channel)))
+            let reservation = restore_reservation(tree.as_deref(), &record)?;
+            let tree_name = tree.as_ref().map_or(&record.tree, |tree| &tree.name);
+            Ok(Answer::ReservationState(reservation, state, (tree_name.clone(), record.channel)))
         };
         let discard_nonce = |commands: &mut Commands| {
-            commands.push(TreeCommand::Cancel(tree.clone(), record.attempt_id).into());
-            let finished = (!record.is_finished()).then(|| record.create_finished());
-            finish_reservation(&tree, &record.owner, &self.nonce_id, finished.as_ref(), commands);
+            let (finished, is_stored) = (record.create_finished(), record.is_finished());
+            finish_reservation(tree.as_ref(), &self.nonce_id, &finished, is_stored, commands);
         };
         match (self.state, event) {
             (State::Querying, Event::Queried(_, Some(subtree))) => {
                 self.end_reservation(Consumption::Lost(subtree), &record, commands)
             }
             (State::Querying, Event::Queried(nonce_state, None)) => {
-                commands
-                    .push(StoreRequest::read_record::<ConsumptionRecord>(&self.nonce_id).into());
-                self.state = State::ReadingConsumption(nonce_state);
+                self.read_consumption(nonce_state, commands)
             }
             (State::ReadingConsumption(nonce_state), Event::Stored(reply)) => {
                 let state = match (reply.decode_read()?, nonce_state) {
                     (Some(stored), _) => describe_consumption(&stored),
+                    // Retention has deleted both records since the first read.
+                    (None, _) if record.is_finished() => {
+                        return Err(report_missing_reservation(&self.nonce_id));
+                    }
                     (None, NonceState::Live) => ReservationState::Live,
                     (None, _) => ReservationState::Unknown,
                 };
@@ -94,7 +99,7 @@ impl Task for ReservationCall {
                 self.state = State::ReadingSession;
             }
             (State::ReadingSession, Event::Stored(reply)) => {
-                if reply.decode_read::<SessionRecord>()?.is_some() {
+                if reply.is_expired() || reply.decode_read::<SessionRecord>()?.is_some() {
                     discard_nonce(commands);
                 }
                 return create_answer(ReservationState::Unknown).map(Some);
@@ -123,7 +128,15 @@ impl ReservationCall {
         commands: &mut Commands,
     ) -> Result<(), CallError> {
         let caller = &self.origin.caller;
-        let (tree, record) = authorize_reservation(&self.trees, caller, &self.nonce_id, reply)
+        let stored = reply.decode_read::<ReservationRecord>();
+        if self.intent == Intent::Release && matches!(stored, Ok(None)) {
+            // The reply returns here, with the record of a reservation that was faster.
+            let record = ReservationRecord::create_unreserved(caller.name.clone());
+            commands.push(StoreRequest::insert_record(&self.nonce_id, &record).into());
+            return Ok(());
+        }
+        let record = stored
+            .and_then(|stored| authorize_reservation(caller, &self.nonce_id, stored))
             .inspect_err(|error| {
                 if self.intent == Intent::Release
                     && matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired)
@@ -132,17 +145,24 @@ impl ReservationCall {
                     commands.push(TreeCommand::CancelFamily { tree: None, owner, nonce_id }.into());
                 }
             })?;
+        let tree = self.trees.find_tree_by_key(caller, &record.tree_key, &record.tree)?;
         let record = Arc::new(record);
         if self.intent == Intent::Release {
             check_owner(caller, &record.owner, &self.nonce_id)?;
             self.end_reservation(Consumption::Released, &record, commands);
+        } else if let Some(tree) = tree.clone().filter(|_| !record.is_finished()) {
+            commands
+                .push(TreeCommand::Query(tree, record.clone(), self.origin.round_deadline).into());
         } else {
-            commands.push(
-                TreeCommand::Query(tree.clone(), record.clone(), self.origin.round_deadline).into(),
-            );
+            self.read_consumption(NonceState::Unknown, commands);
         }
         self.reservation = Some((tree, record));
         Ok(())
+    }
+
+    fn read_consumption(&mut self, nonce_state: NonceState, commands: &mut Commands) {
+        commands.push(StoreRequest::read_record::<ConsumptionRecord>(&self.nonce_id).into());
+        self.state = State::ReadingConsumption(nonce_state);
     }
 
     fn end_reservation(
@@ -157,18 +177,23 @@ impl ReservationCall {
     }
 }
 
-/// Cancels every attempt to reserve `nonce_id`, and replaces its record with the smaller `finished` one.
-/// A failure of that write only costs space.
+/// Cancels every attempt to reserve `nonce_id`, and replaces its record with the smaller `finished` one
+/// unless that `is_stored`. A failure of that write only costs space.
 pub(super) fn finish_reservation(
-    tree: &Arc<Tree>,
-    owner: &Arc<str>,
+    tree: Option<&Arc<Tree>>,
     nonce_id: &Arc<str>,
-    finished: Option<&ReservationRecord>,
+    finished: &ReservationRecord,
+    is_stored: bool,
     commands: &mut Commands,
 ) {
-    let key = encode_key::<ReservationRecord>(nonce_id);
-    commands.extend(finished.map(|record| StoreRequest::Shrink(key, encode_record(record)).into()));
-    let (tree, owner, nonce_id) = (Some(tree.clone()), owner.clone(), nonce_id.clone());
+    if !is_stored {
+        let key = encode_key::<ReservationRecord>(nonce_id);
+        commands.push(StoreRequest::Shrink(key, encode_record(finished)).into());
+    }
+    if finished.attempt_id != AttemptId::default() {
+        commands.push(TreeCommand::Cancel(tree.cloned(), finished.attempt_id).into());
+    }
+    let (tree, owner, nonce_id) = (tree.cloned(), finished.owner.clone(), nonce_id.clone());
     commands.push(TreeCommand::CancelFamily { tree, owner, nonce_id }.into());
 }
 

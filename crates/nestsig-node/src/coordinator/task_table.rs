@@ -226,6 +226,11 @@ impl TaskTable {
         }
     }
 
+    /// Returns whether no task is left, not even one that has outlived its call.
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.slab.is_empty()
+    }
+
     pub(super) fn count_calls(&self) -> usize {
         self.call_count
     }

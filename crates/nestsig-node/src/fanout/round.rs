@@ -107,5 +107,9 @@ pub(crate) enum Outcome {
     Signed(Signed),
     /// The worst state, and the name of the child that reported a loss.
     Queried(NonceState, Option<Arc<str>>),
+    /// A check has found that a part of its nonce is gone.
+    Lost(Fault),
+    /// No child was asked to sign with these reserved nonces, because a link stayed closed.
+    Unsent(Vec<ChildNonce>, Fault),
     Failed(Fault),
 }

@@ -10,12 +10,12 @@ use std::time::Instant;
 
 use rand::RngExt;
 
-use super::{Parents, Request};
+use super::{Parents, Query, Request};
 use crate::enrollment::Enrollment;
 use crate::machine::{Action, LinkId, Metric, StateMachine, create_timed_job};
 use crate::report::{Finding, Reason, create_blank_report, is_blank_report, seal_report};
 use crate::token_bucket::TokenBucket;
-use crate::wire::{ChildRecord, Failure, Report, RequestHeader};
+use crate::wire::{ChildRecord, Failure, NonceState, Report, RequestHeader};
 
 /// About one millisecond of sealing.
 const MAX_REPORTS_PER_JOB: usize = 8;
@@ -48,6 +48,8 @@ impl FailedRequest {
 pub(super) struct UnsealedFailure {
     request: FailedRequest,
     pub is_retryable: bool,
+    /// Whether it answers a check of a nonce that can never sign.
+    is_loss: bool,
     finding: Finding,
     inner: Option<Report>,
 }
@@ -55,7 +57,7 @@ pub(super) struct UnsealedFailure {
 impl UnsealedFailure {
     pub(super) fn from_reason(request: FailedRequest, reason: Reason) -> Self {
         let is_retryable = request.enrollment.is_some() && reason.is_retryable();
-        Self { request, is_retryable, finding: reason.into(), inner: None }
+        Self { request, is_retryable, is_loss: false, finding: reason.into(), inner: None }
     }
 
     fn seal(&self, seed: [u8; 32]) -> Report {
@@ -89,15 +91,43 @@ impl<T> Parents<T> {
         &mut self,
         request: Request,
         is_retryable: bool,
-        mut finding: Finding,
-        mut inner: Option<Report>,
+        finding: Finding,
+        inner: Option<Report>,
     ) {
-        // Blank slots behind a sealed one would reveal a group (promise 5).
-        if inner.take_if(|report| is_blank_report(report)).is_some() {
-            finding.reason = Some(Reason::NonceLost);
-        }
         let request = self.release_request(request);
-        self.queue_failure(UnsealedFailure { request, is_retryable, finding, inner });
+        self.queue_failure(UnsealedFailure {
+            request,
+            is_retryable,
+            is_loss: false,
+            finding,
+            inner,
+        });
+    }
+
+    /// Answers that the nonce of `query` cannot sign now or, if it `is_loss`, ever. A check also gets a
+    /// report of `finding`, followed by the child's report `inner`.
+    pub(crate) fn fail_query(
+        &mut self,
+        now: Instant,
+        query: Query,
+        is_loss: bool,
+        is_retryable: bool,
+        finding: Finding,
+        inner: Option<Report>,
+    ) {
+        let Query { header: Some(header), link, deadline, .. } = query else {
+            let state = if is_loss { NonceState::Lost } else { NonceState::Unknown };
+            return self.send_nonce_state(now, query, state);
+        };
+        let enrollment = self.enrollments.get(&header.tree_key).cloned();
+        let request = FailedRequest { link, header, deadline, enrollment, may_be_reserved: true };
+        self.queue_failure(UnsealedFailure { request, is_retryable, is_loss, finding, inner });
+    }
+
+    /// Answers `query` with a finding about this node.
+    pub(crate) fn reject_query(&mut self, now: Instant, query: Query, reason: Reason) {
+        let is_loss = reason == Reason::NonceLost;
+        self.fail_query(now, query, is_loss, reason.is_retryable(), reason.into(), None);
     }
 
     /// Answers `request` with a finding about this node.
@@ -112,8 +142,12 @@ impl<T> Parents<T> {
         self.omit_reply(link);
     }
 
-    pub(super) fn queue_failure(&mut self, failure: UnsealedFailure) {
+    pub(super) fn queue_failure(&mut self, mut failure: UnsealedFailure) {
         let Some(now) = self.latest_input_time else { return };
+        // Blank slots behind a sealed one would reveal a group (promise 5).
+        if failure.inner.take_if(|report| is_blank_report(report)).is_some() {
+            failure.finding.reason = Some(Reason::NonceLost);
+        }
         let failures = &mut self.failures;
         *failures.counts.entry(failure.finding.reason).or_default() += 1;
         let only_needs_retry = failure.finding.reason == Some(Reason::NonceLost)
@@ -187,8 +221,12 @@ impl<T> Parents<T> {
     fn finish_failure(&mut self, now: Instant, failure: UnsealedFailure, report: Option<Report>) {
         let FailedRequest { link, header, deadline, .. } = failure.request;
         let Some(report) = report else { return self.omit_reply(link) };
-        let failure = Failure { is_retryable: failure.is_retryable, report };
-        let reply = ChildRecord::Failure { request_id: header.request_id, failure };
+        let (request_id, is_retryable) = (header.request_id, failure.is_retryable);
+        let reply = if failure.is_loss {
+            ChildRecord::Loss { request_id, report }
+        } else {
+            ChildRecord::Failure { request_id, failure: Failure { is_retryable, report } }
+        };
         self.send_reply(now, link, deadline, &reply);
     }
 

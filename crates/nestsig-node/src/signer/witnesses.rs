@@ -98,6 +98,14 @@ impl Witnesses {
         self.find_holder(id).is_some_and(|peer| peer.is_responsive(now, MIN_STALL_TIMEOUT))
     }
 
+    /// Probes the witness of the incarnation `id`, unless it has just answered. Returns whether an
+    /// answer is awaited.
+    pub(super) fn probe_unless_confirmed(&mut self, now: Instant, id: IncarnationId) -> bool {
+        let mut peers = self.peers.values_mut();
+        let holder = peers.find(|peer| peer.get_incarnation().is_some_and(|held| held.id() == id));
+        holder.filter(|peer| !peer.is_confirmed(now)).map(|peer| peer.send_probe(now)).is_some()
+    }
+
     /// Returns whether there is an active incarnation and its witness is connected.
     pub(super) fn is_ready(&self) -> bool {
         self.get_active().is_some_and(WitnessPeer::is_synchronized)

@@ -39,6 +39,8 @@ impl Capabilities {
     pub const ROOT_POINTS: Self = Self(1 << 34);
     /// The ID of each reserved nonce [names the replica](super::reservation_id::has_replica_tag).
     pub const REPLICA_TAGS: Self = Self(1 << 33);
+    /// [`ParentRecord::Check`](super::ParentRecord::Check).
+    pub const CHECKS: Self = Self(1 << 35);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
     pub const CORDONED: Self = Self(1 << 32);
     /// What this version's signers and groups announce. Promise 5 requires one set for both.
@@ -47,7 +49,8 @@ impl Capabilities {
             | Self::BOOKMARKS.0
             | Self::HINTS.0
             | Self::ROOT_POINTS.0
-            | Self::REPLICA_TAGS.0,
+            | Self::REPLICA_TAGS.0
+            | Self::CHECKS.0,
     );
 
     /// Returns whether every capability of `other` is in this set.

@@ -17,10 +17,12 @@ pub enum ChildRecord {
     Nonce { request_id: u64, nonce_id: NonceId, nonce: [u8; 128], digest: [u8; 32] },
     /// Answers a signing request.
     PartialSignature { request_id: u64, signature: [u8; 32] },
-    /// Answers a query.
+    /// Answers a query, or a check of a nonce that can sign.
     NonceState { request_id: u64, state: NonceState },
-    /// Answers a commit or signing request that did not succeed.
+    /// Answers a commit or signing request that did not succeed, or a check of a nonce that cannot sign now.
     Failure { request_id: u64, failure: Failure },
+    /// Answers a check of a nonce that can never sign. `report` names the node that lacks its part.
+    Loss { request_id: u64, report: Report },
     /// Pooled nonces sent before this record are to be released. Unserved refills stay due.
     Notice { epoch: Epoch, kind: NoticeKind },
     /// The first record, if the parent's hello asks for it. It recurs when the capabilities change.
@@ -68,6 +70,7 @@ const FAILURE: u8 = 5;
 const NOTICE: u8 = 6;
 const ANNOUNCEMENT: u8 = 7;
 const BOOKMARK: u8 = 8;
+const LOSS: u8 = 9;
 
 impl Record for ChildRecord {
     fn encode(&self, buffer: &mut BytesMut) {
@@ -99,6 +102,11 @@ impl Record for ChildRecord {
                 buffer.put_u64(*request_id);
                 buffer.put_u8(u8::from(failure.is_retryable));
                 buffer.put_slice(failure.report.as_slice());
+            }
+            Self::Loss { request_id, report } => {
+                buffer.put_u8(LOSS);
+                buffer.put_u64(*request_id);
+                buffer.put_slice(report.as_slice());
             }
             Self::Notice { epoch, kind } => {
                 buffer.put_u8(NOTICE);
@@ -144,6 +152,10 @@ impl Record for ChildRecord {
                     is_retryable: reader.read_bool("is_retryable")?,
                     report: Box::new(reader.read_array()?),
                 },
+            },
+            LOSS => Self::Loss {
+                request_id: reader.read_u64()?,
+                report: Box::new(reader.read_array()?),
             },
             NOTICE => Self::Notice {
                 epoch: reader.read_array()?,

@@ -7,6 +7,9 @@ const MARKER: [u8; 2] = *b"rs";
 /// This many leading bytes of the issuer's replica ID end a reserved nonce's ID.
 pub const REPLICA_TAG_BYTES: usize = 4;
 
+/// The part of a replica ID that its reserved nonces' IDs repeat.
+pub type ReplicaTag = [u8; REPLICA_TAG_BYTES];
+
 /// Tells the clients of a coordinator apart, so that a signer can limit each one.
 pub type ClientTag = std::num::NonZeroU16;
 
@@ -48,6 +51,11 @@ pub fn get_attempt_number(&[.., a, b, c, d]: &AttemptId) -> u32 {
 /// Returns the client for which `attempt_id` reserves a nonce, if that client has a limit.
 pub fn get_client_tag(attempt_id: &AttemptId) -> Option<ClientTag> {
     ClientTag::new(u16::from_be_bytes(*attempt_id.strip_prefix(&MARKER)?.first_chunk()?))
+}
+
+/// Returns the tag of the issuer of the reserved nonce `nonce_id`, if that announces replica tags.
+pub fn get_issuer_tag(&[.., a, b, c, d]: &NonceId) -> ReplicaTag {
+    [a, b, c, d]
 }
 
 /// Returns whether the reserved nonce `nonce_id` names the replica `replica_id` as its issuer.

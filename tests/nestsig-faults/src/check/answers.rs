@@ -35,6 +35,14 @@ impl Expectations<'_> {
             // A restart at any time after the reservation loses a reserved nonce.
             let earliest_ms =
                 reserved_ms.filter(|_| culprit.reason == "nonce_lost").unwrap_or(start_ms);
+            if culprit.path.is_empty() && culprit.reason == "interrupted" {
+                let is_cause = |fault: &Fault| fault.role == Role::Coordinator;
+                ensure!(
+                    self.may_have_fault(start_ms, call, is_cause),
+                    "no coordinator had a fault"
+                );
+                continue;
+            }
             let name = culprit.path.last().context("an honest counterparty is blamed")?;
             let path = self.topology.get_tree(&call.tree)?.paths.get(name);
             ensure!(path == Some(&culprit.path), "expected the path {path:?}");

@@ -22,6 +22,7 @@ pub enum ChildRecordType {
     Notice,
     Announcement,
     Bookmark,
+    Loss,
 }
 
 /// The captured records of all processes of one node.
@@ -111,7 +112,8 @@ impl NodeState {
                     0
                 }
                 9 => 112,
-                _ => bail!("parent record type: expected 1 to 11, got {record_type}"),
+                12 => 77,
+                _ => bail!("parent record type: expected 1 to 12, got {record_type}"),
             };
             take_bytes(&mut frame, remaining_size)?;
         }
@@ -135,7 +137,8 @@ impl NodeState {
                 6 => (ChildRecordType::Notice, 18),
                 7 => (ChildRecordType::Announcement, 25),
                 8 => (ChildRecordType::Bookmark, 113),
-                _ => bail!("child record type: expected 1 to 8, got {type_byte}"),
+                9 => (ChildRecordType::Loss, 921),
+                _ => bail!("child record type: expected 1 to 9, got {type_byte}"),
             };
             let mut fields = take_bytes(&mut frame, size - 1)?;
             let request_id = fields.get_u64();

@@ -167,7 +167,8 @@ impl Simulation {
     ) -> bool {
         let submitted_at = self.calls[index].submitted_at;
         let read_reservation = |time| {
-            Some(self.store.list_versions::<ReservationRecord>(nonce_id, time).first()?.reservation)
+            let versions = self.store.list_versions::<ReservationRecord>(nonce_id, time);
+            Some(versions.first().filter(|record| !record.is_unreserved())?.reservation)
         };
         let read_consumer =
             |time| Some(self.store.read_record::<ConsumptionRecord>(nonce_id, time)?.consumption);

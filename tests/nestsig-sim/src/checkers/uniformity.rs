@@ -1,8 +1,10 @@
 //! Promise 5: a parent sees the same record types and sizes from a group as from a signer.
 
-/// The encoded size of the child record types 1 to 8, stated independently of the encoder.
-const RECORD_SIZES: [usize; 8] = [50, 185, 41, 10, 922, 18, 25, 113];
+/// The encoded size of the child record types 1 to 9, stated independently of the encoder.
+const RECORD_SIZES: [usize; 9] = [50, 185, 41, 10, 922, 18, 25, 113, 921];
 const FAILURE_TYPE: u8 = 5;
+/// It is a failure without the flag.
+const LOSS_TYPE: u8 = 9;
 /// Its bytes are the parent's own.
 const BOOKMARK_TYPE: u8 = 8;
 /// A failure's header and first slot. The later slots may be a child's.
@@ -24,7 +26,7 @@ pub(super) fn check_record_sizes(address: &str, mut frame: &[u8], may_forward_pa
                 frame.len()
             );
         };
-        let is_forwarded = may_forward_padding && record_type == FAILURE_TYPE;
+        let is_forwarded = may_forward_padding && [FAILURE_TYPE, LOSS_TYPE].contains(&record_type);
         let own_bytes = if is_forwarded { &record[..OWN_FAILURE_BYTES] } else { record };
         // A blank report is one constant, so it cannot depend on its sender. Its flag must be set.
         let is_blank = record_type == FAILURE_TYPE

@@ -3,7 +3,9 @@
 mod blame;
 mod blame_sharing;
 mod checkers;
+mod claims;
 mod corruption;
+mod holders;
 mod incarnations;
 mod overload;
 mod pools;

@@ -3,23 +3,88 @@
 use std::time::Duration;
 
 use nestsig_node::coordinator::call::{
-    Answer, Call, ErrorCode, MIN_TIMEOUT, Reservation, ReservationState, SessionResult,
+    Answer, Call, CallError, ErrorCode, MIN_TIMEOUT, Reservation, ReservationState, SessionResult,
 };
 use nestsig_sim::{COORDINATOR, Fault, Simulation, StoreFault};
 
 use crate::support::*;
 
-const CHANNEL: u32 = 7;
+pub(crate) const CHANNEL: u32 = 7;
 
-fn create_reservation_call(nonce_id: &str) -> Call {
+pub(crate) fn create_reservation_call(nonce_id: &str) -> Call {
     Call::ReserveNonce { nonce_id: nonce_id.into(), tree: "custody".into(), channel: CHANNEL }
 }
 
-fn reserve_nonce(simulation: &mut Simulation, nonce_id: &str) -> Reservation {
+pub(crate) fn reserve_nonce(simulation: &mut Simulation, nonce_id: &str) -> Reservation {
     match simulation.execute_call(create_reservation_call(nonce_id)) {
         Ok(Answer::Reservation(reservation)) => reservation,
         result => panic!("expected a reservation, got {result:?}"),
     }
+}
+
+/// Reserves `nonce_id`, and returns a session that uses it.
+pub(crate) fn create_reserved_session(simulation: &mut Simulation, nonce_id: &str) -> Call {
+    reserve_nonce(simulation, nonce_id);
+    Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some(nonce_id)))
+}
+
+pub(crate) fn execute_on_replica(
+    simulation: &mut Simulation,
+    replica: usize,
+    call: &Call,
+) -> Result<Answer, CallError> {
+    let index = simulation.submit_to_replica(replica, call.clone());
+    simulation.wait_for_result(index)
+}
+
+/// Queries `nonce_id` on the coordinator with the index `replica`.
+pub(crate) fn query_state(
+    simulation: &mut Simulation,
+    replica: usize,
+    nonce_id: &str,
+) -> ReservationState {
+    match execute_on_replica(simulation, replica, &Call::GetNonce { nonce_id: nonce_id.into() }) {
+        Ok(Answer::ReservationState(_, state, _)) => state,
+        result => panic!("expected a reservation's state, got {result:?}"),
+    }
+}
+
+#[test]
+fn release_of_an_unknown_id_is_ordered_with_its_reservation() {
+    let spec = create_spec().with_replicas(COORDINATOR, 2).with_replicas("desk", 2);
+    let simulation = &mut start_simulation(spec);
+    let mut outcomes = Vec::new();
+    for delay_ms in 0..40 {
+        let nonce_id = format!("n{delay_ms}");
+        let index = simulation.submit_to_replica(0, create_reservation_call(&nonce_id));
+        simulation.run_for(Duration::from_millis(delay_ms));
+        let release =
+            execute_on_replica(simulation, 1, &Call::ReleaseNonce { nonce_id: nonce_id.clone() });
+        let racing = simulation.wait_for_result(index);
+        assert_eq!(simulation.execute_call(create_reservation_call(&nonce_id)), racing);
+        outcomes
+            .push([release, racing].map(|result| result.err().map(|error| error.code.as_str())));
+    }
+    outcomes.sort();
+    outcomes.dedup();
+    assert_eq!(outcomes, [[None, None], [Some("not_found"), Some("conflict")]]);
+    simulation.check_quiescence();
+}
+
+#[test]
+fn release_that_the_store_does_not_record_cancels_nothing() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.inject_fault("desk-1", 0, Fault::Pause);
+    let index = simulation.submit_to_replica(0, create_reservation_call("n"));
+    simulation.run_for(MIN_TIMEOUT);
+    simulation.set_store_fault(Some(StoreFault::FullDisk));
+    let release = simulation.execute_call(Call::ReleaseNonce { nonce_id: "n".into() });
+    assert_eq!(release.unwrap_err().code, ErrorCode::OutcomeUnknown);
+    simulation.set_store_fault(None);
+    simulation.run_for(MIN_TIMEOUT);
+    simulation.clear_faults("desk-1", 0);
+    simulation.wait_for_result(index).unwrap();
+    assert_eq!(query_state(simulation, 0, "n"), ReservationState::Live);
 }
 
 #[test]
@@ -41,22 +106,19 @@ fn reservation_is_usable_once_right_after_the_coordinator_restarts() {
 }
 
 #[test]
-fn call_that_a_store_outage_leaves_little_time_keeps_its_reserved_nonce() {
+fn call_that_a_store_outage_leaves_no_time_keeps_its_reserved_nonce() {
     // The outage holds either the lookup or the claim.
-    for lead_time in [Duration::ZERO, Duration::from_micros(2500)] {
+    for lead_time in [Duration::ZERO, MIN_TIMEOUT] {
         let simulation = &mut start_simulation(create_spec());
-        reserve_nonce(simulation, "n");
+        let call = create_reserved_session(simulation, "n");
         simulation.run_for(Duration::from_secs(1));
-        let call = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
         simulation.inject_fault(COORDINATOR, 0, Fault::SlowNetwork(2 * MIN_TIMEOUT));
-        simulation.inject_fault(COORDINATOR, 0, Fault::SlowJobs(lead_time * 40));
         let index = simulation.submit_to_replica(0, call.clone());
         simulation.run_for(lead_time);
         simulation.set_store_fault(Some(StoreFault::Outage));
-        simulation.run_for(Duration::from_millis(1650));
-        simulation.set_store_fault(None);
         let error = simulation.wait_for_result(index).unwrap_err();
         assert_eq!((error.code, error.culprits), (ErrorCode::OutcomeUnknown, Vec::new()));
+        simulation.set_store_fault(None);
         simulation.clear_faults(COORDINATOR, 0);
         simulation.execute_call(call).unwrap();
     }
@@ -76,32 +138,15 @@ fn coordinator_without_a_link_claims_no_nonce_that_a_peer_can_use() {
 }
 
 #[test]
-fn spent_nonce_is_recorded_with_the_late_leaf() {
-    for coordinator_pause_ms in [0, 100, 200] {
-        let simulation = &mut start_simulation(create_spec());
-        reserve_nonce(simulation, "n");
-        simulation.inject_fault("team-1", 0, Fault::Pause);
-        let call = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
-        let index = simulation.submit_call(call.clone(), 4 * MIN_TIMEOUT).unwrap();
-        simulation.run_for(Duration::from_millis(20));
-        simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
-        simulation.run_for(Duration::from_millis(coordinator_pause_ms));
-        simulation.clear_faults(COORDINATOR, 0);
-        let result = simulation.wait_for_result(index);
-        assert_culprit(&result, ErrorCode::NonceLost, LEAF_PATH, "late");
-        assert_eq!(simulation.execute_call(call), result);
-    }
-}
-
-#[test]
 fn nonce_that_a_crashed_coordinator_has_spent_is_recorded_as_interrupted() {
     let simulation = &mut start_simulation(create_spec());
     reserve_nonce(simulation, "n");
-    simulation.inject_fault("desk", 0, Fault::SlowNetwork(MIN_TIMEOUT));
+    simulation.inject_fault("desk-1", 0, Fault::SerialSigning(Duration::from_secs(1)));
     let call = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
     simulation.submit_to_replica(0, call.clone());
     simulation.run_for(MIN_TIMEOUT);
     simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+    simulation.inject_fault("desk", 0, Fault::SlowJobs(MIN_TIMEOUT));
     simulation.clear_faults(COORDINATOR, 0);
     assert_culprit(&simulation.execute_call(call), ErrorCode::NonceLost, "ops", "interrupted");
 }
@@ -223,7 +268,8 @@ fn fresh_session_is_completed_without_signers_and_then_erased() {
 
 #[test]
 fn removed_replica_loses_only_unused_reservations() {
-    let simulation = &mut start_simulation(create_spec());
+    let simulation = &mut start_simulation(create_spec().with_replicas("desk", 2));
+    simulation.inject_fault("desk", 0, Fault::Crash);
     let sign_with = |simulation: &mut Simulation, nonce_id| {
         let call = simulation.create_counterparty_call("custody", CHANNEL, Some(nonce_id));
         simulation.execute_call(Call::Sign(call))
@@ -231,7 +277,7 @@ fn removed_replica_loses_only_unused_reservations() {
     reserve_nonce(simulation, "used");
     reserve_nonce(simulation, "unused");
     sign_with(simulation, "used").unwrap();
-    simulation.reconfigure_cluster(|spec| *spec = create_spec().with_replicas("desk", 0));
+    simulation.reconfigure_cluster(|spec| *spec = create_spec());
     assert_eq!(sign_with(simulation, "used").unwrap_err().code, ErrorCode::Conflict);
     assert_culprit(&sign_with(simulation, "unused"), ErrorCode::NonceLost, "desk", "nonce_lost");
 }

@@ -114,6 +114,9 @@ fn describe_session(record: SessionRecord) -> Value {
 }
 
 fn describe_reservation(record: &ReservationRecord) -> Value {
+    if record.is_unreserved() {
+        return json!({"client": *record.owner});
+    }
     json!({
         "tree": *record.tree,
         "client": *record.owner,

@@ -56,7 +56,8 @@ async fn reservation_depends_only_on_the_replicas_that_issued_it() {
         let (exchange, issuing_replica) = reserve_nonce("lost").await;
         cluster.kill_process(name, issuing_replica).await.unwrap();
         let result = client.sign_with_counterparty(exchange.request).await;
-        assert_error(result, ErrorCode::NonceLost, &[&format!("{path}: nonce_lost")]);
+        assert_error(result, ErrorCode::Failed, &[&format!("{path}: timeout")]);
+        client.release_nonce(&format!("{name}-lost")).await.unwrap();
         channel.prepare_fresh_session(&client).await;
         channel.reserve_and_sign(&client, &format!("{name}-replacement")).await;
         cluster.restart_process(name, issuing_replica).await.unwrap();

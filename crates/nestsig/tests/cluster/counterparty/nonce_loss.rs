@@ -64,7 +64,8 @@ async fn stopped_leaf_is_named_and_recorded_results_stay_readable() {
 
     assert_eq!(get_nonce_state(&client, "unused").await, NonceState::Unknown);
     let result = client.sign_with_counterparty(request).await;
-    assert_error(result, ErrorCode::NonceLost, &["pair/carol: nonce_lost"]);
+    assert_error(result, ErrorCode::Failed, &["pair/carol: timeout"]);
+    assert_eq!(get_nonce_state(&client, "unused").await, NonceState::Unknown);
     assert_eq!(channel.complete_session(&client, &signed).await, session);
     channel.complete_session(&client, &incomplete).await;
 }

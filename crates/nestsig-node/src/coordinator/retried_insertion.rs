@@ -1,0 +1,54 @@
+//! The insertion of a record that cannot be computed again.
+//!
+//! It is repeated until the store has answered, also past the call's deadline.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+
+use super::records::{StoredRecord, encode_key, encode_record};
+use super::store_queue::{StoreReply, StoreRequest};
+use super::task::{Command, Commands, Event, compute_retry_delay};
+
+pub(super) struct RetriedInsertion {
+    key: Bytes,
+    value: Bytes,
+    failure_count: u32,
+    /// `None` while a write is in progress.
+    retry_at: Option<Instant>,
+}
+
+impl RetriedInsertion {
+    pub(super) fn start<R: StoredRecord>(id: &str, record: &R, commands: &mut Commands) -> Self {
+        let (key, value) = (encode_key::<R>(id), encode_record(record));
+        commands.push(StoreRequest::Insert(key.clone(), value.clone()).into());
+        Self { key, value, failure_count: 0, retry_at: None }
+    }
+
+    /// Returns the store's reply once a write has succeeded. After the immediate retries the call is
+    /// answered with the store's error, so that its client can turn to another coordinator.
+    pub(super) fn handle_event(
+        &mut self,
+        now: Instant,
+        event: Event,
+        commands: &mut Commands,
+    ) -> Option<StoreReply> {
+        match event {
+            Event::Stored(reply) => {
+                let Some(error) = reply.get_error() else { return Some(reply) };
+                self.failure_count = self.failure_count.saturating_add(1);
+                let delay = compute_retry_delay(self.failure_count);
+                if !delay.is_zero() {
+                    commands.push(Command::Answer(Box::new(Err(error.clone()))));
+                }
+                commands.push(Command::SetTimer(*self.retry_at.insert(now + delay)));
+            }
+            Event::TimerFired if self.retry_at.is_some_and(|retry_at| retry_at <= now) => {
+                self.retry_at = None;
+                commands.push(StoreRequest::Insert(self.key.clone(), self.value.clone()).into());
+            }
+            _ => {}
+        }
+        None
+    }
+}

@@ -1,0 +1,113 @@
+//! Finds the replica that holds a reserved nonce, although addresses change while the nonce lives.
+//!
+//! Every replica but the issuer answers that the nonce is lost. Another one is therefore asked only on
+//! evidence that the issuer is gone: a new process has replaced it at its address, or neither this node
+//! nor a peer coordinator has an address at which it could be.
+
+use std::collections::VecDeque;
+
+use super::nonce::ChildNonce;
+use super::replica_set::ReplicaSet;
+use crate::hash::hash_parts;
+use crate::machine::PeerId;
+use crate::wire::reservation_id::{ReplicaTag, get_issuer_tag};
+use crate::wire::{Announcement, Capabilities};
+
+/// The processes that are remembered for one address.
+const MAX_TAG_COUNT: usize = 16;
+
+/// The tags of the processes that have answered at one address, latest first. It outlasts the links.
+#[derive(Debug, Default)]
+pub(super) struct TagHistory(VecDeque<ReplicaTag>);
+
+impl TagHistory {
+    pub(super) fn record_announcement(&mut self, announcement: Announcement) {
+        if announcement.capabilities.contains(Capabilities::REPLICA_TAGS) {
+            let tag = std::array::from_fn(|index| announcement.replica_id[index]);
+            self.0.retain(|known| *known != tag);
+            self.0.push_front(tag);
+            self.0.truncate(MAX_TAG_COUNT);
+        }
+    }
+
+    fn is_latest(&self, tag: ReplicaTag) -> bool {
+        self.0.front() == Some(&tag)
+    }
+
+    fn is_replaced(&self, tag: ReplicaTag) -> bool {
+        !self.is_latest(tag) && self.0.contains(&tag)
+    }
+}
+
+/// What is known about a replica as the holder of one nonce, from the weakest candidate to the strongest.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Candidacy {
+    OtherProcess,
+    /// Its link is closed, or it has no replica tags.
+    Unidentified,
+    /// Its process has replaced the issuer at this address.
+    Successor,
+    /// It was the issuer when its link closed.
+    DisconnectedIssuer,
+    Issuer,
+}
+
+impl ReplicaSet {
+    /// Returns the replica that is most likely to hold `nonce`.
+    pub(super) fn find_holder(&self, nonce: &ChildNonce) -> PeerId {
+        if nonce.generation.is_some() {
+            return nonce.peer;
+        }
+        let rank_peer = |peer: &PeerId| (self.assess_candidate(*peer, nonce), *peer == nonce.peer);
+        self.get_child(nonce.peer).peers.iter().copied().max_by_key(rank_peer).unwrap_or(nonce.peer)
+    }
+
+    /// Returns whether `holder`, the result of [`Self::find_holder`], has an open link and a conclusive
+    /// answer about the reserved `nonce`.
+    pub(super) fn can_answer_for(&self, holder: PeerId, nonce: &ChildNonce) -> bool {
+        let is_unknown_to_peers = || match &self.tags_of_peers {
+            _ if !self.has_peers => true,
+            Some(tags) => [get_issuer_tag(&nonce.id), self.compute_wildcard(holder)]
+                .iter()
+                .all(|tag| !tags.contains(tag)),
+            None => false,
+        };
+        self[holder].is_connected()
+            && (self.assess_candidate(holder, nonce) > Candidacy::OtherProcess
+                || is_unknown_to_peers())
+    }
+
+    /// Returns the first holder of a reserved nonce among `nonces` that cannot be asked.
+    pub(crate) fn find_unreachable_holder(&self, nonces: &[ChildNonce]) -> Option<PeerId> {
+        let mut reserved = nonces.iter().filter(|nonce| nonce.generation.is_none());
+        reserved.find_map(|nonce| {
+            Some(self.find_holder(nonce)).filter(|holder| !self.can_answer_for(*holder, nonce))
+        })
+    }
+
+    /// Lists the latest tag of each configured replica, for the peer coordinators. A replica that has never
+    /// answered may be any process of its child, and is listed as that child's wildcard.
+    pub(crate) fn list_tags(&self) -> impl Iterator<Item = ReplicaTag> {
+        self.list_configured_peers().filter_map(|peer| match self[peer].tags.0.front() {
+            Some(tag) => Some(*tag),
+            None => (!self[peer].is_connected()).then(|| self.compute_wildcard(peer)),
+        })
+    }
+
+    fn assess_candidate(&self, peer: PeerId, nonce: &ChildNonce) -> Candidacy {
+        let (replica, tag) = (&self[peer], get_issuer_tag(&nonce.id));
+        let is_identified = replica.is_connected() && replica.supports(Capabilities::REPLICA_TAGS);
+        match (replica.tags.is_latest(tag), is_identified) {
+            (true, true) => Candidacy::Issuer,
+            (true, false) => Candidacy::DisconnectedIssuer,
+            _ if replica.tags.is_replaced(tag) => Candidacy::Successor,
+            (false, false) => Candidacy::Unidentified,
+            (false, true) => Candidacy::OtherProcess,
+        }
+    }
+
+    fn compute_wildcard(&self, peer: PeerId) -> ReplicaTag {
+        let digest = hash_parts("nestsig/replica-wildcard", &[self.get_peer_name(peer).as_bytes()]);
+        std::array::from_fn(|index| digest[index])
+    }
+}

@@ -1,0 +1,100 @@
+//! The round that checks whether a reserved nonce can sign now.
+//!
+//! It consumes nothing. It ends as [`Outcome::Queried`] if every holder is ready, as [`Outcome::Lost`] if
+//! one lacks its part, and otherwise as [`Outcome::Failed`]. No other replica can replace a holder, so the
+//! silence of the holder alone is a verdict.
+
+use std::time::Instant;
+
+use super::{Children, Round, RoundKind, RoundTable, create_request_header};
+use crate::fanout::round::Reply;
+use crate::fanout::{ChildNonce, Fault, Outcome, ReplicaSet, RoundHeader};
+use crate::machine::PeerId;
+use crate::report::{Finding, Reason};
+use crate::wire::{Capabilities, NonceState, ParentRecord, Report};
+
+impl<T> RoundTable<T> {
+    /// Asks the holder of each of the reserved `nonces`. The round waits for one that cannot be asked,
+    /// until a link of its child opens.
+    pub(in crate::fanout) fn start_check(
+        &mut self,
+        now: Instant,
+        replicas: &mut ReplicaSet,
+        header: RoundHeader,
+        nonces: &[ChildNonce],
+        state: T,
+    ) {
+        let replies = nonces.iter().map(|nonce| (replicas.find_holder(nonce), Reply::Pending));
+        let (request_id, round) = self.insert_round(
+            now,
+            replicas,
+            header.deadline,
+            replies.collect(),
+            RoundKind::Check,
+            state,
+        );
+        let header = create_request_header(request_id, round.child_timeout, header);
+        for (nonce, &(peer, _)) in nonces.iter().zip(&round.replies) {
+            if !replicas.can_answer_for(peer, nonce) {
+                round.is_sent = false;
+                continue;
+            }
+            let record = if replicas[peer].supports(Capabilities::CHECKS) {
+                ParentRecord::Check { header, nonce_id: nonce.id }
+            } else {
+                ParentRecord::Query { request_id, timeout: header.timeout, nonce_id: nonce.id }
+            };
+            replicas[peer].link.outbox.push(now, &record);
+        }
+    }
+
+    /// Consumes the `report` with which `peer` has answered that the nonce of `request_id` is lost.
+    pub(in crate::fanout) fn handle_loss(
+        &mut self,
+        now: Instant,
+        children: &mut Children,
+        peer: PeerId,
+        request_id: u64,
+        report: Report,
+    ) {
+        let Some(round @ Round { kind: RoundKind::Check, .. }) = self.rounds.get_mut(&request_id)
+        else {
+            return self.reject_reply(now, children, peer, request_id, None);
+        };
+        let Some(index) = round.find_missing_reply(peer) else { return };
+        round.replies[index].1 = Reply::State(NonceState::Lost);
+        let child = Some(children.replicas.get_peer_name(peer).clone());
+        let finding = Finding { child, reason: None };
+        let fault = Fault { finding, report: Some(report), is_retryable: true };
+        self.finish_round(now, children, request_id, Some(fault));
+    }
+}
+
+/// Returns the verdict on the first silent holder whose reply is missing from `replies`.
+pub(super) fn blame_silent_holder(
+    replicas: &ReplicaSet,
+    replies: &[(PeerId, Reply)],
+) -> Option<Fault> {
+    let (peer, _) =
+        replies.iter().find(|(peer, reply)| reply.is_missing() && replicas.is_silent(*peer))?;
+    Some(Fault::new(Some(replicas.get_peer_name(*peer)), Reason::Timeout, false))
+}
+
+/// Returns the outcome of a check that has ended with `replies` and `fault`. A child that has answered
+/// without a report is named itself.
+pub(super) fn create_outcome(
+    replicas: &ReplicaSet,
+    replies: &[(PeerId, Reply)],
+    fault: Option<Fault>,
+) -> Outcome {
+    let blame_state = |expected, reason| {
+        let (peer, _) = (replies.iter())
+            .find(|(_, reply)| matches!(reply, Reply::State(state) if *state == expected))?;
+        Some(Fault::new(Some(replicas.get_peer_name(*peer)), reason, true))
+    };
+    if let Some(loss) = blame_state(NonceState::Lost, Reason::NonceLost) {
+        return Outcome::Lost(fault.unwrap_or(loss));
+    }
+    let fault = fault.or_else(|| blame_state(NonceState::Unknown, Reason::Unavailable));
+    fault.map_or(Outcome::Queried(NonceState::Live, None), Outcome::Failed)
+}

@@ -1,0 +1,207 @@
+//! A session loses its reserved nonce only if a holder does, or if its attempt was sent and interrupted.
+
+use std::time::Duration;
+
+use nestsig_node::coordinator::call::{Call, ErrorCode, MIN_TIMEOUT, ReservationState};
+use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation, StoreFault, WITNESS};
+
+use crate::reservations::{CHANNEL, create_reserved_session, execute_on_replica, query_state};
+use crate::support::*;
+
+/// It exceeds the timeout of an attempt.
+const LONG_FAULT_DURATION: Duration = Duration::from_secs(20);
+const ROUND_TRIP: Duration = Duration::from_millis(200);
+
+fn create_distant_spec(coordinator_count: usize) -> ClusterSpec {
+    let mut spec = create_spec().with_replicas(COORDINATOR, coordinator_count);
+    spec.link_delays.insert("team-1".into(), ROUND_TRIP);
+    spec
+}
+
+/// Submits `call` to coordinator 0, and runs until its check has passed.
+fn run_until_checked(simulation: &mut Simulation, call: &Call) -> usize {
+    let attempt_count = simulation.read_metric(COORDINATOR, "attempts_total");
+    let index = simulation.submit_to_replica(0, call.clone());
+    let is_checked = (0..10_000).any(|_| {
+        simulation.run_for(Duration::from_micros(100));
+        simulation.read_metric(COORDINATOR, "attempts_total") > attempt_count
+    });
+    assert!(is_checked);
+    index
+}
+
+#[test]
+fn silent_holder_at_any_level_is_named_and_keeps_its_reservation() {
+    for (name, path) in [("desk", "desk"), ("region", "desk/region"), ("team-1", LEAF_PATH)] {
+        for (fault, replica_count) in [(Fault::Pause, 1), (Fault::Partition, 1), (Fault::Pause, 2)]
+        {
+            let simulation =
+                &mut start_simulation(create_spec().with_replicas(name, replica_count));
+            simulation.run_for(Duration::from_secs(1));
+            let call = create_reserved_session(simulation, "n");
+            simulation.inject_fault(name, 0, fault);
+            assert_culprit(&simulation.execute_call(call), ErrorCode::Failed, path, "timeout");
+            simulation.run_for(LONG_FAULT_DURATION);
+            simulation.clear_faults(name, 0);
+            let call = simulation.create_counterparty_call("custody", CHANNEL, Some("n"));
+            simulation.execute_call(Call::Sign(call)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn session_waits_for_a_closed_link_at_any_level() {
+    for name in ["desk", "region", "team-1"] {
+        let simulation = &mut start_simulation(create_spec());
+        let call = create_reserved_session(simulation, "n");
+        simulation.inject_fault(name, 0, Fault::Partition);
+        simulation.run_for(LONG_FAULT_DURATION);
+        let index = simulation.submit_to_replica(0, call);
+        simulation.run_for(Duration::from_secs(1));
+        simulation.clear_faults(name, 0);
+        simulation.wait_for_result(index).unwrap();
+    }
+}
+
+#[test]
+fn session_during_a_long_pause_of_the_witness_consumes_nothing() {
+    let simulation = &mut start_simulation(create_spec());
+    let call = create_reserved_session(simulation, "n");
+    simulation.inject_fault(WITNESS, 0, Fault::Pause);
+    simulation.run_for(MIN_TIMEOUT);
+    let error = simulation.execute_call(call.clone()).unwrap_err();
+    assert_eq!(
+        (error.code, error.culprits[0].reason.as_str()),
+        (ErrorCode::OutcomeUnknown, "unavailable")
+    );
+    simulation.run_for(LONG_FAULT_DURATION);
+    simulation.clear_faults(WITNESS, 0);
+    simulation.execute_call(call).unwrap();
+}
+
+#[test]
+fn call_with_any_timeout_leaves_its_session_to_a_repeat() {
+    let simulation = &mut start_simulation(create_distant_spec(1));
+    for timeout_ms in (100..600).step_by(50) {
+        let call = create_reserved_session(simulation, &format!("n{timeout_ms}"));
+        let index =
+            simulation.submit_call(call.clone(), Duration::from_millis(timeout_ms)).unwrap();
+        if let Err(error) = simulation.wait_for_result(index) {
+            assert_eq!(
+                (error.code, &*error.culprits[0].path[0]),
+                (ErrorCode::OutcomeUnknown, "desk")
+            );
+        }
+        simulation.execute_call(call).unwrap();
+    }
+    simulation.check_quiescence();
+}
+
+#[test]
+fn attempt_outlives_its_call() {
+    let simulation = &mut start_simulation(create_spec());
+    let call = create_reserved_session(simulation, "n");
+    simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(5)));
+    assert_culprit(
+        &simulation.execute_call(call.clone()),
+        ErrorCode::OutcomeUnknown,
+        "desk",
+        "late",
+    );
+    simulation.run_for(LONG_FAULT_DURATION);
+    simulation.execute_call(call).unwrap();
+}
+
+#[test]
+fn attempt_that_reaches_its_own_timeout_is_recorded_with_the_late_leaf() {
+    for coordinator_pause_ms in [0, 100, 2100] {
+        let simulation = &mut start_simulation(create_spec());
+        let call = create_reserved_session(simulation, "n");
+        simulation.inject_fault("team-1", 0, Fault::SerialSigning(LONG_FAULT_DURATION));
+        run_until_checked(simulation, &call);
+        simulation.run_for(Duration::from_millis(20));
+        simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
+        simulation.run_for(Duration::from_millis(coordinator_pause_ms));
+        simulation.clear_faults(COORDINATOR, 0);
+        simulation.run_for(LONG_FAULT_DURATION);
+        assert_culprit(&simulation.execute_call(call), ErrorCode::NonceLost, LEAF_PATH, "late");
+    }
+}
+
+#[test]
+fn repeats_wait_for_a_coordinator_that_pauses_at_any_step() {
+    let simulation = &mut start_simulation(create_distant_spec(3));
+    for step in 0..30 {
+        let call = create_reserved_session(simulation, &format!("n{step}"));
+        run_until_checked(simulation, &call);
+        simulation.run_for(Duration::from_micros(400 * step));
+        simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
+        simulation.submit_to_replica(1, call.clone());
+        simulation.submit_to_replica(2, call.clone());
+        simulation.run_for(Duration::from_millis([500, 2500][step as usize % 2]));
+        simulation.clear_faults(COORDINATOR, 0);
+        execute_on_replica(simulation, 1, &call).unwrap();
+        simulation.run_for(Duration::from_secs(1));
+    }
+    simulation.check_quiescence();
+}
+
+#[test]
+fn one_repeat_takes_over_the_unsent_claim_of_a_crashed_coordinator() {
+    for coordinator_count in [1, 3] {
+        let simulation = &mut start_simulation(create_distant_spec(coordinator_count));
+        let call = create_reserved_session(simulation, "n");
+        simulation.set_store_fault(Some(StoreFault::LostAcknowledgements));
+        execute_on_replica(simulation, 0, &call).unwrap_err();
+        simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+        simulation.set_store_fault(None);
+        simulation.clear_faults(COORDINATOR, 0);
+        for replica in 0..coordinator_count {
+            simulation.submit_to_replica(replica, call.clone());
+        }
+        if coordinator_count > 1 {
+            simulation.run_for(LONG_FAULT_DURATION);
+        }
+        simulation.execute_call(call).unwrap();
+        simulation.check_quiescence();
+    }
+}
+
+#[test]
+fn store_fault_at_any_step_loses_no_outcome() {
+    use StoreFault::{FailedSyncs, FullDisk, LostAcknowledgements, Outage};
+    for fault in [FullDisk, FailedSyncs, LostAcknowledgements, Outage] {
+        for (delay, is_refused) in
+            [(Duration::ZERO, false), (ROUND_TRIP / 2, false), (ROUND_TRIP / 2, true)]
+        {
+            let simulation = &mut start_simulation(create_distant_spec(1));
+            let call = create_reserved_session(simulation, "n");
+            if is_refused {
+                simulation.inject_fault("team-1", 0, Fault::Freeze);
+            }
+            run_until_checked(simulation, &call);
+            simulation.run_for(delay);
+            simulation.set_store_fault(Some(fault));
+            simulation.run_for(LONG_FAULT_DURATION);
+            simulation.set_store_fault(None);
+            let result = simulation.execute_call(call);
+            if is_refused {
+                assert_culprit(&result, ErrorCode::Failed, LEAF_PATH, "refused");
+            } else {
+                result.unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn used_nonce_is_a_conflict_while_its_holder_is_silent() {
+    let simulation = &mut start_simulation(create_spec());
+    let call = create_reserved_session(simulation, "n");
+    simulation.inject_fault("desk", 0, Fault::Pause);
+    let index = simulation.submit_to_replica(0, call);
+    simulation.run_for(MIN_TIMEOUT);
+    simulation.execute_call(Call::ReleaseNonce { nonce_id: "n".into() }).unwrap();
+    assert_eq!(simulation.wait_for_result(index).unwrap_err().code, ErrorCode::Conflict);
+    assert_eq!(query_state(simulation, 0, "n"), ReservationState::Released);
+}
