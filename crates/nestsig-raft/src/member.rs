@@ -143,10 +143,14 @@ impl Member {
         })
     }
 
-    pub(crate) async fn read_disk(&self, keys: Vec<Bytes>) -> Result<DiskView> {
+    pub(crate) fn get_storage_with_floor(&self) -> Result<(Storage, Floor)> {
         let storage = self.storage.lock().clone();
         let storage = storage.and_then(|(storage, floor)| Some((storage, floor?)));
-        let (storage, floor) = storage.ok_or_else(|| self.build_state_error("has no floor"))?;
+        storage.ok_or_else(|| self.build_state_error("has no floor"))
+    }
+
+    pub(crate) async fn read_disk(&self, keys: Vec<Bytes>) -> Result<DiskView> {
+        let (storage, floor) = self.get_storage_with_floor()?;
         read_view(storage, floor.log_id, keys).await
     }
 

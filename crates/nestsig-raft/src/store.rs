@@ -21,7 +21,7 @@ use crate::network::grpc::{GrpcTransport, serve_calls};
 use crate::network::message::{MAX_OPERATION_ENTRIES, Operation};
 use crate::network::{Handler, Transport};
 use crate::peer_status::send_statuses;
-use crate::quorum_read::read_from_quorum;
+use crate::quorum_read::{read_from_quorum, scan_from_quorum};
 use crate::server::create_handler;
 use crate::storage::Storage;
 use crate::types::{Command, Values};
@@ -193,9 +193,11 @@ impl RecordStore for ReplicatedStore {
     }
 
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
-        let replica = (self.member.get_ready_replica())
-            .ok_or_else(|| StoreError::Unavailable("this member is not current".to_owned()))?;
-        Ok(replica.state_machine.database.scan_keys(start_key).await?)
+        match self.member.get_ready_replica() {
+            Some(replica) => Ok(replica.state_machine.database.scan_keys(start_key).await?),
+            None if self.is_readable() => Ok(scan_from_quorum(&self.member, &start_key).await?),
+            None => Err(StoreError::Unavailable("this member is not current".to_owned())),
+        }
     }
 
     async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError> {

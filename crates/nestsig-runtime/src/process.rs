@@ -38,13 +38,29 @@ pub fn disable_core_dumps() -> Result<()> {
 /// queues the call for an existing thread, and panics if there is none. This runtime therefore
 /// starts with a blocking thread, and keeps each one that it starts.
 pub fn build_runtime(builder: &mut Builder) -> Result<Runtime> {
-    let check_thread_limit =
-        || std::thread::Builder::new().spawn(|| ()).map(|thread| thread.join());
-    let runtime = check_thread_limit()
+    let runtime = check_thread_limit(2)
         .and_then(|_| builder.thread_keep_alive(Duration::MAX).build())
+        .and_then(|runtime| match check_thread_limit(2) {
+            Ok(()) => Ok(runtime),
+            Err(error) => {
+                // Dropping a runtime inside another one panics.
+                runtime.shutdown_background();
+                Err(error)
+            }
+        })
         .map_err(describe_failure("start the threads of a runtime"))?;
     runtime.spawn_blocking(|| ());
     Ok(runtime)
+}
+
+/// Fails unless `thread_count` further threads can run at once. Callers ask for a spare one,
+/// because a joined thread counts toward the limit for a moment longer.
+fn check_thread_limit(thread_count: usize) -> std::io::Result<()> {
+    let Some(remaining_count) = thread_count.checked_sub(1) else { return Ok(()) };
+    std::thread::Builder::new()
+        .spawn(move || check_thread_limit(remaining_count))?
+        .join()
+        .unwrap_or(Ok(()))
 }
 
 /// Undoes the signal settings that a process inherits and that its handlers do not replace: the
@@ -82,6 +98,14 @@ impl Signals {
             terminate: listen(SignalKind::terminate())?,
         };
         reset_inherited_signals().map(|()| signals)
+    }
+
+    /// Waits for SIGTERM or SIGINT, and leaves a SIGHUP for [`Self::receive_request`]. Cancel safe.
+    pub async fn wait_for_shutdown(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
     }
 
     /// Returns the next request, including one that arrived before this call. Cancel safe.

@@ -12,15 +12,18 @@ use futures::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
+use tokio::time::{Sleep, sleep};
 use tokio_rustls::TlsAcceptor;
 use tracing::Instrument;
 
+use crate::socket::STALLED_PEER_TIMEOUT;
 use crate::verified_stream::Peer;
 use crate::{Credentials, Error, HANDSHAKE_TIMEOUT, Identity, Result, ServerStream, Side};
 
 /// Connections beyond this many handshakes wait in the kernel's backlog.
 pub const MAX_CONCURRENT_HANDSHAKES: usize = 512;
 const BACKLOG: u32 = 4096;
+const HTTP2_PREFACE_BYTES: usize = 24;
 /// Avoids a busy loop while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -88,10 +91,14 @@ impl Listener {
         }
     }
 
-    /// Returns the connections as a stream, as tonic's `serve_with_incoming` takes it.
+    /// Returns the connections as a stream, as tonic's `serve_with_incoming` takes it. Each fails
+    /// without an HTTP/2 preface in 40 s, because hyper's keepalive starts only after that.
     pub fn into_stream(self) -> impl Stream<Item = std::result::Result<Connection, Infallible>> {
         futures::stream::unfold(self, |mut listener| async {
-            Some((Ok(listener.accept().await), listener))
+            let mut connection = listener.accept().await;
+            connection.pending_preface =
+                Some((HTTP2_PREFACE_BYTES, Box::pin(sleep(STALLED_PEER_TIMEOUT))));
+            Some((Ok(connection), listener))
         })
     }
 
@@ -128,7 +135,7 @@ async fn perform_handshake(
     let peer =
         Peer { name: identity.name.clone(), side: Side::Client, chain, verified_state: state };
     let stream = ServerStream::new(stream, peer, &credentials)?;
-    Ok(Connection { stream, peer: identity, remote_address })
+    Ok(Connection { stream, peer: identity, remote_address, pending_preface: None })
 }
 
 /// An accepted connection. Under tonic, each request has the peer's [`Identity`] as an extension.
@@ -140,6 +147,8 @@ pub struct Connection {
     pub peer: Identity,
     /// The client's address.
     pub remote_address: SocketAddr,
+    /// The number of bytes that must arrive before the timer ends.
+    pending_preface: Option<(usize, Pin<Box<Sleep>>)>,
 }
 
 impl tonic::transport::server::Connected for Connection {
@@ -156,7 +165,20 @@ impl AsyncRead for Connection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let initial_length = buffer.filled().len();
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        if let Some((missing_bytes, timer)) = &mut self.pending_preface {
+            *missing_bytes = missing_bytes.saturating_sub(buffer.filled().len() - initial_length);
+            if *missing_bytes == 0 {
+                self.pending_preface = None;
+            } else if result.is_pending() && timer.as_mut().poll(context).is_ready() {
+                return Poll::Ready(Err(io::Error::new(
+                    io::ErrorKind::TimedOut,
+                    "no HTTP/2 preface",
+                )));
+            }
+        }
+        result
     }
 }
 

@@ -1,6 +1,9 @@
 //! Handshakes over loopback sockets.
 #![cfg(test)]
 
+use std::time::Duration;
+
+use futures::StreamExt;
 use nestsig_tls::testing::TestAuthority;
 use nestsig_tls::{Credentials, Error, Listener, Target, connect, get_dns_name};
 use rcgen::CertificateParams;
@@ -100,5 +103,23 @@ fn load_errors_name_the_file_and_the_cause() {
     ] {
         let error = Credentials::load(&files).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn streamed_connection_times_out_only_without_a_complete_preface() {
+    let credentials = TestAuthority::generate().issue_credentials("a");
+    for byte_count in [0, 23, 24] {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &credentials).unwrap();
+        let target = Target::for_node("a", &listener.get_local_address().to_string());
+        let mut connections = std::pin::pin!(listener.into_stream());
+        let (client, server) = tokio::join!(connect(&credentials, &target), connections.next());
+        let (mut client, mut server) = (client.unwrap(), server.unwrap().unwrap());
+        client.write_all(&vec![0; byte_count]).await.unwrap();
+        server.read_exact(&mut vec![0; byte_count]).await.unwrap();
+        tokio::time::pause();
+        let result = tokio::time::timeout(Duration::from_secs(41), server.read_u8()).await;
+        tokio::time::resume();
+        assert_eq!(matches!(result, Ok(Err(_))), byte_count < 24, "{byte_count} bytes");
     }
 }

@@ -81,7 +81,9 @@ pub fn bind_server(
     let listener = Listener::bind(arguments.listen, &credentials)?;
     let limit = Mutex::new(DailyLimit::new(Amount::from_sat(arguments.daily_limit_sat)));
     let service = ApproverServer::new(SpendingApprover { signer_name: arguments.signer, limit });
-    let router = Server::builder().add_service(service);
+    // After a pause it reads every call that timed out. h2's default closes the connection at 21.
+    let router =
+        Server::builder().http2_max_pending_accept_reset_streams(Some(16_384)).add_service(service);
     Ok((listener.get_local_address(), router.serve_with_incoming(listener.into_stream())))
 }
 

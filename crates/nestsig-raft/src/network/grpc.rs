@@ -28,6 +28,8 @@ const MAX_RESPONSE_BYTES: usize = MAX_OPERATION_ENTRIES * MAX_VALUE_BYTES + PAGE
 /// Far below the connection's window, so that a stalled snapshot cannot block heartbeats.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+/// A resumed member reads every call that timed out meanwhile. h2's default closes a connection at 21.
+const MAX_CANCELLED_CALLS: usize = 16_384;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -118,6 +120,7 @@ pub(crate) async fn serve_calls(
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
         .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
+        .http2_max_pending_accept_reset_streams(Some(MAX_CANCELLED_CALLS))
         .serve_with_incoming(service, listener.into_stream())
         .await
         .map_err(ReplicationError::from_unavailable)

@@ -82,6 +82,9 @@ pub(crate) enum Request {
     },
     /// Asks for the present and the removed members.
     ListMemberIds,
+    ScanDisk {
+        start_key: Bytes,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,6 +101,10 @@ pub(crate) enum Response {
     Acknowledgement,
     LogEntries(Vec<LogEntry>),
     MemberIds(BTreeSet<MemberId>),
+    DiskKeys {
+        applied: Applied,
+        keys: Vec<Bytes>,
+    },
 }
 
 /// Work for the leader. Every operation may be repeated.

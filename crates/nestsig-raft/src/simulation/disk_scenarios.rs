@@ -268,3 +268,17 @@ fn member_with_an_apply_backlog_is_not_the_successor() {
         });
     }
 }
+
+#[test]
+fn full_member_scans_the_keys_of_a_current_disk() {
+    check_scenario(async || {
+        let (cluster, workload, member_ids @ [leader_id, full_id, _]) = create_with_record().await;
+        fill_disks(&cluster, &[full_id]).await;
+        complete_call(&cluster, &workload, leader_id, 2, Call::Insert).await;
+        let store = cluster.get_running(full_id).unwrap().store;
+        for _ in 0..2 {
+            assert_eq!(store.scan_keys("".into()).await, Ok(vec![encode_key(1), encode_key(2)]));
+            fill_disks(&cluster, &member_ids).await;
+        }
+    });
+}

@@ -36,7 +36,7 @@ async fn accept_link(
     connection: Connection,
     rejection: Option<Status>,
 ) -> Option<(Arc<str>, Link)> {
-    let Connection { stream, peer, remote_address } = connection;
+    let Connection { stream, peer, remote_address, .. } = connection;
     let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, Link::accept(stream, rejection)).await;
     match result.unwrap_or(Err(nestsig_tls::Error::HandshakeTimeout.into())) {
         Ok(link) => Some((peer.name, link)),

@@ -24,6 +24,7 @@ use super::layout::{
 use super::options::DatabaseOptions;
 use super::purge::{PurgeQueue, PurgeTarget, is_purge_pending};
 use super::recovery::{list_column_families, open_read_only, truncate_invalid_tails};
+use super::threads::prepare_threads;
 use super::watermark::{WATERMARK_FILE_NAME, Watermark, contains_store, read_watermark};
 use super::write_counter::{WriteCounter, decode_integer};
 use super::{OpenError, RECORDS_COLUMN_FAMILY, RecordBatch, RocksConfig};
@@ -89,6 +90,7 @@ impl Engine {
         let directory = config.directory.as_path();
         let convert_io_error = |error| OpenError::from_io(directory, error);
         let convert_error = |error| OpenError::from_rocksdb(directory, error);
+        prepare_threads().map_err(convert_io_error)?;
         if mode == OpenMode::CreateIfMissing {
             create_directory(directory).map_err(convert_io_error)?;
         } else if !contains_store(directory)? {

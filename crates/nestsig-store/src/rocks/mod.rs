@@ -20,6 +20,7 @@ mod options;
 mod purge;
 mod recovery;
 mod store;
+mod threads;
 pub(crate) mod watermark;
 mod write_counter;
 mod writer;

@@ -8,6 +8,7 @@
 mod delay;
 
 use std::io;
+use std::time::Duration;
 
 use nix::sys::socket::setsockopt;
 use nix::{libc, setsockopt_impl, sockopt_impl};
@@ -20,6 +21,8 @@ pub use self::delay::set_link_delay;
 
 /// rustls reads 4 KiB at a time, so without this buffer a large frame takes many system calls.
 const READ_BUFFER_BYTES: usize = 64 * 1024;
+/// How long an accepted connection waits for a peer that reads nothing, or sends no HTTP/2 preface.
+pub(crate) const STALLED_PEER_TIMEOUT: Duration = Duration::from_secs(40);
 /// From `linux/tcp.h`, since Linux 6.15.
 const TCP_RTO_MIN_US: libc::c_int = 45;
 /// The kernel rounds up to ticks and requires two. The second value is for a tick of 10 ms.
@@ -29,6 +32,7 @@ const MIN_RETRANSMISSION_TIMEOUTS_US: [libc::c_int; 2] = [5_000, 20_000];
 const OLD_KERNEL_VARIABLE: &str = "NESTSIG_NO_TCP_RTO_MIN";
 
 sockopt_impl!(TcpRtoMinUs, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, libc::c_int);
+sockopt_impl!(TcpUserTimeoutMs, SetOnly, libc::IPPROTO_TCP, libc::TCP_USER_TIMEOUT, u32);
 
 type Socket = BufReader<TcpStream>;
 #[cfg(not(feature = "fault-injection"))]
@@ -48,6 +52,8 @@ pub(crate) fn prepare_socket(socket: TcpStream) -> io::Result<Socket> {
 }
 
 pub(crate) fn prepare_accepted_socket(socket: TcpStream) -> io::Result<AcceptedSocket> {
+    // After a failed keepalive, hyper waits until it has written a GOAWAY frame.
+    setsockopt(&socket, TcpUserTimeoutMs, &(STALLED_PEER_TIMEOUT.as_millis() as u32))?;
     let socket = prepare_socket(socket);
     #[cfg(feature = "fault-injection")]
     let socket = socket.map(delay::DelayedSocket::new);
