@@ -9,7 +9,7 @@ import signal
 import time
 import tomllib
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
@@ -18,7 +18,6 @@ from support.link_proxy import LinkProxy
 from support.processes import find_leader_index, is_ready
 
 
-@known_issue
 def test_expired_bookmark_blocks_full_member():
     with create_two_signer_cluster("--coordinators", 3, "--retention-s", 2) as cluster:
         members, [signer] = (

@@ -11,7 +11,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path
 from support.http2 import encode_http2_frame, encode_http2_headers
@@ -36,7 +36,6 @@ def wait_for_closure(connection, timeout_s):
     return False
 
 
-@known_issue
 def test_replication_port_limits():
     def connect(directory):
         context = load_tls_context(directory)

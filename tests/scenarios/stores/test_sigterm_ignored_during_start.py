@@ -8,12 +8,11 @@ Expected: it exits within 6 s (docs/operations.md, "Signals"), with status 0 or 
 import signal
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.postgres import create_postgres_cluster
 from support.processes import restart_with_log
 
 
-@known_issue
 def test_sigterm_ignored_during_start():
     with create_postgres_cluster() as (cluster, coordinator, _, server):
         cluster.kill_process(coordinator)

@@ -8,7 +8,7 @@ import os
 import subprocess
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import is_ready, restart_with_log
@@ -16,7 +16,6 @@ from support.processes import is_ready, restart_with_log
 USER_ID = 50000 + os.getpid() % 10000
 
 
-@known_issue
 def test_store_open_aborts_at_thread_limit():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -13,7 +13,7 @@ from pathlib import Path
 from urllib.parse import urlparse
 
 from support.api import describe_answer, sign_as
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.http2 import encode_http2_frame, encode_http2_headers, open_http2_socket
 from support.protobuf import encode_batch, encode_field
@@ -21,7 +21,6 @@ from support.protobuf import encode_batch, encode_field
 MAX_WINDOW = (1 << 31) - 1
 
 
-@known_issue
 def test_stuck_client_is_not_closed():
     with create_two_signer_cluster() as cluster:
         batch = encode_batch((6, encode_field(1, b"missing-" + b"x" * 100)) for _ in range(100))
