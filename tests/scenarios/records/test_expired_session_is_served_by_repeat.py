@@ -7,13 +7,12 @@ session is an ordinary one.
 """
 
 from support.api import create_uuid7, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_counterparty_request
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 
 
-@known_issue
 def test_expired_session_is_served_by_repeat():
     with create_two_signer_cluster(
         "--allow-counterparty", "--reserved-nonces", 1000, "--retention-s", 2

@@ -11,7 +11,7 @@ import threading
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_counterparty_request
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
@@ -19,7 +19,6 @@ from support.config import get_config_path
 from support.disk_faults import FaultyDisk
 
 
-@known_issue
 def test_interrupted_erasure_serves_result():
     with create_two_signer_cluster("--allow-counterparty", "--reserved-nonces", 1000) as cluster:
         [coordinator] = cluster.find_processes("coordinator")

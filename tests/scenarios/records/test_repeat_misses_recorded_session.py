@@ -9,14 +9,13 @@ coordinator 0 is left out.
 import time
 
 from support.api import describe_answer, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread
 from support.link_proxy import LinkProxy
 from support.processes import get_process
 
 
-@known_issue
 def test_repeat_misses_recorded_session():
     with Cluster(write_small_topology(), "--coordinators", 3) as cluster:
         proxy = LinkProxy(cluster)

@@ -10,14 +10,13 @@ import collections
 import time
 
 from support.api import get_error_code, open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import reserve_nonces
 from support.cluster import create_two_signer_cluster
 
 QUOTA, ROUND_COUNT = 16, 30
 
 
-@known_issue
 def test_repeated_reservation_fails_on_follower():
     with create_two_signer_cluster(
         "--allow-counterparty", "--coordinators", 3, "--reserved-nonces", QUOTA

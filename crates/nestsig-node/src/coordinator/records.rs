@@ -280,6 +280,13 @@ impl Consumption {
     }
 }
 
+impl SessionRecord {
+    /// Returns what replaces this record when its result is erased.
+    pub(super) fn create_tombstone(&self) -> Self {
+        Self { outcome: SessionOutcome::Erased, public_key: [0; 32], ..self.clone() }
+    }
+}
+
 impl StoredRecord for SessionRecord {
     const KEY_PREFIX: u8 = b's';
 }

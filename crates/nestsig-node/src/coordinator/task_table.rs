@@ -61,7 +61,7 @@ struct Entry {
     role: Role,
 }
 
-/// Of the calls with one session ID, only one runs at a time.
+/// Of the calls with one session ID and tree, only one runs at a time. The others share its culprits.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
     Independent,
@@ -85,18 +85,18 @@ pub(super) struct TaskTable {
 }
 
 impl TaskTable {
-    pub(super) fn hash_session_id(&self, session_id: &str) -> u64 {
-        self.id_hasher.hash_one(session_id)
+    pub(super) fn hash_session(&self, session_id: &str, tree: &str) -> u64 {
+        self.id_hasher.hash_one((session_id, tree))
     }
 
-    /// Adds a task, and returns its ID unless it must wait for an earlier one with its `session_hash`.
+    /// Adds a task, and returns its ID and whether it must wait for an earlier one with its `session_hash`.
     pub(super) fn insert_task(
         &mut self,
         task: Box<dyn Task>,
         call: PendingCall,
         permit: Permit,
         session_hash: Option<u64>,
-    ) -> Option<TaskId> {
+    ) -> (TaskId, bool) {
         let id = self.entries.allocate_id();
         let role = match session_hash.map(|hash| self.followers.entry(hash)) {
             None => Role::Independent,
@@ -116,7 +116,7 @@ impl TaskTable {
         self.call_count += 1;
         let (call, culprits, attempt_ids) = (Some(call), Vec::new(), Vec::new());
         self.entries.slab.insert((id, Entry { task, call, permit, culprits, attempt_ids, role }));
-        (role != Role::Follower).then_some(id)
+        (id, role == Role::Follower)
     }
 
     pub(super) fn contains_task(&self, id: TaskId) -> bool {

@@ -66,3 +66,41 @@ fn coordinator_with_a_stale_replica_does_not_return_an_erased_signature() {
         assert_eq!(simulation.execute_call(Call::Sign(call)).unwrap_err().code, ErrorCode::Erased);
     }
 }
+
+#[test]
+fn interrupted_erasure_hides_the_result_from_lookups_and_repeats() {
+    let simulation = &mut start_simulation(create_spec());
+    for later_fault in [Some(StoreFault::FullDisk), None] {
+        let call = simulation.create_counterparty_call("small", 1, None);
+        let session_id = call.session_id.clone();
+        simulation.set_store_fault(None);
+        simulation.execute_call(Call::Sign(call.clone())).unwrap();
+        simulation.set_store_fault(Some(StoreFault::LostAcknowledgements));
+        let erasure = Call::EraseSession { session_id: session_id.clone() };
+        assert_eq!(simulation.execute_call(erasure).unwrap_err().code, ErrorCode::OutcomeUnknown);
+        simulation.set_store_fault(later_fault);
+        for call in [Call::Sign(call), Call::GetSession { session_id }] {
+            let code = simulation.execute_call(call).map_err(|error| error.code);
+            assert_eq!(code, Err(ErrorCode::Erased));
+        }
+    }
+}
+
+#[test]
+fn repeat_on_a_lagging_coordinator_finds_the_record_although_no_round_can_succeed() {
+    let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 3));
+    for index in 0..10 {
+        let call = Call::ReserveNonce {
+            nonce_id: format!("nonce-{index}"),
+            tree: "small".into(),
+            channel: 1,
+        };
+        let first = simulation.submit_to_replica(0, call.clone());
+        let expected = simulation.wait_for_result(first).unwrap();
+        simulation.inject_fault("compliance", 0, Fault::Crash);
+        let repeat = simulation.submit_to_replica(1, call);
+        assert_eq!(simulation.wait_for_result(repeat), Ok(expected));
+        simulation.clear_faults("compliance", 0);
+        simulation.run_for(Duration::from_secs(3));
+    }
+}
