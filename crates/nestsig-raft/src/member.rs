@@ -113,6 +113,7 @@ impl Member {
     }
 
     pub(crate) fn set_ready(&self, is_ready: bool) {
+        self.peers.generations.set_ready(is_ready);
         self.has_storage_failed.fetch_and(!is_ready, Ordering::Relaxed);
         self.is_ready.send_if_modified(|value| std::mem::replace(value, is_ready) != is_ready);
     }

@@ -4,10 +4,13 @@
 //! position's time and issuer, 1 (0 from release 972cbe9), and two zeros.
 //! An HMAC-SHA256 tag of them follows.
 
+use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
+use crate::bookmark_check::{RecordReader, check_bookmark};
 use crate::reserved::{Identity, Position, VoidedPositions};
+use crate::{Entry, RecordStore, StoreError};
 
 const FORMAT_VERSION: u64 = 1;
 const FIELD_BYTES: usize = 64;
@@ -24,29 +27,97 @@ pub(crate) struct Bookmark {
     pub(crate) is_legacy: bool,
 }
 
+impl Bookmark {
+    /// Parses `payload` without authenticating it. Returns `None` for another format version.
+    pub(crate) fn decode(payload: &BookmarkPayload) -> Option<Self> {
+        let [version, store_id, branch, time_ms, issuer, revision] =
+            payload.as_chunks().0.first_chunk()?.map(u64::from_be_bytes);
+        (version == FORMAT_VERSION).then_some(Self {
+            identity: Identity { store_id, branch },
+            position: Position { time_ms, issuer },
+            is_legacy: revision == 0,
+        })
+    }
+}
+
+/// The bookmarks that a command has collected from a coordinator's file and children.
+pub struct CollectedBookmarks {
+    /// The coordinator's key.
+    pub key: BookmarkKey,
+    /// The content of the coordinator's own file, which counts under any key.
+    pub trusted_payload: Option<BookmarkPayload>,
+    /// What the children returned.
+    pub payloads: Vec<BookmarkPayload>,
+}
+
+impl CollectedBookmarks {
+    /// Returns the positions that a new branch must void. It starts without the former keys.
+    pub fn collect_positions(&self) -> VoidedPositions {
+        let mut positions = VoidedPositions::default();
+        self.open_bookmarks(&[]).for_each(|bookmark| positions.insert(bookmark.position));
+        positions
+    }
+
+    /// Fails if a coordinator with these bookmarks would refuse `store`.
+    pub(crate) async fn check_store(&self, store: &dyn RecordReader) -> Result<(), StoreError> {
+        for bookmark in self.open_bookmarks(&BookmarkKey::read_stored_keys(store).await?) {
+            check_bookmark(store, &self.key, bookmark).await?;
+        }
+        Ok(())
+    }
+
+    fn open_bookmarks(&self, former_keys: &[BookmarkKey]) -> impl Iterator<Item = Bookmark> {
+        let authentic = self.payloads.iter().filter_map(|payload| {
+            former_keys.iter().chain([&self.key]).find_map(|key| key.open_bookmark(payload))
+        });
+        authentic.chain(self.trusted_payload.as_ref().and_then(Bookmark::decode))
+    }
+}
+
 /// Keeps a child from forging a bookmark, with which it could stop every tree.
+///
+/// A branch of a store records each key that is used with it, so that replacing the secret voids no
+/// bookmark. The key reveals nothing about the secret.
 #[derive(Clone)]
-pub struct BookmarkKey(Hmac<Sha256>);
+pub struct BookmarkKey(Bytes);
 
 impl BookmarkKey {
     /// Derives the key from a `secret` that all coordinators keep outside the store.
     pub fn derive(secret: &[u8]) -> Self {
-        let create_key =
-            |key: &[u8]| Self(Hmac::new_from_slice(key).expect("HMAC accepts any key length"));
-        create_key(&create_key(secret).compute_tag(b"nestsig/bookmark-key"))
+        let tag = start_hmac(secret, b"nestsig/bookmark-key").finalize().into_bytes();
+        Self(Bytes::copy_from_slice(&tag))
+    }
+
+    /// Returns the keys that have been used with the current branch of `store`.
+    pub(crate) async fn read_stored_keys(
+        store: &dyn RecordReader,
+    ) -> Result<Vec<Self>, StoreError> {
+        let mut keys = Vec::new();
+        let Some(identity) = store.read_identity().await? else { return Ok(keys) };
+        while let Some(key) = store.read_value(&identity.to_keyring_key(keys.len() as u64)).await? {
+            keys.push(Self(key));
+        }
+        Ok(keys)
+    }
+
+    /// Adds this key to those of the branch `identity` of `store`, unless it is among them.
+    pub(crate) async fn store_key(
+        &self,
+        store: &dyn RecordStore,
+        identity: Identity,
+    ) -> Result<(), StoreError> {
+        for index in 0.. {
+            let entry = Entry::new(identity.to_keyring_key(index), self.0.clone());
+            if store.insert_if_absent(vec![entry]).await? == [Some(self.0.clone())] {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns a public value that identifies the key.
     pub(crate) fn compute_fingerprint(&self) -> [u8; 32] {
         self.compute_tag(b"nestsig/store-owner")
-    }
-
-    /// Returns the positions that the valid ones among `payloads` name.
-    pub fn collect_positions(&self, payloads: &[BookmarkPayload]) -> VoidedPositions {
-        let mut positions = VoidedPositions::default();
-        let bookmarks = payloads.iter().filter_map(|payload| self.open_bookmark(payload));
-        bookmarks.for_each(|bookmark| positions.insert(bookmark.position));
-        positions
     }
 
     pub(crate) fn seal_bookmark(
@@ -73,17 +144,15 @@ impl BookmarkKey {
     /// Returns `None` for an invalid payload.
     pub(crate) fn open_bookmark(&self, payload: &BookmarkPayload) -> Option<Bookmark> {
         let (field_bytes, tag) = payload.split_at(FIELD_BYTES);
-        self.0.clone().chain_update(field_bytes).verify_slice(tag).ok()?;
-        let [version, store_id, branch, time_ms, issuer, revision] =
-            field_bytes.as_chunks().0.first_chunk()?.map(u64::from_be_bytes);
-        (version == FORMAT_VERSION).then_some(Bookmark {
-            identity: Identity { store_id, branch },
-            position: Position { time_ms, issuer },
-            is_legacy: revision == 0,
-        })
+        start_hmac(&self.0, field_bytes).verify_slice(tag).ok()?;
+        Bookmark::decode(payload)
     }
 
     fn compute_tag(&self, message: &[u8]) -> [u8; 32] {
-        self.0.clone().chain_update(message).finalize().into_bytes().into()
+        start_hmac(&self.0, message).finalize().into_bytes().into()
     }
+}
+
+fn start_hmac(key: &[u8], message: &[u8]) -> Hmac<Sha256> {
+    Hmac::<Sha256>::new_from_slice(key).expect("HMAC accepts any key length").chain_update(message)
 }

@@ -4,12 +4,15 @@
 
 pub mod backup;
 mod bookmark;
+mod bookmark_check;
 mod error;
 mod gate;
 mod horizon;
+mod known_bookmarks;
 mod merged_requests;
 mod metrics;
 mod peer_status;
+mod position_writer;
 mod postgres;
 mod record_store;
 mod reserved;
@@ -18,7 +21,7 @@ pub mod rocks;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use bookmark::{BookmarkKey, BookmarkPayload};
+pub use bookmark::{BookmarkKey, BookmarkPayload, CollectedBookmarks};
 pub use error::StoreError;
 pub use gate::StoreGate;
 pub use horizon::{HORIZON_EXEMPT_KEY_PREFIX, Horizon};

@@ -90,10 +90,19 @@ pub trait RecordStore: Send + Sync + 'static {
         self.is_ready()
     }
 
-    /// Returns a number that grows before a restarted or different server, which may lack records,
-    /// answers its first call. Does not block.
-    fn get_server_index(&self) -> u64 {
-        0
+    /// Returns a number that grows whenever the records behind this store may have been replaced by
+    /// older ones, before those answer a call. Does not block.
+    fn get_generation(&self) -> u64;
+
+    /// Returns whether other coordinators can write to this store while this one has it open.
+    fn is_shared(&self) -> bool {
+        true
+    }
+
+    /// Returns whether a correct failover can lose the last acknowledged writes. An answer then waits
+    /// for its bookmark.
+    fn has_lossy_failover(&self) -> bool {
+        false
     }
 
     /// Sends `payload`, of at most [`MAX_STATUS_BYTES`](crate::MAX_STATUS_BYTES), to the other

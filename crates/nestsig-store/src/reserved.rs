@@ -44,6 +44,11 @@ impl Identity {
         [b"\0owner", &self.branch.to_be_bytes()[..]].concat().into()
     }
 
+    /// Returns the key of the record that holds this branch's bookmark key number `index`.
+    pub(crate) fn to_keyring_key(self, index: u64) -> Bytes {
+        [b"\0key", [self.branch, index].map(u64::to_be_bytes).as_flattened()].concat().into()
+    }
+
     pub(crate) fn encode(self) -> Bytes {
         let fields = [self.store_id, self.branch].map(u64::to_be_bytes);
         [&[Self::FORMAT_VERSION], fields.as_flattened()].concat().into()

@@ -13,14 +13,13 @@ import time
 from pathlib import Path
 
 from support.api import is_signed
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_nestsig, run_setup_command
 from support.config import get_config_path, get_store_directory
 from support.processes import reload_config
 
 
-@known_issue
 def test_backup_reads_stale_directory():
     problems = []
     for coordinator_count in (1, 3):

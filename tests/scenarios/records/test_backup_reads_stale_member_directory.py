@@ -10,7 +10,7 @@ durable at its start, or fails. With `--control`, the backup uses the new path.
 import shutil
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_command
 from support.concurrency import wait_until
@@ -18,7 +18,6 @@ from support.config import get_config_path
 from support.processes import is_ready, restart_with_log, stop_process
 
 
-@known_issue
 def test_backup_reads_stale_member_directory():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         coordinator, root = cluster.find_processes("coordinator")[0], Path(cluster.directory.name)

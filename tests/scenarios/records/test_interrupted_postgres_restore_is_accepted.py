@@ -8,7 +8,7 @@ restore completes.
 """
 
 from support.api import count_signatures, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import finish_bench, start_bench
 from support.commands import BINARY, run_command
 from support.concurrency import wait_until
@@ -24,7 +24,6 @@ from support.processes import is_ready, restart_with_log
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_interrupted_postgres_restore_is_accepted():
     with start_cluster() as (cluster, root, stack):
         [coordinator] = cluster.find_processes("coordinator")

@@ -8,13 +8,12 @@ is idle. With --control the second coordinator keeps its route.
 import time
 
 from support.api import can_sign, count_signatures, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.postgres import execute_sql, start_cluster, start_on_new_store, start_server
 from support.processes import is_ready
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_later_standby_is_second_primary():
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         primary_port, _ = start_server(cluster, stack, root / "primary")

@@ -11,14 +11,13 @@ import shutil
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
 from support.processes import is_ready, read_log_tail, restart_with_log, stop_process
 
 
-@known_issue
 def test_new_audit_key_accepts_old_store():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

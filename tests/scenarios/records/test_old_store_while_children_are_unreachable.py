@@ -21,8 +21,7 @@ from support.concurrency import wait_until
 from support.processes import restart_with_log
 
 
-@known_issue
-@pytest.mark.parametrize("variant", ["default", "restart"])
+@pytest.mark.parametrize("variant", ["default", pytest.param("restart", marks=known_issue)])
 def test_old_store_while_children_are_unreachable(variant):
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -12,14 +12,13 @@ import signal
 import time
 
 from support.api import create_uuid7, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
 from support.processes import is_ready, restart_with_log
 
 
-@known_issue
 def test_older_store_signs_expired_id():
     with create_two_signer_cluster("--retention-s", 3) as cluster:
         [coordinator] = cluster.find_processes("coordinator")

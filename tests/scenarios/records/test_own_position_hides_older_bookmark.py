@@ -12,7 +12,7 @@ import signal
 import time
 
 from support.api import count_signatures, get_error_code, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.postgres import (
     execute_sql,
@@ -25,7 +25,6 @@ from support.processes import is_ready, restart_with_log
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_own_position_hides_older_bookmark():
     with start_cluster() as (cluster, root, stack):
         primary_port, primary = start_server(cluster, stack, root / "primary")

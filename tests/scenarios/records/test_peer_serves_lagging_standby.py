@@ -10,7 +10,7 @@ stops. With --control the primary fails 500 ms after the session, which the stan
 import time
 
 from support.api import count_signatures, open_connection, send_call, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.postgres import (
     execute_sql,
     start_cluster,
@@ -22,7 +22,6 @@ from support.processes import is_ready, read_log_tail
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_peer_serves_lagging_standby():
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         primary_port, primary = start_server(cluster, stack, root / "primary")

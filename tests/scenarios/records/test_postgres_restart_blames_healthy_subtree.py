@@ -21,7 +21,7 @@ from pathlib import Path
 from coincurve import PrivateKey
 
 from support.api import can_sign, get_error_code, open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path, replace_text
 from support.postgres import execute_sql, start_on_new_store, start_server, stop_postgres
@@ -29,7 +29,6 @@ from support.processes import read_log_tail
 from support.tcp_proxy import TcpProxy, parse_port
 
 
-@known_issue
 def test_postgres_restart_blames_healthy_subtree():
     def sign_with_nonce(index):
         create_point = lambda: PrivateKey().public_key.format().hex()  # noqa: E731

@@ -13,7 +13,7 @@ import time
 import pytest
 
 from support.api import can_sign, count_signatures, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.postgres import (
     execute_sql,
@@ -25,7 +25,6 @@ from support.postgres import (
 from support.processes import is_ready, restart_with_log
 
 
-@known_issue
 @pytest.mark.parametrize("variant", ["default", "recreate"])
 def test_postgres_restore_in_running_server(variant):
     with start_cluster("--coordinators", 2) as (cluster, root, stack):

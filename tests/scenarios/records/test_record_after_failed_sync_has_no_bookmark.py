@@ -13,7 +13,7 @@ import signal
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
@@ -21,7 +21,6 @@ from support.disk_faults import FaultyDisk
 from support.processes import read_metric
 
 
-@known_issue
 def test_record_after_failed_sync_has_no_bookmark():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

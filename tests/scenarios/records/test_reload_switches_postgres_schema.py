@@ -13,7 +13,7 @@ import signal
 import time
 
 from support.api import count_signatures, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.postgres import (
     execute_sql,
     start_cluster,
@@ -23,7 +23,6 @@ from support.postgres import (
 )
 
 
-@known_issue
 def test_reload_switches_postgres_schema():
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         port, _ = start_server(cluster, stack, root / "primary")

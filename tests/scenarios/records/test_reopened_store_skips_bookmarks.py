@@ -17,7 +17,7 @@ from pathlib import Path
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
@@ -26,7 +26,6 @@ from support.disk_faults import FaultyDisk
 from support.processes import is_ready
 
 
-@known_issue
 @pytest.mark.parametrize("variant", ["default", "replicated", "snapshot"])
 def test_reopened_store_skips_bookmarks(variant):
     with create_two_signer_cluster(

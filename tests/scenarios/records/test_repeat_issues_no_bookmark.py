@@ -9,7 +9,7 @@ must not sign that ID again. With --control the connection stays open.
 import time
 
 from support.api import can_sign, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.postgres import (
     execute_sql,
     start_cluster,
@@ -21,7 +21,6 @@ from support.processes import is_ready
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_repeat_issues_no_bookmark():
     with start_cluster() as (cluster, root, stack):
         primary_port, primary = start_server(cluster, stack, root / "primary")

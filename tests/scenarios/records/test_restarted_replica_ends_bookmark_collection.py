@@ -13,7 +13,7 @@ import tomllib
 from pathlib import Path
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
@@ -21,7 +21,6 @@ from support.link_proxy import LinkProxy
 from support.processes import is_ready, read_metric, restart_with_log
 
 
-@known_issue
 def test_restarted_replica_ends_bookmark_collection():
     with create_two_signer_cluster("--signer-replicas", 2) as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -9,7 +9,7 @@ tombstone. With `--control` there is no drill.
 import time
 
 from support.api import create_uuid7, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion
 from support.commands import run_command
 from support.concurrency import wait_until
@@ -18,7 +18,6 @@ from support.postgres import configure_store, start_cluster, start_server, write
 from support.processes import is_ready, restart_with_log
 
 
-@known_issue
 def test_restore_keeps_records_of_earlier_drill():
     with start_cluster("--retention-s", 3, "--allow-counterparty", "--reserved-nonces", 1000) as (
         cluster,

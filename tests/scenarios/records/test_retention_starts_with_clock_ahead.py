@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from support.api import create_uuid7, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.config import set_store_options
 from support.processes import restart_with
@@ -33,7 +33,6 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 """
 
 
-@known_issue
 def test_retention_starts_with_clock_ahead():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

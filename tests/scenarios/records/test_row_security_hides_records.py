@@ -10,13 +10,12 @@ import time
 from pathlib import Path
 
 from support.api import get_error_code, is_signed
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.config import replace_text
 from support.postgres import create_postgres_cluster, execute_sql
 from support.processes import is_ready, restart_with_log
 
 
-@known_issue
 def test_row_security_hides_records():
     with create_postgres_cluster() as (cluster, coordinator, port, _):
         execute_sql(

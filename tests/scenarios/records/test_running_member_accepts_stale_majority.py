@@ -10,7 +10,7 @@ the third member is restarted too.
 import shutil
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
@@ -18,7 +18,6 @@ from support.disk_faults import FaultyDisk
 from support.processes import is_ready, read_metric, restart_with_log
 
 
-@known_issue
 def test_running_member_accepts_stale_majority():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")

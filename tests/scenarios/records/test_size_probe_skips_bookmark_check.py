@@ -11,7 +11,7 @@ import subprocess
 import time
 
 from support.api import count_signatures, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.postgres import (
     run_client_program,
     start_cluster,
@@ -23,7 +23,6 @@ from support.processes import is_ready
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_size_probe_skips_bookmark_check():
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         original_port, original = start_server(cluster, stack, root / "original")

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
 from support.concurrency import wait_until
@@ -23,7 +23,6 @@ from support.processes import is_ready, read_log_tail, read_metric, restart_with
 RETENTION_S = 6
 
 
-@known_issue
 @pytest.mark.skipif("NESTSIG_RELEASED_DIR" not in os.environ, reason="needs an earlier release")
 def test_upgrade_with_retention_refuses_store():
     cluster = create_two_signer_cluster("--coordinators", 3, "--retention-s", RETENTION_S)

@@ -1,23 +1,34 @@
 //! Carries bookmarks between the children and the driver, which checks the store against them.
 
-use std::collections::BTreeSet;
 use std::time::Instant;
 
-use crate::fanout::{ChildId, Fanout};
-use crate::machine::{Action, StateMachine};
+use crate::fanout::{BookmarkCollection, Fanout};
+use crate::machine::{Action, Event, StateMachine};
 use crate::wire::Bookmark;
 
 /// What the driver learns from the children.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BookmarkEvent {
     /// A child returned this bookmark. It precedes every store operation that depends on that link.
     Returned(Bookmark),
     /// A link has opened. It gets no bookmark before the next one is published, because those that
     /// it returned may yet refuse the store.
     Connected,
-    /// A replica of every child has returned its bookmarks, since start-up or the last
-    /// [`BookmarkRelay::collect_again`].
-    Collected,
+    /// The collection with this index has progressed. The one at start-up has index 0.
+    Collected(u64, CollectionProgress),
+}
+
+/// Which replicas have returned their bookmarks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CollectionProgress {
+    /// None that keeps bookmarks.
+    #[default]
+    Empty,
+    /// At least one that keeps bookmarks.
+    Partial,
+    /// Every replica of every child. Disconnected ones are excepted if another still held the last
+    /// published bookmark, and so has forgotten no later one.
+    Complete,
 }
 
 /// The coordinator's part in bookmarks. It does nothing without a listener.
@@ -25,8 +36,12 @@ pub enum BookmarkEvent {
 pub struct BookmarkRelay {
     listener: Option<Box<dyn FnMut(BookmarkEvent) + Send>>,
     unsent_bookmark: Option<Bookmark>,
-    is_reconnection_due: bool,
-    collected_children: BTreeSet<ChildId>,
+    last_sent_bookmark: Option<Bookmark>,
+    collection: BookmarkCollection,
+    collection_index: u64,
+    /// Whether the current collection has returned `last_sent_bookmark`.
+    has_current_replica: bool,
+    reported_progress: CollectionProgress,
 }
 
 impl BookmarkRelay {
@@ -40,35 +55,51 @@ impl BookmarkRelay {
         self.unsent_bookmark = Some(bookmark);
     }
 
-    /// Reopens every link, so that the children return the other coordinators' latest bookmarks.
-    pub fn collect_again(&mut self) {
-        self.is_reconnection_due = true;
+    /// Asks every replica for the other coordinators' latest bookmarks. No link in use is closed.
+    pub fn collect_again(&mut self, collection_index: u64) {
+        self.collection.restart_collection();
+        self.collection_index = collection_index;
+        (self.has_current_replica, self.reported_progress) = (false, CollectionProgress::Empty);
+    }
+
+    /// Consumes the event of a link that only collects bookmarks, and returns any other.
+    pub(super) fn intercept_event(&mut self, event: Event) -> Option<Event> {
+        self.collection.intercept_event(event)
     }
 
     pub(super) fn exchange_bookmarks<T, M: StateMachine>(
         &mut self,
         now: Instant,
-        child_ids: &[ChildId],
         fanout: &mut Fanout<T>,
         actions: &mut Vec<Action<M>>,
     ) {
         let Some(listener) = &mut self.listener else { return };
-        let mut has_new_link = false;
-        for (child_id, bookmarks) in fanout.take_bookmarks() {
+        let new_links = Vec::from_iter(fanout.take_bookmarks());
+        let (replicas, has_new_link) = (fanout.replicas(), !new_links.is_empty());
+        for (peer, bookmarks) in new_links {
             bookmarks.into_iter().map(BookmarkEvent::Returned).for_each(&mut *listener);
             listener(BookmarkEvent::Connected);
-            self.collected_children.insert(child_id);
-            has_new_link = true;
+            self.collection.record_new_link(replicas, peer);
         }
-        if std::mem::take(&mut self.is_reconnection_due) {
-            self.collected_children.clear();
-            let reason = "the record store's server has changed, so bookmarks are collected again";
-            let peers = fanout.replicas().list_peers();
-            actions.extend(peers.map(|peer| Action::ResetOutbound { peer, reason: reason.into() }));
-        } else if has_new_link && child_ids.iter().all(|id| self.collected_children.contains(id)) {
-            listener(BookmarkEvent::Collected);
+        for bookmark in self.collection.advance_links(replicas, actions) {
+            self.has_current_replica |= Some(bookmark) == self.last_sent_bookmark;
+            listener(BookmarkEvent::Returned(bookmark));
+        }
+        if self.reported_progress < CollectionProgress::Complete {
+            let progress = if self.collection.have_all_answered(replicas, self.has_current_replica)
+            {
+                CollectionProgress::Complete
+            } else if self.collection.has_capable_replica() {
+                CollectionProgress::Partial
+            } else {
+                CollectionProgress::Empty
+            };
+            if std::mem::replace(&mut self.reported_progress, progress) != progress {
+                listener(BookmarkEvent::Collected(self.collection_index, progress));
+            }
         }
         if let Some(bookmark) = self.unsent_bookmark.take().filter(|_| !has_new_link) {
+            self.last_sent_bookmark = Some(bookmark);
             fanout.send_bookmark(now, bookmark);
         }
     }

@@ -17,6 +17,7 @@ use super::message::{
 };
 use crate::config::{MemberAddresses, MemberId};
 use crate::error::{ReplicationError, Result};
+use crate::generation::GenerationCounter;
 use crate::history::ForkDetector;
 use crate::quorum_pair::FollowerVote;
 use crate::storage::StoreId;
@@ -32,6 +33,7 @@ pub(crate) struct Peers {
     pub(crate) store_id: OnceLock<StoreId>,
     /// Whether this process has had a current log, which shows that its disk is not an old one.
     pub(crate) has_been_current: AtomicBool,
+    pub(crate) generations: GenerationCounter,
     /// Lets tests observe that the rejoin guard has refused.
     #[cfg(test)]
     pub(crate) failed_poll_count: std::sync::atomic::AtomicU64,
@@ -55,6 +57,7 @@ impl Peers {
             replicated_addresses: Mutex::default(),
             store_id: OnceLock::new(),
             has_been_current: AtomicBool::new(false),
+            generations: GenerationCounter::default(),
             #[cfg(test)]
             failed_poll_count: 0.into(),
             fork_detector: None,
@@ -97,8 +100,9 @@ impl Peers {
                 None => encode(&envelope).ok(),
             }
         });
-        let responses = self.transport.exchange_frames(&address, frames.boxed()).await?;
-        Ok(responses.map(|frame| decode::<Result<Response>>(&frame?)?).boxed())
+        let responses = self.transport.exchange_frames(&address, frames.boxed()).await;
+        self.generations.record_call(target_id, responses.is_ok());
+        Ok(responses?.map(|frame| decode::<Result<Response>>(&frame?)?).boxed())
     }
 
     /// Sends `requests` and returns the only response.

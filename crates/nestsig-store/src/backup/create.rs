@@ -7,7 +7,7 @@ use std::path::Path;
 use bytes::Bytes;
 
 use super::file::{BackupHeader, BackupReader, BackupWriter};
-use super::{BUFFER_BYTES, BackupError, get_parent_directory};
+use super::{BUFFER_BYTES, BackupError, BackupSource, get_parent_directory};
 use crate::rocks::change_log::Change;
 use crate::rocks::checkpoint::StoreView;
 use crate::rocks::directory::sync_path;
@@ -16,12 +16,12 @@ use crate::{Entry, HORIZON_KEY, is_reserved_key};
 /// Changed keys are sorted and deduplicated in runs of this many, which bounds the memory.
 const MAX_RUN_KEYS: usize = 1 << 20;
 
-/// Passes each client record that is durable in `store_directory` to `visit_record`, in key order.
+/// Passes each client record that is durable in `source` to `visit_record`, in key order.
 pub fn visit_records<E: From<BackupError>>(
-    store_directory: &Path,
+    source: impl Into<BackupSource>,
     mut visit_record: impl FnMut(Entry) -> Result<(), E>,
 ) -> Result<(), E> {
-    let view = StoreView::open(store_directory).map_err(BackupError::from)?;
+    let view = source.into().open_checked_view(StoreView::open)?;
     for entry in view.iterate_records().map_err(BackupError::from)? {
         let entry = entry.map_err(BackupError::from)?;
         if !is_reserved_key(&entry.key) {
@@ -31,10 +31,13 @@ pub fn visit_records<E: From<BackupError>>(
     Ok(())
 }
 
-/// Writes every record that is durable in `store_directory` to the new file `output_file`, with
+/// Writes every record that is durable in `source` to the new file `output_file`, with
 /// mode 0600, and returns the record count.
-pub fn create_backup(store_directory: &Path, output_file: &Path) -> Result<u64, BackupError> {
-    write_backup(store_directory, output_file, None, |view, write_record| {
+pub fn create_backup(
+    source: impl Into<BackupSource>,
+    output_file: &Path,
+) -> Result<u64, BackupError> {
+    write_backup(source, output_file, None, |view, write_record| {
         view.iterate_records()?.try_for_each(|entry| {
             let Entry { key, value } = entry?;
             write_record(key, Some(value))
@@ -45,15 +48,17 @@ pub fn create_backup(store_directory: &Path, output_file: &Path) -> Result<u64, 
 /// Like [`create_backup`], but reads and writes only the records that changed after `base_file`,
 /// which it verifies.
 pub fn create_incremental_backup(
-    store_directory: &Path,
+    source: impl Into<BackupSource>,
     base_file: &Path,
     output_file: &Path,
 ) -> Result<u64, BackupError> {
     let create_error = || BackupError::UnusableBase { path: base_file.into() };
     let mut reader = BackupReader::open(base_file).map_err(BackupError::from_io(base_file))?;
     reader.verify_records().map_err(BackupError::from_io(base_file))?;
-    let base = reader.header.last_change.ok_or_else(create_error)?;
-    write_backup(store_directory, output_file, Some(base), |view, write_record| {
+    // Release 9d3e81e counted no changes, so all of its stores have number 0 in every state.
+    let base =
+        reader.header.last_change.filter(|change| change.number > 0).ok_or_else(create_error)?;
+    write_backup(source, output_file, Some(base), |view, write_record| {
         write_changes(view, base, write_record)?.then_some(()).ok_or_else(create_error)
     })
 }
@@ -89,7 +94,7 @@ fn write_changes(
 }
 
 fn write_backup(
-    store_directory: &Path,
+    source: impl Into<BackupSource>,
     output_file: &Path,
     base: Option<Change>,
     write_records: impl FnOnce(&StoreView, &mut WriteRecord) -> Result<(), BackupError>,
@@ -103,7 +108,7 @@ fn write_backup(
         .prefix("incomplete-backup-")
         .tempfile_in(output_directory)
         .map_err(convert_error)?;
-    let view = StoreView::open_for_backup(store_directory)?;
+    let view = source.into().open_checked_view(StoreView::open_for_backup)?;
     let output = BufWriter::with_capacity(BUFFER_BYTES, temporary_file.as_file());
     let header = BackupHeader { base, last_change: Some(view.read_last_change()?) };
     let mut writer = BackupWriter::new(output, header).map_err(convert_error)?;

@@ -6,6 +6,7 @@
 mod create;
 mod file;
 mod restore;
+mod source;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -14,8 +15,9 @@ use bytes::Bytes;
 
 pub use self::create::{create_backup, create_incremental_backup, visit_records};
 pub use self::restore::{import_backup, restore_backup, verify_backups};
+pub use self::source::BackupSource;
 use crate::rocks::change_log::CHANGE_LOG_PERIOD;
-use crate::{OpenError, StoreError};
+use crate::{ConnectError, OpenError, StoreError};
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -27,6 +29,16 @@ pub enum BackupError {
     OutputExists { path: PathBuf },
     #[error("the store already holds a different value for key {key:?}")]
     Conflict { key: Bytes },
+    #[error(
+        "the database holds {actual} records, of which the backup has {expected}; restore into an \
+         empty database"
+    )]
+    OtherRecords { expected: u64, actual: u64 },
+    #[error(
+        "{directory} is not the store that the coordinator uses: {cause}; correct store.directory, \
+         or read the directory as it is with --directory"
+    )]
+    StaleDirectory { directory: PathBuf, cause: String },
     #[error(
         "the store has not logged every change since {path}; expected a backup of the same \
          directory from the last {} hours; take a full backup",
@@ -43,6 +55,8 @@ pub enum BackupError {
     Open(#[from] OpenError),
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error(transparent)]
+    Postgres(#[from] ConnectError),
 }
 
 impl BackupError {

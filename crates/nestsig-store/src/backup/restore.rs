@@ -2,19 +2,22 @@
 
 use std::ffi::OsString;
 use std::fs::{self, Permissions};
-use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::{io, iter};
+
+use bytes::Bytes;
 
 use super::file::BackupReader;
 use super::{BUFFER_BYTES, BackupError};
+use crate::postgres::PostgresImport;
 use crate::rocks::change_log::Change;
 use crate::rocks::directory::{
     RESTORE_PREFIX, create_directory, lock_directory, remove_leftovers, sync_path,
 };
 use crate::rocks::watermark::WATERMARK_FILE_NAME;
 use crate::rocks::{Database, Durability};
-use crate::{Entry, HORIZON_KEY, Horizon, OpenError, RecordStore, RocksConfig};
+use crate::{Entry, HORIZON_KEY, Horizon, OpenError, PostgresConfig, RocksConfig};
 
 const IMPORT_BATCH_ENTRIES: usize = 1024;
 
@@ -113,16 +116,72 @@ fn load_records(backup_files: &[&Path], directory: &Path) -> Result<(), BackupEr
     Ok(database.purge()?)
 }
 
-/// Inserts the records of the full backup `backup_file` into `store`, and returns the record count.
+/// Makes the PostgreSQL database of `config` hold exactly the records of the full backup
+/// `backup_file`, and returns the record count.
 ///
-/// The whole file is verified before the first insert. An interrupted import can be repeated.
-/// File reads block the calling thread.
-pub async fn import_backup(
-    backup_file: &Path,
-    store: &dyn RecordStore,
-) -> Result<u64, BackupError> {
-    let convert_error = BackupError::from_io(backup_file);
+/// Nothing changes unless the whole file is intact and has every record of the database. An
+/// interrupted import leaves a store that nothing opens, and can be repeated. File reads block the
+/// calling thread.
+pub async fn import_backup(backup_file: &Path, config: PostgresConfig) -> Result<u64, BackupError> {
     let record_count = verify_backups(&[backup_file])?;
+    let import = PostgresImport::connect(config).await?;
+    check_existing_records(backup_file, &import).await?;
+    import.start_import().await?;
+    let horizon = visit_batches(backup_file, async |entries| {
+        let stored_values = import.insert_entries(entries).await?;
+        iter::zip(entries, stored_values)
+            .try_for_each(|(entry, value)| check_value(entry, value.as_ref()))
+    })
+    .await?;
+    check_record_count(import.count_records().await?, record_count)?;
+    import.finish_import(horizon).await?;
+    Ok(record_count)
+}
+
+/// Fails unless inserts alone can make the records of `import` equal to those of `backup_file`.
+async fn check_existing_records(
+    backup_file: &Path,
+    import: &PostgresImport,
+) -> Result<(), BackupError> {
+    let (stored_count, horizon) = (import.count_records().await?, import.read_horizon().await?);
+    if stored_count == 0 && horizon == Horizon::default() {
+        return Ok(());
+    }
+    let mut matching_count = 0;
+    visit_batches(backup_file, async |entries| {
+        for (entry, value) in iter::zip(entries, import.read_values(entries).await?) {
+            if value.is_some() || horizon.refuses_key(&entry.key) {
+                check_value(entry, value.as_ref())?;
+                matching_count += 1;
+            }
+        }
+        Ok(())
+    })
+    .await?;
+    check_record_count(stored_count, matching_count)
+}
+
+fn check_value(entry: &Entry, stored_value: Option<&Bytes>) -> Result<(), BackupError> {
+    if stored_value != Some(&entry.value) {
+        return Err(BackupError::Conflict { key: entry.key.clone() });
+    }
+    Ok(())
+}
+
+fn check_record_count(actual: u64, expected: u64) -> Result<(), BackupError> {
+    if actual != expected {
+        return Err(BackupError::OtherRecords { expected, actual });
+    }
+    Ok(())
+}
+
+/// Passes the client records of the full backup `backup_file` to `visit_batch`, and returns its
+/// horizon.
+async fn visit_batches(
+    backup_file: &Path,
+    mut visit_batch: impl AsyncFnMut(&[Entry]) -> Result<(), BackupError>,
+) -> Result<Option<Horizon>, BackupError> {
+    let convert_error = BackupError::from_io(backup_file);
     let mut reader = BackupReader::open(backup_file).map_err(convert_error)?;
     let (mut entries, mut horizon) = (Vec::new(), None);
     while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
@@ -132,22 +191,9 @@ pub async fn import_backup(
             entries.push(Entry { key, value });
         }
         if entries.len() == IMPORT_BATCH_ENTRIES {
-            import_entries(std::mem::take(&mut entries), store).await?;
+            visit_batch(&std::mem::take(&mut entries)).await?;
         }
     }
-    import_entries(entries, store).await?;
-    // It goes last, because it would refuse the old records that never expire.
-    if let Some(horizon) = horizon {
-        store.expire(horizon, Vec::new()).await?;
-    }
-    Ok(record_count)
-}
-
-async fn import_entries(entries: Vec<Entry>, store: &dyn RecordStore) -> Result<(), BackupError> {
-    let stored_values = store.insert_if_absent(entries.clone()).await?;
-    let mut results = entries.into_iter().zip(stored_values);
-    match results.find(|(entry, value)| Some(&entry.value) != value.as_ref()) {
-        Some((entry, _)) => Err(BackupError::Conflict { key: entry.key }),
-        None => Ok(()),
-    }
+    visit_batch(&entries).await?;
+    Ok(horizon)
 }

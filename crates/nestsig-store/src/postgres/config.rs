@@ -102,7 +102,9 @@ impl PostgresConfig {
     }
 }
 
+#[derive(Clone)]
 struct Settings {
+    /// Names the files of `tls`.
     source: PostgresConfig,
     hosts: Vec<tokio_postgres::Config>,
     tls: TlsSettings,
@@ -124,33 +126,34 @@ impl TryFrom<&PostgresConfig> for ConnectionParameters {
 }
 
 impl ConnectionParameters {
-    /// Returns false and changes nothing if `replacement` names other servers or another database,
-    /// whose records only a restart verifies.
+    /// Takes the password and the TLS files of `replacement`, which belong to its user and `sslmode`.
+    /// Returns whether it has no other difference.
     pub(super) fn replace_credentials(&self, replacement: Self) -> bool {
-        fn get_location(host: &tokio_postgres::Config) -> impl PartialEq {
-            (
-                host.get_hosts(),
-                host.get_hostaddrs(),
-                host.get_ports(),
-                host.get_dbname().or(host.get_user()),
-            )
-        }
         let (mut current, replacement) = (self.0.lock(), replacement.0.into_inner());
-        let is_same_store =
-            current.hosts.iter().map(get_location).eq(replacement.hosts.iter().map(get_location));
-        if is_same_store {
-            *current = replacement;
+        let mut settings = Settings::clone(&current);
+        if let [host, ..] = &replacement.hosts[..]
+            && current.hosts.iter().all(|current| current.get_user() == host.get_user())
+        {
+            if let Some(password) = host.get_password() {
+                settings.hosts.iter_mut().for_each(|host| _ = host.password(password));
+            }
+            if replacement.tls.mode == current.tls.mode {
+                (settings.source, settings.tls) =
+                    (replacement.source.clone(), replacement.tls.clone());
+            }
         }
-        is_same_store
+        let is_complete = settings.hosts == replacement.hosts;
+        *current = settings.into();
+        is_complete
     }
 
     /// Reads the TLS files of the current settings again, unless a reload replaces those meanwhile.
     pub(super) fn reload_tls_files(&self) -> Result<(), ConnectError> {
         let previous = self.0.lock().clone();
-        let renewed = Self::try_from(&previous.source)?.0.into_inner();
+        let tls = Self::try_from(&previous.source)?.0.into_inner().tls.clone();
         let mut current = self.0.lock();
         if Arc::ptr_eq(&current, &previous) {
-            *current = renewed;
+            *current = Settings { tls, ..Settings::clone(&previous) }.into();
         }
         Ok(())
     }

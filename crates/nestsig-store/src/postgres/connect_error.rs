@@ -3,6 +3,8 @@
 use std::error::Error;
 use std::time::Duration;
 
+use tokio_postgres::error::Severity;
+
 use crate::StoreError;
 
 /// The reason why a PostgreSQL connection cannot be used.
@@ -36,6 +38,19 @@ pub enum ConnectError {
         "two servers behind the PostgreSQL URL accept writes, expected one; stop the former primary"
     )]
     TwoPrimaries,
+    #[error(
+        "the PostgreSQL server was promoted, and its former primary can still commit because it did \
+         not wait for every standby; stop that server, then run `nestsig store recover \
+         --accept-data-loss` or set store.failover_is_fenced = true"
+    )]
+    UnfencedPromotion,
+    #[error("PostgreSQL table nestsig_records or its server was replaced")]
+    TableReplaced,
+    #[error(
+        "the PostgreSQL database holds an unfinished restore, which lacks records of its backup; \
+         repeat `nestsig store restore`"
+    )]
+    IncompleteRestore,
     #[error("the PostgreSQL database already holds a record store")]
     AlreadyExists,
     #[error("PostgreSQL table nestsig_schema has version {actual}, expected {expected}")]
@@ -46,16 +61,25 @@ pub enum ConnectError {
     Unreachable(Vec<String>),
     #[error("PostgreSQL: {0}")]
     Server(String),
+    /// The server rejected a statement, and kept the session.
+    #[error("PostgreSQL: {0}")]
+    Statement(String),
 }
 
 impl From<tokio_postgres::Error> for ConnectError {
     fn from(error: tokio_postgres::Error) -> Self {
-        Self::Server(match (error.as_db_error(), error.source()) {
-            // The DETAIL field is omitted because it can quote an unrecorded signature.
-            (Some(error), _) => format!("{} (SQLSTATE {})", error.message(), error.code().code()),
-            (None, Some(source)) => format!("{error}: {source}"),
-            (None, None) => error.to_string(),
-        })
+        match (error.as_db_error(), error.source()) {
+            (Some(error), _) => {
+                // The DETAIL field is omitted because it can quote an unrecorded signature.
+                let message = format!("{} (SQLSTATE {})", error.message(), error.code().code());
+                match error.parsed_severity() {
+                    Some(Severity::Error) => Self::Statement(message),
+                    _ => Self::Server(message),
+                }
+            }
+            (None, Some(source)) => Self::Server(format!("{error}: {source}")),
+            (None, None) => Self::Server(error.to_string()),
+        }
     }
 }
 

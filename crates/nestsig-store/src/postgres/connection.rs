@@ -15,10 +15,12 @@ use tokio_postgres::{AsyncMessage, Client, Row, Statement};
 use super::ConnectError;
 use super::acknowledged::{AcknowledgedWrite, AcknowledgedWrites};
 use super::config::ConnectionParameters;
-use super::durability::{CommitScope, SELECT_SETTINGS, check_settings};
-use super::failover::{check_standbys, read_server_state};
+use super::durability::{CommitScope, SELECT_SETTINGS, check_settings, get_table_identity};
+use super::failover::check_standbys;
+use super::generation::{GenerationCounter, TableIdentity};
 use super::pool::apply_timeout;
-use super::schema::{check_schema_version, create_schema_if_missing, enable_retention};
+use super::promotion::check_promotion;
+use super::schema::{SchemaMode, enable_retention, prepare_schema};
 use crate::horizon::get_expiry_time_ms;
 use crate::reserved::{HORIZON_KEY, IDENTITY_KEY, VOIDED_KEY, VoidedPositions};
 use crate::{Consistency, Entry, Horizon, SCAN_PAGE_KEYS, is_reserved_key};
@@ -29,6 +31,8 @@ use crate::{Consistency, Entry, Horizon, SCAN_PAGE_KEYS, is_reserved_key};
 /// A backend that waits for a lock does not notice that its client has disconnected. Without
 /// `lock_timeout`, each timed-out connection would count toward `max_connections` until the unlock.
 /// Likewise, the server must end the transaction of a lost coordinator, whose locks block the others.
+///
+/// With `row_security` off, a policy that would hide rows causes an error instead.
 const CONFIGURE_SESSION: &str = "
     SET default_transaction_isolation = 'read committed';
     SET client_min_messages = warning;
@@ -37,6 +41,7 @@ const CONFIGURE_SESSION: &str = "
     SET jit = off;
     SET lock_timeout = '10s';
     SET plan_cache_mode = force_generic_plan;
+    SET row_security = off;
     SET tcp_keepalives_idle = 5;
     SET tcp_keepalives_interval = 1;
     SET tcp_user_timeout = '10s';";
@@ -81,14 +86,6 @@ const ERASE_RECORDS: &str = "
 /// Commits a log record without changing a table.
 const COMMIT_BARRIER: &str = "SELECT pg_logical_emit_message(true, 'nestsig', '')";
 
-/// Whether a connection may create the tables.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum SchemaMode {
-    /// Only for an operator's command.
-    CreateIfMissing,
-    RequireExisting,
-}
-
 /// The task that performs a connection's I/O. It must not outlive a timed-out request.
 struct IoTask(JoinHandle<()>);
 
@@ -107,6 +104,9 @@ pub(super) struct ConnectionSlot {
     pub(super) acknowledged_writes: Arc<AcknowledgedWrites>,
     /// The start time of each server that any connection has used.
     pub(super) server_start_times: Arc<Mutex<HashSet<SystemTime>>>,
+    /// Lets one of the connections that reach a new server together survey it for all.
+    pub(super) survey_lock: Arc<tokio::sync::Mutex<()>>,
+    pub(super) generations: Arc<GenerationCounter>,
 }
 
 pub(super) struct Connection {
@@ -118,6 +118,8 @@ pub(super) struct Connection {
     insert_records: Statement,
     erase_records: Statement,
     had_standbys: AtomicBool,
+    /// The table that the connection found when it opened.
+    table: TableIdentity,
 }
 
 impl Connection {
@@ -145,6 +147,7 @@ impl Connection {
         let session = Self::prepare_session(slot, schema_mode, client, io_task);
         let connection = apply_timeout(session).await?;
         connection.check_other_servers().await?;
+        apply_timeout(check_promotion(&connection.client, slot.is_failover_fenced)).await?;
         Ok(connection)
     }
 
@@ -155,12 +158,12 @@ impl Connection {
         io_task: IoTask,
     ) -> Result<Self, ConnectError> {
         client.batch_execute(CONFIGURE_SESSION).await?;
-        if schema_mode == SchemaMode::CreateIfMissing {
-            create_schema_if_missing(&client).await?;
-        }
-        check_schema_version(&client).await?;
+        prepare_schema(&client, schema_mode).await?;
+        let select_settings = client.prepare(SELECT_SETTINGS).await?;
+        let settings = client.query_one(&select_settings, &[]).await?;
         let connection = Self {
-            select_settings: client.prepare(SELECT_SETTINGS).await?,
+            table: get_table_identity(&settings)?,
+            select_settings,
             select_records: client.prepare(SELECT_RECORDS).await?,
             insert_records: client.prepare(INSERT_RECORDS).await?,
             erase_records: client.prepare(ERASE_RECORDS).await?,
@@ -169,7 +172,7 @@ impl Connection {
             client,
             io_task,
         };
-        connection.check_durability().await?;
+        connection.apply_settings(&settings)?;
         for write in slot.acknowledged_writes.list_writes() {
             let stored_value = connection.read_value(write.get_key()).await?;
             write.check_value(stored_value.as_deref(), connection.read_horizon().await?)?;
@@ -179,8 +182,9 @@ impl Connection {
 
     /// Before the first use of a server, fails if another one accepts writes or could come to.
     async fn check_other_servers(&self) -> Result<(), ConnectError> {
-        let start_time = apply_timeout(read_server_state(&self.client)).await?.start_time;
+        let start_time = self.table.server_start_time;
         let start_times = &self.slot.server_start_times;
+        let _survey_guard = self.slot.survey_lock.lock().await;
         if start_times.lock().contains(&start_time) {
             return Ok(());
         }
@@ -197,15 +201,30 @@ impl Connection {
         Ok(())
     }
 
+    /// Must precede the first request of a store. Connections to any other table fail from then on.
+    pub(super) fn register_table(&self, was_connection_lost: bool) {
+        self.slot.generations.register_connection(self.slot.index, self.table, was_connection_lost);
+    }
+
+    pub(super) fn get_client(&self) -> &Client {
+        &self.client
+    }
+
     /// Must not be called again after it has returned.
     pub(super) async fn wait_until_closed(&mut self) {
         let _ = (&mut self.io_task.0).await;
     }
 
-    /// Follows every commit, because a configuration reload changes the settings of open sessions.
+    /// Follows every commit, because a configuration reload changes the settings of open sessions,
+    /// and prepared statements follow a table's name to its replacement.
     pub(super) async fn check_durability(&self) -> Result<CommitScope, ConnectError> {
         let row = self.client.query_one(&self.select_settings, &[]).await?;
-        let scope = check_settings(&row, self.slot.is_failover_fenced)?;
+        self.slot.generations.confirm_table(self.slot.index, get_table_identity(&row)?)?;
+        self.apply_settings(&row)
+    }
+
+    fn apply_settings(&self, row: &Row) -> Result<CommitScope, ConnectError> {
+        let scope = check_settings(row, self.slot.is_failover_fenced)?;
         self.had_standbys.store(scope == CommitScope::PrimaryAndStandbys, Ordering::Relaxed);
         Ok(scope)
     }
@@ -285,6 +304,7 @@ impl Connection {
 
     pub(super) async fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>, ConnectError> {
         let rows = self.client.query(SELECT_KEYS, &[&start_key, &(SCAN_PAGE_KEYS as i64)]).await?;
+        self.check_durability().await?;
         rows.iter().map(|row| Ok(Bytes::copy_from_slice(row.try_get(0)?))).collect()
     }
 
@@ -293,7 +313,8 @@ impl Connection {
         horizon: Horizon,
         keys: &[Bytes],
     ) -> Result<(), ConnectError> {
-        let stored_horizon = self.read_horizon().await?;
+        // A table that has replaced the checked one must keep its horizon.
+        let (stored_horizon, _) = futures::try_join!(self.read_horizon(), self.check_durability())?;
         if stored_horizon == Horizon::default() {
             enable_retention(&self.client).await?;
         }
@@ -332,7 +353,7 @@ impl Connection {
         self.slot.acknowledged_writes.record_write(self.slot.index, write);
     }
 
-    async fn read_horizon(&self) -> Result<Horizon, ConnectError> {
+    pub(super) async fn read_horizon(&self) -> Result<Horizon, ConnectError> {
         Ok(Horizon::decode(self.read_value(HORIZON_KEY).await?.as_deref()))
     }
 

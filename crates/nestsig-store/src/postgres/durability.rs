@@ -4,11 +4,13 @@ use tokio_postgres::Row;
 
 use super::ConnectError;
 use super::failover::parse_awaited_names;
+use super::generation::TableIdentity;
 
 pub(super) const SELECT_SETTINGS: &str = "
     SELECT current_setting('fsync'), current_setting('synchronous_commit'),
            current_setting('synchronous_standby_names'), relpersistence = 'p',
-        current_setting('full_page_writes')::boolean
+        current_setting('full_page_writes')::boolean, pg_postmaster_start_time(),
+        (SELECT oid FROM pg_database WHERE datname = current_database()), relfilenode
     FROM pg_class WHERE oid = 'nestsig_records'::regclass";
 
 /// The servers that have synced a commit when it is acknowledged.
@@ -16,6 +18,15 @@ pub(super) const SELECT_SETTINGS: &str = "
 pub(super) enum CommitScope {
     Primary,
     PrimaryAndStandbys,
+}
+
+/// Returns the table that a result of [`SELECT_SETTINGS`] describes.
+pub(super) fn get_table_identity(row: &Row) -> Result<TableIdentity, ConnectError> {
+    Ok(TableIdentity {
+        server_start_time: row.try_get(5)?,
+        database_oid: row.try_get(6)?,
+        file_node: row.try_get(7)?,
+    })
 }
 
 /// Checks the result of [`SELECT_SETTINGS`].

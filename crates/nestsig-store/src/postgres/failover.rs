@@ -82,6 +82,16 @@ pub(super) async fn check_standbys(primary: &Client, survey: &Survey) -> Result<
     Err(ConnectError::UnfencedFailover { setting: setting.into(), cause })
 }
 
+/// Returns whether promoting any connected standby of `primary` would stop its commits.
+pub(super) async fn is_promotion_safe(primary: &Client) -> Result<bool, ConnectError> {
+    let row = primary.query_one("SHOW synchronous_standby_names", &[]).await?;
+    match check_standbys(primary, &Survey::default()).await {
+        Ok(()) => Ok(!row.try_get::<_, &str>(0)?.is_empty()),
+        Err(ConnectError::UnfencedFailover { .. }) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
 /// Returns the names in the `synchronous_standby_names` value `setting`, in lower case. Fails unless
 /// each commit waits for all of them.
 pub(super) fn parse_awaited_names(setting: &str) -> Result<Vec<String>, ConnectError> {

@@ -6,9 +6,12 @@ mod connect_error;
 mod connection;
 mod durability;
 mod failover;
+mod generation;
 mod hosts;
+mod import;
 mod notifications;
 mod pool;
+mod promotion;
 mod schema;
 mod store;
 mod tls;
@@ -17,4 +20,5 @@ mod verifier;
 
 pub use config::PostgresConfig;
 pub use connect_error::ConnectError;
+pub(crate) use import::PostgresImport;
 pub use store::PostgresStore;

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::ConnectError;
-use super::connection::{Connection, ConnectionSlot, SchemaMode};
+use super::connection::{Connection, ConnectionSlot};
+use super::schema::SchemaMode;
 use crate::merged_requests::MAX_QUEUED_REQUESTS;
 use crate::{StoreError, StoreMetrics};
 
@@ -95,6 +96,7 @@ impl<Group: RequestGroup> Pool<Group> {
     ) {
         loop {
             let Err(error) = self.serve_requests(connection).await;
+            let was_connection_lost = !matches!(error, ConnectError::Statement(_));
             self.record_error(error, 1);
             connection = loop {
                 self.fail_queued_requests_if_disconnected();
@@ -104,6 +106,7 @@ impl<Group: RequestGroup> Pool<Group> {
                 }
                 tokio::time::sleep(RECONNECT_INTERVAL).await;
             };
+            connection.register_table(was_connection_lost);
             self.health.lock().connected_count += 1;
         }
     }

@@ -4,6 +4,8 @@ use tokio_postgres::Client;
 
 use super::ConnectError;
 
+/// Marks the tables while a restore fills them. Every release refuses it.
+const INCOMPLETE_VERSION: i32 = 0;
 const INITIAL_VERSION: i32 = 1;
 /// Has the same tables, but records may have been deleted. Coordinators that do not check the
 /// horizon refuse it.
@@ -15,34 +17,65 @@ pub(super) const ANNOUNCE_RETENTION_SUPPORT: &str =
 
 /// One implicit transaction. The advisory lock, whose key is "nestsig" in ASCII, serializes
 /// concurrent commands. Statistics are off because `ANALYZE` would copy values into
-/// `pg_statistic`, where an erasure does not reach them.
+/// `pg_statistic`, where an erasure does not reach them. A published table without a replica
+/// identity cannot be updated.
 const CREATE_TABLES: &str = "
     SELECT pg_advisory_xact_lock(x'6e657374736967'::bigint);
     CREATE TABLE IF NOT EXISTS nestsig_records (key bytea PRIMARY KEY, value bytea NOT NULL);
     ALTER TABLE nestsig_records ALTER COLUMN value SET STATISTICS 0;
-    CREATE TABLE IF NOT EXISTS nestsig_schema AS SELECT 1 AS version;";
+    CREATE TABLE IF NOT EXISTS nestsig_schema (version integer);
+    ALTER TABLE nestsig_schema REPLICA IDENTITY FULL;";
 
-pub(super) async fn create_schema_if_missing(client: &Client) -> Result<(), ConnectError> {
-    if !has_schema(client).await? {
-        client.batch_execute(CREATE_TABLES).await?;
-    }
-    Ok(())
+/// What a connection expects of the tables.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SchemaMode {
+    /// Only for an operator's command.
+    CreateIfMissing,
+    /// Creates missing tables as incomplete ones, and accepts such tables.
+    Restore,
+    RequireExisting,
 }
 
-pub(super) async fn check_schema_version(client: &Client) -> Result<(), ConnectError> {
+/// Fails unless the tables, which `mode` may create, exist and have a version that it accepts.
+pub(super) async fn prepare_schema(client: &Client, mode: SchemaMode) -> Result<(), ConnectError> {
     client.batch_execute(ANNOUNCE_RETENTION_SUPPORT).await?;
     if !has_schema(client).await? {
-        return Err(ConnectError::Missing);
+        let version = match mode {
+            SchemaMode::CreateIfMissing => INITIAL_VERSION,
+            SchemaMode::Restore => INCOMPLETE_VERSION,
+            SchemaMode::RequireExisting => return Err(ConnectError::Missing),
+        };
+        let insert_version = format!(
+            "INSERT INTO nestsig_schema SELECT {version} WHERE NOT EXISTS (TABLE nestsig_schema)"
+        );
+        client.batch_execute(&[CREATE_TABLES, &insert_version].concat()).await?;
     }
     match read_version(client).await? {
         INITIAL_VERSION | RETENTION_VERSION => Ok(()),
+        INCOMPLETE_VERSION if mode == SchemaMode::Restore => Ok(()),
+        INCOMPLETE_VERSION => Err(ConnectError::IncompleteRestore),
         actual => Err(ConnectError::UnsupportedVersion { expected: RETENTION_VERSION, actual }),
     }
 }
 
-/// Must precede the first horizon.
+/// Must precede the first horizon. Incomplete tables stay incomplete.
 pub(super) async fn enable_retention(client: &Client) -> Result<(), ConnectError> {
-    client.execute("UPDATE nestsig_schema SET version = $1", &[&RETENTION_VERSION]).await?;
+    let statement = "UPDATE nestsig_schema SET version = $1 WHERE version = $2";
+    client.execute(statement, &[&RETENTION_VERSION, &INITIAL_VERSION]).await?;
+    Ok(())
+}
+
+/// Keeps coordinators and `store recover` from connecting until [`mark_complete`].
+pub(super) async fn mark_incomplete(client: &Client) -> Result<(), ConnectError> {
+    write_version(client, INCOMPLETE_VERSION).await
+}
+
+pub(super) async fn mark_complete(client: &Client, has_horizon: bool) -> Result<(), ConnectError> {
+    write_version(client, if has_horizon { RETENTION_VERSION } else { INITIAL_VERSION }).await
+}
+
+async fn write_version(client: &Client, version: i32) -> Result<(), ConnectError> {
+    client.execute("UPDATE nestsig_schema SET version = $1", &[&version]).await?;
     Ok(())
 }
 

@@ -10,9 +10,10 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use super::config::ConnectionParameters;
-use super::connection::{Connection, ConnectionSlot, SchemaMode};
+use super::connection::{Connection, ConnectionSlot};
 use super::notifications::StatusChannel;
 use super::pool::{Pool, RequestGroup, apply_timeout};
+use super::schema::SchemaMode;
 use super::{ConnectError, PostgresConfig};
 use crate::merged_requests::{
     CommitGroup, MAX_MERGED_KEYS, MergedRequests, ReplySender, WriteRequest,
@@ -49,21 +50,19 @@ impl PostgresStore {
     pub async fn create(config: &PostgresConfig) -> Result<(), ConnectError> {
         match connect_once(config, SchemaMode::RequireExisting).await {
             Ok(_) => Err(ConnectError::AlreadyExists),
-            Err(ConnectError::Missing) => Self::create_tables(config).await,
+            Err(ConnectError::Missing) => {
+                connect_once(config, SchemaMode::CreateIfMissing).await.map(drop)
+            }
             Err(error) => Err(error),
         }
     }
 
-    /// Creates the tables unless they exist, so that an import can be repeated.
-    pub async fn create_tables(config: &PostgresConfig) -> Result<(), ConnectError> {
-        connect_once(config, SchemaMode::CreateIfMissing).await.map(drop)
-    }
-
-    /// Makes the store pass the bookmarks that name `positions`.
+    /// Makes the store pass the bookmarks that name `positions`, and accepts its promotion.
     pub async fn accept_loss(
         config: &PostgresConfig,
         positions: &VoidedPositions,
     ) -> Result<(), ConnectError> {
+        let config = &PostgresConfig { is_failover_fenced: true, ..config.clone() };
         let connection = connect_once(config, SchemaMode::RequireExisting).await?;
         apply_timeout(connection.accept_loss(positions)).await
     }
@@ -86,6 +85,7 @@ impl PostgresStore {
             slots.iter().map(|slot| Connection::connect(slot, SchemaMode::RequireExisting));
         let connections = futures::future::try_join_all(connections).await?;
         for (slot, connection) in slots.into_iter().zip(connections) {
+            connection.register_table(false);
             if slot.index < reader_count {
                 workers.spawn(Arc::clone(&read_pool).run_worker(connection, slot));
             } else {
@@ -100,7 +100,9 @@ impl PostgresStore {
     /// Uses the password and TLS files of `config` for later connections.
     pub fn reload_credentials(&self, config: &PostgresConfig) -> Result<(), ConnectError> {
         if !self.first_slot.parameters.replace_credentials(config.try_into()?) {
-            tracing::warn!("a URL with another host or database takes effect only on a restart");
+            tracing::warn!(
+                "a URL with another user, option, host or database takes effect only on a restart"
+            );
         }
         Ok(())
     }
@@ -125,10 +127,12 @@ fn create_slot(config: &PostgresConfig) -> Result<ConnectionSlot, ConnectError> 
         is_failover_fenced: config.is_failover_fenced,
         acknowledged_writes: Arc::default(),
         server_start_times: Arc::default(),
+        survey_lock: Arc::default(),
+        generations: Arc::default(),
     })
 }
 
-async fn connect_once(
+pub(super) async fn connect_once(
     config: &PostgresConfig,
     schema_mode: SchemaMode,
 ) -> Result<Connection, ConnectError> {
@@ -183,8 +187,13 @@ impl RecordStore for PostgresStore {
         self.read_pool.check_health().is_ok() && self.write_pool.check_health().is_ok()
     }
 
-    fn get_server_index(&self) -> u64 {
-        self.first_slot.server_start_times.lock().len() as u64
+    fn get_generation(&self) -> u64 {
+        self.first_slot.generations.get_generation()
+    }
+
+    fn has_lossy_failover(&self) -> bool {
+        // Otherwise every commit waits for each standby that may be promoted.
+        self.first_slot.is_failover_fenced
     }
 
     fn publish_status(&self, payload: Bytes) -> Result<(), StoreError> {

@@ -17,6 +17,7 @@ use super::verifier::Verifier;
 
 type Result<T, E = Box<dyn std::error::Error>> = std::result::Result<T, E>;
 
+#[derive(Clone)]
 pub(super) struct TlsSettings {
     pub(super) mode: SslMode,
     pub(super) client_config: ClientConfig,

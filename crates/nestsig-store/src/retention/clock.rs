@@ -4,7 +4,7 @@ use tokio::time::Instant;
 
 /// Continues the stored reading at the rate of the monotonic clock, and never passes the system
 /// time. It therefore stops while no coordinator runs.
-pub(super) struct RetentionClock {
+pub(crate) struct RetentionClock {
     max_start_time_ms: u64,
     /// An earlier reading, and its instant.
     base: Option<(u64, Instant)>,
@@ -13,12 +13,12 @@ pub(super) struct RetentionClock {
 impl RetentionClock {
     /// Without a stored reading, the clock starts at the system time or at `max_start_time_ms`,
     /// whichever is earlier.
-    pub(super) fn new(max_start_time_ms: Option<u64>) -> Self {
+    pub(crate) fn new(max_start_time_ms: Option<u64>) -> Self {
         Self { max_start_time_ms: max_start_time_ms.unwrap_or(u64::MAX), base: None }
     }
 
     /// `stored_time_ms` is the last reading that any coordinator stored before `now`, or 0.
-    pub(super) fn read_time_ms(
+    pub(crate) fn read_time_ms(
         &mut self,
         now: Instant,
         system_time_ms: u64,

@@ -1,6 +1,6 @@
 //! Expiry of the records whose keys carry their time. See `journal/store-retention.md`.
 
-mod clock;
+pub(crate) mod clock;
 mod sweep;
 
 use std::convert::Infallible;
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use self::clock::RetentionClock;
 pub use self::sweep::{SelectExpiredKeys, sweep_store};
+use crate::bookmark_check::RecordReader;
 use crate::horizon::get_expiry_time_ms;
 use crate::reserved::get_unix_time_ms;
 use crate::{Consistency, HORIZON_KEY, Horizon, RecordStore, StoreError, StoreGate};
@@ -24,8 +25,8 @@ const SWEEP_DUTY_CYCLE: f64 = 0.05;
 /// One coordinator's view of a store's horizon.
 pub struct Retention {
     store: Arc<dyn RecordStore>,
-    /// The store's horizon is not below it.
-    known_horizon: Mutex<Horizon>,
+    /// A generation of the store, and a horizon that it has reached.
+    known_horizon: Mutex<(u64, Horizon)>,
 }
 
 impl Retention {
@@ -34,18 +35,18 @@ impl Retention {
         Self { store, known_horizon: Mutex::default() }
     }
 
-    /// Returns the latest horizon that was read.
+    /// Returns the latest horizon that was read from the store's current generation.
     pub fn get_known_horizon(&self) -> Horizon {
-        *self.known_horizon.lock()
+        let (generation, horizon) = *self.known_horizon.lock();
+        if generation == self.store.get_generation() { horizon } else { Horizon::default() }
     }
 
     /// Reads the store's current horizon.
     pub async fn read_horizon(&self) -> Result<Horizon, StoreError> {
-        let mut values =
-            self.store.get(vec![HORIZON_KEY.into()], Consistency::Linearizable).await?;
-        let mut known_horizon = self.known_horizon.lock();
-        *known_horizon = known_horizon.merge(Horizon::decode(values.pop().flatten().as_deref()));
-        Ok(*known_horizon)
+        let generation = self.store.get_generation();
+        let horizon = Horizon::decode(self.store.read_value(HORIZON_KEY).await?.as_deref());
+        *self.known_horizon.lock() = (generation, horizon);
+        Ok(horizon)
     }
 
     /// Returns the values of `keys` and a horizon. An absent key that this horizon refuses is absent

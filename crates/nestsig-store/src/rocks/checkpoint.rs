@@ -157,6 +157,10 @@ impl StoreView {
         Ok(read_value(&self.rocksdb, key)?.map(|located| located.value))
     }
 
+    pub(crate) fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>, StoreError> {
+        RecordIterator::new(&self.rocksdb, start_key)?.take_keys(crate::SCAN_PAGE_KEYS)
+    }
+
     pub(crate) fn read_last_change(&self) -> Result<Change, StoreError> {
         Ok(Change::read_last(&self.rocksdb)?)
     }

@@ -63,6 +63,7 @@ impl RocksStore {
         let state = Arc::new(SharedState {
             database: RwLock::new(Ok(Arc::new(Database::open_with_mode(&config, &[], mode)?))),
             is_writable: AtomicBool::new(true),
+            generation: 0.into(),
             metrics: Mutex::default(),
         });
         let (request_sender, request_receiver) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
@@ -142,6 +143,14 @@ impl RecordStore for RocksStore {
 
     fn is_ready(&self) -> bool {
         self.state.is_writable.load(Ordering::Relaxed)
+    }
+
+    fn get_generation(&self) -> u64 {
+        self.state.generation.load(Ordering::SeqCst)
+    }
+
+    fn is_shared(&self) -> bool {
+        false
     }
 
     fn get_metrics(&self) -> StoreMetrics {

@@ -1,7 +1,7 @@
 //! The embedded store's writer thread: group commit, and recovery from write errors.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -22,6 +22,8 @@ pub(super) struct SharedState {
     /// The open database, or the reason why it is closed.
     pub(super) database: RwLock<Result<Arc<Database>, StoreError>>,
     pub(super) is_writable: AtomicBool,
+    /// Grows whenever the database closes: the directory may be replaced before it reopens.
+    pub(super) generation: AtomicU64,
     pub(super) metrics: Mutex<StoreMetrics>,
 }
 
@@ -184,6 +186,7 @@ impl Writer {
 
     fn close_database(&self, reason: StoreError) {
         let previous = std::mem::replace(&mut *self.state.database.write(), Err(reason));
+        self.state.generation.fetch_add(previous.is_ok().into(), Ordering::SeqCst);
         let Ok(mut database) = previous else { return };
         // Reads in progress hold references, and the directory stays locked until the last drop.
         while let Err(shared_database) = Arc::try_unwrap(database) {

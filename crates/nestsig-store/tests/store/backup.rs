@@ -186,3 +186,14 @@ async fn incremental_backup_refuses_a_base_that_its_log_does_not_continue() {
         }
     }
 }
+
+#[test]
+fn incremental_backup_refuses_a_base_without_a_counted_change() {
+    let directory = tempdir().unwrap();
+    let [source, other, base, output] =
+        ["source", "other", "base", "output"].map(|name| directory.path().join(name));
+    drop([&source, &other].map(|directory| open_store(directory)));
+    create_backup(&other, &base).unwrap();
+    let result = create_incremental_backup(&source, &base, &output);
+    assert!(matches!(result, Err(BackupError::UnusableBase { .. })), "{result:?}");
+}

@@ -4,12 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use hmac::{Hmac, KeyInit, Mac};
-use nestsig_store::backup::{create_backup, restore_backup};
+use nestsig_store::backup::{BackupError, BackupSource, create_backup, restore_backup};
 use nestsig_store::retention::sweep_store;
 use nestsig_store::testing::copy_directory;
 use nestsig_store::{
-    BookmarkKey, BookmarkPayload, Entry, Horizon, RecordStore, RocksConfig, RocksStore, StoreError,
-    StoreGate,
+    BookmarkKey, BookmarkPayload, CollectedBookmarks, Entry, Horizon, RecordStore, RocksConfig,
+    RocksStore, StoreError, StoreGate,
 };
 use sha2::Sha256;
 use tempfile::tempdir;
@@ -26,27 +26,33 @@ async fn run_gate(
 ) -> Result<BookmarkPayload, StoreError> {
     let store = Arc::new(RocksStore::open_for_inspection(RocksConfig::new(directory)).unwrap());
     let gate = StoreGate::new(store.clone(), BookmarkKey::derive(secret));
-    let server_index = gate.start_collection().unwrap();
     bookmarks.iter().for_each(|payload| gate.submit_bookmark(payload));
-    gate.finish_collection(server_index);
     let mut issued = None;
     let result = tokio::select! {
-        never = gate.run_tasks(|payload| issued = Some(payload)) => match never {},
-        result = gate.run_operation(async { Ok(()) }) => result,
+        never = gate.run_tasks(async || (), |payload| issued = Some(payload)) => match never {},
+        result = pass_gate(&gate) => result,
     };
     store.shutdown().await;
     result.map(|()| issued.unwrap())
 }
 
+async fn pass_gate(gate: &StoreGate) -> Result<(), StoreError> {
+    gate.run_operation(async || Ok(vec![None::<()>])).await.map(drop)
+}
+
+fn collect_bookmarks(payloads: &[BookmarkPayload]) -> CollectedBookmarks {
+    let key = BookmarkKey::derive(SECRET);
+    CollectedBookmarks { key, trusted_payload: None, payloads: payloads.into() }
+}
+
 fn accept_loss(directory: &Path, bookmarks: &[BookmarkPayload]) {
-    let positions = BookmarkKey::derive(SECRET).collect_positions(bookmarks);
+    let positions = collect_bookmarks(bookmarks).collect_positions();
     RocksStore::accept_loss(directory, &positions).unwrap();
 }
 
 /// Returns the first `N` bookmarks of one gate on `directory`.
 async fn issue_bookmarks<const N: usize>(directory: &Path) -> [BookmarkPayload; N] {
     let gate = StoreGate::new(Arc::new(open_store(directory)), BookmarkKey::derive(SECRET));
-    gate.finish_collection(gate.start_collection().unwrap());
     let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
     let receive_bookmarks = async {
         let mut bookmarks = [[0; _]; N];
@@ -57,7 +63,7 @@ async fn issue_bookmarks<const N: usize>(directory: &Path) -> [BookmarkPayload; 
         bookmarks
     };
     tokio::select! {
-        never = gate.run_tasks(|payload| sender.send(payload).unwrap()) => match never {},
+        never = gate.run_tasks(async || (), |payload| sender.send(payload).unwrap()) => match never {},
         bookmarks = receive_bookmarks => bookmarks,
     }
 }
@@ -181,13 +187,85 @@ async fn late_bookmark_withholds_the_result_of_an_operation_in_progress() {
     let bookmark = run_gate(current.path(), SECRET, &[]).await.unwrap();
 
     let gate = StoreGate::new(Arc::new(open_store(older.path())), BookmarkKey::derive(SECRET));
-    gate.finish_collection(gate.start_collection().unwrap());
-    let operation = async {
+    let operation = || async {
         gate.submit_bookmark(&bookmark);
-        Ok(())
+        Ok(vec![Some(())])
     };
     tokio::select! {
-        never = gate.run_tasks(drop) => match never {},
+        never = gate.run_tasks(async || (), drop) => match never {},
         result = gate.run_operation(operation) => assert!(matches!(result, Err(StoreError::Refused(_)))),
+    }
+}
+
+#[tokio::test]
+async fn new_secret_voids_no_bookmark_until_a_loss_is_accepted() {
+    let [current, older] = [(); 2].map(|()| tempdir().unwrap());
+    issue_bookmarks::<1>(current.path()).await;
+    copy_directory(current.path(), older.path());
+    let bookmarks = issue_bookmarks::<1>(current.path()).await;
+    run_gate(current.path(), b"new", &bookmarks).await.unwrap();
+    let result = run_gate(older.path(), b"new", &bookmarks).await;
+    assert!(matches!(result, Err(StoreError::Refused(_))), "{result:?}");
+
+    accept_loss(older.path(), &[]);
+    run_gate(older.path(), b"new", &bookmarks).await.unwrap();
+}
+
+#[tokio::test]
+async fn own_bookmark_counts_under_a_key_that_the_store_has_never_seen() {
+    let [current, empty] = [(); 2].map(|()| tempdir().unwrap());
+    let [bookmark] = issue_bookmarks(current.path()).await;
+    let gate = StoreGate::new(Arc::new(open_store(empty.path())), BookmarkKey::derive(b"new"));
+    gate.submit_trusted_bookmark(&bookmark);
+    tokio::select! {
+        never = gate.run_tasks(async || (), drop) => match never {},
+        result = pass_gate(&gate) => assert!(matches!(result, Err(StoreError::Refused(_)))),
+    }
+}
+
+#[tokio::test]
+async fn sweep_of_972cbe9_refuses_no_intact_store_and_excuses_no_older_copy() {
+    let [current, older] = [(); 2].map(|()| tempdir().unwrap());
+    issue_bookmarks::<1>(current.path()).await;
+    let horizon = Horizon { time_ms: 1 << 47, clock_ms: 1 << 47 };
+    let store = open_store(current.path());
+    let owner = Entry::new([&b"\0owner"[..], &[0; 8]].concat(), "fingerprint");
+    store.insert_if_absent(vec![owner]).await.unwrap();
+    store.expire(horizon, vec![]).await.unwrap();
+    drop(store);
+    copy_directory(current.path(), older.path());
+    let [bookmark] = issue_bookmarks(current.path()).await;
+
+    let store = open_store(current.path());
+    let mut keys = store.scan_keys(Default::default()).await.unwrap();
+    keys.retain(|key| key.starts_with(b"\0p"));
+    store.expire(horizon, keys).await.unwrap();
+    drop(store);
+    // The second run also finds the later position of the first.
+    for _ in 0..2 {
+        run_gate(current.path(), SECRET, &[bookmark]).await.unwrap();
+    }
+    assert_refused(older.path(), bookmark, "older copy").await;
+}
+
+#[tokio::test]
+async fn backup_fails_on_a_copy_that_is_older_or_not_in_use() {
+    let [current, older, output] = [(); 3].map(|()| tempdir().unwrap());
+    issue_bookmarks::<1>(current.path()).await;
+    copy_directory(current.path(), older.path());
+    let (payloads, file) = (issue_bookmarks::<1>(current.path()).await, output.path().join("file"));
+    for (directory, is_owner_required, is_stale) in
+        [(&older, false, true), (&current, true, true), (&current, false, false)]
+    {
+        let bookmarks = Some(collect_bookmarks(&payloads));
+        let source =
+            BackupSource { directory: directory.path().into(), bookmarks, is_owner_required };
+        let result = create_backup(source, &file);
+        assert_eq!(
+            matches!(result, Err(BackupError::StaleDirectory { .. })),
+            is_stale,
+            "{result:?}"
+        );
+        assert_eq!(file.exists(), !is_stale);
     }
 }

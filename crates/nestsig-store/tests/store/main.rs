@@ -5,6 +5,7 @@ mod backup;
 mod damage;
 mod erasure;
 mod gate;
+mod generations;
 mod io_faults;
 mod live_damage;
 mod postgres;

@@ -563,10 +563,95 @@ async fn import_is_repeatable_and_never_overwrites() {
     let store = connect_store(&server).await;
 
     for _ in 0..2 {
-        assert_eq!(import_backup(&backup_file, &*store).await.unwrap(), 3000);
+        assert_eq!(import_backup(&backup_file, server.get_config()).await.unwrap(), 3000);
         assert_records_present(&*store, 0..3000).await;
     }
     erase_record(&*store, 0).await;
-    let result = import_backup(&backup_file, &*store).await;
+    let result = import_backup(&backup_file, server.get_config()).await;
     assert!(matches!(result, Err(BackupError::Conflict { key }) if key == generate_entry(0).key));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn import_is_unusable_until_complete_and_keeps_no_other_record() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, backup_file] = ["source", "backup"].map(|name| directory.path().join(name));
+    insert_records(&open_store(&source), 0..3000).await;
+    create_backup(&source, &backup_file).unwrap();
+    let server = start_server_with_store().await;
+    let last_key = hex::encode((0..3000).map(|index| generate_entry(index).key).max().unwrap());
+    server.execute_sql(&format!(
+        r"ALTER TABLE nestsig_records ADD CONSTRAINT fault CHECK (key <> '\x{last_key}')"
+    ));
+    import_backup(&backup_file, server.get_config()).await.unwrap_err();
+    assert_connect_fails(server.get_config(), "unfinished restore").await;
+    PostgresStore::accept_loss(&server.get_config(), &Default::default()).await.unwrap_err();
+
+    server.execute_sql("ALTER TABLE nestsig_records DROP CONSTRAINT fault");
+    import_backup(&backup_file, server.get_config()).await.unwrap();
+    insert_records(&*connect_store(&server).await, 3000..3001).await;
+    let result = import_backup(&backup_file, server.get_config()).await;
+    assert!(matches!(result, Err(BackupError::OtherRecords { expected: 3000, actual: 3001 })));
+    assert_records_present(&*connect_store(&server).await, 0..3001).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn generation_grows_before_a_replaced_table_or_a_new_connection_answers() {
+    let server = start_server_with_store().await;
+    for statements in [
+        "TRUNCATE nestsig_records",
+        "ALTER TABLE nestsig_records RENAME TO former;
+         CREATE TABLE nestsig_records (LIKE former INCLUDING ALL)",
+        "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity
+         WHERE application_name = 'nestsig'",
+    ] {
+        let store = connect_minimal_store(server.get_config()).await;
+        let generation = store.get_generation();
+        store.measure_disk_usage().await.unwrap();
+        assert_eq!(store.get_generation(), generation);
+        server.execute_sql(statements);
+        wait_until("a read succeeds", async || {
+            store.get(vec![generate_entry(0).key], Consistency::Linearizable).await.is_ok()
+        })
+        .await;
+        assert!(store.get_generation() > generation, "{statements}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reload_selects_no_other_schema() {
+    let server = start_server_with_store().await;
+    let store = connect_minimal_store(server.get_config()).await;
+    for option in ["options=-csearch_path=other", "user=other"] {
+        let url = format!("{} {option}", server.get_config().url);
+        store.reload_credentials(&PostgresConfig::new(url)).unwrap();
+        store.reload_tls_files().unwrap();
+        store.measure_disk_usage().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn later_standby_is_refused_after_its_promotion_until_an_operator_accepts_it() {
+    let primary = start_server_with_store().await;
+    let store = connect_minimal_store(primary.get_config()).await;
+    let mut standby = primary.create_standby();
+    standby.start_process().await;
+    standby.execute_sql("SELECT pg_promote()");
+    insert_records(&store, 0..1).await;
+    assert_connect_fails(standby.get_config(), "former primary can still commit").await;
+    PostgresStore::accept_loss(&standby.get_config(), &Default::default()).await.unwrap();
+    connect_minimal_store(standby.get_config()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn row_security_fails_a_read_instead_of_hiding_the_record() {
+    let server = start_server_with_store().await;
+    server
+        .execute_sql("CREATE ROLE plain LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO plain");
+    let store =
+        connect_minimal_store(PostgresConfig::new(server.get_config().url + " user=plain")).await;
+    insert_records(&store, 0..1).await;
+    server.execute_sql("ALTER TABLE nestsig_records ENABLE ROW LEVEL SECURITY");
+    let error =
+        store.get(vec![generate_entry(0).key], Consistency::Linearizable).await.unwrap_err();
+    assert!(error.to_string().contains("row-level security"), "{error}");
 }

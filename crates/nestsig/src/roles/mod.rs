@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use nestsig_host::process::Arguments;
 
 pub(crate) use coordinator::check_coordinator;
-pub(crate) use store_bookmarks::collect_positions;
+pub(crate) use store_bookmarks::{COLLECTION_TIMEOUT, collect_bookmarks};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

@@ -1,7 +1,6 @@
 //! `nestsig store export`: one JSON line per record, in key order.
 
 use std::io::{self, BufWriter, Write};
-use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -10,7 +9,7 @@ use nestsig_node::coordinator::records::{
     CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
     SessionRecord, StoredRecord, decode_record,
 };
-use nestsig_store::backup::visit_records;
+use nestsig_store::backup::{BackupSource, visit_records};
 use nestsig_store::{
     Consistency, Entry, FIRST_CLIENT_KEY, PostgresConfig, PostgresStore, RecordStore,
 };
@@ -28,9 +27,9 @@ struct Line<'a> {
     fields: Value,
 }
 
-pub(super) fn export_directory(directory: &Path) -> Result<()> {
+pub(super) fn export_directory(source: BackupSource) -> Result<()> {
     let mut output = BufWriter::new(io::stdout().lock());
-    visit_records(directory, |entry| write_line(&mut output, entry))?;
+    visit_records(source, |entry| write_line(&mut output, entry))?;
     Ok(output.flush()?)
 }
 

@@ -1,6 +1,7 @@
 //! The commands that create a store or accept a loss. Only the latter voids bookmarks.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use nestsig_ceremony::{NodeDirectory, file_names};
@@ -9,8 +10,12 @@ use nestsig_store::{PostgresStore, RocksStore};
 
 use super::replication::START_ADVICE;
 use crate::commands::print_line;
-use crate::roles::collect_positions;
+use crate::roles::collect_bookmarks;
 use crate::store_settings::{build_postgres_config, build_replication_config};
+
+/// How long `store recover` waits for a replica that does not connect. If that holds a later
+/// bookmark, the store is refused until the command is repeated.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn create_store(config_path: &Path) -> Result<()> {
@@ -31,7 +36,8 @@ pub(super) async fn create_store(config_path: &Path) -> Result<()> {
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn accept_loss(config_path: &Path) -> Result<()> {
     let config = CoordinatorConfig::load(config_path)?;
-    let (store, positions) = (&config.store, &collect_positions(&config, config_path).await?);
+    let bookmarks = collect_bookmarks(&config, config_path, RECOVERY_TIMEOUT).await?;
+    let (store, positions) = (&config.store, &bookmarks.collect_positions());
     match store {
         StoreConfig::Embedded { directory, .. } => RocksStore::accept_loss(directory, positions)?,
         StoreConfig::Postgres { .. } => {

@@ -8,13 +8,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use nestsig_config::{CoordinatorConfig, StoreConfig};
+use nestsig_store::PostgresConfig;
 use nestsig_store::backup::{
-    create_backup, create_incremental_backup, import_backup, restore_backup, verify_backups,
+    BackupSource, create_backup, create_incremental_backup, import_backup, restore_backup,
+    verify_backups,
 };
-use nestsig_store::{PostgresConfig, PostgresStore};
 
 pub(crate) use self::lifecycle::create_embedded_store;
 use crate::commands::print_line;
+use crate::roles::{COLLECTION_TIMEOUT, collect_bookmarks};
 use crate::store_settings::{build_postgres_config, create_admin_client};
 
 #[derive(clap::Subcommand)]
@@ -107,9 +109,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
 }
 
 impl Source {
-    fn find_directory(&self) -> Result<PathBuf> {
+    fn find_directory(&self) -> Result<BackupSource> {
         if let Some(path) = &self.config {
-            return wait_for_current_directory(&CoordinatorConfig::load(path)?);
+            return wait_for_current_directory(path);
         }
         let directory = self.directory.clone().context("--directory is missing")?;
         if nestsig_raft::is_replicated_store(&directory) {
@@ -117,15 +119,15 @@ impl Source {
                 "warning: this replicated member may lack records; --config waits for all of them"
             );
         }
-        Ok(directory)
+        Ok(BackupSource::from(&directory))
     }
 }
 
 fn run_backup(BackupArguments { source, base, output }: &BackupArguments) -> Result<()> {
     let directory = source.find_directory()?;
     let record_count = match base {
-        Some(base) => create_incremental_backup(&directory, base, output)?,
-        None => create_backup(&directory, output)?,
+        Some(base) => create_incremental_backup(directory, base, output)?,
+        None => create_backup(directory, output)?,
     };
     print_line(format!("Wrote {record_count} records to {}.", output.display()))
 }
@@ -135,23 +137,29 @@ fn run_export(source: &Source) -> Result<()> {
         Some(CoordinatorConfig { store: store @ StoreConfig::Postgres { .. }, .. }) => {
             export::export_postgres(build_postgres_config(&store)?)
         }
-        _ => export::export_directory(&source.find_directory()?),
+        _ => export::export_directory(source.find_directory()?),
     }
 }
 
-/// Returns the store's directory once it holds every record that was acknowledged before the call.
+/// Returns the store's directory once it must hold every record that was acknowledged before the
+/// call, with the bookmarks that show whether it does.
 #[tokio::main(flavor = "current_thread")]
-async fn wait_for_current_directory(config: &CoordinatorConfig) -> Result<PathBuf> {
-    match &config.store {
-        StoreConfig::Embedded { directory, .. } => Ok(directory.clone()),
+async fn wait_for_current_directory(config_path: &Path) -> Result<BackupSource> {
+    let config = &CoordinatorConfig::load(config_path)?;
+    let (directory, member_id) = match &config.store {
+        StoreConfig::Embedded { directory, .. } => (directory.clone(), None),
         StoreConfig::Replicated { directory, member_id, .. } => {
-            create_admin_client(config)?.wait_until_current(*member_id).await?;
-            Ok(directory.clone())
+            (directory.clone(), Some(*member_id))
         }
         StoreConfig::Postgres { .. } => {
             bail!("store.kind is \"postgres\": use PostgreSQL's backup tools")
         }
+    };
+    let bookmarks = Some(collect_bookmarks(config, config_path, COLLECTION_TIMEOUT).await?);
+    if let Some(member_id) = member_id {
+        create_admin_client(config)?.wait_until_current(member_id).await?;
     }
+    Ok(BackupSource { directory, bookmarks, is_owner_required: member_id.is_some() })
 }
 
 fn run_restore(arguments: RestoreArguments) -> Result<()> {
@@ -180,8 +188,5 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
 
 #[tokio::main(flavor = "current_thread")]
 async fn import_into_postgres(backup_file: &Path, config: PostgresConfig) -> Result<u64> {
-    // The command serves no client, so the coordinators' configuration decides about failover.
-    let config = PostgresConfig { is_failover_fenced: true, ..config };
-    PostgresStore::create_tables(&config).await?;
-    Ok(import_backup(backup_file, &PostgresStore::connect(config).await?).await?)
+    Ok(import_backup(backup_file, config).await?)
 }

@@ -1,0 +1,124 @@
+//! A coordinator's collection of bookmarks from two children with two replicas each.
+
+#![allow(clippy::unwrap_used, reason = "test support")]
+
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use nestsig_musig::{PublicKey, SecretKey};
+use nestsig_node::coordinator::CollectionProgress::{Complete, Partial};
+use nestsig_node::coordinator::{
+    BookmarkEvent, CollectionProgress, Coordinator, CoordinatorConfig, HedgingPolicy, TreeConfig,
+};
+use nestsig_node::machine::{Action, Event, PeerId, StateMachine};
+use nestsig_node::report::AuditSecretKey;
+use nestsig_node::wire::{Announcement, Bookmark, Capabilities, ChildRecord, encode_frame};
+use nestsig_node::{ChildConfig, DEFAULT_HEARTBEAT_TIMEOUT};
+
+const BOOKMARK: Bookmark = Bookmark { issuer: [1; 16], payload: [2; 96] };
+
+/// A dialed link, with the name of its child.
+type Link = (PeerId, u8);
+
+struct Fixture {
+    coordinator: Coordinator,
+    events: mpsc::Receiver<BookmarkEvent>,
+    now: Instant,
+    links: Vec<Link>,
+    closed_peers: Vec<PeerId>,
+}
+
+fn get_child_key(name: u8) -> PublicKey {
+    SecretKey::from_bytes(&[name; 32]).unwrap().public_key()
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let children = [1, 2].map(|name| ChildConfig {
+            name: name.to_string(),
+            key: get_child_key(name),
+            addresses: vec![format!("near:{name}"), format!("far:{name}")],
+            heartbeat_timeout: DEFAULT_HEARTBEAT_TIMEOUT,
+        });
+        let config = CoordinatorConfig {
+            children: children.into(),
+            trees: vec![TreeConfig { name: "tree".into(), children: vec!["1".into(), "2".into()] }],
+            audit_key: AuditSecretKey::from_bytes(&[3; 32]),
+            hedging: HedgingPolicy::Off,
+            max_batch_delay: Duration::ZERO,
+        };
+        let mut coordinator = Coordinator::new(config, [4; 32]).unwrap();
+        let ((sender, events), (links, closed_peers)) = (mpsc::channel(), Default::default());
+        coordinator.get_bookmark_relay().set_listener(move |event| sender.send(event).unwrap());
+        let mut fixture = Self { coordinator, events, now: Instant::now(), links, closed_peers };
+        fixture.deliver_events([]);
+        fixture
+    }
+
+    fn deliver_events(&mut self, events: impl IntoIterator<Item = Event>) {
+        events.into_iter().for_each(|event| self.coordinator.handle_event(self.now, event));
+        let mut actions = Vec::new();
+        self.coordinator.advance(self.now, &mut actions);
+        for action in actions {
+            match action {
+                Action::Connect { peer, name, .. } => {
+                    self.links.push((peer, name.parse().unwrap()))
+                }
+                Action::Disconnect { peer } | Action::ResetOutbound { peer, .. } => {
+                    self.closed_peers.push(peer);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Completes the handshake of link `index`, and returns the progress that this causes.
+    fn open_link(
+        &mut self,
+        index: usize,
+        bookmark: Option<Bookmark>,
+    ) -> Option<(u64, CollectionProgress)> {
+        let (peer, name) = self.links[index];
+        let announcement =
+            Announcement { capabilities: Capabilities::SUPPORTED, replica_id: [index as u8; 16] };
+        let hello = ChildRecord::Hello { key: get_child_key(name).to_bytes(), epoch: [0; 16] };
+        let records = [ChildRecord::Announcement(announcement)].into_iter();
+        let frame = encode_frame(records.chain(bookmark.map(ChildRecord::Bookmark)).chain([hello]));
+        self.deliver_events([Event::OutboundOpened { peer }, Event::OutboundFrame { peer, frame }]);
+        let events = Vec::from_iter(self.events.try_iter());
+        assert!(bookmark.is_none_or(|bookmark| events[0] == BookmarkEvent::Returned(bookmark)));
+        match events.last() {
+            Some(&BookmarkEvent::Collected(index, progress)) => Some((index, progress)),
+            _ => None,
+        }
+    }
+
+    fn collect_again(&mut self, collection_index: u64) {
+        self.coordinator.get_bookmark_relay().collect_again(collection_index);
+        self.deliver_events([]);
+    }
+}
+
+#[test]
+fn each_collection_waits_for_every_replica_and_closes_no_link_in_use() {
+    let mut fixture = Fixture::new();
+    let progress = [0, 2, 1, 3].map(|index| fixture.open_link(index, Some(BOOKMARK)));
+    assert_eq!(progress, [Some((0, Partial)), None, None, Some((0, Complete))]);
+
+    fixture.collect_again(1);
+    let progress = [4, 6, 5, 7].map(|index| fixture.open_link(index, Some(BOOKMARK)));
+    assert_eq!(progress, [Some((1, Partial)), None, None, Some((1, Complete))]);
+    assert_eq!(fixture.closed_peers, [4, 6, 5, 7].map(|index| fixture.links[index].0));
+    assert!(fixture.links[..4].iter().all(|(peer, _)| !fixture.closed_peers.contains(peer)));
+}
+
+#[test]
+fn disconnected_replica_is_awaited_unless_another_still_holds_the_last_bookmark() {
+    let mut fixture = Fixture::new();
+    fixture.open_link(0, None);
+    fixture.coordinator.get_bookmark_relay().publish_bookmark(BOOKMARK);
+    fixture.collect_again(1);
+    assert_eq!(fixture.open_link(4, None), Some((1, Partial)));
+    fixture.collect_again(2);
+    assert_eq!(fixture.open_link(5, Some(BOOKMARK)), Some((2, Complete)));
+}

@@ -1,0 +1,103 @@
+//! The latest bookmark of each issuer that a process has seen, and which of them need a check.
+
+use std::collections::{HashMap, HashSet};
+
+use crate::bookmark::Bookmark;
+use crate::{BookmarkKey, BookmarkPayload};
+
+/// Further payloads of an unknown key are ignored until the store's keys have been read.
+const MAX_UNOPENED_PAYLOADS: usize = 4096;
+
+/// A bookmark is replaced only by one that implies it.
+#[derive(Default)]
+pub(crate) struct KnownBookmarks {
+    latest_by_issuer: HashMap<u64, Bookmark>,
+    /// The issuers whose latest bookmark the current store has yet to pass.
+    unchecked_issuers: HashSet<u64>,
+    /// The issuers whose latest bookmark it has passed. This process's own implies all others.
+    checked_issuers: HashSet<u64>,
+    /// The keys that coordinators have used with the current store, once they have been read.
+    stored_keys: Option<Vec<BookmarkKey>>,
+    unopened_payloads: HashSet<BookmarkPayload>,
+}
+
+impl KnownBookmarks {
+    /// Requires a check of `bookmark`, unless a known one implies it.
+    pub(crate) fn insert_bookmark(&mut self, bookmark: Bookmark) {
+        let issuer = bookmark.position.issuer;
+        let known = self.latest_by_issuer.get(&issuer);
+        if known.is_none_or(|known| known.position.time_ms < bookmark.position.time_ms) {
+            self.latest_by_issuer.insert(issuer, bookmark);
+            self.require_check(issuer);
+        }
+    }
+
+    /// Inserts the bookmark in `payload` if one of the store's keys authenticates it.
+    pub(crate) fn insert_payload(&mut self, payload: &BookmarkPayload) {
+        if let Some(keys) = &self.stored_keys {
+            let bookmark = keys.iter().find_map(|key| key.open_bookmark(payload));
+            bookmark.into_iter().for_each(|bookmark| self.insert_bookmark(bookmark));
+        } else if self.unopened_payloads.len() < MAX_UNOPENED_PAYLOADS {
+            self.unopened_payloads.insert(*payload);
+        }
+    }
+
+    /// Returns whether a payload waits for [`Self::set_stored_keys`].
+    pub(crate) fn needs_stored_keys(&self) -> bool {
+        !self.unopened_payloads.is_empty()
+    }
+
+    pub(crate) fn set_stored_keys(&mut self, keys: Vec<BookmarkKey>) {
+        self.stored_keys = Some(keys);
+        for payload in std::mem::take(&mut self.unopened_payloads) {
+            self.insert_payload(&payload);
+        }
+    }
+
+    /// Inserts a bookmark that this process issued on a store that passed all of `implied`.
+    pub(crate) fn insert_own_bookmark(&mut self, bookmark: Bookmark, implied: &[Bookmark]) {
+        self.checked_issuers.retain(|issuer| !implied.contains(&self.latest_by_issuer[issuer]));
+        self.checked_issuers.insert(bookmark.position.issuer);
+        self.latest_by_issuer.insert(bookmark.position.issuer, bookmark);
+    }
+
+    /// Requires another check of the latest bookmark of `issuer`, which must have one.
+    pub(crate) fn require_check(&mut self, issuer: u64) {
+        self.checked_issuers.remove(&issuer);
+        self.unchecked_issuers.insert(issuer);
+    }
+
+    /// Discards everything that was learned from the store, which may have been replaced.
+    pub(crate) fn invalidate_checks(&mut self) {
+        self.unchecked_issuers.extend(self.checked_issuers.drain());
+        self.stored_keys = None;
+    }
+
+    /// Records that the current store has passed `bookmark`.
+    pub(crate) fn mark_checked(&mut self, bookmark: Bookmark) {
+        let issuer = bookmark.position.issuer;
+        if self.get_latest(issuer) == Some(bookmark) && self.unchecked_issuers.remove(&issuer) {
+            self.checked_issuers.insert(issuer);
+        }
+    }
+
+    pub(crate) fn are_all_checked(&self) -> bool {
+        self.unchecked_issuers.is_empty() && !self.needs_stored_keys()
+    }
+
+    pub(crate) fn list_unchecked(&self) -> Vec<Bookmark> {
+        self.unchecked_issuers.iter().map(|issuer| self.latest_by_issuer[issuer]).collect()
+    }
+
+    pub(crate) fn list_checked(&self) -> Vec<Bookmark> {
+        self.checked_issuers.iter().map(|issuer| self.latest_by_issuer[issuer]).collect()
+    }
+
+    pub(crate) fn list_latest(&self) -> impl Iterator<Item = &Bookmark> {
+        self.latest_by_issuer.values()
+    }
+
+    pub(crate) fn get_latest(&self, issuer: u64) -> Option<Bookmark> {
+        self.latest_by_issuer.get(&issuer).copied()
+    }
+}
