@@ -1,8 +1,11 @@
-"""Answers the records on one link from a parent."""
+"""Answers the records on one link from a parent.
+
+Each record takes effect when it is read. Curve arithmetic is queued, so no query waits for it.
+"""
 
 import secrets
-from collections import defaultdict
-from collections.abc import Iterator
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from coincurve import PrivateKey
@@ -10,10 +13,13 @@ from coincurve import PrivateKey
 from capabilities import ANNOUNCEMENT_REQUEST_KEY, CAPABILITIES, ReleasedReplies, keep_bookmark
 from protocol import SecretNonce, aggregate_path, sign_message
 from report import Reason, seal_report
-from wire import ChildRecord, Header, ParentRecord, Reader
+from reservations import Reservations
+from wire import ChildRecord, Header, ParentRecord, Reader, SignRequest
 
 # Applies to the pooled nonces of each link and to the reserved nonces of each parent.
 MAX_NONCES = 4096
+# Beyond this many queued replies, a Commit fails, and a failure gets no reply.
+MAX_QUEUED_REPLIES = 16_384
 REFILL_REQUEST_ID = bytes(8)
 PROGRESS_QUERY_PREFIX = bytes(8)
 NONCE_LIVE, NONCE_LOST = b"\x00", b"\x02"
@@ -29,14 +35,6 @@ class Enrollment:
     parent_dns_name: str = field(compare=False)
 
 
-@dataclass(frozen=True)
-class IssuedNonce:
-    """A secret nonce, and the attempt that asked for it unless it answered a refill."""
-
-    secret: SecretNonce
-    attempt_id: bytes | None
-
-
 class Signer:
     """The state that all links share."""
 
@@ -45,7 +43,7 @@ class Signer:
         self.epoch = secrets.token_bytes(16)
         self.replica_id = secrets.token_bytes(16)
         self.bookmarks_by_parent: dict[str, dict[bytes, bytes]] = defaultdict(dict)
-        self.reserved_by_parent: dict[str, dict[bytes, IssuedNonce]] = defaultdict(dict)
+        self.reserved_by_parent: dict[str, Reservations] = defaultdict(Reservations)
         self.enrollments: dict[bytes, Enrollment] = {}
         self.parent_keys: set[bytes] = set()
         self.parents_by_tree_key: dict[bytes, set[str]] = defaultdict(set)
@@ -65,23 +63,34 @@ class Link:
         self.signer = signer
         self.parent_name = parent_name
         self.reserved = signer.reserved_by_parent[parent_name]
-        self.pooled: dict[bytes, IssuedNonce] = {}
+        self.pooled: dict[bytes, SecretNonce] = {}
         self.bookmarks = signer.bookmarks_by_parent[parent_name]
         self.replies = ReleasedReplies()
+        self.ready_replies: deque[bytes] = deque()
+        self.queued_replies: deque[Callable[[], bytes]] = deque()
         self.due_count = 0
         self.has_hello = False
 
     def handle_frame(self, frame: bytes) -> Iterator[bytes]:
-        """Yields the records that answer `frame`."""
+        """Applies `frame`, and returns the link's unsent replies, which are computed on demand."""
         reader = Reader(frame)
         while reader.remaining:
-            yield from self.handle_record(reader)
+            self.ready_replies.extend(self.handle_record(reader))
         while self.due_count > 0 and len(self.pooled) < MAX_NONCES:
             self.due_count -= 1
-            yield issue_nonce(self.pooled, REFILL_REQUEST_ID, None)
+            self.issue_nonce(None, is_reserved=False)
+        return iter(self.pop_reply, None)
+
+    def pop_reply(self) -> bytes | None:
+        if self.ready_replies:
+            return self.ready_replies.popleft()
+        return self.queued_replies.popleft()() if self.queued_replies else None
 
     def handle_record(self, reader: Reader) -> Iterator[bytes]:
+        """Yields the replies that need no arithmetic, and queues the others."""
         match ParentRecord(reader.read_integer(1)):
+            case ParentRecord.HELLO if self.has_hello:
+                raise ValueError("expected only one hello")
             case ParentRecord.HELLO:
                 parent_keys = {reader.read_bytes(33) for _ in range(reader.read_integer(4))}
                 if parent_keys.isdisjoint(self.signer.parent_keys):
@@ -97,9 +106,9 @@ class Link:
                 self.due_count += reader.read_integer(4)
                 _is_urgent = reader.read_flag()
             case ParentRecord.COMMIT:
-                yield self.handle_commit(reader.read_header(), is_reserved=reader.read_flag())
+                self.handle_commit(reader.read_header(), is_reserved=reader.read_flag())
             case ParentRecord.SIGN:
-                yield self.handle_sign(reader)
+                self.handle_sign(reader.read_sign_request())
             case ParentRecord.QUERY:
                 request_id, _timeout_us = reader.read_bytes(8), reader.read_integer(4)
                 state = NONCE_LIVE if self.is_live(reader.read_bytes(16)) else NONCE_LOST
@@ -107,10 +116,7 @@ class Link:
             case ParentRecord.RELEASE:
                 self.remove_nonce(reader.read_bytes(16))
             case ParentRecord.CANCEL:
-                attempt_id = reader.read_bytes(16)
-                for nonce_id, nonce in list(self.reserved.items()):
-                    if nonce.attempt_id == attempt_id:
-                        del self.reserved[nonce_id]
+                self.reserved.cancel_attempt(reader.read_bytes(16))
             case ParentRecord.REPEAT:
                 if record := self.replies.find_reply(reader.read_bytes(8)):
                     yield record
@@ -133,46 +139,63 @@ class Link:
         parents = self.signer.parents_by_tree_key.get(tree_key, set())
         return self.signer.enrollments[tree_key] if self.parent_name in parents else None
 
-    def handle_commit(self, header: Header, *, is_reserved: bool) -> bytes:
+    def handle_commit(self, header: Header, *, is_reserved: bool) -> None:
         enrollment = self.find_enrollment(header.tree_key)
+        nonce_count = len(self.reserved if is_reserved else self.pooled)
         if enrollment is None or (is_reserved and not enrollment.allow_counterparty):
-            return self.encode_failure(header, Reason.REFUSED)
-        table = self.reserved if is_reserved else self.pooled
-        if len(table) >= MAX_NONCES:
-            return self.encode_failure(header, Reason.QUOTA_EXCEEDED)
-        record = issue_nonce(table, header.request_id, header.attempt_id)
-        self.replies.keep_reply(header.request_id, header.timeout_us, record)
+            self.queue_failure(header, Reason.REFUSED)
+        elif is_reserved and self.reserved.is_cancelled(header.attempt_id):
+            self.queue_failure(header, Reason.NONCE_LOST)
+        elif nonce_count >= MAX_NONCES or len(self.queued_replies) >= MAX_QUEUED_REPLIES:
+            self.queue_failure(header, Reason.QUOTA_EXCEEDED)
+        else:
+            self.issue_nonce(header, is_reserved=is_reserved)
+
+    def issue_nonce(self, header: Header | None, *, is_reserved: bool) -> None:
+        """Stores a new nonce for the Commit with `header` or for a Refill, and queues its reply."""
+        nonce_id, secret = secrets.token_bytes(16), SecretNonce()
+        if header and is_reserved:
+            self.reserved.add_nonce(nonce_id, secret, header.attempt_id)
+        else:
+            self.pooled[nonce_id] = secret
+        self.queued_replies.append(lambda: self.compute_nonce(header, nonce_id, secret))
+
+    def compute_nonce(self, header: Header | None, nonce_id: bytes, secret: SecretNonce) -> bytes:
+        request_id = header.request_id if header else REFILL_REQUEST_ID
+        record = ChildRecord.NONCE.encode_fields(request_id, nonce_id, secret.encode_contribution())
+        if header:
+            self.replies.keep_reply(request_id, header.timeout_us, record)
         return record
 
-    def handle_sign(self, reader: Reader) -> bytes:
-        header, nonce_id, selector = (
-            reader.read_header(),
-            reader.read_bytes(16),
-            reader.read_selector(),
-        )
-        message, _policy_data = reader.read_prefixed_bytes(), reader.read_prefixed_bytes()
-        nonce_path = reader.read_prefixed_bytes()
-
-        is_reserved = nonce_id in self.reserved
+    def handle_sign(self, request: SignRequest) -> None:
+        header, counterparty = request.header, request.selector.counterparty
+        is_reserved = request.nonce_id in self.reserved
         # The nonce leaves the table before any check, so no outcome lets it be used again.
-        nonce = self.remove_nonce(nonce_id)
-        if nonce is None:
-            return self.encode_failure(header, Reason.NONCE_LOST)
+        nonce = self.remove_nonce(request.nonce_id)
         enrollment = self.find_enrollment(header.tree_key)
-        if (
+        if nonce is None:
+            self.queue_failure(header, Reason.NONCE_LOST)
+        elif (
             enrollment is None
-            or (selector.counterparty and not enrollment.allow_counterparty)
-            or (is_reserved and not selector.counterparty)
+            or (counterparty and not enrollment.allow_counterparty)
+            or (is_reserved and not counterparty)
         ):
-            return self.encode_failure(header, Reason.REFUSED)
+            self.queue_failure(header, Reason.REFUSED)
+        else:
+            self.queued_replies.append(lambda: self.compute_signature(request, nonce, enrollment))
+
+    def compute_signature(
+        self, request: SignRequest, nonce: SecretNonce, enrollment: Enrollment
+    ) -> bytes:
+        header = request.header
         try:
             signature = sign_message(
                 self.signer.secret_key,
-                nonce.secret,
+                nonce,
                 enrollment.levels,
-                selector,
-                message,
-                nonce_path,
+                request.selector,
+                request.message,
+                request.nonce_path,
             )
         except ValueError:
             return self.encode_failure(header, Reason.INVALID_CONTEXT)
@@ -180,8 +203,12 @@ class Link:
         self.replies.keep_reply(header.request_id, header.timeout_us, record)
         return record
 
-    def remove_nonce(self, nonce_id: bytes) -> IssuedNonce | None:
-        return self.pooled.pop(nonce_id, None) or self.reserved.pop(nonce_id, None)
+    def remove_nonce(self, nonce_id: bytes) -> SecretNonce | None:
+        return self.pooled.pop(nonce_id, None) or self.reserved.remove_nonce(nonce_id)
+
+    def queue_failure(self, header: Header, reason: Reason) -> None:
+        if len(self.queued_replies) < MAX_QUEUED_REPLIES:
+            self.queued_replies.append(lambda: self.encode_failure(header, reason))
 
     def encode_failure(self, header: Header, reason: Reason) -> bytes:
         enrollment = self.signer.enrollments.get(header.tree_key)
@@ -190,12 +217,3 @@ class Link:
         )
         is_retryable = enrollment is not None and reason == Reason.NONCE_LOST
         return ChildRecord.FAILURE.encode_fields(header.request_id, bytes([is_retryable]), report)
-
-
-def issue_nonce(
-    table: dict[bytes, IssuedNonce], request_id: bytes, attempt_id: bytes | None
-) -> bytes:
-    """Adds a new nonce to `table` and returns its record."""
-    nonce_id, secret = secrets.token_bytes(16), SecretNonce()
-    table[nonce_id] = IssuedNonce(secret, attempt_id)
-    return ChildRecord.NONCE.encode_fields(request_id, nonce_id, secret.encode_contribution())

@@ -1,6 +1,6 @@
 """A signer's arithmetic, as docs/protocol.md defines it.
 
-Every function raises ValueError for an invalid input, including any point at infinity.
+Every function raises ValueError for an invalid input.
 """
 
 import hashlib
@@ -14,8 +14,11 @@ from coincurve.utils import GROUP_ORDER_INT as ORDER
 
 BIP328_CHAIN_CODE = hashlib.sha256(b"MuSig2" * 3).digest()
 MAX_CHANNEL = 2**31 - 1
+GENERATOR = PrivateKey.from_int(1).public_key
 
-Nonce = tuple[PublicKey, PublicKey]
+# None is the point at infinity.
+Point = PublicKey | None
+Nonce = tuple[Point, Point]
 
 
 @dataclass(frozen=True)
@@ -31,13 +34,13 @@ class SecretNonce:
     """The secret of round 1. The caller passes it to `sign_message` at most once."""
 
     def __init__(self) -> None:
-        self.scalars = (PrivateKey(), PrivateKey())
+        self.scalars = [1 + secrets.randbelow(ORDER - 1) for _ in range(2)]
         self.digest = secrets.token_bytes(32)
 
     def encode_contribution(self) -> bytes:
         """Returns both uncompressed points and the digest."""
-        points = (scalar.public_key.format(compressed=False)[1:] for scalar in self.scalars)
-        return b"".join(points) + self.digest
+        points = (PublicKey.from_secret(scalar.to_bytes(32)) for scalar in self.scalars)
+        return b"".join(point.format(compressed=False)[1:] for point in points) + self.digest
 
 
 def parse_point(data: bytes) -> PublicKey:
@@ -45,11 +48,18 @@ def parse_point(data: bytes) -> PublicKey:
 
 
 def parse_nonce(data: bytes) -> Nonce:
-    return parse_point(data[:64]), parse_point(data[64:])
+    first, second = (parse_point(part) if any(part) else None for part in (data[:64], data[64:]))
+    return first, second
+
+
+def require_finite(nonce: Nonce) -> Nonce:
+    if any(point is None for point in nonce):
+        raise ValueError("expected a nonce without the point at infinity")
+    return nonce
 
 
 def encode_nonce(nonce: Nonce) -> bytes:
-    return nonce[0].format() + nonce[1].format()
+    return b"".join(bytes(33) if point is None else point.format() for point in nonce)
 
 
 def get_x(point: PublicKey) -> bytes:
@@ -68,8 +78,16 @@ def hash_to_scalar(tag: str, *parts: bytes) -> int:
     return int.from_bytes(hash_to_bytes(tag, *parts)) % ORDER
 
 
-def add_multiple(point: PublicKey, scalar: int, base: PublicKey) -> PublicKey:
-    return point.combine([base.multiply(scalar.to_bytes(32))])
+def add_points(first: Point, second: Point) -> Point:
+    if first is None or second is None:
+        return second if first is None else first
+    if get_x(first) == get_x(second) and get_y_sign(first) != get_y_sign(second):
+        return None
+    return first.combine([second])
+
+
+def add_multiple(point: Point, scalar: int, base: Point) -> Point:
+    return point if base is None else add_points(point, base.multiply(scalar.to_bytes(32)))
 
 
 def compute_coefficient(sorted_keys: list[bytes], key: bytes) -> int:
@@ -134,7 +152,8 @@ def verify_nonce_path(
         committed_bytes = encode_nonce(nonces[0]) + data[128:]
         digest = hash_to_bytes("nestsig/group-digest", committed_bytes)
     commitment = hash_to_scalar("nestsig/path-commitment", committed_bytes)
-    return [(nonces[0][0].add(commitment.to_bytes(32)), nonces[0][1]), *nonces[1:]]
+    top_nonce = add_multiple(nonces[0][0], commitment, GENERATOR), nonces[0][1]
+    return [top_nonce, *nonces[1:]]
 
 
 def sign_message(
@@ -161,21 +180,21 @@ def sign_message(
     root_nonce, group_nonces = nonces[0], nonces if selector.counterparty else nonces[1:]
     bindings = [
         hash_to_scalar("NestedMuSig/aggnoncecoef", encode_nonce(nonce), get_x(key))
-        for nonce, key in zip(group_nonces, keys[1:-1], strict=True)
+        for nonce, key in zip(map(require_finite, group_nonces), keys[1:-1], strict=True)
     ]
     if selector.counterparty:
         first, second = selector.counterparty[1]
         root_nonce = (
-            first.combine([root_nonce[0]]),
+            add_points(first, root_nonce[0]),
             add_multiple(second, bindings[0], root_nonce[1]),
         )
     root_binding = hash_to_scalar(
         "MuSig/noncecoef", encode_nonce(root_nonce), get_x(root_key), message
     )
-    final_nonce = add_multiple(root_nonce[0], root_binding, root_nonce[1])
+    final_nonce = add_multiple(root_nonce[0], root_binding, root_nonce[1]) or GENERATOR
     challenge = hash_to_scalar("BIP0340/challenge", get_x(final_nonce), get_x(root_key), message)
 
-    k1, k2 = (scalar.to_int() for scalar in secret_nonce.scalars)
+    k1, k2 = secret_nonce.scalars
     nonce_term = get_y_sign(final_nonce) * (k1 + root_binding * math.prod(bindings) * k2)
     return (
         (nonce_term + challenge * coefficient * key_sign * secret_key.to_int()) % ORDER

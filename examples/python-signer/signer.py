@@ -7,8 +7,10 @@ it has no witness against memory rollback.
 import argparse
 import asyncio
 import functools
+import itertools
 import json
-from collections.abc import AsyncIterator
+import time
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import grpc
@@ -18,6 +20,12 @@ from coincurve import PrivateKey
 from google.protobuf.wrappers_pb2 import BytesValue as Frame
 
 from link import Enrollment, Link, Signer
+
+# A busy link alternates between reading and computing, each for at most this long.
+TIME_SLICE_S = 0.02
+# gRPC delivers a frame that it has already received within this time.
+FRAME_POLL_TIMEOUT_S = 0.001
+MAX_REPLIES_PER_FRAME = 1024
 
 
 def read_enrollments(path: Path, parent_names: list[str]) -> list[Enrollment]:
@@ -36,6 +44,36 @@ def read_enrollments(path: Path, parent_names: list[str]) -> list[Enrollment]:
     ]
 
 
+def compute_frame(replies: Iterator[bytes]) -> bytes:
+    """Returns as many of `replies` as one time slice allows."""
+    records, deadline = [], time.monotonic() + TIME_SLICE_S
+    for record in itertools.islice(replies, MAX_REPLIES_PER_FRAME):
+        records.append(record)
+        if time.monotonic() >= deadline:
+            break
+    return b"".join(records)
+
+
+async def exchange_frames(link: Link, frames: AsyncIterator[Frame]) -> AsyncIterator[Frame]:
+    """Reads ahead of the queued replies, so that a heartbeat does not wait for a backlog."""
+    next_frame = asyncio.ensure_future(anext(frames, None))
+    replies: Iterator[bytes] = iter(())
+    try:
+        while True:
+            if records := compute_frame(replies):
+                yield Frame(value=records)
+            await asyncio.wait([next_frame], timeout=FRAME_POLL_TIMEOUT_S if records else None)
+            deadline = time.monotonic() + TIME_SLICE_S
+            while next_frame.done() and time.monotonic() < deadline:
+                if (frame := next_frame.result()) is None:
+                    return
+                replies = link.handle_frame(frame.value)
+                next_frame = asyncio.ensure_future(anext(frames, None))
+                await asyncio.wait([next_frame], timeout=FRAME_POLL_TIMEOUT_S)
+    finally:
+        next_frame.cancel()
+
+
 async def serve_link(
     signer: Signer,
     parent_names: set[str],
@@ -47,9 +85,8 @@ async def serve_link(
         await context.abort(grpc.StatusCode.PERMISSION_DENIED, "the client is not a parent")
     link = Link(signer, min(names))
     try:
-        async for frame in frames:
-            for record in link.handle_frame(frame.value):
-                yield Frame(value=record)
+        async for frame in exchange_frames(link, frames):
+            yield frame
     except ValueError as error:
         await context.abort(grpc.StatusCode.FAILED_PRECONDITION, str(error))
 
@@ -64,8 +101,12 @@ async def run_server(arguments: argparse.Namespace) -> None:
     )
     server = grpc.aio.server(
         handlers=[grpc.method_handlers_generic_handler("nestsig.v1.Link", {"Open": handler})],
-        # A parent pings an idle link every second, which gRPC's default limit does not allow.
-        options=[("grpc.http2.max_ping_strikes", 0)],
+        options=[
+            # A parent pings an idle link every second, which gRPC's default limit does not allow.
+            ("grpc.http2.max_ping_strikes", 0),
+            # A second process on this port would answer `lost` for this one's reserved nonces.
+            ("grpc.so_reuseport", 0),
+        ],
     )
     ca, certificate, key = (
         (arguments.tls_dir / name).read_bytes() for name in ["ca.crt", "tls.crt", "tls.key"]

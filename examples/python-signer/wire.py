@@ -3,7 +3,11 @@
 import enum
 from dataclasses import dataclass
 
-from protocol import Selector, parse_nonce, parse_point
+from protocol import Selector, parse_nonce, parse_point, require_finite
+
+MAX_MESSAGE_BYTES = 4096
+MAX_POLICY_DATA_BYTES = 4096
+MAX_NONCE_PATH_BYTES = 16_384
 
 
 class ParentRecord(enum.IntEnum):
@@ -45,6 +49,18 @@ class Header:
     tree_key: bytes
 
 
+@dataclass(frozen=True)
+class SignRequest:
+    """The fields of a Sign."""
+
+    header: Header
+    nonce_id: bytes
+    selector: Selector
+    message: bytes
+    policy_data: bytes
+    nonce_path: bytes
+
+
 class Reader:
     """A cursor over one frame."""
 
@@ -60,8 +76,10 @@ class Reader:
     def read_integer(self, size: int) -> int:
         return int.from_bytes(self.read_bytes(size))
 
-    def read_prefixed_bytes(self) -> bytes:
-        return self.read_bytes(self.read_integer(4))
+    def read_prefixed_bytes(self, max_size: int) -> bytes:
+        if (size := self.read_integer(4)) > max_size:
+            raise ValueError(f"expected a length of at most {max_size}, got {size}")
+        return self.read_bytes(size)
 
     def read_tag(self, maximum: int) -> int:
         if (value := self.read_integer(1)) > maximum:
@@ -82,5 +100,16 @@ class Reader:
         merkle_root = self.read_bytes(32 if taproot_mode == 2 else 0) if taproot_mode else None
         counterparty = None
         if self.read_flag():
-            counterparty = parse_point(self.read_bytes(64)), parse_nonce(self.read_bytes(128))
+            key = parse_point(self.read_bytes(64))
+            counterparty = key, require_finite(parse_nonce(self.read_bytes(128)))
         return Selector(channel, merkle_root, counterparty)
+
+    def read_sign_request(self) -> SignRequest:
+        return SignRequest(
+            self.read_header(),
+            self.read_bytes(16),
+            self.read_selector(),
+            self.read_prefixed_bytes(MAX_MESSAGE_BYTES),
+            self.read_prefixed_bytes(MAX_POLICY_DATA_BYTES),
+            self.read_prefixed_bytes(MAX_NONCE_PATH_BYTES),
+        )

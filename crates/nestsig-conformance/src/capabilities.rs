@@ -1,10 +1,15 @@
 //! The checks of the optional capabilities.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nestsig_musig::PublicKey;
-use nestsig_node::wire::{Bookmark, Capabilities, MAX_BOOKMARKS, ParentRecord};
+use nestsig_node::report::{Reason, open_report};
+use nestsig_node::synthetic_tree::SyntheticTree;
+use nestsig_node::wire::reservation_id::has_replica_tag;
+use nestsig_node::wire::{
+    Bookmark, Capabilities, ChildRecord, MAX_BOOKMARKS, NonceState, ParentRecord,
+};
 
-use crate::checks::{list_checks, prepare_with_new_nonce};
+use crate::checks::{TREE_KEY, add_counterparty, list_checks, prepare_with_new_nonce};
 use crate::{Check, ChildLink, Device};
 
 /// The checks for a signer whose announcement contains the given capabilities.
@@ -35,6 +40,30 @@ pub const CAPABILITY_CHECKS: &[(Capabilities, &[Check])] = &[
         },
     ),
 ];
+
+/// Like [`CAPABILITY_CHECKS`], for a signer that also supports BIP-327 counterparties.
+pub const COUNTERPARTY_CAPABILITY_CHECKS: &[(Capabilities, &[Check])] = &[
+    (
+        Capabilities::REPLICA_TAGS,
+        list_checks! {
+            "ends a reserved nonce's ID with its replica tag" => check_replica_tags,
+        },
+    ),
+    (
+        Capabilities::ROOT_POINTS,
+        list_checks! {
+            "signs correctly with a right or a wrong root point" => check_root_points,
+        },
+    ),
+    (
+        Capabilities::CHECKS,
+        list_checks! {
+            "answers a Check without consuming the nonce" => check_reservation_checks,
+        },
+    ),
+];
+
+const HINT_KINDS: [&str; 5] = ["right", "negated", "unrelated", "zero", "out-of-range"];
 
 /// Signs once. Records take effect in order, so the signer has then handled all earlier ones.
 async fn synchronize_link(link: &mut ChildLink, device: &Device) -> Result<u64> {
@@ -106,25 +135,85 @@ async fn check_bookmarks(device: &Device) -> Result<()> {
 
 async fn check_hints(device: &Device) -> Result<()> {
     let mut link = ChildLink::open(device).await?;
-    for kind in ["right", "negated", "unrelated", "zero", "out-of-range"] {
+    for kind in HINT_KINDS {
         // A wrong hint must not affect another request of its batch either.
         let mut requests = Vec::new();
         for request_kind in [kind, "right"] {
             let mut prepared = prepare_with_new_nonce(&mut link, &device.trees.nested).await?;
-            let final_nonce = prepared.session.final_nonce;
-            prepared.request.context.final_nonce_hint = Some(match request_kind {
-                "right" => final_nonce,
-                "negated" => negate_point(&final_nonce)?,
-                "unrelated" => device.key.to_uncompressed(),
-                "zero" => [0; 64],
-                _ => [0xff; 64],
-            });
+            prepared.request.context.final_nonce_hint =
+                Some(create_hint(request_kind, prepared.session.final_nonce, device)?);
             requests.push(prepared);
         }
         link.send_requests(&requests);
         link.expect_signatures(&requests).await.with_context(|| format!("{kind} hint"))?;
     }
     Ok(())
+}
+
+async fn check_root_points(device: &Device) -> Result<()> {
+    let (mut link, tree) = (ChildLink::open(device).await?, &device.trees.counterparty);
+    for kind in HINT_KINDS {
+        let nonce = link.commit_nonce(tree, false).await?;
+        let mut prepared = link.prepare_request(tree, nonce, add_counterparty(TREE_KEY)?)?;
+        let root_point = prepared.session.root_point.context("expected a root point")?;
+        prepared.request.context.final_nonce_hint = Some(prepared.session.final_nonce);
+        prepared.request.context.root_point = Some(create_hint(kind, root_point, device)?);
+        link.sign_request(&prepared).await.with_context(|| format!("{kind} root point"))?;
+    }
+    Ok(())
+}
+
+async fn check_replica_tags(device: &Device) -> Result<()> {
+    let mut link = ChildLink::open(device).await?;
+    let replica_id = link.announcement.context("expected an announcement")?.replica_id;
+    let nonce_id = link.commit_nonce(&device.trees.counterparty, true).await?.id;
+    link.send_records([ParentRecord::Release { nonce_id }]);
+    synchronize_link(&mut link, device).await?;
+    ensure!(
+        has_replica_tag(&nonce_id, &replica_id),
+        "expected nonce ID {} to end with the first 4 bytes of replica ID {}",
+        hex::encode(nonce_id),
+        hex::encode(replica_id)
+    );
+    Ok(())
+}
+
+async fn check_reservation_checks(device: &Device) -> Result<()> {
+    let (mut link, tree) = (ChildLink::open(device).await?, &device.trees.counterparty);
+    let nonce = link.commit_nonce(tree, true).await?;
+    let header = link.create_header(tree);
+    link.send_records([ParentRecord::Check { header, nonce_id: nonce.id }]);
+    let reply = link.receive_record(Some(header.request_id)).await?;
+    ensure!(
+        matches!(reply, ChildRecord::NonceState { state: NonceState::Live, .. }),
+        "unused nonce: expected the state live"
+    );
+    let prepared = link.prepare_request(tree, nonce, add_counterparty(TREE_KEY)?)?;
+    link.sign_request(&prepared).await?;
+
+    let header = link.create_header(tree);
+    link.send_records([ParentRecord::Check { header, nonce_id: nonce.id }]);
+    let ChildRecord::Loss { report, .. } = link.receive_record(Some(header.request_id)).await?
+    else {
+        bail!("used nonce: expected a loss");
+    };
+    let (path, reason) = open_report(&SyntheticTree::get_audit_key(), &header.attempt_id, &report);
+    ensure!(
+        path.is_empty() && reason == Some(Reason::NonceLost),
+        "expected a report of nonce_lost that names no child, got {reason:?} at {path:?}"
+    );
+    Ok(())
+}
+
+/// Returns the hint of one of the `HINT_KINDS` for `point`.
+fn create_hint(kind: &str, point: [u8; 64], device: &Device) -> Result<[u8; 64]> {
+    Ok(match kind {
+        "right" => point,
+        "negated" => negate_point(&point)?,
+        "unrelated" => device.key.to_uncompressed(),
+        "zero" => [0; 64],
+        _ => [0xff; 64],
+    })
 }
 
 fn negate_point(point: &[u8; 64]) -> Result<[u8; 64]> {

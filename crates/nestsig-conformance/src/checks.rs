@@ -3,15 +3,22 @@
 use std::collections::HashSet;
 use std::iter::zip;
 
-use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
+use anyhow::{Context, Result, ensure};
 use futures::future::LocalBoxFuture;
 use nestsig_musig::{KeySelector, MAX_CHANNEL, Taproot};
 use nestsig_node::report::{Reason, has_indistinguishable_slots};
 use nestsig_node::synthetic_tree::SyntheticTree;
-use nestsig_node::wire::{MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceState, ParentRecord};
-use tonic::{Code, Status};
+use nestsig_node::wire::reservation_id::{create_reservation_attempt, get_attempt_family};
+use nestsig_node::wire::{
+    ChildRecord, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceState, ParentRecord, RequestHeader,
+};
 
+use crate::backlog::{check_cancel_backlog, check_signing_backlog};
+use crate::infinity::{check_infinite_top_sum, check_negated_nonce};
+use crate::link_rules::{
+    check_hello_order, check_idle_link, check_malformed_frames, check_membership,
+    check_unlisted_client,
+};
 use crate::{ChildLink, Device, IssuedNonce, PreparedRequest};
 
 /// A requirement, and the function that fails unless the device meets it.
@@ -30,6 +37,12 @@ pub const CHECKS: &[Check] = list_checks! {
     "serves refills with distinct nonces" => check_refills,
     "refuses a parent under which it is not enrolled" => check_membership,
     "closes a link on a malformed frame" => check_malformed_frames,
+    "accepts one hello, as the first record" => check_hello_order,
+    "keeps an idle link open, and sends no unrequested nonce" => check_idle_link,
+    "refuses a tree that is enrolled for another parent" => check_foreign_tree,
+    "signs when the top node's sum contains infinity" => check_infinite_top_sum,
+    "confines a pooled nonce to its link" => check_pooled_nonce_scope,
+    "answers a heartbeat ahead of queued work" => check_signing_backlog,
     "signs at every depth, for every key selector and message size" => check_signing,
     "signs once per nonce" => check_nonce_reuse,
     "signs once when two requests in one frame name one nonce" => check_nonce_race,
@@ -46,9 +59,18 @@ pub const COUNTERPARTY_CHECKS: &[Check] = list_checks! {
     "signs with a counterparty" => check_counterparty_signing,
     "keeps a reserved nonce across links and signs once with it" => check_reservation,
     "discards a reserved nonce that is released, cancelled or misused" => check_reservation_removal,
+    "signs when the counterparty negates the tree's nonce" => check_negated_nonce,
+    "fails a Commit that its Cancel has overtaken, and no other" => check_early_cancel,
+    "answers a heartbeat after many Cancels" => check_cancel_backlog,
 };
 
-const TREE_KEY: KeySelector = KeySelector { channel: None, taproot: None, counterparty: None };
+/// The checks that need [`Device::unlisted_credentials`].
+pub const UNLISTED_CLIENT_CHECKS: &[Check] = list_checks! {
+    "refuses a client that is not a parent" => check_unlisted_client,
+};
+
+pub(crate) const TREE_KEY: KeySelector =
+    KeySelector { channel: None, taproot: None, counterparty: None };
 
 /// Returns 24 selectors, which make each combination of parities likely to occur.
 fn list_selectors() -> Vec<KeySelector> {
@@ -59,7 +81,7 @@ fn list_selectors() -> Vec<KeySelector> {
         .collect()
 }
 
-fn add_counterparty(selector: KeySelector) -> Result<KeySelector> {
+pub(crate) fn add_counterparty(selector: KeySelector) -> Result<KeySelector> {
     let counterparty = Some(SyntheticTree::create_counterparty()?);
     Ok(KeySelector { channel: selector.channel.or(Some(4)), counterparty, ..selector })
 }
@@ -87,14 +109,6 @@ async fn sign_batch(
     requests[0].request.context.policy_data = vec![9; MAX_POLICY_DATA_BYTES].into();
     link.send_requests(&requests);
     link.expect_signatures(&requests).await
-}
-
-fn expect_closed_link<T>(result: Result<T>) -> Result<()> {
-    let Err(error) = result else { bail!("expected the link to close, got a record") };
-    match error.downcast_ref::<Status>() {
-        Some(status) if status.code() == Code::FailedPrecondition => Ok(()),
-        _ => Err(error.context("expected the status FAILED_PRECONDITION")),
-    }
 }
 
 async fn expect_state(
@@ -128,25 +142,30 @@ async fn check_refills(device: &Device) -> Result<()> {
     Ok(())
 }
 
-async fn check_membership(device: &Device) -> Result<()> {
-    expect_closed_link(
-        ChildLink::open_as_parent(device, vec![device.trees.nested.tree_key()]).await,
-    )
-}
-
-async fn check_malformed_frames(device: &Device) -> Result<()> {
-    let frames: [(&str, &[u8]); 3] = [
-        ("unknown record type", &[0xff]),
-        ("truncated record", &[4, 0, 0]),
-        ("flag value 2", &[2, 0, 0, 0, 0, 2]),
-    ];
-    for (description, frame) in frames {
-        let mut link = ChildLink::open(device).await?;
-        link.send_frame(Bytes::from_static(frame));
-        expect_closed_link(link.commit_nonce(&device.trees.flat, false).await)
-            .context(description)?;
+async fn check_foreign_tree(device: &Device) -> Result<()> {
+    let (own_tree, tree) = (&device.trees.flat, &device.trees.foreign);
+    let parent_keys = vec![own_tree.parent_key(), tree.parent_key()];
+    let mut link = ChildLink::open_as_parent(device, parent_keys).await?;
+    let nonce = link.commit_nonce(own_tree, false).await?;
+    let (header, prepared) =
+        (link.create_header(tree), link.prepare_request(tree, nonce, TREE_KEY)?);
+    link.send_records([ParentRecord::Commit { header, is_reserved: false }]);
+    link.send_requests([&prepared]);
+    // The report need not open, since a signer may ignore the enrollment of an unlisted parent.
+    for (name, header) in [("Commit", header), ("Sign", prepared.request.header)] {
+        let reply = link.receive_record(Some(header.request_id)).await?;
+        ensure!(matches!(reply, ChildRecord::Failure { .. }), "expected the {name} to fail");
     }
     Ok(())
+}
+
+async fn check_pooled_nonce_scope(device: &Device) -> Result<()> {
+    let (mut owner, mut other) = (ChildLink::open(device).await?, ChildLink::open(device).await?);
+    let nonce = owner.commit_nonce(&device.trees.flat, false).await?;
+    expect_state(&mut owner, nonce, NonceState::Lost).await.context("query of a pooled nonce")?;
+    let prepared = owner.prepare_request(&device.trees.flat, nonce, TREE_KEY)?;
+    other.expect_refusal(&prepared, Reason::NonceLost).await.context("another link")?;
+    owner.sign_request(&prepared).await
 }
 
 async fn check_signing(device: &Device) -> Result<()> {
@@ -298,4 +317,26 @@ async fn check_reservation_removal(device: &Device) -> Result<()> {
         .await
         .context("request without a counterparty")?;
     expect_state(&mut link, misused, NonceState::Lost).await.context("misused nonce")
+}
+
+async fn check_early_cancel(device: &Device) -> Result<()> {
+    let (mut old, mut new) = (ChildLink::open(device).await?, ChildLink::open(device).await?);
+    let nonce_id_hash = rand::random();
+    let [cancelled, other] = [1, 2].map(|number| RequestHeader {
+        attempt_id: create_reservation_attempt(None, &nonce_id_hash, number),
+        ..old.create_header(&device.trees.counterparty)
+    });
+    let attempt_ids = [cancelled.attempt_id, get_attempt_family(&cancelled.attempt_id)];
+    new.send_records(attempt_ids.map(|attempt_id| ParentRecord::Cancel { attempt_id }));
+    // Records take effect in order, so this reply confirms the Cancels.
+    new.commit_nonce(&device.trees.flat, false).await?;
+    old.send_records(
+        [cancelled, other].map(|header| ParentRecord::Commit { header, is_reserved: true }),
+    );
+    old.expect_failure(&cancelled, Some(Reason::NonceLost)).await.context("cancelled attempt")?;
+    let nonce = old.receive_nonce(other.request_id).await.context("another attempt")?;
+    old.send_records([ParentRecord::Cancel { attempt_id: cancelled.attempt_id }]);
+    expect_state(&mut old, nonce, NonceState::Live).await.context("another attempt")?;
+    old.send_records([ParentRecord::Release { nonce_id: nonce.id }]);
+    expect_state(&mut old, nonce, NonceState::Lost).await.context("released nonce")
 }

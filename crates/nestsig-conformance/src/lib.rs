@@ -1,16 +1,19 @@
 //! Checks a signer implementation against `docs/signer-interface.md`, by acting as its parent.
 
+mod backlog;
 mod capabilities;
 mod checks;
+mod infinity;
 mod link;
+mod link_rules;
 
 use anyhow::Result;
 use nestsig_musig::{MAX_DEPTH, PublicKey};
 use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_tls::{Credentials, Target};
 
-pub use crate::capabilities::CAPABILITY_CHECKS;
-pub use crate::checks::{CHECKS, COUNTERPARTY_CHECKS, Check};
+pub use crate::capabilities::{CAPABILITY_CHECKS, COUNTERPARTY_CAPABILITY_CHECKS};
+pub use crate::checks::{CHECKS, COUNTERPARTY_CHECKS, Check, UNLISTED_CLIENT_CHECKS};
 pub use crate::link::{ChildLink, IssuedNonce, PreparedRequest};
 
 /// The trees in which the signer under test must be enrolled.
@@ -24,6 +27,8 @@ pub struct TestTrees {
     pub deep: SyntheticTree,
     /// The only tree whose enrollment allows a counterparty.
     pub counterparty: SyntheticTree,
+    /// Its enrollment names another parent than the one that runs the checks.
+    pub foreign: SyntheticTree,
 }
 
 impl TestTrees {
@@ -34,10 +39,11 @@ impl TestTrees {
             nested: SyntheticTree::new("conformance-nested", key, 4)?,
             deep: SyntheticTree::new("conformance-deep", key, MAX_DEPTH)?,
             counterparty: SyntheticTree::new("conformance-counterparty", key, 2)?,
+            foreign: SyntheticTree::new("conformance-foreign", key, 1)?,
         })
     }
 
-    /// Returns each tree and whether its enrollment allows a counterparty.
+    /// Returns each tree except `foreign`, and whether its enrollment allows a counterparty.
     pub fn list_trees(&self) -> [(&SyntheticTree, bool); 4] {
         [
             (&self.flat, false),
@@ -55,6 +61,8 @@ pub struct Device {
     pub key: PublicKey,
     /// The trees derived from `key`.
     pub trees: TestTrees,
+    /// An identity that the signer's CA certifies, and that is not one of its parents.
+    pub unlisted_credentials: Option<Credentials>,
     target: Target,
     parent_credentials: Credentials,
 }
@@ -62,6 +70,12 @@ pub struct Device {
 impl Device {
     /// Describes the signer at `target`, which accepts `parent_credentials` as a parent's.
     pub fn new(key: PublicKey, target: Target, parent_credentials: Credentials) -> Result<Self> {
-        Ok(Self { key, trees: TestTrees::new(key)?, target, parent_credentials })
+        Ok(Self {
+            key,
+            trees: TestTrees::new(key)?,
+            unlisted_credentials: None,
+            target,
+            parent_credentials,
+        })
     }
 }

@@ -23,8 +23,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Device;
 
-/// Speed is not part of conformance.
+/// Only a heartbeat has a required speed.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+const PING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A nonce that the child issued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,16 +80,21 @@ impl ChildLink {
         Self::open_as_parent(device, [&parent_keys[..], &[ANNOUNCEMENT_REQUEST_KEY]].concat()).await
     }
 
-    /// Opens a link whose hello has `parent_keys`, and checks the key in the device's hello.
+    /// Opens a link whose hello has `parent_keys`.
     pub(crate) async fn open_as_parent(
         device: &Device,
         parent_keys: Vec<KeyBytes>,
     ) -> Result<Self> {
-        let channel =
-            create_channel(&device.parent_credentials, device.target.clone(), create_endpoint());
+        Self::open_with_frame(device, encode_frame([ParentRecord::Hello { parent_keys }])).await
+    }
+
+    /// Opens a link whose first frame is `records`, and checks the key in the device's hello.
+    pub(crate) async fn open_with_frame(device: &Device, records: Bytes) -> Result<Self> {
+        let endpoint =
+            create_endpoint().http2_keep_alive_interval(PING_INTERVAL).keep_alive_while_idle(true);
+        let channel = create_channel(&device.parent_credentials, device.target.clone(), endpoint);
         let (sender, frames) = mpsc::unbounded();
         // A server may delay its response headers until it has read the hello.
-        let records = encode_frame([ParentRecord::Hello { parent_keys }]);
         sender.unbounded_send(Frame { records })?;
         let response =
             timeout(REPLY_TIMEOUT, LinkClient::new(remove_status_details(channel)).open(frames))

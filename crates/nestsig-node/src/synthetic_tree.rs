@@ -45,8 +45,13 @@ pub struct SyntheticSession {
     pub context: SigningContext,
     /// The correct hint for `context`, which has none.
     pub final_nonce: [u8; 64],
+    /// The correct root point for `context`, if it has a counterparty.
+    pub root_point: Option<[u8; 64]>,
+    /// The public nonce that the counterparty receives, if there is one.
+    pub tree_nonce: Option<PublicNonce>,
+    /// The node's public nonce.
+    pub nonce: PublicNonce,
     key: PublicKey,
-    nonce: PublicNonce,
     values: SessionValues,
 }
 
@@ -192,6 +197,8 @@ impl SyntheticTree {
                 Ok(SyntheticSession {
                     context,
                     final_nonce: top_session.final_nonce(),
+                    root_point: top_session.root_point(),
+                    tree_nonce: top_session.public_nonce(),
                     key,
                     nonce,
                     values,

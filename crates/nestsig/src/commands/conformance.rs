@@ -10,7 +10,8 @@ use nestsig_config::{
     Address, Enrollment, FormatVersion, HexBytes, Name, encode_enrollments, files,
 };
 use nestsig_conformance::{
-    CAPABILITY_CHECKS, CHECKS, COUNTERPARTY_CHECKS, ChildLink, Device, TestTrees,
+    CAPABILITY_CHECKS, CHECKS, COUNTERPARTY_CAPABILITY_CHECKS, COUNTERPARTY_CHECKS, ChildLink,
+    Device, TestTrees, UNLISTED_CLIENT_CHECKS,
 };
 use nestsig_musig::PublicKey;
 use nestsig_node::synthetic_tree::SyntheticTree;
@@ -20,6 +21,7 @@ use crate::commands::print_line;
 
 const DEVICE_NAME: &str = "device";
 const PARENT_NAME: &str = "parent";
+const UNLISTED_NAME: &str = "unlisted";
 const CERTIFICATE_VALIDITY_DAYS: NonZeroU16 = NonZeroU16::new(365).unwrap();
 
 #[derive(clap::Subcommand)]
@@ -51,6 +53,9 @@ pub(crate) struct RunArguments {
     /// The directory with the parent's ca.crt, tls.crt and tls.key.
     #[arg(long)]
     tls_dir: PathBuf,
+    /// The same files of an identity that is not a parent, which the signer must refuse.
+    #[arg(long)]
+    unlisted_tls_dir: Option<PathBuf>,
     /// Also check reserved nonces and signing with a BIP-327 counterparty.
     #[arg(long)]
     counterparty: bool,
@@ -65,13 +70,15 @@ pub(crate) fn run(command: Command) -> Result<()> {
 
 fn write_test_files(key: PublicKey, output_directory: &Path) -> Result<()> {
     let trees = TestTrees::new(key)?;
-    let enrollments: Vec<_> =
+    let mut enrollments: Vec<_> =
         trees.list_trees().into_iter().map(encode_enrollment).collect::<Result<_>>()?;
+    let parent = Some(UNLISTED_NAME.parse()?);
+    enrollments.push(Enrollment { parent, ..encode_enrollment((&trees.foreign, false))? });
     NodeDirectory::new(output_directory).create_atomically(|directory| {
         files::create_public_file(&directory.join(ENROLLMENTS), encode_enrollments(&enrollments)?)?;
         CertificateAuthority::create(&directory.join("ca"))?;
         let authority = CertificateAuthority::open(&directory.join("ca"))?;
-        for name in [DEVICE_NAME, PARENT_NAME] {
+        for name in [DEVICE_NAME, PARENT_NAME, UNLISTED_NAME] {
             let (node, name) = (NodeDirectory::new(directory.join(name)), name.parse()?);
             files::create_private_directory(node.path())?;
             let request = node.request_certificate(&name, &[])?;
@@ -86,7 +93,8 @@ fn write_test_files(key: PublicKey, output_directory: &Path) -> Result<()> {
     print_line(format!(
         "Start the signer with {directory}/{ENROLLMENTS}, the identity in {directory}/{DEVICE_NAME} \
          and the parent `{PARENT_NAME}`. Then run:\n  \
-         nestsig conformance run --key {key} --tls-dir {directory}/{PARENT_NAME} --address HOST:PORT"
+         nestsig conformance run --key {key} --tls-dir {directory}/{PARENT_NAME} \
+         --unlisted-tls-dir {directory}/{UNLISTED_NAME} --address HOST:PORT"
     ))
 }
 
@@ -105,25 +113,46 @@ fn encode_enrollment((tree, allow_counterparty): (&SyntheticTree, bool)) -> Resu
     })
 }
 
+fn load_credentials(directory: &Path) -> Result<Credentials> {
+    let [ca, certificate, key] =
+        [CA_CERTIFICATE, TLS_CERTIFICATE, TLS_KEY].map(|file| directory.join(file));
+    Ok(Credentials::load(&CredentialFiles { ca, certificate, key })?)
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn run_checks(arguments: RunArguments) -> Result<()> {
-    let RunArguments { key: public_key, address, name, tls_dir, counterparty } = arguments;
-    let [ca, certificate, key] =
-        [CA_CERTIFICATE, TLS_CERTIFICATE, TLS_KEY].map(|file| tls_dir.join(file));
-    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
-    let device = Device::new(public_key, Target::for_node(&name, &address), credentials)?;
+    let RunArguments { key, address, name, tls_dir, unlisted_tls_dir, counterparty } = arguments;
+    let mut device =
+        Device::new(key, Target::for_node(&name, &address), load_credentials(&tls_dir)?)?;
+    device.unlisted_credentials = unlisted_tls_dir.as_deref().map(load_credentials).transpose()?;
     let announcement = ChildLink::open(&device)
         .await
         .with_context(|| format!("cannot open a link to `{name}` at {address}"))?
         .announcement;
 
-    let mut checks = [CHECKS, if counterparty { COUNTERPARTY_CHECKS } else { &[] }].concat();
-    for (capabilities, optional_checks) in CAPABILITY_CHECKS {
-        if announcement.is_some_and(|announced| announced.capabilities.contains(*capabilities)) {
-            checks.extend_from_slice(optional_checks);
-        } else {
-            for (requirement, _) in *optional_checks {
-                print_line(format!("skip  {requirement}: not announced"))?;
+    let missing_mode = (!counterparty).then_some("needs --counterparty");
+    let mut check_lists = vec![
+        (CHECKS, None),
+        (UNLISTED_CLIENT_CHECKS, unlisted_tls_dir.is_none().then_some("needs --unlisted-tls-dir")),
+        (COUNTERPARTY_CHECKS, missing_mode),
+    ];
+    for (table, skip_reason) in
+        [(CAPABILITY_CHECKS, None), (COUNTERPARTY_CAPABILITY_CHECKS, missing_mode)]
+    {
+        check_lists.extend(table.iter().map(|&(capabilities, list)| {
+            let is_announced =
+                announcement.is_some_and(|announced| announced.capabilities.contains(capabilities));
+            (list, if is_announced { skip_reason } else { Some("not announced") })
+        }));
+    }
+    let mut checks = Vec::new();
+    for (list, skip_reason) in check_lists {
+        match skip_reason {
+            None => checks.extend_from_slice(list),
+            Some(reason) => {
+                for (requirement, _) in list {
+                    print_line(format!("skip  {requirement}: {reason}"))?;
+                }
             }
         }
     }

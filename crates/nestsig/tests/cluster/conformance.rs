@@ -6,6 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
+use futures::{StreamExt, stream};
 use nestsig_config::SignerConfig;
 use nestsig_harness::run_command;
 use nestsig_musig::{PublicKey, SecretKey};
@@ -49,7 +50,13 @@ fn write_test_files(parent_directory: &Path, key: PublicKey) -> PathBuf {
 }
 
 /// Returns the lines that report failed checks.
-async fn run_checks(key: PublicKey, name: &str, port: u16, tls_directory: &Path) -> Vec<String> {
+async fn run_checks(
+    key: PublicKey,
+    name: &str,
+    port: u16,
+    tls_directory: &Path,
+    unlisted_directory: &Path,
+) -> Vec<String> {
     let arguments = format!(
         "conformance run --counterparty --key {key} --name {name} --address 127.0.0.1:{port}"
     );
@@ -57,6 +64,8 @@ async fn run_checks(key: PublicKey, name: &str, port: u16, tls_directory: &Path)
         .args(arguments.split(' '))
         .arg("--tls-dir")
         .arg(tls_directory)
+        .arg("--unlisted-tls-dir")
+        .arg(unlisted_directory)
         .output()
         .await
         .unwrap();
@@ -79,7 +88,7 @@ async fn check_python_signer(source_directory: &Path) -> Vec<String> {
             .arg("--parent=parent.nestsig.internal")
     })
     .await;
-    run_checks(key, "device", port, &directory.join("parent")).await
+    run_checks(key, "device", port, &directory.join("parent"), &directory.join("unlisted")).await
 }
 
 #[tokio::test]
@@ -93,7 +102,10 @@ async fn built_in_signer_conforms() {
     fs::copy(directory.join("enrollments.jsonl"), &config.enrollments).unwrap();
     cluster.restart_process("bob", 0).await.unwrap();
     let parent_directory = &cluster.get_process("pair", 0).unwrap().data_dir;
-    assert_eq!(run_checks(key, "bob", config.listen.port(), parent_directory).await, [""; 0]);
+    let unlisted_directory = &cluster.get_process("coordinator", 0).unwrap().data_dir;
+    let failures =
+        run_checks(key, "bob", config.listen.port(), parent_directory, unlisted_directory).await;
+    assert_eq!(failures, [""; 0]);
 }
 
 #[tokio::test]
@@ -134,12 +146,35 @@ async fn checks_find_planted_defects() {
             "another link",
         ),
         ("bookmarks.pop(issuer, None)", "pass", "the latest bookmark"),
+        ("HELLO if self.has_hello", "HELLO if False", "a second hello"),
+        ("if not self.has_hello", "if False", "a record before the hello"),
+        ("> max_size", "> 2 * max_size", "oversized message"),
+        (r#"max_ping_strikes", 0"#, r#"max_ping_strikes", 1"#, "keeps an idle link open"),
+        ("self.parent_name in parents", "parents", "enrolled for another parent"),
+        ("parent_names & ", "", "not a parent"),
+        (
+            "return nonce_id in self.reserved",
+            "return nonce_id in self.reserved or nonce_id in self.pooled",
+            "query of a pooled nonce",
+        ),
+        ("if any(part)", "if True", "sum contains infinity"),
+        (" or GENERATOR", " or own_key", "negates the tree's nonce"),
+        ("return attempt_id in self._cancellations", "return False", "cancelled attempt"),
+        ("is_family or member_id == attempt_id", "True", "another attempt"),
+        (
+            "self.handle_sign(reader.read_sign_request())",
+            "self.handle_sign(reader.read_sign_request()); __import__('time').sleep(0.003)",
+            "ahead of queued work",
+        ),
+        ("if not is_family:", "if not __import__('time').sleep(5e-5):", "after many Cancels"),
     ];
-    for (original, replacement, expected) in defects {
+    let check_defect = async |(original, replacement, expected)| {
         let directory = edit_python_signer(original, replacement);
         let failures = check_python_signer(directory.path()).await;
         assert!(failures.iter().any(|line| line.contains(expected)), "{expected}: {failures:?}");
-    }
+    };
+    // A run mostly waits on an idle link.
+    stream::iter(defects).for_each_concurrent(6, check_defect).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,59 @@
+"""The reserved nonces of one parent. No operation's cost grows with their number."""
+
+from collections import OrderedDict
+
+from protocol import SecretNonce
+
+MAX_CANCELLATIONS = 131_072
+RESERVATION_MARKER = b"rs"
+
+
+def get_family(attempt_id: bytes) -> bytes:
+    """Returns the ID that cancels all attempts with the nonce ID hash of `attempt_id`."""
+    if not attempt_id.startswith(RESERVATION_MARKER):
+        return attempt_id
+    return RESERVATION_MARKER + bytes(2) + attempt_id[4:12] + bytes(4)
+
+
+class Reservations:
+    """Finds a reservation by its nonce ID or its attempt ID, and remembers recent Cancels."""
+
+    def __init__(self) -> None:
+        self._nonces: dict[bytes, tuple[SecretNonce, bytes]] = {}
+        # Each value maps a nonce ID to its attempt ID.
+        self._families: dict[bytes, dict[bytes, bytes]] = {}
+        self._cancellations: OrderedDict[bytes, None] = OrderedDict()
+
+    def __len__(self) -> int:
+        return len(self._nonces)
+
+    def __contains__(self, nonce_id: bytes) -> bool:
+        return nonce_id in self._nonces
+
+    def add_nonce(self, nonce_id: bytes, secret: SecretNonce, attempt_id: bytes) -> None:
+        family = get_family(attempt_id)
+        self._nonces[nonce_id] = secret, family
+        self._families.setdefault(family, {})[nonce_id] = attempt_id
+
+    def remove_nonce(self, nonce_id: bytes) -> SecretNonce | None:
+        if nonce_id not in self._nonces:
+            return None
+        secret, family = self._nonces.pop(nonce_id)
+        del self._families[family][nonce_id]
+        if not self._families[family]:
+            del self._families[family]
+        return secret
+
+    def cancel_attempt(self, attempt_id: bytes) -> None:
+        family = get_family(attempt_id)
+        is_family = attempt_id == family and attempt_id.startswith(RESERVATION_MARKER)
+        for nonce_id, member_id in list(self._families.get(family, {}).items()):
+            if is_family or member_id == attempt_id:
+                self.remove_nonce(nonce_id)
+        if not is_family:
+            self._cancellations[attempt_id] = None
+            if len(self._cancellations) > MAX_CANCELLATIONS:
+                self._cancellations.popitem(last=False)
+
+    def is_cancelled(self, attempt_id: bytes) -> bool:
+        return attempt_id in self._cancellations
