@@ -86,7 +86,9 @@ impl Fixture {
         let frame = encode_frame(records.chain(bookmark.map(ChildRecord::Bookmark)).chain([hello]));
         self.deliver_events([Event::OutboundOpened { peer }, Event::OutboundFrame { peer, frame }]);
         let events = Vec::from_iter(self.events.try_iter());
-        assert!(bookmark.is_none_or(|bookmark| events[0] == BookmarkEvent::Returned(bookmark)));
+        assert!(
+            bookmark.is_none_or(|bookmark| events[0] == BookmarkEvent::Returned(vec![bookmark]))
+        );
         match events.last() {
             Some(&BookmarkEvent::Collected(index, progress)) => Some((index, progress)),
             _ => None,

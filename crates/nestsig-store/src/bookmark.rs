@@ -25,6 +25,9 @@ pub(crate) struct Bookmark {
     pub(crate) position: Position,
     /// Whether release 972cbe9 issued it, whose rules may already have voided it.
     pub(crate) is_legacy: bool,
+    /// A later position of `identity` that the same child received afterwards. If that is void, this
+    /// bookmark also precedes the accepted loss. It is not part of the payload.
+    pub(crate) later_position: Option<Position>,
 }
 
 impl Bookmark {
@@ -36,6 +39,22 @@ impl Bookmark {
             identity: Identity { store_id, branch },
             position: Position { time_ms, issuer },
             is_legacy: revision == 0,
+            later_position: None,
+        })
+    }
+
+    /// Parses the `payloads` of one link, least recently received first, without authenticating them.
+    pub(crate) fn decode_list(
+        payloads: &[BookmarkPayload],
+    ) -> impl Iterator<Item = (&BookmarkPayload, Self)> {
+        payloads.iter().enumerate().filter_map(|(index, payload)| {
+            let bookmark = Self::decode(payload)?;
+            let later = payloads[index + 1..].iter().filter_map(Self::decode).rfind(|later| {
+                // A device may return its bookmarks in another order, so the times must agree.
+                later.identity == bookmark.identity
+                    && later.position.time_ms >= bookmark.position.time_ms
+            });
+            Some((payload, Self { later_position: later.map(|later| later.position), ..bookmark }))
         })
     }
 }
@@ -46,8 +65,8 @@ pub struct CollectedBookmarks {
     pub key: BookmarkKey,
     /// The content of the coordinator's own file, which counts under any key.
     pub trusted_payload: Option<BookmarkPayload>,
-    /// What the children returned.
-    pub payloads: Vec<BookmarkPayload>,
+    /// What each link returned.
+    pub payload_lists: Vec<Vec<BookmarkPayload>>,
 }
 
 impl CollectedBookmarks {
@@ -67,8 +86,13 @@ impl CollectedBookmarks {
     }
 
     fn open_bookmarks(&self, former_keys: &[BookmarkKey]) -> impl Iterator<Item = Bookmark> {
-        let authentic = self.payloads.iter().filter_map(|payload| {
-            former_keys.iter().chain([&self.key]).find_map(|key| key.open_bookmark(payload))
+        let bookmarks = self.payload_lists.iter().flat_map(|list| Bookmark::decode_list(list));
+        let authentic = bookmarks.filter_map(|(payload, bookmark)| {
+            former_keys
+                .iter()
+                .chain([&self.key])
+                .any(|key| key.is_authentic(payload))
+                .then_some(bookmark)
         });
         authentic.chain(self.trusted_payload.as_ref().and_then(Bookmark::decode))
     }
@@ -122,7 +146,7 @@ impl BookmarkKey {
 
     pub(crate) fn seal_bookmark(
         &self,
-        Bookmark { identity, position, is_legacy }: Bookmark,
+        Bookmark { identity, position, is_legacy, .. }: Bookmark,
     ) -> BookmarkPayload {
         let fields = [
             FORMAT_VERSION,
@@ -141,11 +165,9 @@ impl BookmarkKey {
         payload
     }
 
-    /// Returns `None` for an invalid payload.
-    pub(crate) fn open_bookmark(&self, payload: &BookmarkPayload) -> Option<Bookmark> {
+    pub(crate) fn is_authentic(&self, payload: &BookmarkPayload) -> bool {
         let (field_bytes, tag) = payload.split_at(FIELD_BYTES);
-        start_hmac(&self.0, field_bytes).verify_slice(tag).ok()?;
-        Bookmark::decode(payload)
+        start_hmac(&self.0, field_bytes).verify_slice(tag).is_ok()
     }
 
     fn compute_tag(&self, message: &[u8]) -> [u8; 32] {

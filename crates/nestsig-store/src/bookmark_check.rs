@@ -40,12 +40,13 @@ impl RecordReader for Arc<dyn RecordStore> {
 pub(crate) async fn check_bookmark(
     store: &dyn RecordReader,
     key: &BookmarkKey,
-    Bookmark { identity: expected, position, is_legacy }: Bookmark,
+    Bookmark { identity: expected, position, is_legacy, later_position }: Bookmark,
 ) -> Result<(), StoreError> {
-    if store.read_value(&position.to_key()).await?.is_some()
-        || VoidedPositions::decode(store.read_value(VOIDED_KEY).await?.as_deref())?
-            .contains(position)
-    {
+    if store.read_value(&position.to_key()).await?.is_some() {
+        return Ok(());
+    }
+    let voided = VoidedPositions::decode(store.read_value(VOIDED_KEY).await?.as_deref())?;
+    if voided.contains(position) || later_position.is_some_and(|later| voided.contains(later)) {
         return Ok(());
     }
     let cause = match store.read_identity().await? {

@@ -18,7 +18,7 @@ pub(crate) struct KnownBookmarks {
     checked_issuers: HashSet<u64>,
     /// The keys that coordinators have used with the current store, once they have been read.
     stored_keys: Option<Vec<BookmarkKey>>,
-    unopened_payloads: HashSet<BookmarkPayload>,
+    unopened_payloads: HashMap<BookmarkPayload, Bookmark>,
 }
 
 impl KnownBookmarks {
@@ -32,13 +32,14 @@ impl KnownBookmarks {
         }
     }
 
-    /// Inserts the bookmark in `payload` if one of the store's keys authenticates it.
-    pub(crate) fn insert_payload(&mut self, payload: &BookmarkPayload) {
+    /// Inserts `bookmark` if one of the store's keys authenticates its `payload`.
+    pub(crate) fn insert_payload(&mut self, payload: &BookmarkPayload, bookmark: Bookmark) {
         if let Some(keys) = &self.stored_keys {
-            let bookmark = keys.iter().find_map(|key| key.open_bookmark(payload));
-            bookmark.into_iter().for_each(|bookmark| self.insert_bookmark(bookmark));
+            if keys.iter().any(|key| key.is_authentic(payload)) {
+                self.insert_bookmark(bookmark);
+            }
         } else if self.unopened_payloads.len() < MAX_UNOPENED_PAYLOADS {
-            self.unopened_payloads.insert(*payload);
+            self.unopened_payloads.insert(*payload, bookmark);
         }
     }
 
@@ -49,8 +50,8 @@ impl KnownBookmarks {
 
     pub(crate) fn set_stored_keys(&mut self, keys: Vec<BookmarkKey>) {
         self.stored_keys = Some(keys);
-        for payload in std::mem::take(&mut self.unopened_payloads) {
-            self.insert_payload(&payload);
+        for (payload, bookmark) in std::mem::take(&mut self.unopened_payloads) {
+            self.insert_payload(&payload, bookmark);
         }
     }
 

@@ -36,7 +36,7 @@ impl<'a> PositionWriter<'a> {
         self.last_time_ms = time_ms.max(self.last_time_ms + 1);
         let position = Position { time_ms: self.last_time_ms, issuer: self.issuer };
         self.store.insert_if_absent(vec![Entry::new(position.to_key(), "")]).await?;
-        Ok(Bookmark { identity, position, is_legacy: false })
+        Ok(Bookmark { identity, position, is_legacy: false, later_position: None })
     }
 
     /// Stores the key, and returns the store's identity, which it generates if there is none.

@@ -7,10 +7,10 @@ use crate::machine::{Action, Event, StateMachine};
 use crate::wire::Bookmark;
 
 /// What the driver learns from the children.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum BookmarkEvent {
-    /// A child returned this bookmark. It precedes every store operation that depends on that link.
-    Returned(Bookmark),
+    /// A link returned these bookmarks. They precede every store operation that depends on it.
+    Returned(Vec<Bookmark>),
     /// A link has opened. It gets no bookmark before the next one is published, because those that
     /// it returned may yet refuse the store.
     Connected,
@@ -77,13 +77,14 @@ impl BookmarkRelay {
         let new_links = Vec::from_iter(fanout.take_bookmarks());
         let (replicas, has_new_link) = (fanout.replicas(), !new_links.is_empty());
         for (peer, bookmarks) in new_links {
-            bookmarks.into_iter().map(BookmarkEvent::Returned).for_each(&mut *listener);
+            listener(BookmarkEvent::Returned(bookmarks));
             listener(BookmarkEvent::Connected);
             self.collection.record_new_link(replicas, peer);
         }
-        for bookmark in self.collection.advance_links(replicas, actions) {
-            self.has_current_replica |= Some(bookmark) == self.last_sent_bookmark;
-            listener(BookmarkEvent::Returned(bookmark));
+        for bookmarks in self.collection.advance_links(replicas, actions) {
+            self.has_current_replica |=
+                self.last_sent_bookmark.is_some_and(|sent| bookmarks.contains(&sent));
+            listener(BookmarkEvent::Returned(bookmarks));
         }
         if self.reported_progress < CollectionProgress::Complete {
             let progress = if self.collection.have_all_answered(replicas, self.has_current_replica)

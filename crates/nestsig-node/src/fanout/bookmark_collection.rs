@@ -62,12 +62,12 @@ impl BookmarkCollection {
         }
     }
 
-    /// Opens and closes second links, and returns the bookmarks that they have delivered.
+    /// Opens and closes second links, and returns the bookmarks that each has delivered.
     pub(crate) fn advance_links<M: StateMachine>(
         &mut self,
         replicas: &ReplicaSet,
         actions: &mut Vec<Action<M>>,
-    ) -> Vec<Bookmark> {
+    ) -> Vec<Vec<Bookmark>> {
         let mut bookmarks = Vec::new();
         if !self.uses_second_links {
             return bookmarks;
@@ -105,8 +105,8 @@ impl BookmarkCollection {
         peer: PeerId,
         event: Event,
         actions: &mut Vec<Action<M>>,
-    ) -> Result<Vec<Bookmark>, String> {
-        let Some(handshake) = self.handshakes.get_mut(&peer) else { return Ok(Vec::new()) };
+    ) -> Result<Option<Vec<Bookmark>>, String> {
+        let Some(handshake) = self.handshakes.get_mut(&peer) else { return Ok(None) };
         match event {
             Event::OutboundOpened { .. } => {
                 *handshake = Handshake::default();
@@ -121,7 +121,7 @@ impl BookmarkCollection {
                         ChildRecord::Hello { .. } => {
                             self.answered_peers.insert(peer);
                             self.has_capable_replica |= handshake.supports(Capabilities::BOOKMARKS);
-                            return Ok(handshake.take_bookmarks().unwrap_or_default());
+                            return Ok(handshake.take_bookmarks());
                         }
                         record => handshake.receive_record(record)?,
                     }
@@ -129,7 +129,7 @@ impl BookmarkCollection {
             }
             _ => {}
         }
-        Ok(Vec::new())
+        Ok(None)
     }
 
     /// Returns whether a replica that keeps bookmarks has answered.

@@ -26,7 +26,7 @@ async fn run_gate(
 ) -> Result<BookmarkPayload, StoreError> {
     let store = Arc::new(RocksStore::open_for_inspection(RocksConfig::new(directory)).unwrap());
     let gate = StoreGate::new(store.clone(), BookmarkKey::derive(secret));
-    bookmarks.iter().for_each(|payload| gate.submit_bookmark(payload));
+    gate.submit_bookmarks(bookmarks);
     let mut issued = None;
     let result = tokio::select! {
         never = gate.run_tasks(async || (), |payload| issued = Some(payload)) => match never {},
@@ -42,7 +42,7 @@ async fn pass_gate(gate: &StoreGate) -> Result<(), StoreError> {
 
 fn collect_bookmarks(payloads: &[BookmarkPayload]) -> CollectedBookmarks {
     let key = BookmarkKey::derive(SECRET);
-    CollectedBookmarks { key, trusted_payload: None, payloads: payloads.into() }
+    CollectedBookmarks { key, trusted_payload: None, payload_lists: vec![payloads.into()] }
 }
 
 fn accept_loss(directory: &Path, bookmarks: &[BookmarkPayload]) {
@@ -188,7 +188,7 @@ async fn late_bookmark_withholds_the_result_of_an_operation_in_progress() {
 
     let gate = StoreGate::new(Arc::new(open_store(older.path())), BookmarkKey::derive(SECRET));
     let operation = || async {
-        gate.submit_bookmark(&bookmark);
+        gate.submit_bookmarks(&[bookmark]);
         Ok(vec![Some(())])
     };
     tokio::select! {
@@ -268,4 +268,19 @@ async fn backup_fails_on_a_copy_that_is_older_or_not_in_use() {
         );
         assert_eq!(file.exists(), !is_stale);
     }
+}
+
+#[tokio::test]
+async fn acceptance_also_voids_what_an_absent_replica_received_before_a_voided_bookmark() {
+    let [lost, restored] = [(); 2].map(|()| tempdir().unwrap());
+    let [earlier] = issue_bookmarks(lost.path()).await;
+    let [voided, _] = issue_bookmarks(lost.path()).await;
+    let [later] = issue_bookmarks(lost.path()).await;
+    RocksStore::create(restored.path()).unwrap();
+    accept_loss(restored.path(), &[voided]);
+    for bookmarks in [[voided, earlier], [voided, later], [later, voided]] {
+        let result = run_gate(restored.path(), SECRET, &bookmarks).await;
+        assert!(matches!(result, Err(StoreError::Refused(_))), "{result:?}");
+    }
+    run_gate(restored.path(), SECRET, &[earlier, voided]).await.unwrap();
 }

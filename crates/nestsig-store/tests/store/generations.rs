@@ -85,7 +85,7 @@ impl Deployment {
         tokio::spawn(async move {
             let payloads = &deployment.child_bookmarks;
             let collect_bookmarks = || async {
-                payloads.lock().iter().for_each(|payload| running_gate.submit_bookmark(payload));
+                running_gate.submit_bookmarks(&payloads.lock());
             };
             running_gate.run_tasks(collect_bookmarks, |payload| payloads.lock().push(payload)).await
         });

@@ -10,7 +10,7 @@ use nestsig_config::CoordinatorConfig;
 use nestsig_node::coordinator::{BookmarkEvent, CollectionProgress, Coordinator};
 use nestsig_node::wire::Bookmark;
 use nestsig_runtime::{Handle, IoThread};
-use nestsig_store::{BookmarkKey, CollectedBookmarks, StoreGate};
+use nestsig_store::{BookmarkKey, BookmarkPayload, CollectedBookmarks, StoreGate};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
@@ -39,7 +39,9 @@ impl BookmarkExchange {
         let ((sender, progress), listener_gate) =
             (watch::channel(Default::default()), gate.clone());
         coordinator.get_bookmark_relay().set_listener(move |event| match event {
-            BookmarkEvent::Returned(bookmark) => listener_gate.submit_bookmark(&bookmark.payload),
+            BookmarkEvent::Returned(bookmarks) => {
+                listener_gate.submit_bookmarks(&list_payloads(&bookmarks))
+            }
             BookmarkEvent::Connected => listener_gate.request_bookmark(),
             BookmarkEvent::Collected(index, progress) => _ = sender.send_replace((index, progress)),
         });
@@ -75,6 +77,10 @@ impl BookmarkExchange {
     }
 }
 
+fn list_payloads(bookmarks: &[Bookmark]) -> Vec<BookmarkPayload> {
+    bookmarks.iter().map(|bookmark| bookmark.payload).collect()
+}
+
 /// Waits until collection `index` is complete, or after [`COLLECTION_TIMEOUT`] has any answer.
 async fn wait_for_collection(mut progress: watch::Receiver<(u64, CollectionProgress)>, index: u64) {
     let is_complete = |actual: &_| *actual == (index, CollectionProgress::Complete);
@@ -97,11 +103,11 @@ pub(crate) async fn collect_bookmarks(
     coordinator.get_bookmark_relay().set_listener(move |event| _ = sender.send(event));
     let (thread, options) = (IoThread::start()?, build_node_options(config)?);
     let _handle = thread.spawn_node(coordinator, options, |_, _| {})?;
-    let mut payloads = Vec::new();
+    let mut payload_lists = Vec::new();
     let receive_payloads = async {
         while let Some(event) = events.recv().await {
             match event {
-                BookmarkEvent::Returned(bookmark) => payloads.push(bookmark.payload),
+                BookmarkEvent::Returned(bookmarks) => payload_lists.push(list_payloads(&bookmarks)),
                 BookmarkEvent::Collected(_, CollectionProgress::Complete) => break,
                 BookmarkEvent::Collected(..) | BookmarkEvent::Connected => {}
             }
@@ -116,6 +122,6 @@ pub(crate) async fn collect_bookmarks(
     Ok(CollectedBookmarks {
         key: BookmarkKey::derive(&*config.read_audit_secret_key()?),
         trusted_payload: BookmarkFile::new(config, config_path).read_payload()?,
-        payloads,
+        payload_lists,
     })
 }
