@@ -23,8 +23,19 @@ a full disk, which cannot search for a position that retention has deleted.
 |---|---|
 | The coordinator that notices a loss marks the server | A peer may answer before the mark, and nobody sets it if that coordinator has died. |
 | It publishes a position that no store has | That refuses the intact server too. |
-| Every answer waits for its position | A second commit on every store, and lookups would stop with a blocked disk, which they survive today. |
+| Every answer waits for its position | It holds the load, as the table below shows. But every store call then takes up to two more commits, which a disk with slow syncs cannot fit into 2 s, and lookups would stop with a blocked disk. |
 | The same, with a child's acknowledgement | No child acknowledges bookmarks, and no failure could be recorded while the children are down. |
 | **Answers wait only where a correct failover can lose commits** | Chosen: PostgreSQL with `failover_is_fenced`. Elsewhere it takes a restored copy from the last 100 ms before a crash. |
 
 If the position fails but the server still reads, as with a full disk, the answer goes out without it.
+
+Three alternating 6 s runs at 4,000 sessions/s, with two signers on four cores of a very busy machine, signed every session in time. Their
+median latencies in ms:
+
+| Store | Without waiting | With waiting |
+|---|---|---|
+| Embedded | 7.0, 11.0, 10.2 | 8.5, 11.0, 9.2 (not adopted) |
+| Replicated | 11.1, 21.2, 14.1 | 17.9, 40.0, 25.4 (not adopted) |
+| PostgreSQL | 17.4, 9.4, 8.3 | 483.7, 13.0, 10.3 |
+
+The runs before and after the outlier had a 99th percentile near 280 ms, so the machine was stalling then.

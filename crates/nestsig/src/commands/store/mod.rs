@@ -6,8 +6,9 @@ mod replication;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use nestsig_config::{CoordinatorConfig, StoreConfig};
+use nestsig_raft::is_replicated_store;
 use nestsig_store::PostgresConfig;
 use nestsig_store::backup::{
     BackupSource, create_backup, create_incremental_backup, import_backup, restore_backup,
@@ -75,6 +76,9 @@ pub(crate) struct BackupArguments {
     /// The backup file to create. It must not exist.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// Confirm that the --directory of a replicated member may lack acknowledged records.
+    #[arg(long, conflicts_with = "config")]
+    accept_data_loss: bool,
 }
 
 #[derive(clap::Args)]
@@ -114,7 +118,7 @@ impl Source {
             return wait_for_current_directory(path);
         }
         let directory = self.directory.clone().context("--directory is missing")?;
-        if nestsig_raft::is_replicated_store(&directory) {
+        if is_replicated_store(&directory) {
             eprintln!(
                 "warning: this replicated member may lack records; --config waits for all of them"
             );
@@ -123,7 +127,13 @@ impl Source {
     }
 }
 
-fn run_backup(BackupArguments { source, base, output }: &BackupArguments) -> Result<()> {
+fn run_backup(arguments: &BackupArguments) -> Result<()> {
+    let BackupArguments { source, base, output, accept_data_loss } = arguments;
+    ensure!(
+        *accept_data_loss || !source.directory.as_deref().is_some_and(is_replicated_store),
+        "--directory names a member of a replicated store, which may lack acknowledged records; \
+         start a majority and use --config, or add --accept-data-loss"
+    );
     let directory = source.find_directory()?;
     let record_count = match base {
         Some(base) => create_incremental_backup(directory, base, output)?,
