@@ -14,8 +14,9 @@ use crate::convert::copy_bytes;
 /// Above the longest valid name and ID. A rejected call's longer text is truncated.
 const MAX_TEXT_BYTES: usize = 192;
 
-/// Receives the audit log's entries. It must not block.
-pub type AuditSink = Box<dyn Fn(AuditEntry) + Send + Sync>;
+/// Receives the audit log's entries, each with a function to call with whether it was written. It must
+/// not block.
+pub type AuditSink = Box<dyn Fn(AuditEntry, Box<dyn FnOnce(bool) + Send>) + Send + Sync>;
 
 /// Who asked for what, and how the call ended. It has no field that could hold a signature.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -89,6 +90,10 @@ impl AuditEntry {
             (self.outcome, self.culprits) = (Some(error.code()), error.culprits.clone());
         }
         self
+    }
+
+    pub(crate) fn has_message(&self) -> bool {
+        self.message.is_some()
     }
 
     fn for_identity(identity: &Identity) -> Self {

@@ -2,19 +2,23 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use nestsig_config::{CallKind, ClientConfig};
 use nestsig_node::coordinator::call::Caller;
 use nestsig_proto::v1::call::Request;
+use nestsig_proto::v1::reply::Response;
 use nestsig_proto::v1::{Error, ErrorCode};
 use nestsig_tls::Identity;
 
 use crate::queries::ClientQueries;
 
+#[derive(Default)]
 pub(crate) struct ClientTable(HashMap<Arc<str>, Arc<Client>>);
 
 impl ClientTable {
-    pub(crate) fn new(configs: &[ClientConfig]) -> Self {
+    pub(crate) fn set_clients(&mut self, configs: &[ClientConfig]) {
+        let mut previous = std::mem::take(&mut self.0);
         let shares_reservation_quota =
             configs.iter().filter(|config| config.calls.contains(&CallKind::Counterparty)).count()
                 > 1;
@@ -29,10 +33,17 @@ impl ClientTable {
                 readable_owners,
                 shares_reservation_quota,
             });
+            let has_lost_access = previous.get(&name).is_some_and(|old| {
+                old.config != *config && old.config.intersect(config) != old.config
+            });
+            let unrestricted = if has_lost_access { None } else { previous.remove(&name) };
+            let is_restricted =
+                unrestricted.map(|old| old.is_restricted.clone()).unwrap_or_default();
             let (config, queries) = (config.clone(), ClientQueries::default());
-            (name, Arc::new(Client { caller, config, queries }))
+            (name, Arc::new(Client { caller, config, queries, is_restricted }))
         });
-        Self(clients.collect())
+        self.0 = clients.collect();
+        previous.values().for_each(|old| old.is_restricted.store(true, SeqCst));
     }
 
     pub(crate) fn find_client(&self, identity: &Identity) -> Result<Arc<Client>, Error> {
@@ -48,9 +59,21 @@ pub(crate) struct Client {
     pub(crate) caller: Arc<Caller>,
     pub(crate) queries: ClientQueries,
     config: ClientConfig,
+    /// Whether a later reload has withdrawn a permission of `config`.
+    is_restricted: Arc<AtomicBool>,
 }
 
 impl Client {
+    /// Withholds `response` if the calls that this entry authorized may be forbidden by now. A repeat
+    /// decides that, since it can depend on the record.
+    pub(crate) fn filter_response(&self, response: Response) -> Response {
+        if !self.is_restricted.load(SeqCst) {
+            return response;
+        }
+        let message = format!("the client `{}` lost permissions during the call", self.config.name);
+        Response::Error(Error::new(ErrorCode::OutcomeUnknown, message))
+    }
+
     pub(crate) fn authorize_call(&self, request: &Request) -> Result<(), Error> {
         let ClientConfig { name, calls, channels, id_prefix, .. } = &self.config;
         let reject = |message| Err(Error::new(ErrorCode::Unauthorized, message));

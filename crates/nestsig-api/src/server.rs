@@ -130,7 +130,12 @@ async fn serve_connection(
     let stream = tokio::io::join(Cursor::new(preface).chain(reader), writer);
 
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
-    let result = match shutdown.run_until_cancelled(connection.as_mut()).await {
+    let result = tokio::select! {
+        result = shutdown.run_until_cancelled(connection.as_mut()) => result,
+        // Later calls then use a new connection, which has the limits of the new class.
+        () = api.wait_for_listing_change(&origin.identity, is_client), if is_http2 => None,
+    };
+    let result = match result {
         Some(result) => result,
         None => {
             connection.as_mut().graceful_shutdown();

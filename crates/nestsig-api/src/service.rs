@@ -11,7 +11,6 @@ use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::reply::Response;
 use nestsig_proto::v1::{Error, ErrorCode, GetNonceEpochRequest};
 use nestsig_tls::Identity;
-use parking_lot::RwLock;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -47,7 +46,7 @@ struct Shared {
     sink: Box<dyn Fn(ApiEvent) + Send + Sync>,
     audit_sink: Option<AuditSink>,
     metrics: CallMetrics,
-    clients: RwLock<ClientTable>,
+    clients: watch::Sender<ClientTable>,
     client_pools: Pools,
     unlisted_pools: Pools,
     query_permits: Arc<Semaphore>,
@@ -62,11 +61,13 @@ impl Api {
         audit_sink: Option<AuditSink>,
         clients: &[ClientConfig],
     ) -> Self {
+        let mut client_table = ClientTable::default();
+        client_table.set_clients(clients);
         Self(Arc::new(Shared {
             sink: Box::new(sink),
             audit_sink,
             metrics: CallMetrics::new(),
-            clients: RwLock::new(ClientTable::new(clients)),
+            clients: watch::Sender::new(client_table),
             client_pools: Pools::for_clients(),
             unlisted_pools: Pools::for_unlisted_identities(),
             query_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERY_COUNT as usize)),
@@ -75,9 +76,9 @@ impl Api {
         }))
     }
 
-    /// Replaces the authorized clients. This applies to the next call on open connections too.
+    /// Replaces the authorized clients. This applies to open connections, and to their waiting calls.
     pub fn set_clients(&self, clients: &[ClientConfig]) {
-        *self.0.clients.write() = ClientTable::new(clients);
+        self.0.clients.send_modify(|table| table.set_clients(clients));
     }
 
     /// Tells clients whether the record store is reachable. While it is not, they move their
@@ -100,7 +101,14 @@ impl Api {
     }
 
     pub(crate) fn find_client(&self, identity: &Identity) -> Result<Arc<Client>, Error> {
-        self.0.clients.read().find_client(identity)
+        self.0.clients.borrow().find_client(identity)
+    }
+
+    /// Returns once `is_client` no longer tells whether `identity` is a client.
+    pub(crate) async fn wait_for_listing_change(&self, identity: &Identity, is_client: bool) {
+        let has_changed = |table: &ClientTable| table.find_client(identity).is_ok() != is_client;
+        // It cannot fail, because `self` holds the sender.
+        let _ = self.0.clients.subscribe().wait_for(has_changed).await;
     }
 
     pub(crate) fn get_pools(&self, is_client: bool) -> &Pools {
@@ -162,8 +170,33 @@ impl Api {
 
     fn audit_call(&self, entry: AuditEntry, error: Option<&Error>, attempt_ids: &[AttemptId]) {
         if let Some(audit_sink) = &self.0.audit_sink {
-            audit_sink(entry.with_outcome(error, attempt_ids));
+            audit_sink(entry.with_outcome(error, attempt_ids), Box::new(drop));
         }
+    }
+
+    /// Logs `entry` and responds. A session's result waits for its line, so that no crash leaves a
+    /// client with a signature that the log lacks. Only a lookup, which a channel needs to close
+    /// while the disk is full, succeeds without one.
+    fn audit_answer(
+        &self,
+        entry: AuditEntry,
+        response: Response,
+        attempt_ids: &[AttemptId],
+        respond: impl FnOnce(Response) + Send + 'static,
+    ) {
+        let (Some(audit_sink), Response::Session(_)) = (&self.0.audit_sink, &response) else {
+            self.audit_call(entry, find_error(&response), attempt_ids);
+            return respond(response);
+        };
+        let is_signing_call = entry.has_message();
+        let finish_call = move |is_written: bool| {
+            if is_signing_call && !is_written {
+                let message = "the coordinator cannot write its audit log";
+                return respond(Response::Error(Error::new(ErrorCode::OutcomeUnknown, message)));
+            }
+            respond(response);
+        };
+        audit_sink(entry.with_outcome(None, attempt_ids), Box::new(finish_call));
     }
 
     /// Passes an authorized query to the coordinator.
@@ -226,22 +259,30 @@ impl Batch<'_> {
         client.authorize_call(&request)?;
         let lease = self.origin.bytes.acquire(CALL_OVERHEAD_BYTES + request.encoded_len())?;
         let connection_id = self.origin.connection_id;
-        let (api, name) = (self.api.clone(), self.origin.identity.name.clone());
+        let (api, authorized_client) = (self.api.clone(), client.clone());
         let respond = move |response, lease| {
-            api.0.metrics.record_answer(&name, class, find_error(&response));
+            let response = authorized_client.filter_response(response);
+            api.0.metrics.record_answer(
+                &authorized_client.caller.name,
+                class,
+                find_error(&response),
+            );
             respond(response, lease);
         };
         if !is_query(&request) {
             let call = ParsedCall::parse(request)?;
-            let audit = audit_entry.take().map(|entry| (self.api.clone(), entry));
+            let audit = audit_entry.take().map(|entry| (self.api.clone(), client.clone(), entry));
             self.requests.push(call.into_request(
                 client,
                 connection_id,
-                |response, attempt_ids| {
-                    if let Some((api, entry)) = audit {
-                        api.audit_call(*entry, find_error(&response), attempt_ids);
-                    }
-                    respond(response, lease);
+                |response, attempt_ids| match audit {
+                    Some((api, client, entry)) => api.audit_answer(
+                        *entry,
+                        client.filter_response(response),
+                        attempt_ids,
+                        |response| respond(response, lease),
+                    ),
+                    None => respond(response, lease),
                 },
             ));
             return Ok(());

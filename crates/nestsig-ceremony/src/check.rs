@@ -1,9 +1,11 @@
 //! Offline validation of a configuration and of every file that it names.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use nestsig_client::ClusterFile;
 use nestsig_config::{
     CoordinatorConfig, GroupConfig, HexBytes, Name, SignerConfig, Topology, WitnessConfig, files,
     read_enrollments,
@@ -15,7 +17,7 @@ use crate::certificate::{read_hosts, verify_certificate};
 use crate::descriptor::{compute_group_key, parse_key};
 use crate::directory::{read_audit_public_key, read_public_key};
 use crate::file_kind::FileKind;
-use crate::tls_settings::{TlsSettings, is_json, read_json};
+use crate::tls_settings::{TlsSettings, is_json};
 use crate::{checklist, load_credentials, verify_enrollments};
 
 /// What [`check_file`] found in a valid file.
@@ -29,11 +31,13 @@ pub struct CheckReport {
     pub coordinator: Option<CoordinatorConfig>,
 }
 
-/// Validates a role's configuration, a topology or the TLS files of a cluster file.
+/// Validates a role's configuration, a topology or a cluster file.
 pub fn check_file(path: &Path) -> Result<CheckReport> {
     if is_json(path) {
         let mut warnings = check_tls_files(path, &TlsSettings::read_cluster_file(path)?)?;
-        warnings.extend(checklist::review_cluster_file(&read_json(path)?));
+        let pins = ClusterFile::load(path)?.trees.unwrap_or_default();
+        pins.validate().with_context(|| path.display().to_string())?;
+        warnings.extend(checklist::review_pins(&pins));
         return Ok(CheckReport {
             summary: "client credentials".into(),
             warnings,
@@ -76,6 +80,14 @@ fn summarize_file(path: &Path, kind: FileKind, report: &mut CheckReport) -> Resu
             load_credentials(&config.node, &config.tls)?;
             config.audit_log.iter().try_for_each(audit_log::check_path)?;
             report.warnings = checklist::review_signer(path, &config);
+            let enrolled_trees = BTreeSet::from_iter(
+                read_enrollments(&config.enrollments)?.into_iter().map(|entry| entry.tree),
+            );
+            for tree in
+                config.policy.trees.iter().flatten().filter(|tree| !enrolled_trees.contains(*tree))
+            {
+                report.warnings.push(format!("policy.trees: `{tree}` is not enrolled"));
+            }
             let enrollments = check_enrollments(
                 &config.enrollments,
                 read_public_key(&config.key)?,

@@ -75,9 +75,8 @@ pub(crate) fn review_coordinator(path: &Path, config: &CoordinatorConfig) -> Vec
     ])
 }
 
-pub(crate) fn review_cluster_file(cluster: &serde_json::Value) -> Vec<String> {
-    let has_no_pin = cluster["trees"].as_object().is_none_or(|trees| trees.is_empty());
-    list_unmet_items([(has_no_pin, "no tree is pinned; see `nestsig pin`")])
+pub(crate) fn review_pins(pins: &nestsig_client::TreePins) -> Vec<String> {
+    list_unmet_items([(pins.is_empty(), "no tree is pinned; see `nestsig pin`")])
 }
 
 fn get_host(address: &Address) -> String {

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use nestsig_client::{ClusterFile, TlsKeyHash};
 use nestsig_config::{HexBytes, Name, NodeConfig, TlsFiles, files};
 use nestsig_tls::Side;
 use serde::Deserialize;
@@ -131,8 +132,9 @@ impl NodeDirectory {
         if is_list {
             Ok(revoked_keys.iter().map(|pin| format!("{pin}\n")).collect())
         } else if is_json(path) {
-            let mut cluster = read_json(path)?;
-            cluster["client_tls"]["revoked_keys"] = serde_json::to_value(revoked_keys)?;
+            let mut cluster = ClusterFile::load_verbatim(path)?;
+            cluster.client_tls.revoked_keys =
+                revoked_keys.iter().map(|pin| TlsKeyHash(pin.0)).collect();
             Ok(serde_json::to_string_pretty(&cluster)?)
         } else {
             edit_toml(path, |config| {
@@ -161,6 +163,6 @@ pub(crate) fn is_json(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "json")
 }
 
-pub(crate) fn read_json(path: &Path) -> Result<serde_json::Value> {
+fn read_json(path: &Path) -> Result<serde_json::Value> {
     serde_json::from_str(&files::read_text(path)?).with_context(|| path.display().to_string())
 }

@@ -4,14 +4,41 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use nestsig_musig::{GroupKey, KeySelector, PublicKey};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{Bytes, Error, ErrorCode, FundingKey, Key, Taproot};
 
 /// The `trees` of a cluster file: the keys of each tree's top-level nodes, by the tree's name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct TreePins(BTreeMap<String, TreePin>);
+pub struct TreePins(#[serde(deserialize_with = "deserialize_pins")] BTreeMap<String, TreePin>);
+
+/// Rejects a repeated name, of which a plain map would keep the last pin.
+fn deserialize_pins<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<String, TreePin>, D::Error> {
+    struct PinVisitor;
+
+    impl<'de> de::Visitor<'de> for PinVisitor {
+        type Value = BTreeMap<String, TreePin>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            formatter.write_str("a map from tree names to keys")
+        }
+
+        fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+            let mut pins = BTreeMap::new();
+            while let Some((tree, pin)) = map.next_entry::<String, _>()? {
+                if pins.insert(tree.clone(), pin).is_some() {
+                    return Err(de::Error::custom(format!("trees: {tree:?} appears twice")));
+                }
+            }
+            Ok(pins)
+        }
+    }
+
+    deserializer.deserialize_map(PinVisitor)
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -54,6 +81,11 @@ impl TreePins {
     /// Returns whether no tree is pinned.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Fails unless every pin is valid.
+    pub fn validate(&self) -> Result<(), Error> {
+        self.0.keys().try_for_each(|tree| self.get_top_node(tree).map(drop))
     }
 
     /// Returns the top node of `tree`. Fails with `invalid_request` unless it has a valid pin.

@@ -15,7 +15,7 @@ use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
 use crate::SecretBytes;
-use crate::error::{FileContext, Result, invalid};
+use crate::error::{FileContext, Result, ensure, invalid};
 
 const PRIVATE_FILE_MODE: u32 = 0o600;
 const PUBLIC_FILE_MODE: u32 = 0o644;
@@ -166,8 +166,7 @@ pub fn check_output(path: &Path, kind: &str, has_kind: impl FnOnce(&[u8]) -> boo
     if header.is_empty() || has_kind(&header) {
         return Ok(());
     }
-    Err(format!("expected a new file or {kind} to replace, got a file of another kind"))
-        .in_file(path)
+    Err(format!("expected a new file or {kind}, got a file of another kind")).in_file(path)
 }
 
 /// Deletes a file durably, if it exists.
@@ -208,6 +207,14 @@ pub fn resolve_file(path: &Path) -> Result<PathBuf> {
     let file = follow_links(path).in_file(path)?;
     file.ok_or("expected a regular file or a link to one, got a stream or a directory")
         .in_file(path)
+}
+
+/// Fails unless `path` leads to a regular file, or to a new name in an existing directory.
+pub fn check_file_path(path: &Path) -> Result<()> {
+    let file = resolve_file(path)?;
+    let directory = get_parent_directory(&file);
+    ensure!(directory.is_dir(), "{} is not a directory", directory.display());
+    Ok(())
 }
 
 /// Returns `None` if `path` leads to a descriptor, as `/dev/stdout` does, or to no regular file.

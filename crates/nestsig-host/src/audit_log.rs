@@ -1,7 +1,7 @@
 //! Appends JSON Lines to an audit log, on a thread of its own.
 //!
 //! Each write goes to the file that has the configured name at that moment, so renaming the file
-//! rotates the log.
+//! rotates the log. It holds that file's lock, so undoing it removes no line of another process.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use nestsig_config::{AuditLogConfig, files};
 use nestsig_node::machine::Metric;
 use nestsig_runtime::Dependency;
@@ -19,6 +19,7 @@ use time::format_description::well_known::Iso8601;
 
 /// The `version` of every line.
 const FORMAT_VERSION: u32 = 1;
+const LINE_PREFIX: &[u8] = br#"{"version":1,"time":"#;
 /// While this many entries wait for the disk, further ones fail.
 pub const MAX_QUEUED_ENTRIES: usize = 131_072;
 
@@ -125,10 +126,13 @@ impl<E: Send + 'static> Dependency for AuditLog<E> {
 
 /// Fails unless the log can be a regular file. A pipe or a device cannot confirm that it has an entry.
 pub fn check_path(config: &AuditLogConfig) -> Result<()> {
-    let path = files::resolve_file(&config.file).context("audit_log.file")?;
-    let directory = files::get_parent_directory(&path);
-    ensure!(directory.is_dir(), "audit_log.file: {} is not a directory", directory.display());
-    Ok(())
+    files::check_file_path(&config.file).context("audit_log.file")?;
+    // A crash can leave part of the first line, or zeros in its place.
+    let is_log = |header: &[u8]| {
+        let first_line = header.iter().take_while(|byte| !b"\n\0".contains(byte));
+        first_line.zip(LINE_PREFIX).all(|(actual, expected)| actual == expected)
+    };
+    files::check_output(&config.file, "an audit log", is_log).context("audit_log.file")
 }
 
 struct Writer {
@@ -155,38 +159,43 @@ impl Writer {
 
     fn write_lines(&mut self, lines: &[u8]) -> io::Result<()> {
         let needs_sync = self.config.sync;
-        let (mut file, length) = self.prepare_file()?;
-        let result =
-            file.write_all(lines).and_then(|()| if needs_sync { file.sync_data() } else { Ok(()) });
+        let file = self.prepare_file()?;
+        let result = file
+            .lock()
+            .and_then(|()| append_lines(file, lines, needs_sync))
+            .and_then(|()| file.unlock());
         if result.is_err() {
-            // If this fails too, opening the file again terminates the incomplete line.
-            let _ = file.set_len(length);
             self.file = None;
         }
         result
     }
 
-    /// Returns the file that now has the configured name, and its length.
-    fn prepare_file(&mut self) -> io::Result<(&File, u64)> {
+    /// Returns the file that now has the configured name.
+    fn prepare_file(&mut self) -> io::Result<&File> {
         let path = &self.config.file;
         if let (Some((file, id)), Ok(metadata)) = (self.file.take(), fs::metadata(path))
             && id == (metadata.dev(), metadata.ino())
         {
-            return Ok((&self.file.insert((file, id)).0, metadata.len()));
+            return Ok(&self.file.insert((file, id)).0);
         }
         let path = &files::resolve_file(path).map_err(io::Error::other)?;
-        let mut file =
-            File::options().read(true).append(true).create(true).mode(0o600).open(path)?;
+        let file = File::options().read(true).append(true).create(true).mode(0o600).open(path)?;
         File::open(files::get_parent_directory(path))?.sync_all()?;
-        // A crash can leave an incomplete line, which must not absorb the next entry.
-        let mut last_byte = *b"\n";
-        file.read_at(&mut last_byte, file.metadata()?.len().saturating_sub(1))?;
-        if last_byte != *b"\n" {
-            file.write_all(b"\n")?;
-        }
         let metadata = file.metadata()?;
-        Ok((&self.file.insert((file, (metadata.dev(), metadata.ino()))).0, metadata.len()))
+        Ok(&self.file.insert((file, (metadata.dev(), metadata.ino()))).0)
     }
+}
+
+fn append_lines(mut file: &File, lines: &[u8], needs_sync: bool) -> io::Result<()> {
+    // A crash or a failed truncation can leave an incomplete line, which must not absorb the next entry.
+    let (length, mut last_byte) = (file.metadata()?.len(), *b"\n");
+    file.read_at(&mut last_byte, length.saturating_sub(1))?;
+    if last_byte != *b"\n" {
+        file.write_all(b"\n")?;
+    }
+    let result =
+        file.write_all(lines).and_then(|()| if needs_sync { file.sync_data() } else { Ok(()) });
+    result.inspect_err(|_| _ = file.set_len(length))
 }
 
 fn encode_lines<E: Serialize>(batches: &[Batch<E>], lines: &mut Vec<u8>) -> io::Result<()> {
@@ -218,6 +227,31 @@ mod tests {
     fn read_numbers(path: &Path) -> Vec<Option<u64>> {
         let parse_line = |line| serde_json::from_str::<Value>(line).ok()?["number"].as_u64();
         fs::read_to_string(path).unwrap().lines().map(parse_line).collect()
+    }
+
+    #[test]
+    fn file_of_another_kind_is_not_opened() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for text in ["age-encryption.org/v1\n", r#"{"version":1,"tree":"main"}"#] {
+            fs::write(&file, text).unwrap();
+            let config = AuditLogConfig { file: file.path().into(), sync: true };
+            assert!(AuditLog::<Value>::open(&config).is_err());
+            assert_eq!(fs::read_to_string(&file).unwrap(), text);
+        }
+    }
+
+    #[test]
+    fn write_waits_for_that_of_another_process() {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        let log =
+            AuditLog::open(&AuditLogConfig { file: file.path().into(), sync: false }).unwrap();
+        file.as_file().lock().unwrap();
+        let writer = std::thread::spawn(move || append_number(&log, 2));
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        file.write_all(b"{\"number\":1}\n").unwrap();
+        file.as_file().unlock().unwrap();
+        assert!(writer.join().unwrap());
+        assert_eq!(read_numbers(file.path()), [Some(1), Some(2)]);
     }
 
     #[test]

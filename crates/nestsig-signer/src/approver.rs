@@ -1,5 +1,6 @@
 //! A signer's gRPC client for its external approver.
 
+use std::error::Error;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,8 @@ use tonic_health::pb::health_client::HealthClient;
 
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
 const MAX_LOGGED_REASON_BYTES: usize = 1024;
+/// How often a call is sent again that a closing connection did not deliver.
+const MAX_RESEND_COUNT: usize = 3;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -189,7 +192,15 @@ async fn send_request(
     let mut client = ApproverClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
     let message = encode_request(request);
     let request_id = message.compute_request_id();
-    let response = client.approve(message).await?.into_inner();
+    let mut resend_count = 0;
+    let response = loop {
+        match client.approve(message.clone()).await {
+            Err(status) if resend_count < MAX_RESEND_COUNT && is_unprocessed(&status) => {
+                resend_count += 1
+            }
+            result => break result?.into_inner(),
+        }
+    };
     ensure!(
         !response.is_approved || response.request_id == request_id,
         "request_id: expected {} as computed from the request's fields, got {}",
@@ -201,6 +212,17 @@ async fn send_request(
         }
     );
     Ok(response)
+}
+
+/// Returns whether the approver cannot have received the call (RFC 9113, section 8.7).
+fn is_unprocessed(status: &tonic::Status) -> bool {
+    std::iter::successors(status.source(), |&error| error.source()).any(|error| {
+        error.downcast_ref().is_some_and(hyper::Error::is_canceled)
+            || error.downcast_ref::<h2::Error>().is_some_and(|error| {
+                error.is_remote()
+                    && (error.is_go_away() || error.reason() == Some(h2::Reason::REFUSED_STREAM))
+            })
+    })
 }
 
 fn encode_request(request: &ApprovalRequest) -> ApproveRequest {

@@ -9,12 +9,11 @@ unchanged, and must be accepted.
 
 import json
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.commands import run_nestsig
 
 
-@known_issue
 def test_config_check_accepts_invalid_cluster_file():
     with Cluster(
         write_topology(["a", "b", "c"], {}, {"t": ["a", "b"], "u": ["b", "c"]})

@@ -6,7 +6,7 @@ Expected: `config check` fails or warns about a `bookmark_file` with which the c
 start. With `--control`, the directory exists.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
@@ -14,7 +14,6 @@ from support.config import get_config_path
 from support.processes import is_ready, read_log_tail, restart_with_log, stop_process
 
 
-@known_issue
 def test_config_check_accepts_unusable_bookmark_file():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -10,14 +10,13 @@ import signal
 import time
 
 from support.api import open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path
 from support.processes import is_ready, restart_with_log, stop_process
 
 
-@known_issue
 def test_crash_loses_audit_lines():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

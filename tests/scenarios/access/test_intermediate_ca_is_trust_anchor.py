@@ -16,7 +16,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.commands import run_command
 from support.config import get_config_path
 from support.postgres import configure_store, start_cluster, start_server
@@ -69,7 +69,6 @@ def create_revocation_list(issuer, revoked_certificates):
     )
 
 
-@known_issue
 def test_intermediate_ca_is_trust_anchor():
     with start_cluster() as (cluster, root, stack):
         [coordinator], mismatches = cluster.find_processes("coordinator"), []

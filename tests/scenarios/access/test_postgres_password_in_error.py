@@ -12,13 +12,12 @@ import secrets
 import socket
 from urllib.parse import quote
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path, replace_text
 
 
-@known_issue
 def test_postgres_password_in_error():
     secret, leaking_commands = secrets.token_hex(32), []
     with create_two_signer_cluster() as cluster, socket.socket() as closed_socket:

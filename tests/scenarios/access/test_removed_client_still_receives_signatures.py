@@ -16,14 +16,13 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 
 from support.api import open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path
 from support.identities import add_client, load_tls_context
 from support.processes import reload_process, set_policy
 
 
-@known_issue
 def test_removed_client_still_receives_signatures():
     def send_session(index):
         with contextlib.suppress(OSError, http.client.HTTPException):

@@ -145,6 +145,25 @@ async fn reloaded_authorization_applies_to_an_open_stream() {
 }
 
 #[tokio::test]
+async fn waiting_call_gets_no_signature_after_its_client_is_restricted() {
+    let mut server = Server::start().await;
+    let original = configure_client(&[CallKind::Sign]);
+    for (clients, is_permitted) in [
+        (vec![configure_client(CallKind::ALL)], true),
+        (vec![ClientConfig { channels: Some(Vec::new()), ..original.clone() }], false),
+        (vec![], false),
+    ] {
+        server.api.set_clients(std::slice::from_ref(&original));
+        let session = server.start_session(vec![1]);
+        let request = server.receive_request().await;
+        server.api.set_clients(std::slice::from_ref(&original));
+        server.api.set_clients(&clients);
+        answer_session(request);
+        assert_eq!(session.await.unwrap().is_ok(), is_permitted);
+    }
+}
+
+#[tokio::test]
 async fn unlisted_client_gets_unauthorized_from_its_calls() {
     let server = Server::start().await;
     server.api.set_clients(&[]);

@@ -22,6 +22,10 @@ const OWN_OPTIONS: [&str; 11] = [
     "gssencmode",
 ];
 
+/// The other options whose value may contain `@`.
+const TEXT_OPTIONS: [&str; 6] =
+    ["user", "password", "dbname", "options", "application_name", "host"];
+
 pub(super) type Options = HashMap<&'static str, String>;
 
 /// Parses a connection string in URL or key-value form.
@@ -36,6 +40,17 @@ pub(super) fn parse_url(url: &str) -> Result<(tokio_postgres::Config, Options), 
         let (user, location) = url.split_at(url.find('@').unwrap_or(0));
         let (path, query) = location.split_once('?').unwrap_or((location, ""));
         let mut parameters = Vec::from_iter(query.split('&'));
+        let is_unambiguous = |parameter: &&str| {
+            let (key, _) = parameter.split_once('=').unwrap_or_default();
+            !parameter.contains('@') || OWN_OPTIONS.contains(&key) || TEXT_OPTIONS.contains(&key)
+        };
+        // The rest of a password would become a host or an option, which errors quote.
+        if path.matches('@').count() > 1 || !parameters.iter().all(is_unambiguous) {
+            return Err(ConnectError::InvalidConfig(
+                "expected one `@` in the URL, got several; write it as %40 in a name or password"
+                    .into(),
+            ));
+        }
         parameters.retain(|parameter| {
             let (key, value) = parameter.split_once('=').unwrap_or_default();
             !take_option(key, percent_decode_str(value).decode_utf8_lossy().into())
@@ -75,6 +90,15 @@ fn split_parameter(text: &str) -> Option<(&str, String, &str)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn unescaped_password_is_refused_without_being_quoted() {
+        for password in ["a@secret", "a@b?secret=", "a@b/secret", "@secret"] {
+            let error = parse_url(&format!("postgresql://u:{password}@h/d")).unwrap_err();
+            assert!(error.to_string().contains("%40") && !format!("{error:?}").contains("secret"));
+        }
+        parse_url("postgresql://u:p@h/d?sslkey=/run/unit@a/key&application_name=a@b").unwrap();
+    }
 
     #[test]
     fn both_forms_give_the_same_options_and_keep_the_password() {

@@ -2,7 +2,8 @@
 //!
 //! rustls verifies by the rules of the web. libpq also accepts what the PostgreSQL manual's commands
 //! create: a self-signed certificate that is its own root, a version 1 certificate, and a host name
-//! in the common name. It refuses an expired root or CRL.
+//! in the common name. It refuses an expired root or CRL, and verifies an intermediate CA in the CA
+//! file like one that the server sends.
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use rustls::crypto::{CryptoProvider, verify_tls12_signature, verify_tls13_signat
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use webpki::{EndEntityCert, KeyUsage, VerifiedPath, anchor_from_trusted_cert};
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate, X509Version};
 
 #[derive(Debug)]
@@ -62,16 +64,29 @@ impl Verifier {
             return Ok(());
         }
         if certificate.version() != X509Version::V1 {
-            let verifier = self.build_chain_verifier(&roots);
+            let (anchors, mut chain): (Vec<_>, Vec<_>) =
+                (roots.into_iter().filter(|root| can_issue(root, 0)))
+                    .partition(|root| self.find_issuers(root).is_empty());
+            chain.extend(
+                intermediates
+                    .iter()
+                    .filter(|der| can_issue(der, 0))
+                    .map(|der| der.clone().into_owned()),
+            );
+            if anchors.is_empty() {
+                return Err(CertificateError::UnknownIssuer.into());
+            }
+            let verifier = self.build_chain_verifier(&anchors);
             let verifier = verifier.map_err(|error| Error::General(error.to_string()))?;
-            return match verifier.verify_server_cert(leaf, intermediates, name, &[], now) {
+            match verifier.verify_server_cert(leaf, &chain, name, &[], now) {
                 // rustls checks the name only after it has verified the chain.
                 Err(Error::InvalidCertificate(
                     CertificateError::NotValidForName
                     | CertificateError::NotValidForNameContext { .. },
-                )) => Ok(()),
-                result => result.map(drop),
-            };
+                ))
+                | Ok(_) => return self.verify_path_length(leaf, &chain, &anchors, now),
+                Err(error) => return Err(error),
+            }
         }
         let algorithms = self.provider.signature_verification_algorithms.all;
         let is_issuer = |root: X509Certificate| {
@@ -87,7 +102,11 @@ impl Verifier {
         if !is_current(leaf) {
             Err(CertificateError::Expired.into())
         } else if self.revocation_lists.is_empty()
-            && roots.iter().flat_map(|root| parse_certificate(root)).any(is_issuer)
+            && roots
+                .iter()
+                .filter(|root| self.has_valid_issuers(root, &roots, 0))
+                .flat_map(|root| parse_certificate(root))
+                .any(is_issuer)
         {
             Ok(())
         } else {
@@ -98,6 +117,70 @@ impl Verifier {
                     .into(),
             ))
         }
+    }
+
+    /// Returns the certificates in the CA file that have the name of the issuer of `der`. A root has none.
+    fn find_issuers(&self, der: &CertificateDer<'_>) -> Vec<&CertificateDer<'static>> {
+        let certificate = parse_certificate(der).ok();
+        let Some(certificate) = certificate.filter(|own| own.issuer() != own.subject()) else {
+            return Vec::new();
+        };
+        let is_issuer = |root: &&CertificateDer| {
+            parse_certificate(root).is_ok_and(|root| root.subject() == certificate.issuer())
+        };
+        self.roots.iter().filter(is_issuer).collect()
+    }
+
+    /// Returns whether the CA `der`, with `depth` CAs below it, and its issuers in the CA file are
+    /// among `current_roots` and may issue that chain.
+    fn has_valid_issuers(
+        &self,
+        der: &CertificateDer<'static>,
+        current_roots: &[CertificateDer<'static>],
+        depth: usize,
+    ) -> bool {
+        let issuers = self.find_issuers(der);
+        depth < current_roots.len()
+            && current_roots.contains(der)
+            && can_issue(der, depth)
+            && (issuers.is_empty()
+                || issuers
+                    .iter()
+                    .any(|issuer| self.has_valid_issuers(issuer, current_roots, depth + 1)))
+    }
+
+    /// rustls applies the path length constraint of every CA but the root.
+    fn verify_path_length(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        roots: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<(), Error> {
+        let anchors = Vec::from_iter(roots.iter().flat_map(|root| anchor_from_trusted_cert(root)));
+        let check_path = |path: &VerifiedPath<'_>| {
+            let depth = path.intermediate_certificates().count();
+            let is_allowed = roots.iter().any(|root| {
+                anchor_from_trusted_cert(root).is_ok_and(|anchor| anchor == *path.anchor())
+                    && can_issue(root, depth)
+            });
+            is_allowed.then_some(()).ok_or(webpki::Error::PathLenConstraintViolated)
+        };
+        let leaf = EndEntityCert::try_from(leaf).map_err(|_| CertificateError::BadEncoding)?;
+        let (algorithms, usage) =
+            (self.provider.signature_verification_algorithms.all, KeyUsage::server_auth());
+        let result = leaf.verify_for_usage(
+            algorithms,
+            &anchors,
+            intermediates,
+            now,
+            usage,
+            None,
+            Some(&check_path),
+        );
+        result
+            .map(drop)
+            .map_err(|error| Error::General(format!("invalid peer certificate: {error}")))
     }
 
     fn verify_name(
@@ -147,6 +230,18 @@ impl Verifier {
 
 fn parse_certificate(der: &[u8]) -> Result<X509Certificate<'_>, Error> {
     Ok(X509Certificate::from_der(der).map_err(|_| CertificateError::BadEncoding)?.1)
+}
+
+/// Returns whether the key usage and path length of a CA allow a chain with `depth` CAs below it.
+fn can_issue(der: &[u8], depth: usize) -> bool {
+    parse_certificate(der).is_ok_and(|certificate| {
+        let constraints = certificate.basic_constraints().ok().flatten();
+        let max_depth = constraints.and_then(|extension| extension.value.path_len_constraint);
+        max_depth.is_none_or(|max_depth| depth <= max_depth as usize)
+            && certificate
+                .key_usage()
+                .is_ok_and(|usage| usage.is_none_or(|usage| usage.value.key_cert_sign()))
+    })
 }
 
 fn has_name_constraints(certificate: &X509Certificate) -> bool {

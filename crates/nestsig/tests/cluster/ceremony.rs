@@ -408,7 +408,7 @@ fn config_check_warns_about_each_unmet_item_of_the_checklist() {
         nestsig certificate install --dir top --certificate top.crt --ca ca/ca.crt
         printf '[[clients]]\nname = "node"\ncalls = ["counterparty"]\n' >> top/config.toml
         sed -i '/^clients = /d' top/config.toml
-        echo '{"client_tls": {"ca": "ca.crt", "certificate": "tls.crt", "key": "tls.key"}}' > c/cluster.json
+        echo '{"coordinators": [], "client_tls": {"ca": "ca.crt", "certificate": "tls.crt", "key": "tls.key"}}' > c/cluster.json
         cp a.identity a; sed -i 's|^identity_file.*|identity_file = "a.identity"|' a/config.toml
         sed -i 's/"allow-all"/"rules"\ntrees = []/; s/127.0.0.1:7100/w1:7100/' b/config.toml
         printf '[[witnesses]]\nname = "w2"\naddress = "w2:7100"\npin = "%064d"\n' 0 >> b/config.toml
@@ -422,4 +422,33 @@ fn config_check_warns_about_each_unmet_item_of_the_checklist() {
             .concat();
     assert_eq!(output.lines().count(), expected.len(), "{output}");
     assert!(output.lines().zip(expected).all(|(line, text)| line.contains(text)), "{output}");
+}
+
+#[test]
+fn config_check_reports_what_a_node_or_client_cannot_use() {
+    let script = r#"nestsig ca issue --dir ca --name top --host h --request top/tls.csr --output top.crt
+        nestsig certificate install --dir top --certificate top.crt --ca ca/ca.crt
+        sed '1i bookmark_file = "missing/bookmark"' top/config.toml > top/missing.toml
+        sed '1i bookmark_file = "tls.key"' top/config.toml > top/key.toml
+        write_file() {
+            echo '{"coordinators": [], "client_tls": {"ca": "ca.crt", "certificate": "tls.crt", "key": "tls.key"},' "$2}" > c/$1.json
+        }
+        keys="[$(sed -n 's/^key = //p' a/descriptor.toml), \"02$(printf %064d 0)\"]"
+        write_file field '"revoked_keys": []'
+        write_file pin "\"trees\": {\"t\": $keys}"
+        write_file name "\"trees\": {\"t\": $keys, \"t\": $keys}"
+        sed -i 's/"allow-all"/"rules"\ntrees = ["typo"]/' a/config.toml
+        nestsig config check a/config.toml 2>&1 | grep 'warning: policy.trees: .typo'"#;
+    let workspace = prepare_workspace();
+    workspace.run_script(".", script).unwrap();
+    assert_refusals(
+        &workspace,
+        &[
+            ("nestsig config check top/missing.toml", "bookmark_file: top/missing is not a"),
+            ("nestsig config check top/key.toml", "bookmark_file top/tls.key: expected"),
+            ("nestsig config check c/field.json", "unknown field `revoked_keys`"),
+            ("nestsig config check c/pin.json", "pin.json: invalid_request"),
+            ("nestsig config check c/name.json", "appears twice"),
+        ],
+    );
 }

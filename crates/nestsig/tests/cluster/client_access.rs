@@ -133,3 +133,21 @@ async fn audit_log_has_each_call_and_joins_with_a_signer_on_the_attempt_id() {
         assert_eq!(calls[0][field], decisions[0][field]);
     }
 }
+
+#[tokio::test]
+async fn signing_call_is_answered_only_after_its_audit_line() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let directory = cluster.get_process("coordinator", 0).unwrap().data_dir.join("logs");
+    fs::create_dir(&directory).unwrap();
+    append_config(&cluster, "coordinator", "[audit_log]\nfile = 'logs/audit'");
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    let (client, request) = (cluster.connect_client().await.unwrap(), build_request("main"));
+    let session = client.sign(request.clone()).await.unwrap();
+    assert!(fs::read_to_string(directory.join("audit")).unwrap().contains(&request.session_id));
+
+    fs::remove_dir_all(&directory).unwrap();
+    let error =
+        client.sign(SignRequest { timeout_ms: Some(2000), ..request.clone() }).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::OutcomeUnknown);
+    assert_eq!(client.get_session(&request.session_id).await.unwrap(), session);
+}

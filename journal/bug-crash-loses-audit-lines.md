@@ -1,0 +1,18 @@
+# A crash lost a coordinator's audit lines
+
+**Found by** a model tester (operator's tools).
+
+**Scripts** `crash_loses_audit_lines`.
+
+**Symptom** After SIGKILL, the log lacked IDs whose signatures a client had, so the runbook's list was incomplete.
+
+**Cause** Lines were collected for 50 ms after the answer.
+
+**Fix** A session's result is returned only after its line is written. Lines that arrive during one write share the next. If the
+write fails, a signing call answers `outcome_unknown`. A lookup still succeeds then, because a channel must be able to close on a
+full disk.
+
+**Cost** With an audit log, each result waits for one more write and sync, and a failing or blocked log holds back signatures. A
+lookup during a failure has no line.
+
+**Tests** `client_access::signing_call_is_answered_only_after_its_audit_line`.
