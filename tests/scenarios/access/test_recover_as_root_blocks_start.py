@@ -8,7 +8,7 @@ the coordinator's user runs it.
 import subprocess
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
 from support.concurrency import wait_until
@@ -18,7 +18,6 @@ from support.processes import is_ready, read_log_tail, restart_with_log
 AS_SERVICE_USER = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 
 
-@known_issue
 def test_recover_as_root_blocks_start():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -4,7 +4,9 @@ use nestsig_harness::{Cluster, Signal, wait_until};
 use nestsig_store::testing::PostgresServer;
 
 use crate::logging::switch_to_postgres;
-use crate::support::{SMALL_TOPOLOGY, replace_text, start_cluster, wait_until_signing};
+use crate::support::{
+    SMALL_TOPOLOGY, reload_process, replace_text, start_cluster, wait_until_signing,
+};
 use crate::workspace::{Workspace, allocate_host};
 
 async fn reload_until_logged(cluster: &Cluster, name: &str, expected: &str) {
@@ -28,7 +30,14 @@ async fn postgres_password_is_reloaded_and_other_changes_ask_for_a_restart() {
     server.start_process().await;
     wait_until_signing(&cluster.connect_client().await.unwrap(), "main").await;
 
-    replace_text(&get_path("coordinator", "url"), "dbname=postgres", "dbname=other");
+    std::fs::rename(get_path("coordinator", "url"), get_path("coordinator", "url-2")).unwrap();
+    let config_path = get_path("coordinator", "config.toml");
+    let text = std::fs::read_to_string(&config_path).unwrap();
+    let old_line = text.lines().find(|line| line.starts_with("url_file")).unwrap();
+    replace_text(&config_path, old_line, "url_file = 'url-2'");
+    assert!(reload_process(&cluster, "coordinator", 0).await);
+
+    replace_text(&get_path("coordinator", "url-2"), "dbname=postgres", "dbname=other");
     reload_until_logged(&cluster, "coordinator", "database takes effect only on a restart").await;
     std::fs::copy(get_path("bob", "signer.key.age"), get_path("alice", "signer.key.age")).unwrap();
     reload_until_logged(&cluster, "alice", "only on a restart file=").await;

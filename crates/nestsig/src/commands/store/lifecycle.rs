@@ -1,9 +1,10 @@
 //! The commands that create a store or accept a loss. Only the latter voids bookmarks.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use nestsig_ceremony::{NodeDirectory, file_names};
 use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_store::{PostgresStore, RocksStore};
@@ -20,6 +21,7 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn create_store(config_path: &Path) -> Result<()> {
     let store = &CoordinatorConfig::load(config_path)?.store;
+    check_user(store)?;
     match store {
         StoreConfig::Embedded { directory, .. } => RocksStore::create(directory)?,
         StoreConfig::Postgres { .. } => {
@@ -36,6 +38,7 @@ pub(super) async fn create_store(config_path: &Path) -> Result<()> {
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn accept_loss(config_path: &Path) -> Result<()> {
     let config = CoordinatorConfig::load(config_path)?;
+    check_user(&config.store)?;
     let bookmarks = collect_bookmarks(&config, config_path, RECOVERY_TIMEOUT).await?;
     let (store, positions) = (&config.store, &bookmarks.collect_positions());
     match store {
@@ -53,6 +56,18 @@ pub(super) async fn accept_loss(config_path: &Path) -> Result<()> {
     print_line(
         "Accepted the store as it is. Delete the other coordinators' bookmark files, and start all.",
     )
+}
+
+/// Fails if root would leave files in the store that the coordinator's user cannot open.
+fn check_user(store: &StoreConfig) -> Result<()> {
+    if let StoreConfig::Embedded { directory, .. } | StoreConfig::Replicated { directory, .. } =
+        store
+        && nix::unistd::geteuid().is_root()
+        && let Ok(owner_id @ 1..) = directory.metadata().map(|metadata| metadata.uid())
+    {
+        bail!("{}: expected to run as its owner, user {owner_id}, got root", directory.display());
+    }
+    Ok(())
 }
 
 /// Creates the store of the new coordinator in `node_directory`, if it is an embedded one.
