@@ -13,13 +13,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.api import create_uuid7, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_counterparty_request
 from support.postgres import start_cluster, start_on_new_store, start_server
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_expiry_changes_final_state():
     with start_cluster("--allow-counterparty", "--reserved-nonces", 1000) as (cluster, root, stack):
         link = TcpProxy(start_server(cluster, stack, root / "primary")[0])

@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from support.api import count_answers, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -34,7 +34,6 @@ def update_channel(cluster, nonce_id):
     )
 
 
-@known_issue
 def test_blocked_audit_log_keeps_losing_reservations():
     require(
         int(Path("/proc/sys/fs/lease-break-time").read_text()) >= 35,

@@ -11,7 +11,7 @@ import signal
 import time
 
 from support.api import count_answers, describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions, reserve_nonce
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -22,7 +22,6 @@ from support.processes import get_process, read_metric
 QUOTA = 100
 
 
-@known_issue
 def test_changed_address_leaks_quota():
     with create_two_signer_cluster("--allow-counterparty", "--reserved-nonces", QUOTA) as cluster:
         proxy, [coordinator], signer = (

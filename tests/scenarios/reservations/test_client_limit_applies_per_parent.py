@@ -9,7 +9,7 @@ in `t`, half of the documented 1/16. With `--control`, the first client uses onl
 import secrets
 
 from support.api import describe_answer, open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_topology
 from support.identities import add_client, load_tls_context
 
@@ -26,7 +26,6 @@ def reserve_until_refused(connection, tree):
             return count, describe_answer(answer)
 
 
-@known_issue
 def test_client_limit_applies_per_parent():
     topology = write_topology(
         ["a", "b", "c", "d"], {"g": ["a", "c"]}, {"t": ["a", "b"], "u": ["g", "d"]}

@@ -9,14 +9,13 @@ With `--control`, both clients are configured before the first reservation.
 import secrets
 
 from support.api import open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.identities import add_client, load_tls_context
 
 QUOTA = 1600
 
 
-@known_issue
 def test_client_limit_ignores_earlier_reservations():
     def reserve_nonces(max_count, tls=None):
         """Return the number of reservations before the first refusal."""

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from support.api import count_answers, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -33,7 +33,6 @@ def update_channel(cluster, nonce_id):
     )
 
 
-@known_issue
 def test_failing_audit_log_loses_every_reservation():
     with create_two_signer_cluster("--allow-counterparty", "--signer-replicas", 2) as cluster:
         replica = get_process(cluster, "a")

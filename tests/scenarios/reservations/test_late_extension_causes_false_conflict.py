@@ -15,7 +15,7 @@ import threading
 import time
 import tomllib
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states, reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -28,7 +28,6 @@ ONE_WAY_DELAY_S = 0.1
 LATE_DELAY_S = ONE_WAY_DELAY_S * (1 if IS_CONTROL else 4)
 
 
-@known_issue
 def test_late_extension_causes_false_conflict():
     is_armed, relay_ports = threading.Event(), []
 

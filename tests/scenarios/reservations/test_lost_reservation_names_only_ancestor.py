@@ -5,13 +5,12 @@ With --control there is no query.
 """
 
 from support.api import describe_answer, get_culprit_paths
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.processes import get_process, restart_with_log
 
 
-@known_issue
 def test_lost_reservation_names_only_ancestor():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         cluster.wait_until_signing("t")

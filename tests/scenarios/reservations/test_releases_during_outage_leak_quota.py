@@ -12,7 +12,7 @@ import signal
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -24,7 +24,6 @@ BATCHES = [
 ]
 
 
-@known_issue
 def test_releases_during_outage_leak_quota():
     def count_held_nonces():
         return [

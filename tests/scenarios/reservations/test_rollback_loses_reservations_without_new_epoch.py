@@ -17,14 +17,13 @@ from pathlib import Path
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.commands import compile_preload
 from support.concurrency import wait_until
 from support.processes import is_ready, restart_with
 
 
-@known_issue
 @pytest.mark.parametrize("variant", ["default", "signer"])
 def test_rollback_loses_reservations_without_new_epoch(variant):
     is_group = variant != "signer"

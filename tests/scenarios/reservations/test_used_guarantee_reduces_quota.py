@@ -6,14 +6,13 @@ guarantee. At least 99% of the quota must succeed. With `--control`, there is on
 """
 
 from support.api import count_answers, open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_topology
 from support.processes import get_process, read_metric
 
 QUOTA, TREE_COUNT = 1600, 1 if IS_CONTROL else 10
 
 
-@known_issue
 def test_used_guarantee_reduces_quota():
     trees = {f"t{index}": ["a", f"s{index}"] for index in range(TREE_COUNT)}
     topology = write_topology(["a", *(children[1] for children in trees.values())], {}, trees)

@@ -15,7 +15,7 @@ use crate::fanout::{ChildNonce, ReplicaSet};
 use crate::hash::hash_parts;
 use crate::report::AuditSecretKey;
 use crate::wire::AttemptId;
-use crate::wire::reservation_id::{ClientTag, create_reservation_attempt};
+use crate::wire::reservation_id::{ClientTag, EXEMPTION_FLAG, create_reservation_attempt};
 
 /// Keeps attempt IDs unpredictable, and hides client names and nonce IDs from the tree.
 pub(super) struct AttemptKey([u8; 32]);
@@ -31,10 +31,11 @@ impl AttemptKey {
         nonce_id: &str,
         rng: &mut impl Rng,
     ) -> AttemptId {
-        let client_tag = caller.shares_reservation_quota.then(|| {
-            let [high, low, ..] = self.hash_nonce_id(&caller.name, "");
-            ClientTag::MIN.saturating_add(u16::from_be_bytes([high, low]))
-        });
+        let [high, low, ..] = self.hash_nonce_id(&caller.name, "");
+        let client_id =
+            (u16::from_be_bytes([high, low]).saturating_add(1) & !EXEMPTION_FLAG).max(1);
+        let flag = if caller.shares_reservation_quota { 0 } else { EXEMPTION_FLAG };
+        let client_tag = ClientTag::new(client_id | flag);
         create_reservation_attempt(
             client_tag,
             &self.hash_nonce_id(&caller.name, nonce_id),

@@ -13,7 +13,7 @@ use super::records::{
 };
 use super::reservation::restore_reservation;
 use super::store_queue::{StoreReply, StoreRequest};
-use super::task::{Command, Commands, Counter, Event, Step, Task, TreeCommand};
+use super::task::{CheckResult, Command, Commands, Counter, Event, Step, Task, TreeCommand};
 use super::trees::{Tree, Trees};
 use crate::wire::{AttemptId, NonceState};
 
@@ -23,14 +23,19 @@ pub(super) enum Intent {
     Release,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum State {
     Querying,
+    /// This subtree has lost its part. A check asks it for the path to the responsible node.
+    Diagnosing(Arc<str>),
     /// It follows the signers' answer. A session writes its consumption before it signs, so a nonce
     /// that is being used is never mistaken for a lost one.
     ReadingConsumption(NonceState),
     /// Records a release or a loss, unless the reservation has already ended.
     Ending,
+    /// Retention deletes a reservation together with its consumption, and a call that has read the former
+    /// can then insert another. This release or loss therefore counts only if the reservation still exists.
+    Confirming(ReservationState),
     /// The coordinator that ran the consuming session may have stopped before its cancellation
     /// reached the signers. Once that session is recorded or has expired, it is safe to cancel again.
     ReadingSession,
@@ -47,7 +52,12 @@ pub(super) struct ReservationCall {
 }
 
 impl Task for ReservationCall {
-    fn handle_event(&mut self, _: Instant, event: Event, commands: &mut Commands) -> Step<Answer> {
+    fn handle_event(
+        &mut self,
+        now: Instant,
+        event: Event,
+        commands: &mut Commands,
+    ) -> Step<Answer> {
         let Some((tree, record)) = self.reservation.clone() else {
             match event {
                 Event::Stored(reply) => self.begin_resolution(reply, commands)?,
@@ -65,38 +75,53 @@ impl Task for ReservationCall {
             let (finished, is_stored) = (record.create_finished(), record.is_finished());
             finish_reservation(tree.as_ref(), &self.nonce_id, &finished, is_stored, commands);
         };
-        match (self.state, event) {
+        match (self.state.clone(), event) {
             (State::Querying, Event::Queried(_, Some(subtree))) => {
-                self.end_reservation(Consumption::Lost(subtree), &record, commands)
+                let deadline = now + (self.origin.round_deadline - now) / 2;
+                commands.extend(
+                    tree.map(|tree| TreeCommand::DiagnoseLoss(tree, record, deadline).into()),
+                );
+                self.state = State::Diagnosing(subtree);
             }
             (State::Querying, Event::Queried(nonce_state, None)) => {
                 self.read_consumption(nonce_state, commands)
             }
-            (State::ReadingConsumption(nonce_state), Event::Stored(reply)) => {
-                let state = match (reply.decode_read()?, nonce_state) {
-                    (Some(stored), _) => describe_consumption(&stored),
-                    // Retention has deleted both records since the first read.
-                    (None, _) if record.is_finished() => {
-                        return Err(report_missing_reservation(&self.nonce_id));
-                    }
-                    (None, NonceState::Live) => ReservationState::Live,
-                    (None, _) => ReservationState::Unknown,
+            (State::Diagnosing(subtree), Event::Checked(result)) => {
+                let loss = match result {
+                    CheckResult::Lost(culprit) => Consumption::from_lost_path(&culprit.path),
+                    _ => Consumption::Lost(subtree),
                 };
-                return create_answer(state).map(Some);
+                self.end_reservation(loss, &record, commands)
             }
-            (State::Ending, Event::Stored(reply)) => {
+            (State::ReadingConsumption(nonce_state), Event::Stored(reply)) if reply.is_absent() => {
+                return match nonce_state {
+                    // Retention has deleted both records since the first read.
+                    _ if record.is_finished() => Err(report_missing_reservation(&self.nonce_id)),
+                    NonceState::Live => create_answer(ReservationState::Live).map(Some),
+                    _ => create_answer(ReservationState::Unknown).map(Some),
+                };
+            }
+            (State::ReadingConsumption(_) | State::Ending, Event::Stored(reply)) => {
                 let stored: ConsumptionRecord = reply.decode_write()?;
-                if matches!(stored.consumption, Consumption::Lost(_)) && !record.is_finished() {
+                let state = describe_consumption(&stored);
+                if let Consumption::Session(session_id) = &stored.consumption {
+                    commands.push(Command::Answer(Box::new(create_answer(state))));
+                    commands.push(StoreRequest::read_record::<SessionRecord>(session_id).into());
+                    self.state = State::ReadingSession;
+                } else {
+                    commands.push(
+                        StoreRequest::read_record::<ReservationRecord>(&self.nonce_id).into(),
+                    );
+                    self.state = State::Confirming(state);
+                }
+            }
+            (State::Confirming(state), Event::Stored(reply)) => {
+                discard_nonce(commands);
+                if state == ReservationState::Lost && !record.is_finished() {
                     commands.push(Command::Count(Counter::LostReservations));
                 }
-                let answer = create_answer(describe_consumption(&stored));
-                let Consumption::Session(session_id) = &stored.consumption else {
-                    discard_nonce(commands);
-                    return answer.map(Some);
-                };
-                commands.push(Command::Answer(Box::new(answer)));
-                commands.push(StoreRequest::read_record::<SessionRecord>(session_id).into());
-                self.state = State::ReadingSession;
+                authorize_reservation(&self.origin.caller, &self.nonce_id, reply.decode_read()?)?;
+                return create_answer(state).map(Some);
             }
             (State::ReadingSession, Event::Stored(reply)) => {
                 if reply.is_expired() || reply.decode_read::<SessionRecord>()?.is_some() {
@@ -149,12 +174,14 @@ impl ReservationCall {
         let record = Arc::new(record);
         if self.intent == Intent::Release {
             check_owner(caller, &record.owner, &self.nonce_id)?;
-            self.end_reservation(Consumption::Released, &record, commands);
-        } else if let Some(tree) = tree.clone().filter(|_| !record.is_finished()) {
-            commands
-                .push(TreeCommand::Query(tree, record.clone(), self.origin.round_deadline).into());
-        } else {
-            self.read_consumption(NonceState::Unknown, commands);
+        }
+        match (record.is_finished(), self.intent, tree.clone()) {
+            (false, Intent::Release, _) => {
+                self.end_reservation(Consumption::Released, &record, commands)
+            }
+            (false, Intent::Query, Some(tree)) => commands
+                .push(TreeCommand::Query(tree, record.clone(), self.origin.round_deadline).into()),
+            _ => self.read_consumption(NonceState::Unknown, commands),
         }
         self.reservation = Some((tree, record));
         Ok(())

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::enrollment::Enrollments;
-use crate::wire::reservation_id::{ClientTag, get_client_tag};
+use crate::wire::reservation_id::{ClientTag, EXEMPTION_FLAG, get_client_tag};
 use crate::wire::{KeyBytes, RequestHeader};
 
 /// A client may hold this many reserved nonces for each one that it leaves available. Unlike a fixed
@@ -47,6 +47,8 @@ pub(super) struct Account {
     pub share_index: Option<u32>,
     /// For a reserved nonce, the client whose limit it counts against.
     pub client_tag: Option<ClientTag>,
+    /// Whether the nonce may exceed that limit.
+    pub is_exempt: bool,
 }
 
 /// Nonce counts, indexed by `is_reserved`.
@@ -65,6 +67,8 @@ struct ParentUsage {
     held: Usage,
     /// The number of its trees that allow a counterparty.
     tree_count: usize,
+    /// The reserved nonces that are within the guarantees of those trees.
+    guaranteed_count: usize,
 }
 
 #[derive(Debug)]
@@ -73,8 +77,8 @@ pub(super) struct Quotas {
     total: Usage,
     parents: Vec<ParentUsage>,
     shares: Vec<TreeShare>,
-    /// The reserved nonces of each client that holds any, by parent index.
-    client_counts: BTreeMap<(usize, ClientTag), usize>,
+    /// The reserved nonces of each client that holds any, by its tag and the parent index.
+    client_counts: BTreeMap<(ClientTag, usize), usize>,
     /// By parent index and tree key.
     share_indexes: BTreeMap<(usize, KeyBytes), u32>,
 }
@@ -105,6 +109,13 @@ impl Quotas {
                 self.parents[parent_index].tree_count += 1;
             }
         }
+        self.parents.iter_mut().for_each(|parent| parent.guaranteed_count = 0);
+        for (&(parent_index, _), &index) in &self.share_indexes {
+            if let Some(guarantee) = self.get_tree_guarantee(parent_index, index) {
+                self.parents[parent_index].guaranteed_count +=
+                    self.shares[index as usize].held_count.min(guarantee);
+            }
+        }
     }
 
     /// Returns the account for the nonce of `account` that `header` requests.
@@ -113,9 +124,11 @@ impl Quotas {
             return account;
         }
         let index = self.share_indexes.get(&(account.parent_index, header.tree_key));
+        let tag = get_client_tag(&header.attempt_id).map_or(0, ClientTag::get);
         Account {
             share_index: index.copied(),
-            client_tag: get_client_tag(&header.attempt_id),
+            client_tag: ClientTag::new(tag & !EXEMPTION_FLAG),
+            is_exempt: tag & EXEMPTION_FLAG != 0,
             ..account
         }
     }
@@ -131,6 +144,7 @@ impl Quotas {
                 name: name.clone(),
                 held: Usage::default(),
                 tree_count: 0,
+                guaranteed_count: 0,
             });
             self.parents.len() - 1
         })
@@ -146,51 +160,142 @@ impl Quotas {
 
     /// Returns how many more nonces `account` may hold.
     pub(super) fn get_available(&self, account: Account) -> usize {
-        let quota = self.get_quota(account.is_reserved);
-        let parent_count = self.limits.parent_count.max(1);
-        let guarantee = (quota / parent_count).div_ceil(8);
-        let free = quota - self.get_total(account.is_reserved);
-        let parent = &self.parents[account.parent_index];
-        let (own_guarantee, held) = match account.share_index {
-            Some(index) if (2..=guarantee).contains(&parent.tree_count) => {
-                (guarantee / parent.tree_count, self.shares[index as usize].held_count)
+        let Account { parent_index, is_reserved, .. } = account;
+        let guarantee = self.get_parent_guarantee(is_reserved);
+        let free = self.get_quota(is_reserved) - self.get_total(is_reserved);
+        let own_unused = self.count_unused_tree_guarantee(account).unwrap_or_else(|| {
+            guarantee.saturating_sub(self.parents[parent_index].held[usize::from(is_reserved)])
+        });
+        let used_counts = self.parents.iter().map(|parent| {
+            if is_reserved && (2..=guarantee).contains(&parent.tree_count) {
+                parent.guaranteed_count + guarantee % parent.tree_count
+            } else {
+                parent.held[usize::from(is_reserved)].min(guarantee)
             }
-            _ => (guarantee, parent.held[usize::from(account.is_reserved)]),
-        };
-        let within_guarantee = own_guarantee.saturating_sub(held).min(free);
-        let available =
-            within_guarantee.max(free.saturating_sub(guarantee * parent_count - own_guarantee));
-        let client_count =
-            account.client_tag.and_then(|tag| self.client_counts.get(&(account.parent_index, tag)));
-        if client_count.is_some_and(|count| count / MAX_HELD_PER_AVAILABLE >= available) {
-            0
+        });
+        let others_unused = (guarantee * self.limits.parent_count.max(1))
+            .saturating_sub(used_counts.sum::<usize>() + own_unused);
+        let shared = free.saturating_sub(others_unused);
+        let available = shared.max(own_unused.min(free));
+        let Some(tag) = account.client_tag.filter(|_| !account.is_exempt) else { return available };
+        // Any parent can send any tag, so the other parents' counts never limit this one's guarantee.
+        let parent_range = if own_unused > 0 {
+            (tag, parent_index)..=(tag, parent_index)
         } else {
-            available
-        }
+            (tag, 0)..=(tag, usize::MAX)
+        };
+        let client_count: usize =
+            self.client_counts.range(parent_range).map(|(_, count)| count).sum();
+        if client_count / MAX_HELD_PER_AVAILABLE >= available { 0 } else { available }
     }
 
     /// Counts one nonce. The caller has checked [`get_available`](Self::get_available).
     pub(super) fn acquire(&mut self, account: Account) {
+        let is_guaranteed = self.count_unused_tree_guarantee(account) > Some(0);
+        let parent = &mut self.parents[account.parent_index];
         self.total[usize::from(account.is_reserved)] += 1;
-        self.parents[account.parent_index].held[usize::from(account.is_reserved)] += 1;
+        parent.held[usize::from(account.is_reserved)] += 1;
+        parent.guaranteed_count += usize::from(is_guaranteed);
         if let Some(index) = account.share_index {
             self.shares[index as usize].held_count += 1;
         }
         if let Some(tag) = account.client_tag {
-            *self.client_counts.entry((account.parent_index, tag)).or_default() += 1;
+            *self.client_counts.entry((tag, account.parent_index)).or_default() += 1;
         }
     }
 
     pub(super) fn release(&mut self, account: Account) {
-        self.total[usize::from(account.is_reserved)] -= 1;
-        self.parents[account.parent_index].held[usize::from(account.is_reserved)] -= 1;
         if let Some(index) = account.share_index {
             self.shares[index as usize].held_count -= 1;
         }
+        let was_guaranteed = self.count_unused_tree_guarantee(account) > Some(0);
+        let parent = &mut self.parents[account.parent_index];
+        self.total[usize::from(account.is_reserved)] -= 1;
+        parent.held[usize::from(account.is_reserved)] -= 1;
+        parent.guaranteed_count -= usize::from(was_guaranteed);
         if let Some(tag) = account.client_tag
-            && let Some(count @ 2..) = self.client_counts.remove(&(account.parent_index, tag))
+            && let Some(count @ 2..) = self.client_counts.remove(&(tag, account.parent_index))
         {
-            self.client_counts.insert((account.parent_index, tag), count - 1);
+            self.client_counts.insert((tag, account.parent_index), count - 1);
         }
+    }
+
+    fn get_parent_guarantee(&self, is_reserved: bool) -> usize {
+        (self.get_quota(is_reserved) / self.limits.parent_count.max(1)).div_ceil(8)
+    }
+
+    /// Returns the guarantee of the share `share_index`, if its parent's is divided among its trees.
+    fn get_tree_guarantee(&self, parent_index: usize, share_index: u32) -> Option<usize> {
+        let (guarantee, tree_count) =
+            (self.get_parent_guarantee(true), self.parents[parent_index].tree_count);
+        let is_divided =
+            self.shares[share_index as usize].is_enrolled && (2..=guarantee).contains(&tree_count);
+        is_divided.then(|| guarantee / tree_count)
+    }
+
+    fn count_unused_tree_guarantee(&self, account: Account) -> Option<usize> {
+        let index = account.share_index?;
+        let guarantee = self.get_tree_guarantee(account.parent_index, index)?;
+        Some(guarantee.saturating_sub(self.shares[index as usize].held_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reserves until `account` is refused or has `max_count` more nonces, and returns their number.
+    fn reserve_nonces(quotas: &mut Quotas, account: Account, max_count: usize) -> usize {
+        let mut reserve_nonce =
+            || (quotas.get_available(account) > 0).then(|| quotas.acquire(account));
+        (0..max_count).map_while(|_| reserve_nonce()).count()
+    }
+
+    fn create_account(quotas: &mut Quotas, parent_name: &str, client: u16) -> Account {
+        let parent_index = quotas.register_parent(&parent_name.into());
+        Account {
+            parent_index,
+            is_reserved: true,
+            share_index: None,
+            client_tag: ClientTag::new(client),
+            is_exempt: false,
+        }
+    }
+
+    fn create_quotas(parent_count: usize) -> Quotas {
+        Quotas::new(ParentLimits {
+            parent_count,
+            max_reserved_nonces: 1600,
+            ..ParentLimits::default()
+        })
+    }
+
+    #[test]
+    fn used_guarantees_leave_the_whole_quota_available() {
+        let quotas = &mut create_quotas(4);
+        for name in ["a", "b", "c", "d"] {
+            let account = create_account(quotas, name, 0);
+            assert_eq!(reserve_nonces(quotas, account, 400), 400);
+        }
+    }
+
+    #[test]
+    fn client_limit_spans_parents_but_spares_their_guarantees() {
+        let quotas = &mut create_quotas(2);
+        let counts = [("a", 1), ("b", 1), ("a", 2)].map(|(parent_name, client)| {
+            let account = create_account(quotas, parent_name, client);
+            reserve_nonces(quotas, account, 1600)
+        });
+        assert_eq!(counts, [1407, 100, 88]);
+    }
+
+    #[test]
+    fn exempt_reservations_count_against_a_later_limit() {
+        let quotas = &mut create_quotas(1);
+        let account = create_account(quotas, "a", 1);
+        let exempt = Account { is_exempt: true, ..account };
+        let counts = [(exempt, 1400), (account, 200), (exempt, 200)]
+            .map(|(account, max_count)| reserve_nonces(quotas, account, max_count));
+        assert_eq!(counts, [1400, 100, 100]);
     }
 }

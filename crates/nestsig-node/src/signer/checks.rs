@@ -39,7 +39,9 @@ impl Signer {
         else {
             return self.parents.reject_query(now, query, Reason::NonceLost);
         };
-        if query.header.is_some() && self.witnesses.probe_unless_confirmed(now, id) {
+        if query.header.is_some() && self.replies.probe_audit_log_failure(now) {
+            self.parents.reject_query(now, query, Reason::Unavailable);
+        } else if query.header.is_some() && self.witnesses.probe_unless_confirmed(now, id) {
             self.pending_checks.insert_check(id, query);
         } else if self.witnesses.is_responsive(now, id) {
             self.parents.send_nonce_state(now, query, NonceState::Live);

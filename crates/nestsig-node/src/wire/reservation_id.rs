@@ -7,6 +7,9 @@ const MARKER: [u8; 2] = *b"rs";
 /// This many leading bytes of the issuer's replica ID end a reserved nonce's ID.
 pub const REPLICA_TAG_BYTES: usize = 4;
 
+/// In a client tag, exempts the request from the client's limit. Its nonce still counts against that.
+pub const EXEMPTION_FLAG: u16 = 1 << 15;
+
 /// The part of a replica ID that its reserved nonces' IDs repeat.
 pub type ReplicaTag = [u8; REPLICA_TAG_BYTES];
 
@@ -48,7 +51,7 @@ pub fn get_attempt_number(&[.., a, b, c, d]: &AttemptId) -> u32 {
     u32::from_be_bytes([a, b, c, d])
 }
 
-/// Returns the client for which `attempt_id` reserves a nonce, if that client has a limit.
+/// Returns the client for which `attempt_id` reserves a nonce. It may have the [`EXEMPTION_FLAG`].
 pub fn get_client_tag(attempt_id: &AttemptId) -> Option<ClientTag> {
     ClientTag::new(u16::from_be_bytes(*attempt_id.strip_prefix(&MARKER)?.first_chunk()?))
 }

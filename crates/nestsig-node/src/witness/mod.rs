@@ -2,10 +2,14 @@
 //!
 //! It keeps one hash-chain head per incarnation and extends it by compare-and-swap. Of two copies of
 //! a signer that sign different batches, only one gets an acknowledgement.
+//!
+//! A signer that reconnects sends its pending extensions again, and the first copies may still arrive. An
+//! extension that is already part of the chain is therefore acknowledged again. Like a replayed
+//! acknowledgement, that releases only an identical batch.
 
 mod records;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -24,12 +28,29 @@ use crate::wire::decode_frame;
 pub const MAX_INCARNATIONS_PER_SIGNER: usize = 256;
 /// A registration is 33 times smaller than its reply. The largest frame of extensions has fewer.
 pub const MAX_REQUESTS_PER_FRAME: usize = 65_536;
+/// The extensions after a change of the link whose duplicates are recognized.
+const MAX_DUPLICATE_COUNT: usize = 1024;
 
 struct Incarnation {
     head: Head,
     /// The link that used it last.
     link: LinkId,
     used_at: Instant,
+    /// The heads that followed the latest changes of the link.
+    resumed_heads: VecDeque<Head>,
+    /// The further heads to add to those.
+    remaining_head_count: usize,
+}
+
+impl Incarnation {
+    fn set_head(&mut self, head: Head) {
+        self.head = head;
+        if let Some(count) = self.remaining_head_count.checked_sub(1) {
+            self.remaining_head_count = count;
+            self.resumed_heads.truncate(MAX_DUPLICATE_COUNT - 1);
+            self.resumed_heads.push_front(head);
+        }
+    }
 }
 
 struct SignerLink {
@@ -108,16 +129,21 @@ impl Witness {
         let reply = match request {
             WitnessRequest::Register => WitnessReply::Registered { token },
             WitnessRequest::Resume { .. } => {
+                if incarnation.link != link_id {
+                    incarnation.remaining_head_count = MAX_DUPLICATE_COUNT;
+                }
                 WitnessReply::Resumed { token, head: incarnation.head }
             }
             WitnessRequest::Extend { previous_head, batch_digest, .. } => {
-                if previous_head != incarnation.head {
+                let head = compute_next_head(&previous_head, &batch_digest);
+                if previous_head == incarnation.head {
+                    self.extension_count += 1;
+                    incarnation.set_head(head);
+                } else if !incarnation.resumed_heads.contains(&head) {
                     self.conflict_count += 1;
                     return WitnessReply::Conflict { token };
                 }
-                self.extension_count += 1;
-                incarnation.head = compute_next_head(&previous_head, &batch_digest);
-                WitnessReply::Extended { token, head: incarnation.head }
+                WitnessReply::Extended { token, head }
             }
         };
         (incarnation.link, incarnation.used_at, link.token) = (link_id, now, Some(token));
@@ -137,8 +163,16 @@ impl Witness {
             }
         }
         let token = self.rng.random();
-        incarnations
-            .insert(token, Incarnation { head: compute_initial_head(&token), link, used_at: now });
+        incarnations.insert(
+            token,
+            Incarnation {
+                head: compute_initial_head(&token),
+                link,
+                used_at: now,
+                resumed_heads: VecDeque::new(),
+                remaining_head_count: 0,
+            },
+        );
         self.registration_count += 1;
         token
     }

@@ -1,5 +1,8 @@
+use std::time::Duration;
+
 use nestsig_node::report::Reason;
 use nestsig_node::signer::{AuditDecision, Policy};
+use nestsig_node::wire::{NonceState, ParentRecord};
 
 use crate::network::*;
 
@@ -55,5 +58,28 @@ fn last_entry_of_a_withheld_signature_is_a_refusal() {
     // The first request's entry was already being written.
     let decisions = Vec::from_iter(network.audit_entries.iter().map(|entry| entry.decision));
     let refusal = AuditDecision::Refused("trees");
+    assert_eq!(decisions, [AuditDecision::Signed, refusal, refusal]);
+}
+
+#[test]
+fn reserved_nonces_are_unavailable_until_a_blocked_or_failed_log_recovers() {
+    let mut network = Network::start();
+    network.signer.enable_audit_log();
+    let [pooled, reserved] = [false, true].map(|is_reserved| network.commit_nonce(is_reserved));
+    let check_nonce = |network: &mut Network| {
+        let header = network.create_header();
+        network.send_records(&[ParentRecord::Check { header, nonce_id: reserved.id }]);
+        network.get_reply(header.request_id).unwrap()
+    };
+    network.start_signing(pooled, TREE_KEY);
+    network.advance_clock(Duration::from_secs(1));
+    for is_written in [false, false, true] {
+        assert_eq!([network.request_nonce(true), check_nonce(&mut network)], [UNAVAILABLE; 2]);
+        finish_write(&mut network, is_written);
+    }
+    assert_eq!(check_nonce(&mut network), Reply::State(NonceState::Live));
+    network.commit_nonce(true);
+    let decisions = Vec::from_iter(network.audit_entries.iter().map(|entry| entry.decision));
+    let refusal = AuditDecision::Refused("audit_log");
     assert_eq!(decisions, [AuditDecision::Signed, refusal, refusal]);
 }

@@ -207,3 +207,27 @@ fn client_cannot_take_the_whole_reserved_quota() {
         assert_eq!(read_metric(&network.signer, "issued_nonces", "reserved"), expected_total);
     }
 }
+
+/// That is all that a process notices when it resumes from a memory snapshot.
+#[test]
+fn epoch_changes_once_every_earlier_link_has_closed() {
+    let mut network = Network::start();
+    let get_epoch = |network: &Network| {
+        let epochs = network.iter_records().filter_map(|record| match record {
+            ChildRecord::Hello { epoch, .. } | ChildRecord::Notice { epoch, .. } => Some(*epoch),
+            _ => None,
+        });
+        epochs.last().unwrap()
+    };
+    network.open_link(LinkId(2), "parent");
+    network.open_link(LinkId(3), "parent");
+    let epoch = get_epoch(&network);
+    network.deliver_event(Event::InboundClosed { link: LINK });
+    network.deliver_event(Event::InboundClosed { link: LinkId(2) });
+    assert_eq!(get_epoch(&network), epoch);
+
+    network.advance_clock(Duration::from_secs(60));
+    network.open_link(LinkId(4), "parent");
+    network.deliver_event(Event::InboundClosed { link: LinkId(3) });
+    assert_ne!(get_epoch(&network), epoch);
+}

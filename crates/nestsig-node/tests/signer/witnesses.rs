@@ -1,11 +1,13 @@
 use std::time::Duration;
 
-use nestsig_node::machine::{Event, LinkId, StateMachine};
+use nestsig_node::machine::{Action, Event, LinkId, StateMachine};
 use nestsig_node::signer::{
     MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT, WitnessAddress,
 };
-use nestsig_node::wire::{ChildRecord, NonceState, NoticeKind, ParentRecord, encode_frame};
-use nestsig_node::witness::{MAX_INCARNATIONS_PER_SIGNER, Witness, WitnessRequest};
+use nestsig_node::wire::{
+    ChildRecord, NonceState, NoticeKind, ParentRecord, decode_frame, encode_frame,
+};
+use nestsig_node::witness::{MAX_INCARNATIONS_PER_SIGNER, Witness, WitnessReply, WitnessRequest};
 
 use crate::network::*;
 
@@ -204,4 +206,35 @@ fn witness_evicts_an_idle_incarnation_only_if_its_link_is_closed() {
         }
         assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), expected);
     }
+}
+
+#[test]
+fn extension_from_an_earlier_link_causes_no_conflict() {
+    let (mut witness, now) = (Witness::new([1; 32]), std::time::Instant::now());
+    let mut send_request = |link_index, request: WitnessRequest| {
+        let (link, mut actions) = (LinkId(link_index), Vec::new());
+        witness.handle_event(now, Event::InboundOpened { link, peer_name: "leaf".into() });
+        witness.handle_event(now, Event::InboundFrame { link, frame: encode_frame([request]) });
+        witness.advance(now, &mut actions);
+        match &actions[..] {
+            [Action::SendInbound { frame, .. }] => decode_frame(frame.clone()).flatten().next(),
+            _ => panic!("expected one reply"),
+        }
+    };
+    let Some(WitnessReply::Registered { token }) = send_request(1, WitnessRequest::Register) else {
+        panic!("expected a token")
+    };
+    let Some(WitnessReply::Resumed { head, .. }) =
+        send_request(2, WitnessRequest::Resume { token })
+    else {
+        panic!("expected a head")
+    };
+    let [delayed, duplicate, different] = [(1, 7), (2, 7), (2, 8)].map(|(link_index, byte)| {
+        send_request(
+            link_index,
+            WitnessRequest::Extend { token, previous_head: head, batch_digest: [byte; 32] },
+        )
+    });
+    assert!(matches!(delayed, Some(WitnessReply::Extended { .. })), "{delayed:?}");
+    assert_eq!([duplicate, different], [delayed, Some(WitnessReply::Conflict { token })]);
 }

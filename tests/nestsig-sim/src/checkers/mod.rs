@@ -4,6 +4,7 @@
 mod blame;
 mod durability;
 mod nonces;
+mod reservations;
 mod resources;
 mod signatures;
 mod timeouts;
@@ -52,5 +53,6 @@ impl Simulation {
             }
         }
         self.check_durability(index, result);
+        self.check_reservation_loss(index, result);
     }
 }

@@ -33,6 +33,13 @@ impl FaultHistory {
         self.periods.push(FaultPeriod { name: name.into(), replica, fault, ends_at: None });
     }
 
+    /// Lists the node and the kind of each fault whose effects had not ended before `since`.
+    pub(super) fn list_faults(&self, since: Duration) -> impl Iterator<Item = (&str, Fault)> {
+        (self.periods.iter())
+            .filter(move |period| period.ends_at.is_none_or(|ends_at| since <= ends_at))
+            .map(|period| (period.name.as_str(), period.fault))
+    }
+
     pub(crate) fn record_end(&mut self, now: Duration, name: &str, replica: usize) {
         let periods = self.periods.iter_mut();
         for period in periods.filter(|period| period.name == name && period.replica == replica) {

@@ -193,13 +193,11 @@ fn restart_loses_reservations_visibly_and_leaves_no_orphans() {
             matches!(&state, Ok(Answer::ReservationState(actual, ReservationState::Lost, _)) if *actual == queried),
             "{state:?}"
         );
-        let call = simulation.create_counterparty_call("custody", CHANNEL, Some("signed"));
-        assert_culprit(
-            &simulation.execute_call(Call::Sign(call)),
-            ErrorCode::NonceLost,
-            path,
-            "nonce_lost",
-        );
+        for nonce_id in ["signed", "queried"] {
+            let call = simulation.create_counterparty_call("custody", CHANNEL, Some(nonce_id));
+            let result = simulation.execute_call(Call::Sign(call));
+            assert_culprit(&result, ErrorCode::NonceLost, path, "nonce_lost");
+        }
         simulation.check_quiescence();
     }
 }

@@ -36,7 +36,7 @@ async fn lose_nonce(name: &str) -> Vec<String> {
 
 #[tokio::test]
 async fn leaf_restart_names_the_leaf() {
-    assert_eq!(lose_nonce("carol").await, ["pair/carol: nonce_lost", "pair: nonce_lost"]);
+    assert_eq!(lose_nonce("carol").await, ["pair/carol: nonce_lost"; 2]);
 }
 
 #[tokio::test]
