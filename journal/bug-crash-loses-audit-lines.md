@@ -14,5 +14,7 @@ full disk.
 
 **Cost** With an audit log, each result waits for one more write and sync, and a failing or blocked log holds back signatures. A
 lookup during a failure has no line.
+At 4,000 sessions/s with two signers (test profile, three cores of a busy machine, three alternating runs of 5 s), every session was
+signed. The p99 was 14.1, 15.8 and 22.8 ms without a log, and 19.9, 24.1 and 19.5 ms with one.
 
 **Tests** `client_access::signing_call_is_answered_only_after_its_audit_line`.
