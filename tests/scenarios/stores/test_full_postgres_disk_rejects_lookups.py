@@ -10,7 +10,7 @@ import subprocess
 import time
 
 from support.api import count_signatures, get_error_code, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_outcomes, finish_bench, start_bench
 from support.postgres import (
     POSTGRES_PROGRAMS,
@@ -22,7 +22,6 @@ from support.postgres import (
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_full_postgres_disk_rejects_lookups():
     with start_cluster() as (cluster, root, stack):
         volume = root / "volume"

@@ -10,14 +10,13 @@ import secrets
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
 from support.postgres import create_postgres_cluster, execute_sql
 from support.processes import is_ready, read_log_tail, restart_with_log
 
 
-@known_issue
 def test_publication_stops_retention():
     with create_postgres_cluster() as (cluster, coordinator, port, _):
         if not IS_CONTROL:

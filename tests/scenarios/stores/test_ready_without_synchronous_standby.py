@@ -10,7 +10,7 @@ import secrets
 import time
 
 from support.api import can_sign, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.postgres import (
     execute_sql,
@@ -22,7 +22,6 @@ from support.postgres import (
 from support.processes import is_ready, read_metric
 
 
-@known_issue
 def test_ready_without_synchronous_standby():
     with start_cluster() as (cluster, root, stack):
         port, _ = start_server(

@@ -11,13 +11,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.api import can_sign, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.postgres import start_cluster, start_on_new_store, start_server
 from support.processes import is_ready
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_slow_postgres_link_blocks_other_coordinator():
     round_trip_ms = 800
 

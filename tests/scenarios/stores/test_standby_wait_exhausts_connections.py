@@ -10,7 +10,7 @@ import subprocess
 import time
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.postgres import (
     execute_sql,
     start_cluster,
@@ -20,7 +20,6 @@ from support.postgres import (
 )
 
 
-@known_issue
 def test_standby_wait_exhausts_connections():
     with start_cluster() as (cluster, root, stack):
         port, _ = start_server(

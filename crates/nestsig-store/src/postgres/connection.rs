@@ -54,8 +54,6 @@ const SELECT_KEYS: &str = "SELECT key FROM nestsig_records WHERE key >= $1 ORDER
 /// insert's snapshot and its commit. It is taken in a statement of its own, before that snapshot.
 const BEGIN_INSERT: &str =
     "BEGIN; SELECT pg_advisory_xact_lock_shared(x'6e65737473696748'::bigint)";
-const BEGIN_HORIZON_UPDATE: &str =
-    "BEGIN; SELECT pg_advisory_xact_lock(x'6e65737473696748'::bigint)";
 
 /// Concurrent statements do not deadlock, because each passes its keys in ascending order. Times
 /// are big-endian, so they compare as bytes.
@@ -120,6 +118,7 @@ pub(super) struct Connection {
     had_standbys: AtomicBool,
     /// The table that the connection found when it opened.
     table: TableIdentity,
+    pub(super) backend_process_id: i32,
 }
 
 impl Connection {
@@ -163,6 +162,7 @@ impl Connection {
         let settings = client.query_one(&select_settings, &[]).await?;
         let connection = Self {
             table: get_table_identity(&settings)?,
+            backend_process_id: settings.try_get("pg_backend_pid")?,
             select_settings,
             select_records: client.prepare(SELECT_RECORDS).await?,
             insert_records: client.prepare(INSERT_RECORDS).await?,
@@ -249,7 +249,7 @@ impl Connection {
     /// A restart or a cancelled wait makes a commit visible before a standby has it. The log is
     /// replicated in order, so a later commit proves that the standby has these rows. It also
     /// proves that the acknowledging standby was not promoted, and thus has no newer rows.
-    async fn confirm_read(&self) -> Result<(), ConnectError> {
+    pub(super) async fn confirm_read(&self) -> Result<(), ConnectError> {
         // The last known settings decide whether the barrier is pipelined with their check.
         if self.had_standbys.load(Ordering::Relaxed) {
             futures::try_join!(self.check_durability(), self.execute_batch(COMMIT_BARRIER))?;
@@ -319,10 +319,7 @@ impl Connection {
             enable_retention(&self.client).await?;
         }
         if stored_horizon.merge(horizon) != stored_horizon {
-            self.execute_batch(BEGIN_HORIZON_UPDATE).await?;
-            let value = self.read_horizon().await?.merge(horizon).encode();
-            self.client.execute(UPSERT_RECORD, &[&HORIZON_KEY, &&value[..]]).await?;
-            self.execute_batch("COMMIT").await?;
+            self.execute_batch(&build_horizon_update(horizon)).await?;
         }
         let keys: Vec<&[u8]> = keys.iter().map(AsRef::as_ref).collect();
         self.client.execute(DELETE_RECORDS, &[&keys]).await?;
@@ -362,7 +359,7 @@ impl Connection {
         Ok(row.map(|row| row.try_get(1)).transpose()?)
     }
 
-    async fn execute_batch(&self, statements: &str) -> Result<(), ConnectError> {
+    pub(super) async fn execute_batch(&self, statements: &str) -> Result<(), ConnectError> {
         Ok(self.client.batch_execute(statements).await?)
     }
 
@@ -382,6 +379,20 @@ impl Connection {
         }
         Ok((match_rows_to_keys(&rows, entries.iter().map(|entry| &entry.key))?, rows.len()))
     }
+}
+
+/// Returns one implicit transaction that performs [`Horizon::merge`] on the stored horizon. Every
+/// insert waits for its lock, so it must not span a round trip.
+fn build_horizon_update(horizon: Horizon) -> String {
+    let (key, value) = (hex::encode(HORIZON_KEY), hex::encode(horizon.encode()));
+    format!(
+        "SELECT pg_advisory_xact_lock(x'6e65737473696748'::bigint);
+        INSERT INTO nestsig_records AS stored (key, value)
+        VALUES (decode('{key}', 'hex'), decode('{value}', 'hex'))
+        ON CONFLICT (key) DO UPDATE SET value = substr(excluded.value, 1, 1)
+            || greatest(substr(stored.value, 2, 8), substr(excluded.value, 2, 8))
+            || greatest(substr(stored.value, 10, 8), substr(excluded.value, 10, 8))"
+    )
 }
 
 /// Keeps the first entry of each key.

@@ -10,7 +10,7 @@ pub(super) const SELECT_SETTINGS: &str = "
     SELECT current_setting('fsync'), current_setting('synchronous_commit'),
            current_setting('synchronous_standby_names'), relpersistence = 'p',
         current_setting('full_page_writes')::boolean, pg_postmaster_start_time(),
-        (SELECT oid FROM pg_database WHERE datname = current_database()), relfilenode
+        (SELECT oid FROM pg_database WHERE datname = current_database()), relfilenode, pg_backend_pid()
     FROM pg_class WHERE oid = 'nestsig_records'::regclass";
 
 /// The servers that have synced a commit when it is acknowledged.

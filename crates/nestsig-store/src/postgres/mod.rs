@@ -7,6 +7,7 @@ mod connection;
 mod durability;
 mod failover;
 mod generation;
+mod health;
 mod hosts;
 mod import;
 mod notifications;

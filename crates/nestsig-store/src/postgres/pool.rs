@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 
 use super::ConnectError;
 use super::connection::{Connection, ConnectionSlot};
+use super::health::{ServerHealth, terminate_waiting_backend};
 use super::schema::SchemaMode;
 use crate::merged_requests::MAX_QUEUED_REQUESTS;
 use crate::{StoreError, StoreMetrics};
@@ -19,10 +20,13 @@ use crate::{StoreError, StoreMetrics};
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// After this many idle checks in a row, the first connection also probes a commit.
+const IDLE_CHECKS_PER_PROBE: u32 = 10;
 
 /// Requests that one worker executes together.
 pub(super) trait RequestGroup: Send + Sized + 'static {
     type Request: Send;
+    const IS_WRITE: bool;
 
     /// Consumes `requests` until the group is full.
     fn merge_requests(requests: impl Iterator<Item = Self::Request>) -> Self;
@@ -46,27 +50,30 @@ pub(super) struct Pool<Group: RequestGroup> {
     sender: mpsc::Sender<Group::Request>,
     receiver: tokio::sync::Mutex<mpsc::Receiver<Group::Request>>,
     health: Mutex<PoolHealth>,
+    pub(super) server_health: Arc<ServerHealth>,
     pub(super) metrics: Mutex<StoreMetrics>,
 }
 
 impl<Group: RequestGroup> Pool<Group> {
     /// The caller must start [`Self::run_worker`] `worker_count` times.
-    pub(super) fn new(worker_count: usize) -> Arc<Self> {
+    pub(super) fn new(worker_count: usize, server_health: Arc<ServerHealth>) -> Arc<Self> {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let health = PoolHealth { connected_count: worker_count, last_error: StoreError::ShutDown };
         Arc::new(Self {
             sender,
             receiver: receiver.into(),
             health: health.into(),
+            server_health,
             metrics: Mutex::default(),
         })
     }
 
-    /// Fails if the pool is closed or has no connection.
+    /// Fails if the pool is closed or has no connection, or if commits block.
     pub(super) fn check_health(&self) -> Result<(), StoreError> {
         if self.sender.is_closed() {
             return Err(StoreError::ShutDown);
         }
+        self.server_health.check_commits()?;
         let health = self.health.lock();
         if health.connected_count == 0 { Err(health.last_error.clone()) } else { Ok(()) }
     }
@@ -94,8 +101,11 @@ impl<Group: RequestGroup> Pool<Group> {
         mut connection: Connection,
         slot: ConnectionSlot,
     ) {
+        let mut last_error = None;
         loop {
-            let Err(error) = self.serve_requests(connection).await;
+            let process_id = connection.backend_process_id;
+            let Err(error) = self.serve_requests(connection, slot.index, last_error).await;
+            last_error = Some(error.clone());
             let was_connection_lost = !matches!(error, ConnectError::Statement(_));
             self.record_error(error, 1);
             connection = loop {
@@ -106,22 +116,47 @@ impl<Group: RequestGroup> Pool<Group> {
                 }
                 tokio::time::sleep(RECONNECT_INTERVAL).await;
             };
+            if let Some(ConnectError::Timeout(_)) = last_error {
+                terminate_waiting_backend(&connection, process_id).await;
+            }
             connection.register_table(was_connection_lost);
             self.health.lock().connected_count += 1;
         }
     }
 
-    async fn serve_requests(&self, mut connection: Connection) -> Result<Infallible, ConnectError> {
+    /// `last_error` has ended the previous connection of the slot.
+    async fn serve_requests(
+        &self,
+        mut connection: Connection,
+        slot_index: usize,
+        mut last_error: Option<ConnectError>,
+    ) -> Result<Infallible, ConnectError> {
+        let (server, mut idle_check_count) = (&self.server_health, 0);
         loop {
+            let error = last_error.take();
+            if matches!(error, Some(ConnectError::Timeout(_)))
+                || server.check_commits().is_err()
+                || idle_check_count == IDLE_CHECKS_PER_PROBE
+            {
+                idle_check_count = 0;
+                server.probe_commit(&connection).await?;
+            }
+            if Group::IS_WRITE
+                && (matches!(error, Some(ConnectError::Statement(_))) || server.rejects_inserts())
+            {
+                server.probe_insert(&connection).await?;
+            }
             tokio::select! {
                 biased;
                 () = connection.wait_until_closed() => {
                     return Err(ConnectError::Server("connection closed".into()));
                 }
                 Some(group) = self.receive_group() => {
+                    idle_check_count = 0;
                     group.execute_requests(&connection, &self.metrics).await?;
                 }
                 () = tokio::time::sleep(IDLE_CHECK_INTERVAL) => {
+                    idle_check_count += u32::from(slot_index == 0);
                     apply_timeout(connection.check_durability()).await?;
                 }
             }

@@ -26,6 +26,14 @@ const CREATE_TABLES: &str = "
     CREATE TABLE IF NOT EXISTS nestsig_schema (version integer);
     ALTER TABLE nestsig_schema REPLICA IDENTITY FULL;";
 
+/// For the table of an earlier release. Only its owner may alter it.
+const ADD_REPLICA_IDENTITY: &str = "
+    DO $$ BEGIN
+        IF EXISTS (SELECT FROM pg_class WHERE oid = 'nestsig_schema'::regclass
+            AND relreplident = 'd' AND pg_has_role(relowner, 'USAGE'))
+        THEN ALTER TABLE nestsig_schema REPLICA IDENTITY FULL; END IF;
+    END $$";
+
 /// What a connection expects of the tables.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SchemaMode {
@@ -60,6 +68,7 @@ pub(super) async fn prepare_schema(client: &Client, mode: SchemaMode) -> Result<
 
 /// Must precede the first horizon. Incomplete tables stay incomplete.
 pub(super) async fn enable_retention(client: &Client) -> Result<(), ConnectError> {
+    client.batch_execute(ADD_REPLICA_IDENTITY).await?;
     let statement = "UPDATE nestsig_schema SET version = $1 WHERE version = $2";
     client.execute(statement, &[&RETENTION_VERSION, &INITIAL_VERSION]).await?;
     Ok(())

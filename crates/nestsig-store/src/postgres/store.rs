@@ -73,8 +73,9 @@ impl PostgresStore {
     pub async fn connect(config: PostgresConfig) -> Result<Self, ConnectError> {
         let first_slot = create_slot(&config)?;
         let reader_count = config.connection_count / 2;
-        let read_pool = Pool::new(reader_count);
-        let write_pool = Pool::new(config.connection_count - reader_count);
+        let read_pool = Pool::new(reader_count, Arc::default());
+        let write_pool =
+            Pool::new(config.connection_count - reader_count, read_pool.server_health.clone());
         let mut workers = JoinSet::new();
         let slots = Vec::from_iter(
             (0..config.connection_count)
@@ -184,7 +185,13 @@ impl RecordStore for PostgresStore {
     }
 
     fn is_ready(&self) -> bool {
-        self.read_pool.check_health().is_ok() && self.write_pool.check_health().is_ok()
+        self.is_readable()
+            && self.write_pool.check_health().is_ok()
+            && !self.write_pool.server_health.rejects_inserts()
+    }
+
+    fn is_readable(&self) -> bool {
+        self.read_pool.check_health().is_ok()
     }
 
     fn get_generation(&self) -> u64 {
@@ -218,6 +225,7 @@ impl RecordStore for PostgresStore {
 
 impl RequestGroup for ReadGroup {
     type Request = ReadRequest;
+    const IS_WRITE: bool = false;
 
     fn merge_requests(requests: impl Iterator<Item = Self::Request>) -> Self {
         let mut group = Self {
@@ -270,6 +278,7 @@ impl RequestGroup for ReadGroup {
 
 impl RequestGroup for CommitGroup {
     type Request = WriteRequest;
+    const IS_WRITE: bool = true;
 
     fn merge_requests(requests: impl Iterator<Item = WriteRequest>) -> Self {
         Self::collect_requests(requests)

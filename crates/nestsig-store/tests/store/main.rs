@@ -9,6 +9,7 @@ mod generations;
 mod io_faults;
 mod live_damage;
 mod postgres;
+mod postgres_health;
 mod recovery;
 mod retention;
 mod rocks;

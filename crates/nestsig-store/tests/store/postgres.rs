@@ -19,13 +19,13 @@ use crate::support::{
     assert_records_present, erase_record, insert_records, is_value_on_disk, open_store, wait_until,
 };
 
-async fn start_server_with_store() -> PostgresServer {
+pub(crate) async fn start_server_with_store() -> PostgresServer {
     let server = PostgresServer::start_primary().await;
     PostgresStore::create(&server.get_config()).await.unwrap();
     server
 }
 
-async fn connect_store(server: &PostgresServer) -> Arc<PostgresStore> {
+pub(crate) async fn connect_store(server: &PostgresServer) -> Arc<PostgresStore> {
     Arc::new(PostgresStore::connect(server.get_config()).await.unwrap())
 }
 
@@ -43,7 +43,7 @@ async fn change_setting(server: &PostgresServer, name: &str, value: &str) {
     .await;
 }
 
-async fn start_synchronous_standby(primary: &PostgresServer) -> PostgresServer {
+pub(crate) async fn start_synchronous_standby(primary: &PostgresServer) -> PostgresServer {
     let mut standby = primary.create_standby();
     standby.start_process().await;
     change_setting(primary, "synchronous_standby_names", "standby").await;
@@ -54,7 +54,7 @@ async fn start_synchronous_standby(primary: &PostgresServer) -> PostgresServer {
 }
 
 /// With one connection per pool, `is_ready` after an outage implies that no stale one remains.
-async fn connect_minimal_store(config: PostgresConfig) -> PostgresStore {
+pub(crate) async fn connect_minimal_store(config: PostgresConfig) -> PostgresStore {
     PostgresStore::connect(PostgresConfig { connection_count: 2, ..config }).await.unwrap()
 }
 
