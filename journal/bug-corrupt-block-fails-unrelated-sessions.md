@@ -13,6 +13,9 @@ also failed its whole commit group.
 compactions are suspended, and the file is read again every 10 s, so a transient error clears itself. A commit group whose lookup
 fails is halved until the call is found.
 
+The error names the key, and the coordinator repeats its batch without it. Erasures and deletions no longer read the old value, so
+they do not stop a member with a damaged one.
+
 Rejected: `paranoid_checks=false`, which also ignores failed log writes; a backoff for purges, since automatic compactions fail in
 the same way; rewriting the file without the block, which would make keys appear absent.
 

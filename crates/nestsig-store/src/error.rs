@@ -25,6 +25,15 @@ pub enum StoreError {
     /// An I/O error, a lost connection or a missing quorum.
     #[error("record store is unavailable: {0}")]
     Unavailable(String),
+    /// The block that holds or would hold `key` is damaged. Nothing was written, and a call
+    /// without that key can succeed.
+    #[error("record store cannot read key {key:?}: {cause}")]
+    UnreadableKey {
+        /// The first such key of the call.
+        key: bytes::Bytes,
+        /// The error of the read.
+        cause: String,
+    },
     /// The store lacks acknowledged records. Nothing was written.
     #[error(
         "record store is refused: {0}; bring back the current store, or accept the loss with \

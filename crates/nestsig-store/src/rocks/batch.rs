@@ -50,7 +50,7 @@ impl<'engine> RecordBatch<'engine> {
         &mut self,
         entries: &[Entry],
     ) -> Result<Vec<Option<Bytes>>, StoreError> {
-        let stored_values = self.get_stored_values(entries.iter().map(|entry| &entry.key))?;
+        let stored_values = self.get_stored_values(entries.iter().map(|entry| &entry.key), true)?;
         self.staged_values.reserve(entries.len());
         let mut values = Vec::with_capacity(entries.len());
         for (entry, stored_value) in entries.iter().zip(stored_values) {
@@ -68,13 +68,17 @@ impl<'engine> RecordBatch<'engine> {
 
     /// Stages [`RecordStore::erase`](crate::RecordStore::erase) and schedules a purge.
     pub fn erase(&mut self, entries: &[Entry]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        let stored_values = self.get_stored_values(entries.iter().map(|entry| &entry.key))?;
+        let stored_values =
+            self.get_stored_values(entries.iter().map(|entry| &entry.key), false)?;
         let mut visited_keys = HashSet::new();
         let mut values = Vec::with_capacity(entries.len());
         for (entry, stored_value) in entries.iter().zip(stored_values) {
             let is_first_entry = visited_keys.insert(&entry.key);
             values.push(match self.get_current_value(&entry.key, stored_value) {
-                Some(current) if is_first_entry && current.value != entry.value => {
+                Some(current)
+                    if is_first_entry
+                        && (current.address.is_some() || current.value != entry.value) =>
+                {
                     self.discard_value(&entry.key, &current)?;
                     self.put_record(entry.clone(), true)?;
                     Some(entry.value.clone())
@@ -108,7 +112,7 @@ impl<'engine> RecordBatch<'engine> {
     /// Stages the deletion of records. Only the horizon stops their keys from being inserted again.
     pub fn delete(&mut self, keys: &[Bytes]) -> Result<(), StoreError> {
         let records = self.engine.get_column_family(RECORDS_COLUMN_FAMILY)?;
-        for (key, stored_value) in keys.iter().zip(self.get_stored_values(keys.iter())?) {
+        for (key, stored_value) in keys.iter().zip(self.get_stored_values(keys.iter(), false)?) {
             let Some(current) = self.get_current_value(key, stored_value) else { continue };
             // RocksDB itself compacts the ranges of keys that have many deletions.
             if current.address.is_some() {
@@ -207,7 +211,10 @@ impl<'engine> RecordBatch<'engine> {
     }
 
     fn read_value(&self, key: &Bytes) -> Result<Option<LocatedValue>, StoreError> {
-        Ok(self.get_current_value(key, self.get_stored_values([key].into_iter())?.pop().flatten()))
+        Ok(self.get_current_value(
+            key,
+            self.get_stored_values([key].into_iter(), true)?.pop().flatten(),
+        ))
     }
 
     fn get_current_value(&self, key: &Bytes, stored: Option<LocatedValue>) -> Option<LocatedValue> {
@@ -217,6 +224,7 @@ impl<'engine> RecordBatch<'engine> {
     fn get_stored_values<'key>(
         &self,
         keys: impl ExactSizeIterator<Item = &'key Bytes>,
+        needs_values: bool,
     ) -> Result<Vec<Option<LocatedValue>>, StoreError> {
         let mut values = vec![None; keys.len()];
         let (unresolved_indexes, unresolved_keys): (Vec<_>, Vec<_>) = (keys.enumerate())
@@ -224,7 +232,7 @@ impl<'engine> RecordBatch<'engine> {
             .map(|(index, key)| (index, key.clone()))
             .unzip();
         if !unresolved_keys.is_empty() {
-            let stored_values = self.engine.locate_records(&unresolved_keys)?;
+            let stored_values = self.engine.locate_records(&unresolved_keys, needs_values)?;
             for (index, value) in unresolved_indexes.into_iter().zip(stored_values) {
                 values[index] = value;
             }

@@ -19,7 +19,8 @@ use super::damaged_tables::{list_damaged_tables, mark_damaged_table};
 use super::deleted_files::{NewestLog, check_all_files, check_commit_files};
 use super::directory::{create_directory, lock_directory, remove_leftovers};
 use super::layout::{
-    LocatedValue, RecordIterator, VALUES_COLUMN_FAMILY, get_column_family, resolve_value,
+    LocatedValue, RecordIterator, VALUES_COLUMN_FAMILY, decode_pointer, get_column_family,
+    resolve_value,
 };
 use super::options::DatabaseOptions;
 use super::purge::{PurgeQueue, PurgeTarget, is_purge_pending};
@@ -161,7 +162,7 @@ impl Engine {
 
     /// Returns the value of each key.
     pub fn get_records(&self, keys: &[Bytes]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        let values = self.locate_records(keys)?.into_iter();
+        let values = self.locate_records(keys, true)?.into_iter();
         Ok(values.map(|located| located.map(|located| located.value)).collect())
     }
 
@@ -195,16 +196,30 @@ impl Engine {
         Ok(!self.scan_keys(FIRST_CLIENT_KEY)?.is_empty())
     }
 
+    /// Unless `needs_values`, a value with an address is left empty, so its block may be damaged.
     pub(super) fn locate_records(
         &self,
         keys: &[Bytes],
+        needs_values: bool,
     ) -> Result<Vec<Option<LocatedValue>>, StoreError> {
         let records = self.get_column_family(RECORDS_COLUMN_FAMILY)?;
         let versions: Vec<_> = keys.iter().map(|key| self.absent_keys.get_version(key)).collect();
         let results = self.rocksdb.batched_multi_get_cf(records, keys, false);
         let values = keys.iter().zip(versions).zip(results).map(|((key, version), result)| {
-            let value =
-                result?.map_or(Ok(None), |content| resolve_value(&self.rocksdb, key, &content))?;
+            let value = match result {
+                Ok(Some(content)) => match decode_pointer(&content) {
+                    address @ Some(_) if !needs_values => {
+                        Ok(Some(LocatedValue { value: Bytes::new(), address }))
+                    }
+                    _ => resolve_value(&self.rocksdb, key, &content),
+                },
+                Ok(None) => Ok(None),
+                Err(error) => Err(error.into()),
+            };
+            let value = value.map_err(|error| StoreError::UnreadableKey {
+                key: key.clone(),
+                cause: error.to_string(),
+            })?;
             if value.is_none() {
                 self.absent_keys.insert_key(key, version);
             }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use nestsig_store::backup::create_backup;
-use nestsig_store::rocks::Database;
+use nestsig_store::rocks::{Database, Durability};
 use nestsig_store::testing::{copy_directory, generate_entry};
-use nestsig_store::{Consistency, RecordStore, RocksConfig, RocksStore};
+use nestsig_store::{Consistency, Entry, RecordStore, RocksConfig, RocksStore, StoreError};
 use tempfile::tempdir;
 
 use crate::support::{
@@ -126,4 +126,20 @@ async fn backup_reads_a_store_whose_owner_has_not_enabled_writes() {
     insert_records(&open_store(&directory), 0..10).await;
     let _store = RocksStore::open_for_inspection(RocksConfig::new(&directory)).unwrap();
     assert_eq!(create_backup(&directory, &parent.path().join("backup")).unwrap(), 10);
+}
+
+/// A member applies both without a preceding read, and would otherwise stop.
+#[tokio::test]
+async fn record_with_an_unreadable_value_is_erased_or_deleted() {
+    let directory = tempdir().unwrap();
+    create_damaged_store(directory.path()).await;
+    let database = Database::open(&RocksConfig::new(directory.path()), &[]).unwrap();
+    let keys = [generate_entry(DAMAGED_INDEX).key];
+    let result = database.get_records(&keys);
+    assert!(matches!(&result, Err(StoreError::UnreadableKey { key, .. }) if *key == keys[0]));
+    database.create_batch().delete(&keys).unwrap();
+    let mut batch = database.create_batch();
+    batch.erase(&[Entry::new(keys[0].clone(), "tombstone")]).unwrap();
+    batch.commit(Durability::Synced).unwrap();
+    assert_eq!(database.get_records(&keys), Ok(vec![Some("tombstone".into())]));
 }

@@ -42,7 +42,7 @@ async fn store_whose_inserts_are_rejected_serves_only_reads() {
 
     server.execute_sql("ALTER TABLE nestsig_records DROP CONSTRAINT fault");
     wait_until("the store is ready", async || store.is_ready()).await;
-    assert_eq!(server.execute_sql("SELECT count(*) FROM nestsig_records"), "1");
+    assert_eq!(server.execute_sql(r"SELECT count(*) FROM nestsig_records WHERE key > '\x01'"), "1");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -6,6 +6,7 @@ mod group;
 mod record_store;
 mod replication_metrics;
 mod store_bookmarks;
+mod unreadable_keys;
 
 use std::path::PathBuf;
 
