@@ -148,7 +148,7 @@ pub enum ReservationState {
 /// A subtree that is responsible for a failure.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Culprit {
-    /// Node names from a child of the top node downwards. Empty for the counterparty.
+    /// Node names from a child of the top node downwards. Empty for the counterparty or the coordinator.
     pub path: Vec<String>,
     /// What it did or failed to do.
     pub reason: CulpritReason,
