@@ -15,6 +15,7 @@ use secp256k1::musig::PublicNonce;
 use tokio::sync::oneshot;
 
 use crate::counterparty::Counterparty;
+use crate::interruption::Interruption;
 use crate::recorder::{Answer, Recorder, parse_reserved_nonce};
 use crate::sender::run_schedule;
 use crate::transport::Transport;
@@ -101,11 +102,15 @@ impl Channels {
     }
 
     /// Starts each update on schedule, and blocks until all have ended.
-    pub(crate) fn run_updates(self: &Arc<Self>) -> Result<Vec<UpdateResult>> {
+    pub(crate) fn run_updates(
+        self: &Arc<Self>,
+        interruption: &Interruption,
+    ) -> Result<Vec<UpdateResult>> {
         let (ranks, mut rng) =
             (self.workload.create_channel_ranks()?, SmallRng::from_rng(&mut rand::rng()));
         let mut tasks = Vec::new();
-        run_schedule(&self.workload, &self.recorder, 2, |index, start| {
+
+        run_schedule(&self.workload, &self.recorder, interruption, 2, |index, start| {
             let drawn = (0..MAX_DRAW_COUNT).map(|_| ranks.sample(&mut rng) as u32 - 1);
             let idle = (drawn.chain(0..self.workload.options.channels))
                 .find_map(|channel| Some((channel, self.replace_channel(channel, None)?)));

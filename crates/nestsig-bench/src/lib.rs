@@ -7,6 +7,7 @@ mod channel_updates;
 mod counterparty;
 mod flat_musig;
 mod history;
+mod interruption;
 #[cfg(feature = "fault-injection")]
 mod link_delay;
 mod options;
@@ -30,13 +31,14 @@ use nestsig_client::ClusterFile;
 
 use crate::channel_updates::Channels;
 pub use crate::history::is_history;
+use crate::interruption::Interruption;
 pub use crate::options::{Options, TransportKind};
-use crate::recorder::Recorder;
+use crate::recorder::{Answer, Recorder};
 pub use crate::report::Report;
 use crate::report::{Percentiles, Statistics};
+use crate::reservations::HeldReservations;
 use crate::resources::{Snapshot, Usage};
 use crate::transport::Transport;
-use crate::verifier::Outcome;
 use crate::workload::Workload;
 
 /// The transports without batching, and a counterparty that signs, need more than one core.
@@ -71,7 +73,9 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
     let recorder = Arc::new(Recorder::new(&workload));
     let pins = cluster.trees.as_ref().filter(|pins| !pins.is_empty());
     let keys = runtime.block_on(verifier::fetch_channel_keys(&workload, client, pins))?;
-    runtime.block_on(reservations::reserve_initial_nonces(&workload, client, &recorder))?;
+    let interruption = Interruption::install_handlers(&runtime)?;
+    let mut held = HeldReservations::new(&workload, client, &runtime);
+    held.reserve_initial_nonces(&recorder, &interruption)?;
     let channels = (workload.options.channel_updates)
         .then(|| Channels::open(workload.clone(), transport.clone(), recorder.clone(), &keys))
         .transpose()?;
@@ -81,30 +85,36 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
     peer.sample_idle();
     let before = runtime.block_on(Snapshot::capture(cluster));
     let start_unix_ms = report::convert_to_ms(UNIX_EPOCH.elapsed()?);
-    let mut updates = Ok(Vec::new());
+    let (mut updates, mut sent_count) = (Ok(Vec::new()), 0);
     peer.sample_during(|| match &channels {
-        Some(channels) => updates = channels.run_updates(),
-        None => sender::send_sessions(&workload, &transport, &recorder),
+        Some(channels) => updates = channels.run_updates(&interruption),
+        None => sent_count = sender::send_sessions(&workload, &transport, &recorder, &interruption),
     });
+    let updates = updates?;
+    sent_count += 2 * updates.len();
     let after = runtime.block_on(Snapshot::capture(cluster));
     peer.sample_idle();
 
-    let (updates, held_indexes) =
-        (updates?, channels.map(|channels| channels.list_nonce_indexes()));
-    let mut workload = Arc::into_inner(workload).context("a channel update has not ended")?;
-    for (sessions, update) in workload.sessions.chunks_mut(2).zip(&updates) {
-        sessions.iter_mut().for_each(|session| session.channel = update.channel);
-    }
-    let outcomes = verifier::verify_sessions(&workload, &keys, &recorder);
-    let reservation_indexes = 0..workload.get_reservation_count();
+    let reservation_indexes = 0..workload.get_reservation_count(sent_count);
     let failed_reservations = (reservation_indexes.clone())
         .filter(|index| recorder.wait_for_reservation(*index).is_none())
         .count();
     // These include the failed ones, since a reservation with an unknown outcome may exist.
-    let unused_indexes = held_indexes.unwrap_or_else(|| {
-        reservation_indexes.filter(|index| outcomes.get(*index) != Some(&Outcome::Signed)).collect()
+    let unused_indexes = reservation_indexes.filter(|&index| {
+        index >= sent_count
+            || matches!(recorder.wait_for_session(index).answer, Answer::Error { .. })
     });
-    runtime.block_on(reservations::release_nonces(&workload, client, unused_indexes));
+    held.release_nonces(
+        channels.map_or_else(|| unused_indexes.collect(), |channels| channels.list_nonce_indexes()),
+    );
+
+    let mut workload = Arc::into_inner(workload).context("a channel update has not ended")?;
+    let is_interrupted = sent_count < workload.sessions.len();
+    workload.truncate_sessions(sent_count);
+    for (sessions, update) in workload.sessions.chunks_mut(2).zip(&updates) {
+        sessions.iter_mut().for_each(|session| session.channel = update.channel);
+    }
+    let outcomes = verifier::verify_sessions(&workload, &keys, &recorder);
     if let Some(file) = history_file {
         history::write_history(file, &workload, &recorder, &outcomes, &updates)
             .context("cannot write the history")?;
@@ -119,6 +129,7 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
         start_unix_ms,
         errors: recorder.list_errors(),
         failed_reservations,
+        is_interrupted,
         calls: Percentiles::compute_steps(&workload, &updates),
         seconds: Statistics::compute_series(&workload, &recorder, &outcomes),
     })

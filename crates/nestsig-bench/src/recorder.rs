@@ -58,7 +58,10 @@ impl Recorder {
     pub(crate) fn new(workload: &Workload) -> Self {
         Self {
             completions: workload.sessions.iter().map(|_| OnceLock::new()).collect(),
-            reservations: vec![OnceLock::new(); workload.get_reservation_count()],
+            reservations: vec![
+                OnceLock::new();
+                workload.get_reservation_count(workload.sessions.len())
+            ],
             success_count: AtomicUsize::new(0),
             errors: Mutex::default(),
         }

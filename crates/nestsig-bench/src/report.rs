@@ -29,6 +29,9 @@ pub struct Report {
     pub(crate) usage: Usage,
     pub(crate) errors: Vec<ErrorSummary>,
     pub(crate) failed_reservations: usize,
+    /// A signal ended the run early, after `duration_s`.
+    #[serde(skip)]
+    pub is_interrupted: bool,
     /// With `--channel-updates`, the latency of each call and of the whole update. A call that did not
     /// succeed in time counts as infinitely slow, and so do the later ones of its update.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

@@ -1,54 +1,135 @@
 //! Reserves nonces before a run, and releases the unused ones, which would never expire.
 
 use std::cell::OnceCell;
+use std::collections::VecDeque;
+use std::iter::zip;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
-use nestsig_client::{Client, ErrorCode};
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use nestsig_client::{Client, Error, ErrorCode};
+use tokio::runtime::Runtime;
+use tokio::time::{Instant, sleep};
 
 use crate::SETUP_CONCURRENCY;
+use crate::interruption::Interruption;
 use crate::progress::create_progress_bar;
 use crate::recorder::Recorder;
 use crate::workload::Workload;
 
-/// Makes the reservations that are outstanding when the run starts. On an error it releases them.
-pub(crate) async fn reserve_initial_nonces(
-    workload: &Workload,
-    client: &Client,
-    recorder: &Recorder,
-) -> Result<()> {
-    let count = workload.options.count_initial_reservations();
-    let (first_error, mut started_count) = (OnceCell::new(), 0);
-    // After an error, the calls in progress must finish before their release.
-    let indexes = (0..count).take_while(|_| first_error.get().is_none());
-    stream::iter(create_progress_bar("reserving", count).wrap_iter(indexes))
-        .inspect(|_| started_count += 1)
-        .for_each_concurrent(SETUP_CONCURRENCY, async |index| {
-            let result = client.execute_call(workload.build_planned_reservation(index)).await;
-            match result.with_context(|| format!("cannot reserve nonce {} of {count}", index + 1)) {
-                Ok(response) => recorder.record_reservation(index, Some(response)),
-                Err(error) => _ = first_error.set(error),
-            }
-        })
-        .await;
-    let Some(error) = first_error.into_inner() else { return Ok(()) };
-    release_nonces(workload, client, (0..started_count).collect()).await;
-    Err(error)
+/// Failed releases are repeated until none has succeeded for this long.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+const RELEASE_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The reservations that a run holds, or may hold. Dropping it releases them, also after an error.
+pub(crate) struct HeldReservations<'a> {
+    workload: &'a Workload,
+    client: &'a Client,
+    runtime: &'a Runtime,
+    indexes: Vec<usize>,
 }
 
-/// Releases the reservations at `indexes` that exist. Stops with a warning at the first error.
-pub(crate) async fn release_nonces(workload: &Workload, client: &Client, indexes: Vec<usize>) {
+impl<'a> HeldReservations<'a> {
+    pub(crate) fn new(workload: &'a Workload, client: &'a Client, runtime: &'a Runtime) -> Self {
+        Self { workload, client, runtime, indexes: Vec::new() }
+    }
+
+    /// Makes the reservations that are outstanding when the run starts.
+    pub(crate) fn reserve_initial_nonces(
+        &mut self,
+        recorder: &Recorder,
+        interruption: &Interruption,
+    ) -> Result<()> {
+        let (count, first_error) =
+            (self.workload.options.count_initial_reservations(), OnceCell::new());
+        // The calls in progress must finish before their release.
+        let indexes =
+            (0..count).take_while(|_| first_error.get().is_none() && !interruption.is_requested());
+        let calls = stream::iter(create_progress_bar("reserving", count).wrap_iter(indexes))
+            .inspect(|index| self.indexes.push(*index))
+            .for_each_concurrent(SETUP_CONCURRENCY, async |index| {
+                let result =
+                    self.client.execute_call(self.workload.build_planned_reservation(index)).await;
+                match result
+                    .with_context(|| format!("cannot reserve nonce {} of {count}", index + 1))
+                {
+                    Ok(response) => recorder.record_reservation(index, Some(response)),
+                    Err(error) => _ = first_error.set(error),
+                }
+            });
+        self.runtime.block_on(calls);
+        ensure!(!interruption.is_requested(), "a signal ended the run before its first session");
+        first_error.into_inner().map_or(Ok(()), Err)
+    }
+
+    /// Releases the reservations at `indexes`, which are all that the finished run may still hold.
+    pub(crate) fn release_nonces(mut self, indexes: Vec<usize>) {
+        self.indexes = indexes;
+    }
+}
+
+impl Drop for HeldReservations<'_> {
+    fn drop(&mut self) {
+        let indexes = std::mem::take(&mut self.indexes).into();
+        let release_nonce = async |index| {
+            self.client.release_nonce(&self.workload.derive_nonce_id(index)).await.map(drop)
+        };
+        if let Err(error) = self.runtime.block_on(release_with_retries(indexes, release_nonce)) {
+            eprintln!("warning: {error:#}");
+        }
+    }
+}
+
+async fn release_with_retries(
+    mut indexes: VecDeque<usize>,
+    release_nonce: impl AsyncFn(usize) -> Result<(), Error>,
+) -> Result<()> {
     let progress = create_progress_bar("releasing", indexes.len());
-    let result = stream::iter(progress.wrap_iter(indexes.into_iter()))
-        .map(Ok)
-        .try_for_each_concurrent(SETUP_CONCURRENCY, async |index| {
-            match client.release_nonce(&workload.derive_nonce_id(index)).await {
-                Err(error) if error.code() != ErrorCode::NotFound => Err(error),
-                _ => Ok(()),
+    let mut deadline = Instant::now() + RELEASE_TIMEOUT;
+    while !indexes.is_empty() {
+        let batch: Vec<_> = indexes.drain(..indexes.len().min(SETUP_CONCURRENCY)).collect();
+        let results = join_all(batch.iter().map(|&index| release_nonce(index))).await;
+        let mut last_error = None;
+        for (index, result) in zip(batch, results) {
+            if let Some(error) = result.err().filter(|error| error.code() != ErrorCode::NotFound) {
+                indexes.push_back(index);
+                last_error = Some(error);
+            } else {
+                deadline = Instant::now() + RELEASE_TIMEOUT;
+                progress.inc(1);
             }
-        })
-        .await;
-    if let Err(error) = result {
-        eprintln!("warning: cannot release the remaining reservations: {error}");
+        }
+        if let Some(error) = last_error {
+            ensure!(
+                Instant::now() < deadline,
+                "cannot release {} reservations: {error}",
+                indexes.len()
+            );
+            sleep(RELEASE_RETRY_DELAY).await;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn failed_release_is_repeated_and_stops_no_other() {
+        let (recovery_time, released_count) = (Instant::now() + RELEASE_TIMEOUT / 2, Cell::new(0));
+        let release_nonce = async |index| {
+            if index == 0 || Instant::now() < recovery_time {
+                return Err(Error::new(ErrorCode::Overloaded, "full"));
+            }
+            released_count.set(released_count.get() + 1);
+            Ok(())
+        };
+        let error = release_with_retries((0..3000).collect(), release_nonce).await.unwrap_err();
+        assert_eq!(released_count.get(), 2999);
+        assert!(error.to_string().starts_with("cannot release 1 reservations"), "{error}");
     }
 }

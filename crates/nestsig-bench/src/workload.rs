@@ -80,9 +80,17 @@ impl Workload {
 
     /// With `--reservations`, reservation `index` belongs to session `index`, and the last ones have no
     /// session. Channel updates keep their later reservations themselves.
-    pub(crate) fn get_reservation_count(&self) -> usize {
+    pub(crate) fn get_reservation_count(&self, session_count: usize) -> usize {
         self.options.count_initial_reservations()
-            + self.options.reservations.map_or(0, |_| self.sessions.len())
+            + self.options.reservations.map_or(0, |_| session_count)
+    }
+
+    /// Ends the run at the first session after `sent_count`, if there is one.
+    pub(crate) fn truncate_sessions(&mut self, sent_count: usize) {
+        if let Some(first_unsent) = self.sessions.get(sent_count) {
+            self.options.duration_s = first_unsent.start.as_secs_f64();
+            self.sessions.truncate(sent_count);
+        }
     }
 
     pub(crate) fn get_tree_index(&self, channel: u32) -> usize {

@@ -21,5 +21,6 @@ pub(super) fn run(Arguments { common, options }: Arguments) -> Result<()> {
     print_line(if common.json { serde_json::to_string(&report)? } else { report.to_string() })?;
     let invalid_count = report.get_invalid_count();
     ensure!(invalid_count == 0, "{invalid_count} signatures do not verify");
+    ensure!(!report.is_interrupted, "a signal ended the run early");
     Ok(())
 }
