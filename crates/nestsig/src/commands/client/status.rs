@@ -2,6 +2,7 @@
 //!
 //! A coordinator sees only the children of each top node. Deeper levels come from the metrics of
 //! the groups that the cluster file lists, so the tree ends where the caller's access ends.
+//! Each replica of a parent has its own links, so a node is shown with the worst of their views.
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::IsTerminal;
@@ -10,14 +11,18 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use nestsig_client::metrics::{fetch_text, parse_samples};
-use nestsig_client::{ChildStatus, Client, ClusterFile, ReplicaStatus, Role};
+use nestsig_client::{ChildStatus, Client, ClientOptions, ClusterFile, ReplicaStatus, Role};
 use nestsig_musig::MAX_DEPTH;
 use serde::Serialize;
 
 use super::{CommonArguments, print_line};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-const METRICS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A replica that does not answer within this time contributes no view.
+const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
+/// The states of a replica, from best to worst.
+const STATES: [&str; 6] =
+    ["healthy", "cordoned", "slow", "draining", "quarantined", "disconnected"];
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
@@ -55,8 +60,9 @@ pub(super) fn run(Arguments { common, tree, watch }: Arguments) -> Result<()> {
     let prefix =
         if watch && !common.json && std::io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
     common.run_with_client(async |client| {
+        let coordinators = connect_coordinators(&cluster).await?;
         loop {
-            match fetch_trees(&client, &cluster, tree.as_deref()).await {
+            match fetch_trees(&client, &coordinators, &cluster, tree.as_deref()).await {
                 Ok(trees) if common.json => print_line(serde_json::json!({ "trees": trees }))?,
                 Ok(trees) => print_line(format!("{prefix}{}", format_trees(&trees)))?,
                 Err(error) if watch => eprintln!("{prefix}error: {error:#}"),
@@ -70,19 +76,44 @@ pub(super) fn run(Arguments { common, tree, watch }: Arguments) -> Result<()> {
     })
 }
 
+/// Returns one client for each coordinator, or none if `cluster` has a single one.
+async fn connect_coordinators(cluster: &ClusterFile) -> Result<Vec<Client>> {
+    let options = ClientOptions { waits_for_connection: false, ..ClientOptions::default() };
+    let mut clients = Vec::new();
+    for urls in cluster.coordinators.iter().filter(|_| cluster.coordinators.len() > 1) {
+        let cluster = ClusterFile { coordinators: vec![urls.clone()], ..cluster.clone() };
+        clients.push(Client::connect_with_options(&cluster, &options).await?);
+    }
+    Ok(clients)
+}
+
 async fn fetch_trees(
     client: &Client,
+    coordinators: &[Client],
     cluster: &ClusterFile,
     name: Option<&str>,
 ) -> Result<Vec<Tree>> {
     let group_processes = cluster.processes.iter().filter(|process| process.role == Role::Group);
     let urls: BTreeSet<_> = group_processes.map(|process| process.metrics_url.as_str()).collect();
-    let pages = join_all(urls.into_iter().map(|url| fetch_text(url, METRICS_TIMEOUT)));
-    let (status, pages) = tokio::join!(client.get_status(), pages);
+    let pages = join_all(urls.into_iter().map(|url| fetch_text(url, VIEW_TIMEOUT)));
+    let views = join_all(
+        coordinators.iter().map(|client| tokio::time::timeout(VIEW_TIMEOUT, client.get_status())),
+    );
+    let (status, views, pages) = tokio::join!(client.get_status(), views, pages);
     // An unreachable group is shown without children. Its parent reports its state.
-    let groups: Groups = pages.iter().flatten().flat_map(|text| parse_groups(text)).collect();
+    let mut groups = Groups::new();
+    for (name, children) in pages.iter().flatten().flat_map(|text| parse_groups(text)) {
+        merge_view(groups.entry(name).or_default(), children);
+    }
 
     let mut trees = status?.trees;
+    for view in views.into_iter().flatten().flatten() {
+        let mut view: HashMap<_, _> =
+            view.trees.into_iter().map(|tree| (tree.name, tree.children)).collect();
+        for tree in &mut trees {
+            merge_view(&mut tree.children, view.remove(&tree.name).unwrap_or_default());
+        }
+    }
     if let Some(name) = name {
         trees.retain(|tree| tree.name == name);
         ensure!(!trees.is_empty(), "--tree: this client has no tree {name:?}");
@@ -93,6 +124,28 @@ async fn fetch_trees(
         name: tree.name,
     });
     Ok(trees.collect())
+}
+
+/// Adds another parent replica's `view` to `children`, and keeps the worse of each value.
+fn merge_view(children: &mut Vec<ChildStatus>, view: Vec<ChildStatus>) {
+    for other in view {
+        let Some(child) = children.iter_mut().find(|child| child.name == other.name) else {
+            children.push(other);
+            continue;
+        };
+        child.pooled_nonce_count = child.pooled_nonce_count.min(other.pooled_nonce_count);
+        child.fault = child.fault.take().or(other.fault);
+        let get_rank =
+            |replica: &ReplicaStatus| STATES.iter().position(|state| *state == replica.state);
+        let mut other_replicas = other.replicas.into_iter();
+        for (replica, other) in child.replicas.iter_mut().zip(&mut other_replicas) {
+            replica.latency_ms = replica.latency_ms.max(other.latency_ms);
+            if get_rank(&other) > get_rank(replica) {
+                replica.state = other.state;
+            }
+        }
+        child.replicas.extend(other_replicas);
+    }
 }
 
 fn build_nodes(children: &[ChildStatus], groups: &Groups, depth: usize) -> Vec<Node> {
