@@ -67,7 +67,16 @@ pub(crate) fn run(Arguments { output_dir, hosts, base_port, options }: Arguments
         })
     })?;
 
-    let mut cluster = write_cluster(&topology, &options, &plan, &output_dir, Path::new("nestsig"))?;
+    // Any other store is created on its host.
+    let is_store_copied = options.coordinators == 1 && options.store_dir.is_none();
+    let mut cluster = write_cluster(
+        &topology,
+        &options,
+        &plan,
+        &output_dir,
+        Path::new("nestsig"),
+        is_store_copied,
+    )?;
     let mut scripts = BTreeMap::new();
     for process in &plan.processes {
         let host_directory = get_host_directory(&process.host);
@@ -80,10 +89,7 @@ pub(crate) fn run(Arguments { output_dir, hosts, base_port, options }: Arguments
         // These paths consist of roles and names, which need no quoting.
         let script =
             scripts.entry(host_directory).or_insert_with(|| START_SCRIPT_HEADER.to_owned());
-        if entries[0].role == Role::Coordinator
-            && entries[0].replica == 0
-            && options.coordinators > 1
-        {
+        if entries[0].role == Role::Coordinator && entries[0].replica == 0 && !is_store_copied {
             let config_arguments = command[2..].join(" ");
             writeln!(
                 script,

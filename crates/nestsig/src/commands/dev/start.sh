@@ -1,7 +1,7 @@
 #!/bin/sh
 # Starts this host's processes in the background, except those that are already running.
 # NESTSIG is the absolute path of the binary, if it is not on PATH.
-# With --init-store, the host of the first coordinator creates the replicated store beforehand.
+# With --init-store, the host of the first coordinator first creates a store that was not copied to it.
 set -eu
 cd "$(dirname "$0")"
 # Nodes refuse secrets that other users can read, and not every copy preserves modes.

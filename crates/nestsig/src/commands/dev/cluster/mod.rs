@@ -34,7 +34,7 @@ pub(super) fn is_first_run(directory: &Path) -> bool {
 const WRITER_THREAD_COUNT: usize = 32;
 
 /// Writes the directory of every node in `plan`. Existing keys and records are kept, and all other
-/// files are replaced.
+/// files are replaced. With `creates_store`, the first run also creates an embedded store.
 ///
 /// In the returned file, each command starts with `program` and each `pid` is 0.
 pub(super) fn write_cluster(
@@ -43,6 +43,7 @@ pub(super) fn write_cluster(
     plan: &Plan,
     directory: &Path,
     program: &Path,
+    creates_store: bool,
 ) -> Result<ClusterFile> {
     let creation_marker = directory.join(CREATION_MARKER);
     let first_coordinator =
@@ -67,7 +68,9 @@ pub(super) fn write_cluster(
         anyhow::Ok(membership)
     })?;
     if creation_marker.exists() {
-        create_embedded_store(&first_coordinator.directory)?;
+        if creates_store {
+            create_embedded_store(&first_coordinator.directory)?;
+        }
         std::fs::remove_file(&creation_marker)?;
     }
 
