@@ -4,11 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result, ensure};
-use nestsig_config::{Name, files};
-use nestsig_runtime::AccessPolicy;
+use nestsig_config::files;
 use time::UtcDateTime;
-
-use crate::settings::build_access_policy;
 
 /// What an owner asks of a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,11 +109,6 @@ impl Cordon {
         );
         Ok(())
     }
-}
-
-/// Returns the policy that accepts links from `parents`, and from the owner of the node `name`.
-pub fn build_owner_access_policy(name: &Name, parents: &[Name]) -> AccessPolicy {
-    build_access_policy(&[parents, std::slice::from_ref(name)].concat())
 }
 
 /// Parses an owner's `frame`, passes it to `apply_request`, and logs the result.

@@ -37,7 +37,7 @@ pub fn parse_key(key: &HexBytes<33>) -> Result<PublicKey> {
 pub fn build_access_policy(inbound_names: &[Name]) -> AccessPolicy {
     AccessPolicy {
         inbound_names: inbound_names.iter().map(Name::to_string).collect(),
-        outbound_pins: None,
+        ..AccessPolicy::default()
     }
 }
 

@@ -10,7 +10,6 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::AccessPolicy;
 use crate::driver::Driver;
-use crate::owner::OwnerLinks;
 
 pub(crate) enum Command<M: StateMachine> {
     Update(Update<M>),
@@ -67,14 +66,14 @@ impl<M: StateMachine> Handle<M> {
         self.call_driver(|driver, now| function(&mut driver.machine, now)).await
     }
 
-    /// Passes the request on each link from the node's own name to `handle_request`, which runs on
-    /// the machine's thread. The access policy must accept that name.
+    /// Passes each frame from the [owner](crate::OwnerIdentity) to `handle_request`, which runs on the
+    /// machine's thread. The reply echoes the frame, or is the error.
     pub fn serve_owner(
         &self,
         handle_request: impl FnMut(&mut M, Instant, &[u8]) -> Result<(), String> + Send + 'static,
     ) {
         let _ = self.commands.send(Command::Control(Box::new(|driver, _| {
-            driver.owner_links = Some(OwnerLinks::new(Box::new(handle_request)));
+            driver.handle_owner_request = Box::new(handle_request);
         })));
     }
 

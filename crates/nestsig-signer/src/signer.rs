@@ -7,14 +7,12 @@ use std::time::Instant;
 use anyhow::Result;
 use nestsig_config::{PolicyConfig, SignerConfig, ValidSettings};
 use nestsig_host::audit_log::AuditLog;
-use nestsig_host::owner::{
-    Cordon, MarkerFile, OwnerRequest, build_owner_access_policy, handle_owner_frame,
-};
+use nestsig_host::owner::{Cordon, MarkerFile, OwnerRequest, handle_owner_frame};
 use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
 use nestsig_host::reload::{
     FixedFile, MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
 };
-use nestsig_host::settings::{generate_seed, load_credentials};
+use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
 use nestsig_host::{load_enrollments, load_valid_enrollments};
 use nestsig_musig::PublicKey;
 use nestsig_node::enrollment::Enrollments;
@@ -23,7 +21,7 @@ use nestsig_node::signer::{
     Policy, Signer, SignerEffect, SignerSettings, SigningKey, WitnessAddress,
 };
 use nestsig_runtime::process::{Signals, disable_core_dumps};
-use nestsig_runtime::{AccessPolicy, Dependency, Handle, IoThread, NodeOptions};
+use nestsig_runtime::{AccessPolicy, Dependency, Handle, IoThread, NodeOptions, OwnerIdentity};
 
 use crate::approver::Approver;
 use crate::audit::AuditLine;
@@ -186,7 +184,8 @@ impl NodeHost for SignerHost {
             config.witnesses.iter().map(|witness| (witness.address.to_string(), witness.pin.0));
         AccessPolicy {
             outbound_pins: Some(pins.collect()),
-            ..build_owner_access_policy(&config.node.name, &config.parents)
+            owner: OwnerIdentity::Name,
+            ..build_access_policy(&config.parents)
         }
     }
 

@@ -68,6 +68,7 @@ fn main() -> Result<()> {
         access_policy: AccessPolicy {
             inbound_names: ["parent".to_owned()].into(),
             outbound_pins: Some([(witness_address.to_string(), witness.pin)].into()),
+            ..AccessPolicy::default()
         },
         // `fork` copies only the calling thread.
         workers: WorkerPool::new(0)?,

@@ -1,8 +1,8 @@
 //! Turns authenticated connections into inbound links.
 
-use std::sync::Arc;
-
-use nestsig_tls::{Connection, HANDSHAKE_TIMEOUT, Listener, MAX_CONCURRENT_HANDSHAKES};
+use nestsig_tls::{
+    Connection, Credentials, HANDSHAKE_TIMEOUT, Identity, Listener, MAX_CONCURRENT_HANDSHAKES,
+};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tonic::Status;
@@ -13,6 +13,7 @@ use crate::link::Link;
 
 pub(super) async fn accept_links(
     mut listener: Listener,
+    credentials: Credentials,
     policy: watch::Receiver<AccessPolicy>,
     new_links: mpsc::UnboundedSender<NewLink>,
 ) {
@@ -20,12 +21,12 @@ pub(super) async fn accept_links(
     loop {
         tokio::select! {
             connection = listener.accept(), if handshakes.len() < MAX_CONCURRENT_HANDSHAKES => {
-                let rejection = policy.borrow().get_rejection(&connection.peer.name);
+                let rejection = policy.borrow().authorize_identity(&credentials, &connection.peer).err();
                 handshakes.spawn(accept_link(connection, rejection).in_current_span());
             }
             Some(result) = handshakes.join_next() => {
-                if let Ok(Some((peer_name, link))) = result {
-                    let _ = new_links.send(NewLink::Inbound { peer_name, link });
+                if let Ok(Some((peer, link))) = result {
+                    let _ = new_links.send(NewLink::Inbound { peer, link });
                 }
             }
         }
@@ -35,11 +36,11 @@ pub(super) async fn accept_links(
 async fn accept_link(
     connection: Connection,
     rejection: Option<Status>,
-) -> Option<(Arc<str>, Link)> {
+) -> Option<(Identity, Link)> {
     let Connection { stream, peer, remote_address, .. } = connection;
     let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, Link::accept(stream, rejection)).await;
     match result.unwrap_or(Err(nestsig_tls::Error::HandshakeTimeout.into())) {
-        Ok(link) => Some((peer.name, link)),
+        Ok(link) => Some((peer, link)),
         Err(error) => {
             tracing::warn!(peer = &*peer.name, %remote_address, %error, "cannot accept a link");
             None

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use nestsig_tls::{PublicKeyPin, Target};
+use nestsig_tls::{Credentials, Identity, PublicKeyPin, Target};
 use tonic::Status;
 
 use crate::link::STREAM_PROTOCOL;
@@ -12,19 +12,51 @@ use crate::link::STREAM_PROTOCOL;
 pub struct AccessPolicy {
     /// The names that may open a link: a node's parents, or a witness's signers.
     pub inbound_names: HashSet<String>,
+    /// Who else may open a link, to send an owner's requests.
+    pub owner: OwnerIdentity,
     /// The public key that must answer at each dialed address. If present, an address without an
     /// entry is never dialed.
     pub outbound_pins: Option<HashMap<String, PublicKeyPin>>,
 }
 
+/// How a node recognizes its owner.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum OwnerIdentity {
+    /// The node serves no owner.
+    #[default]
+    None,
+    /// By the node's name, which all its replicas have. It overrides `inbound_names`.
+    Name,
+    /// By this replica's name and key, unless the name is in `inbound_names`.
+    Key,
+}
+
 impl AccessPolicy {
-    /// Returns the status with which to reject a link from `name`, unless it is authorized.
-    pub(super) fn get_rejection(&self, name: &str) -> Option<Status> {
-        (!self.inbound_names.contains(name)).then(|| {
-            Status::permission_denied(format!(
+    /// Returns whether a link from `name` is the owner's, or the status with which to reject it.
+    pub(super) fn authorize_peer(
+        &self,
+        own_name: &str,
+        name: &str,
+        has_own_key: bool,
+    ) -> Result<bool, Status> {
+        match self.owner {
+            OwnerIdentity::Name if name == own_name => Ok(true),
+            _ if self.inbound_names.contains(name) => Ok(false),
+            OwnerIdentity::Key if name == own_name && has_own_key => Ok(true),
+            _ => Err(Status::permission_denied(format!(
                 "`{name}` is not in the `parents` or `signers` list of the node that it dialed"
-            ))
-        })
+            ))),
+        }
+    }
+
+    /// Like [`Self::authorize_peer`], for a new connection to a node with `credentials`.
+    pub(super) fn authorize_identity(
+        &self,
+        credentials: &Credentials,
+        peer: &Identity,
+    ) -> Result<bool, Status> {
+        let own = credentials.get_identity();
+        self.authorize_peer(&own.name, &peer.name, peer.pin == own.pin)
     }
 
     /// Returns what the server at `address` must prove, or `None` if it may not be dialed.

@@ -11,9 +11,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use bytes::Bytes;
 use nestsig_node::machine::{Event, LinkId, Metric, PeerId};
 use nestsig_node::outbox::SplicedFrame;
-use nestsig_tls::{Credentials, Listener};
+use nestsig_tls::{Credentials, Identity, Listener};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Interval, MissedTickBehavior};
@@ -23,7 +24,7 @@ use tracing::Instrument;
 
 use crate::link::{KEEPALIVE_INTERVAL, Link, LinkError, STREAM_PROTOCOL};
 use crate::timeline::{Timeline, Transfer};
-pub use access::AccessPolicy;
+pub use access::{AccessPolicy, OwnerIdentity};
 use dialer::Dialer;
 use open_link::{LentLink, OpenLink};
 use schedule::{LinkWaker, Schedule};
@@ -55,7 +56,7 @@ impl From<PeerId> for LinkKey {
 
 /// A link on its way from the task that performed its handshake, or links that a worker returns.
 enum NewLink {
-    Inbound { peer_name: Arc<str>, link: Link },
+    Inbound { peer: Identity, link: Link },
     Outbound { peer: PeerId, task_id: tokio::task::Id, link: Link },
     Returned(Vec<LentLink>),
 }
@@ -89,6 +90,8 @@ pub(crate) struct Network {
     scheduled_keys: VecDeque<LinkKey>,
     keepalive: Interval,
     events: VecDeque<Event>,
+    /// The frames on links from the node's owner.
+    pub(crate) owner_requests: VecDeque<(LinkId, Bytes)>,
     sent: Traffic,
     received: Traffic,
     closed_link_count: u64,
@@ -105,8 +108,12 @@ impl Network {
         let (new_link_sender, new_link_receiver) = mpsc::unbounded_channel();
         let acceptor = listener.map(|listener| {
             let listener = listener.with_protocol(STREAM_PROTOCOL);
-            let task =
-                acceptor::accept_links(listener, policy.subscribe(), new_link_sender.clone());
+            let task = acceptor::accept_links(
+                listener,
+                credentials.clone(),
+                policy.subscribe(),
+                new_link_sender.clone(),
+            );
             AbortOnDropHandle::new(tokio::spawn(task.in_current_span()))
         });
         let mut keepalive = tokio::time::interval(KEEPALIVE_INTERVAL);
@@ -127,6 +134,7 @@ impl Network {
             scheduled_keys: VecDeque::new(),
             keepalive,
             events: VecDeque::new(),
+            owner_requests: VecDeque::new(),
             sent: Traffic::default(),
             received: Traffic::default(),
             closed_link_count: 0,
@@ -147,7 +155,11 @@ impl Network {
         if !self.scheduled_keys.is_empty() {
             context.waker().wake_by_ref();
         }
-        if self.events.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        if self.events.is_empty() && self.owner_requests.is_empty() {
+            Poll::Pending
+        } else {
+            Poll::Ready(())
+        }
     }
 
     /// Writes the queued frames to the sockets, and reads from the sockets that have data.
@@ -164,9 +176,13 @@ impl Network {
             };
             let (start_time, earlier_byte_count) =
                 (self.timeline.start_event(), self.received.byte_count);
+            let is_owner = link.is_owner;
             let result = link.transfer_frames(|frame| {
                 self.received.count_frame(frame.len());
                 self.events.push_back(match key {
+                    LinkKey::Inbound(link) if is_owner => {
+                        return self.owner_requests.push_back((link, frame));
+                    }
                     LinkKey::Inbound(link) => Event::InboundFrame { link, frame },
                     LinkKey::Outbound(peer) => Event::OutboundFrame { peer, frame },
                 });
@@ -254,9 +270,20 @@ impl Network {
     }
 
     pub(crate) fn set_access_policy(&mut self, policy: AccessPolicy) {
+        let own_name = self.credentials.get_identity().name;
+        let get_rejection = |link: &OpenLink| match policy.authorize_peer(
+            &own_name,
+            &link.peer_name,
+            link.is_owner,
+        ) {
+            Ok(is_owner) => {
+                (is_owner != link.is_owner).then(|| Status::unavailable("the peer's role changed"))
+            }
+            Err(status) => Some(status),
+        };
         let mut rejections: Vec<_> = self
             .iterate_inbound_links()
-            .filter_map(|(key, name)| Some((key, policy.get_rejection(name)?)))
+            .filter_map(|(key, link)| Some((key, get_rejection(link)?)))
             .collect();
         for (&peer, dialer) in &mut self.dialers {
             let target = policy.get_target(&dialer.name, &dialer.address);
@@ -314,29 +341,33 @@ impl Network {
         }
     }
 
-    fn iterate_inbound_links(&self) -> impl Iterator<Item = (LinkKey, &str)> {
-        let links = self.links.iter().map(|(key, link)| (*key, &*link.peer_name));
+    fn iterate_inbound_links(&self) -> impl Iterator<Item = (LinkKey, &OpenLink)> {
+        let links = self.links.iter().map(|(key, link)| (*key, link));
         links.filter(|(key, _)| matches!(key, LinkKey::Inbound(_)))
     }
 
     fn admit_link(&mut self, new_link: NewLink) {
         match new_link {
-            NewLink::Inbound { peer_name, link } => {
-                if let Some(status) = self.get_rejection(&peer_name) {
+            NewLink::Inbound { peer, link } => match self.authorize_link(&peer) {
+                Ok(is_owner) => {
+                    self.last_link_id.0 += 1;
+                    let (link_id, peer_name) = (self.last_link_id, peer.name);
+                    self.insert_link(link_id.into(), peer_name.clone(), is_owner, link);
+                    if !is_owner {
+                        self.events.push_back(Event::InboundOpened { link: link_id, peer_name });
+                    }
+                }
+                Err(status) => {
                     tracing::warn!(error = status.message(), "cannot accept a link");
                     self.closing_links.spawn(link.close(status));
-                    return;
                 }
-                self.last_link_id.0 += 1;
-                self.insert_link(self.last_link_id.into(), peer_name.clone(), link);
-                self.events.push_back(Event::InboundOpened { link: self.last_link_id, peer_name });
-            }
+            },
             NewLink::Outbound { peer, task_id, link } => {
                 if let Some(dialer) = self.dialers.get_mut(&peer)
                     && dialer.finish_dialing(task_id)
                 {
                     let peer_name = dialer.name.clone();
-                    self.insert_link(peer.into(), peer_name, link);
+                    self.insert_link(peer.into(), peer_name, false, link);
                     self.events.push_back(Event::OutboundOpened { peer });
                 }
             }
@@ -354,19 +385,20 @@ impl Network {
     }
 
     /// Checks the policy again, since it may have changed during the handshake.
-    fn get_rejection(&self, peer_name: &str) -> Option<Status> {
-        let count = self.iterate_inbound_links().filter(|(_, name)| *name == peer_name).count();
+    fn authorize_link(&self, peer: &Identity) -> Result<bool, Status> {
+        let count =
+            self.iterate_inbound_links().filter(|(_, link)| link.peer_name == peer.name).count();
         if count >= MAX_INBOUND_LINKS_PER_NAME {
-            let reason = format!("`{peer_name}` already has the maximum of {count} links");
-            return Some(Status::resource_exhausted(reason));
+            let reason = format!("`{}` already has the maximum of {count} links", peer.name);
+            return Err(Status::resource_exhausted(reason));
         }
-        self.policy.borrow().get_rejection(peer_name)
+        self.policy.borrow().authorize_identity(&self.credentials, peer)
     }
 
-    fn insert_link(&mut self, key: LinkKey, peer_name: Arc<str>, link: Link) {
+    fn insert_link(&mut self, key: LinkKey, peer_name: Arc<str>, is_owner: bool, link: Link) {
         tracing::info!(peer = &*peer_name, address = self.get_dialed_address(key), "link opened");
         let waker = LinkWaker::new(key, self.schedule.clone());
-        self.links.insert(key, OpenLink::new(link, peer_name, waker));
+        self.links.insert(key, OpenLink::new(link, peer_name, is_owner, waker));
     }
 
     fn check_liveness(&mut self) {
@@ -392,6 +424,7 @@ impl Network {
         tracing::warn!(peer = &*link.peer_name, address, %reason, "link closed");
         self.closed_link_count += 1;
         match key {
+            LinkKey::Inbound(_) if link.is_owner => {}
             LinkKey::Inbound(link) => self.events.push_back(Event::InboundClosed { link }),
             LinkKey::Outbound(peer) => {
                 self.events.push_back(Event::OutboundClosed { peer });

@@ -17,6 +17,8 @@ pub(super) struct OpenLink {
     /// The frames that `link` has not been given.
     new_frames: Vec<SplicedFrame>,
     pub(super) peer_name: Arc<str>,
+    /// Whether the link is from the node's owner. The machine gets no event for such a link.
+    pub(super) is_owner: bool,
     waker: Arc<LinkWaker>,
 }
 
@@ -36,9 +38,14 @@ impl LentLink {
 }
 
 impl OpenLink {
-    pub(super) fn new(link: Link, peer_name: Arc<str>, waker: Arc<LinkWaker>) -> Self {
+    pub(super) fn new(
+        link: Link,
+        peer_name: Arc<str>,
+        is_owner: bool,
+        waker: Arc<LinkWaker>,
+    ) -> Self {
         waker.schedule_link();
-        Self { link: Some(link), new_frames: Vec::new(), peer_name, waker }
+        Self { link: Some(link), new_frames: Vec::new(), peer_name, is_owner, waker }
     }
 
     /// Returns the link with its frames queued, unless it is lent or they do not fit.

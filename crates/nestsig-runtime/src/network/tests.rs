@@ -2,7 +2,6 @@
 
 use std::future::poll_fn;
 
-use bytes::Bytes;
 use nestsig_tls::testing::TestAuthority;
 
 use super::*;
@@ -18,7 +17,8 @@ impl Pair {
         let [parent, child] = ["parent", "child"].map(|name| authority.issue_credentials(name));
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &child).unwrap();
         let address = listener.get_local_address().to_string();
-        let policy = AccessPolicy { inbound_names: ["parent".into()].into(), outbound_pins: None };
+        let policy =
+            AccessPolicy { inbound_names: ["parent".into()].into(), ..AccessPolicy::default() };
         let mut pair = Self([
             Network::new(parent, None, AccessPolicy::default()),
             Network::new(child, Some(listener), policy),

@@ -96,7 +96,7 @@ impl TestNode {
             listen: Some(([127, 0, 0, 1], port).into()),
             access_policy: AccessPolicy {
                 inbound_names: ["parent".into()].into(),
-                outbound_pins: None,
+                ..AccessPolicy::default()
             },
             workers,
         };

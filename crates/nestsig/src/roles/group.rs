@@ -10,14 +10,16 @@ use nestsig_host::{load_enrollments, load_valid_enrollments};
 use nestsig_musig::{GroupKey, PublicKey};
 use nestsig_node::group::{self, Group};
 use nestsig_node::parents::ParentLimits;
-use nestsig_runtime::{AccessPolicy, IoThread, NodeOptions, WorkerPool};
+use nestsig_runtime::{AccessPolicy, IoThread, NodeOptions, OwnerIdentity, WorkerPool};
 
-use nestsig_host::owner::{Cordon, build_owner_access_policy, handle_owner_frame};
+use nestsig_host::owner::{Cordon, handle_owner_frame};
 use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
 use nestsig_host::reload::{
     MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
 };
-use nestsig_host::settings::{convert_children, generate_seed, load_credentials};
+use nestsig_host::settings::{
+    build_access_policy, convert_children, generate_seed, load_credentials,
+};
 
 /// A group locks no memory, and each of its reservations needs one from every signer below it, so
 /// the signers' quotas are the effective limit.
@@ -72,14 +74,11 @@ fn start_group(
     let key = compute_key(&initial)?;
     let handle = thread.spawn_node(group, options, |effect, _| match effect {})?;
     let owner_cordon = cordon.clone();
-    // A parent of the same name is indistinguishable from the owner.
-    if !initial.parents.contains(&initial.node.name) {
-        handle.serve_owner(move |group, now, frame| {
-            let result = handle_owner_frame(frame, |request| owner_cordon.record_request(request));
-            group.set_cordoned(now, owner_cordon.is_set());
-            result
-        });
-    }
+    handle.serve_owner(move |group, now, frame| {
+        let result = handle_owner_frame(frame, |request| owner_cordon.record_request(request));
+        group.set_cordoned(now, owner_cordon.is_set());
+        result
+    });
     let host = Arc::new(GroupHost { initial: initial.clone(), key, cordon });
     Ok(RunningNode::new(handle, host, config_path, initial))
 }
@@ -96,7 +95,7 @@ impl NodeHost for GroupHost {
     type Config = GroupConfig;
 
     fn build_access_policy(config: &GroupConfig) -> AccessPolicy {
-        build_owner_access_policy(&config.node.name, &config.parents)
+        AccessPolicy { owner: OwnerIdentity::Key, ..build_access_policy(&config.parents) }
     }
 
     fn prepare_change(self: Arc<Self>, config: GroupConfig) -> Result<MachineChange<Group>> {

@@ -2,13 +2,15 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
 use nestsig_client::{Client, SignRequest};
-use nestsig_harness::{Cluster, Signal, wait_until};
+use nestsig_harness::{Cluster, run_command};
 use nestsig_proto::v1::{Culprit, ErrorCode};
 
 use crate::support::{
-    SMALL_TOPOLOGY, build_request, replace_text, start_cluster, wait_until_signing,
+    BINARY, SMALL_TOPOLOGY, build_request, reload_process, replace_text, start_cluster,
+    wait_until_signing,
 };
 use crate::workspace::Workspace;
 
@@ -16,11 +18,21 @@ fn get_directory(cluster: &Cluster, name: &str) -> PathBuf {
     cluster.get_process(name, 0).unwrap().data_dir.clone()
 }
 
-async fn reload_process(cluster: &Cluster, name: &str) {
-    cluster.send_signal(name, 0, Signal::SIGHUP).unwrap();
-    let has_reloaded =
-        async || cluster.read_log(name, 0).unwrap().contains("configuration reloaded");
-    wait_until("the process has reloaded", has_reloaded).await.unwrap();
+/// Restarts the coordinator with the name `pair`, and that group's TLS key unless `options` replaces it.
+async fn rename_coordinator(cluster: &Cluster, options: &str) {
+    let [coordinator, group] = ["coordinator", "pair"].map(|name| get_directory(cluster, name));
+    let script = format!(
+        "cp {group:?}/* .
+        nestsig certificate request --dir . {options}
+        nestsig ca issue --dir {:?} --name pair --host 127.0.0.1 --request tls.csr --output new.crt
+        nestsig certificate install --dir . --certificate new.crt
+        cp tls.crt tls.key {coordinator:?}",
+        cluster.directory().join("ca")
+    );
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    Workspace::new().run_script(".", &script).unwrap();
+    replace_text(&coordinator.join("config.toml"), r#"name = "coordinator""#, r#"name = "pair""#);
+    cluster.restart_process("coordinator", 0).await.unwrap();
 }
 
 async fn get_only_culprit(client: &Client, request: &SignRequest) -> Culprit {
@@ -40,19 +52,44 @@ async fn group_cannot_sign_for_another_tree_of_its_children() {
     wait_until_signing(&cluster.connect_client().await.unwrap(), "other").await;
 
     // The coordinator process takes the group's identity, which both signers accept as a parent.
-    let [coordinator, group] = ["coordinator", "pair"].map(|name| get_directory(&cluster, name));
-    let script = format!(
-        "nestsig certificate request --dir {group:?}
-        nestsig ca issue --dir {:?} --name pair --host 127.0.0.1 --request {group:?}/tls.csr --output tls.crt
-        cp tls.crt {group:?}/tls.key {coordinator:?}",
-        cluster.directory().join("ca")
-    );
-    Workspace::new().run_script(".", &script).unwrap();
-    replace_text(&coordinator.join("config.toml"), r#"name = "coordinator""#, r#"name = "pair""#);
-    cluster.restart_process("coordinator", 0).await.unwrap();
+    rename_coordinator(&cluster, "").await;
 
     let client = cluster.connect_client().await.unwrap();
     assert_eq!(get_only_culprit(&client, &build_request("other")).await.reason, "refused");
+}
+
+#[tokio::test]
+async fn reload_adds_and_removes_a_parent_with_the_name_of_its_group() {
+    let topology =
+        "signers = ['a', 'b', 'c']\ngroups.pair = ['a', 'b']\ntrees.main = ['pair', 'c']";
+    for options in ["--new-key", ""] {
+        let cluster = start_cluster(topology, &[]).await;
+        for child in ["pair", "c"] {
+            let [config_path, enrollments_path] = ["config.toml", "enrollments.jsonl"]
+                .map(|file_name| get_directory(&cluster, child).join(file_name));
+            replace_text(&enrollments_path, r#""parent":"coordinator""#, r#""parent":"pair""#);
+            replace_text(&config_path, r#"parents = ["coordinator"]"#, "parents = ['pair']");
+            assert!(reload_process(&cluster, child, 0).await);
+        }
+        rename_coordinator(&cluster, options).await;
+        let config_path = get_directory(&cluster, "pair").join("config.toml");
+        let client = cluster.connect_client().await.unwrap();
+        wait_until_signing(&client, "main").await;
+
+        cluster.restart_process("pair", 0).await.unwrap();
+        wait_until_signing(&client, "main").await;
+        replace_text(&config_path, "parents = ['pair']", "parents = ['other']");
+        assert!(reload_process(&cluster, "pair", 0).await);
+        let request = SignRequest { timeout_ms: Some(2000), ..build_request("main") };
+        let error = client.sign(request).await.unwrap_err();
+        let [culprit] = &error.culprits[..] else { panic!("expected one culprit: {error}") };
+        assert_eq!(culprit.path, ["pair"]);
+        // With the group's key, the former parent connects as the owner, so the group is not silent.
+        if !options.is_empty() {
+            assert_eq!((error.code(), culprit.reason.as_str()), (ErrorCode::Failed, "timeout"));
+        }
+        run_command(Command::new(BINARY).args(["cordon", "--config"]).arg(&config_path)).unwrap();
+    }
 }
 
 #[tokio::test]
@@ -81,7 +118,7 @@ async fn only_the_own_auditor_learns_the_path_inside_a_group() {
     workspace.run_script(".", &script).unwrap();
     replace_text(&carol.join("config.toml"), r#""allow-all""#, "'rules'\nfrozen = true");
     for name in ["pair", "bob", "carol"] {
-        reload_process(&cluster, name).await;
+        assert!(reload_process(&cluster, name, 0).await);
     }
 
     let (client, request) = (cluster.connect_client().await.unwrap(), build_request("main"));

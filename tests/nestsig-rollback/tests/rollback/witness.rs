@@ -77,7 +77,7 @@ impl TestWitness {
             listen: Some("127.0.0.1:0".parse().unwrap()),
             access_policy: AccessPolicy {
                 inbound_names: ["signer".to_owned()].into(),
-                outbound_pins: None,
+                ..AccessPolicy::default()
             },
             workers: WorkerPool::new(0).unwrap(),
         };
