@@ -11,14 +11,13 @@ import signal
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.commands import run_nestsig
 from support.processes import set_rate_limit
 from support.psbt import build_psbt, run_psbt_sign
 
 
-@known_issue
 def test_psbt_stops_at_rate_limit_below_own_auditor():
     with Cluster(write_topology(["a", "b", "c"], {"g": ["b", "c"]}, {"t": ["a", "g"]})) as cluster:
         audit_key = run_nestsig(

@@ -56,7 +56,9 @@ pub(super) async fn run_sessions(
     Ok(sessions.into_iter().flatten().collect())
 }
 
+/// A group with its own auditor hides the reason, and a slow approver has another, so every error
+/// that is not recorded counts.
 fn is_over_limit(error: &Error) -> bool {
-    error.code() == ErrorCode::Overloaded
+    matches!(error.code(), ErrorCode::Overloaded | ErrorCode::OutcomeUnknown)
         || error.culprits.iter().any(|culprit| culprit.reason == Reason::RateLimited.as_str())
 }

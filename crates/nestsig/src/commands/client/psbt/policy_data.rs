@@ -1,5 +1,7 @@
 //! What a signer's approver gets to see of a transaction. `docs/clients.md` defines the formats.
 
+use std::sync::Once;
+
 use anyhow::Result;
 use bitcoin::{Psbt, Transaction, TxOut, VarInt, consensus};
 use nestsig_client::Bytes;
@@ -49,7 +51,17 @@ impl PolicyData {
             Self::Summary(summary) if preimage.len() == PREIMAGE_BYTES => {
                 Some([SUMMARY_PREFIX, preimage, summary].concat().into())
             }
-            Self::Summary(_) | Self::TooLarge => None,
+            Self::Summary(_) => {
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| {
+                    crate::commands::print_warning(
+                        "a summary cannot describe an input's sighash type, so its policy_data is \
+                         absent; a signer whose approver needs it will refuse",
+                    );
+                });
+                None
+            }
+            Self::TooLarge => None,
         }
     }
 }
