@@ -1,19 +1,18 @@
 //! A Rust client with a runtime of its own.
 
 use std::os::fd::RawFd;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nestsig_client::{Client, ClientOptions, ClusterFile};
-use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::convert_error;
 use crate::request::parse_request;
 use crate::task::{CompletionQueue, Output, Task};
+use crate::{convert_error, lock_mutex};
 
 #[pyclass(frozen)]
 pub(crate) struct Connection {
@@ -41,7 +40,7 @@ impl Connection {
         future: impl Future<Output: Output> + Send + 'static,
     ) -> PyResult<Task> {
         self.check_process()?;
-        match &*self.runtime.lock() {
+        match &*lock_mutex(&self.runtime) {
             Some(runtime) => {
                 Ok(Task::spawn(runtime, tag.map(|tag| (self.completions.clone(), tag)), future))
             }
@@ -143,7 +142,7 @@ impl Connection {
     }
 
     fn close(&self) {
-        match self.runtime.lock().take() {
+        match lock_mutex(&self.runtime).take() {
             Some(runtime) if self.process_id == std::process::id() => runtime.shutdown_background(),
             runtime => std::mem::forget(runtime),
         }

@@ -4,12 +4,20 @@
 //! failover does not depend on the GIL, and the interpreter can exit at any time.
 
 mod connection;
+mod fork;
 mod request;
 mod task;
 mod watcher;
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+
+/// These are not `parking_lot`'s mutexes, which share locks that a forked child would inherit.
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 /// Converts an error with its causes. One with an operating system's code becomes an `OSError`.
 fn convert_error(error: impl std::error::Error + 'static) -> PyErr {
@@ -36,6 +44,8 @@ mod _native {
     #[pymodule_export]
     use crate::connection::Connection;
     use crate::convert_error;
+    #[pymodule_export]
+    use crate::fork::{finish_fork, prepare_fork};
     #[pymodule_export]
     use crate::request::RangeError;
     use crate::task::Output;

@@ -3,14 +3,15 @@
 use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use nestsig_client::{Error, ErrorCode};
-use parking_lot::{Condvar, Mutex};
 use pyo3::prelude::*;
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
+
+use crate::lock_mutex;
 
 /// The longest delay of a `KeyboardInterrupt`.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -44,7 +45,7 @@ impl CompletionQueue {
     }
 
     pub(crate) fn take_tags(&self) -> std::io::Result<Vec<u64>> {
-        let mut tags = self.tags.lock();
+        let mut tags = lock_mutex(&self.tags);
         if !tags.is_empty() {
             (&self.reader).read_exact(&mut [0])?;
         }
@@ -52,7 +53,7 @@ impl CompletionQueue {
     }
 
     fn push_tag(&self, tag: u64) {
-        let mut tags = self.tags.lock();
+        let mut tags = lock_mutex(&self.tags);
         if tags.is_empty() {
             // The socket is empty and this queue owns its other end, so the write succeeds.
             let _ = (&self.writer).write_all(&[0]);
@@ -82,7 +83,7 @@ impl Completion {
 
 impl Drop for Completion {
     fn drop(&mut self) {
-        *self.slot.output.lock() = Some(self.output.take().unwrap_or_else(|| {
+        *lock_mutex(&self.slot.output) = Some(self.output.take().unwrap_or_else(|| {
             Box::new(Err::<(), _>(Error::new(ErrorCode::OutcomeUnknown, "the client was closed")))
         }));
         self.slot.is_filled.notify_all();
@@ -119,7 +120,7 @@ impl Task {
     fn take_result(&self, python: Python<'_>, timeout_s: Option<f64>) -> PyResult<Option<String>> {
         let (started_at, timeout_s) = (Instant::now(), timeout_s.unwrap_or(f64::INFINITY));
         loop {
-            if let Some(mut output) = self.slot.output.lock().take() {
+            if let Some(mut output) = lock_mutex(&self.slot.output).take() {
                 return output.take_json().map(Some);
             }
             python.check_signals()?;
@@ -130,8 +131,12 @@ impl Task {
             let interval_s = remaining_s.min(SIGNAL_CHECK_INTERVAL.as_secs_f64());
             python.detach(|| {
                 let (output, interval) =
-                    (&mut self.slot.output.lock(), Duration::from_secs_f64(interval_s));
-                self.slot.is_filled.wait_while_for(output, |output| output.is_none(), interval);
+                    (lock_mutex(&self.slot.output), Duration::from_secs_f64(interval_s));
+                drop(
+                    self.slot
+                        .is_filled
+                        .wait_timeout_while(output, interval, |output| output.is_none()),
+                );
             });
         }
     }
@@ -139,6 +144,6 @@ impl Task {
     /// Drops the future, and a result that was not taken.
     fn cancel(&self) {
         self.abort_handle.abort();
-        self.slot.output.lock().take();
+        lock_mutex(&self.slot.output).take();
     }
 }

@@ -8,9 +8,9 @@ import threading
 
 import pytest
 from coincurve import PublicKeyXOnly
-from conftest import GENERATOR, TIMEOUT_MS, DevCluster
 
 import nestsig
+from conftest import GENERATOR, TIMEOUT_MS, DevCluster
 
 
 @pytest.mark.parametrize(

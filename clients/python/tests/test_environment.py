@@ -11,9 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import TIMEOUT_MS, DevCluster
 
 import nestsig
+from conftest import TIMEOUT_MS, DevCluster
 
 
 def test_generated_stubs_are_importable_beside_the_package(tmp_path: Path) -> None:

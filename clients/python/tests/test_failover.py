@@ -1,8 +1,7 @@
 """Failover through the binding. The Rust client's tests cover each of its rules."""
 
-from conftest import TIMEOUT_MS, DevCluster
-
 import nestsig
+from conftest import TIMEOUT_MS, DevCluster
 
 CLUSTER_OPTIONS = ["--coordinators", "3"]
 

@@ -9,6 +9,7 @@ import urllib.request
 from typing import Any
 
 import jsonschema
+
 from conftest import GENERATOR, TIMEOUT_MS, DevCluster
 
 EXAMPLES = {

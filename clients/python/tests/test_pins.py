@@ -3,9 +3,9 @@
 import dataclasses
 
 import pytest
-from conftest import GENERATOR, TIMEOUT_MS, DevCluster
 
 import nestsig
+from conftest import GENERATOR, TIMEOUT_MS, DevCluster
 
 
 def test_offline_keys_equal_those_of_the_coordinator(cluster: DevCluster) -> None:

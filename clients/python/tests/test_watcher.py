@@ -1,8 +1,7 @@
 """`NonceWatcher` against a running cluster."""
 
-from conftest import TIMEOUT_MS, DevCluster
-
 import nestsig
+from conftest import TIMEOUT_MS, DevCluster
 
 
 def test_each_lost_reservation_is_reported_once(

@@ -28,6 +28,7 @@ mod cluster;
 mod connection;
 mod dispatcher;
 mod driver;
+mod fork;
 pub mod metrics;
 mod pins;
 mod reply_format;
@@ -40,6 +41,7 @@ pub use cluster::{
     ClientTls, ClusterFile, ClusterFileError, CoordinatorUrls, Process, Role, TlsKeyHash,
 };
 pub use connection::parse_target;
+pub use fork::{ForkGuard, prepare_fork};
 pub use nestsig_proto::v1::call::Request;
 pub use nestsig_proto::v1::reply::Response;
 pub use nestsig_proto::v1::{

@@ -11,6 +11,7 @@ use nestsig_musig::{
 };
 use nestsig_proto::v1::Reply;
 
+use crate::fork::delay_fork;
 use crate::pins::parse_selector;
 use crate::reply_format::TYPE_MISMATCH;
 use crate::{Bytes, Error, ErrorCode, NonceStatus, Request, Response, Session, TreePins};
@@ -39,6 +40,7 @@ impl Expectation {
             _ => pins,
         };
         if let Some((pins, tree)) = pins.zip(request.get_tree()) {
+            let _guard = delay_fork();
             pins.get_top_node(tree)?;
         }
         Ok(Some(Arc::new(Self { request: request.clone(), pins: pins.cloned() })))
@@ -183,6 +185,7 @@ pub(crate) struct UnverifiedReply {
 /// Replaces each reply that does not verify with `outcome_unknown`, so that the call goes to
 /// another coordinator. Keys are derived and signatures are verified as batches.
 pub(crate) fn verify_replies(mut replies: Vec<UnverifiedReply>) -> Vec<Reply> {
+    let _guard = delay_fork();
     let mut claims = Vec::with_capacity(replies.len());
     let mut results: Vec<CheckResult> = (replies.iter_mut().enumerate())
         .map(|(index, reply)| {

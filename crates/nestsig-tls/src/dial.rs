@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::channel::oneshot;
 use futures::future::Shared;
@@ -21,6 +21,8 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 const TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The next address is tried this long after the previous one, as RFC 8305 recommends.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// The longest that a slow name server delays a `fork`.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Lookup = Shared<oneshot::Receiver<std::result::Result<Vec<SocketAddr>, String>>>;
 
@@ -92,6 +94,36 @@ fn start_lookup(host: &str) -> io::Result<Lookup> {
 
 fn lock_lookups() -> MutexGuard<'static, HashMap<String, Lookup>> {
     LOOKUPS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Keeps name lookups from starting, across a `fork`.
+#[must_use]
+pub struct SuspendedLookups {
+    lookups: MutexGuard<'static, HashMap<String, Lookup>>,
+    process_id: u32,
+}
+
+/// Waits for the lookups in progress, which may hold locks of the C library's resolver. One that
+/// outlasts this wait is blocked on its name server instead.
+pub fn suspend_lookups() -> SuspendedLookups {
+    let deadline = Instant::now() + SUSPENSION_TIMEOUT;
+    loop {
+        let lookups = lock_lookups();
+        if lookups.is_empty() || Instant::now() >= deadline {
+            return SuspendedLookups { lookups, process_id: std::process::id() };
+        }
+        drop(lookups);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+impl Drop for SuspendedLookups {
+    fn drop(&mut self) {
+        if self.process_id != std::process::id() {
+            // Their threads and waiting tasks exist only in the parent.
+            self.lookups.drain().for_each(std::mem::forget);
+        }
+    }
 }
 
 /// Opens a TCP connection to `address`.

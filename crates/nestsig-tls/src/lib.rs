@@ -22,7 +22,7 @@ use std::time::Duration;
 
 pub use connector::{Target, connect, create_channel, create_endpoint};
 pub use credentials::{CredentialFiles, Credentials, read_identity, read_signing_key};
-pub use dial::{Stage, race_attempts, resolve_host};
+pub use dial::{Stage, SuspendedLookups, race_attempts, resolve_host, suspend_lookups};
 pub use error::{Error, Result};
 pub use expiry::{Expiry, PeerExpiries};
 pub use identity::{Identity, PublicKeyPin, get_dns_name, parse_dns_name};

@@ -1,6 +1,7 @@
 //! An example approver. It reads `policy_data` as a PSBT or its summary, checks that the message
 //! is a Taproot sighash of that transaction, and enforces a spending limit. See `docs/policy.md`.
 
+mod ledger;
 mod limit;
 mod own_script;
 mod spend;
@@ -9,8 +10,7 @@ mod tls;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::{Mutex, PoisonError};
-use std::time::Instant;
+use std::sync::Arc;
 
 use bitcoin::Amount;
 use nestsig_proto::v1::approver_server::{Approver, ApproverServer};
@@ -19,7 +19,7 @@ use nestsig_tls::{Identity, Listener};
 use tonic::transport::{Error, Server};
 use tonic::{Request, Response, Status};
 
-use crate::limit::DailyLimit;
+use crate::ledger::Ledger;
 use crate::spend::verify_spend;
 
 /// Approves Taproot key path spends up to a daily limit.
@@ -37,11 +37,14 @@ pub struct Arguments {
     /// The most satoshis, fees included, to approve in any 24 hours.
     #[arg(long)]
     daily_limit_sat: u64,
+    /// The file of the approved transactions [default: spends.json in --tls-dir]
+    #[arg(long)]
+    state_file: Option<PathBuf>,
 }
 
 struct SpendingApprover {
     signer_name: String,
-    limit: Mutex<DailyLimit>,
+    ledger: Arc<Ledger>,
 }
 
 #[tonic::async_trait]
@@ -58,13 +61,16 @@ impl Approver for SpendingApprover {
                 self.signer_name
             )));
         }
-        let decision = verify_spend(request.get_ref()).and_then(|spend| {
-            self.limit
-                .lock()
-                .unwrap_or_else(PoisonError::into_inner)
-                .record_spend(Instant::now(), spend)
-        });
-        let reason = decision.err().map(|error| format!("{error:#}"));
+        let refusal = match verify_spend(request.get_ref()) {
+            Ok(spend) => {
+                let ledger = self.ledger.clone();
+                let task = tokio::task::spawn_blocking(move || ledger.record_spend(spend));
+                let result = task.await.unwrap_or_else(|error| Err(error.into()));
+                result.map_err(|error| Status::unavailable(format!("{error:#}")))?
+            }
+            Err(error) => Some(error),
+        };
+        let reason = refusal.map(|error| format!("{error:#}"));
         Ok(Response::new(ApproveResponse {
             is_approved: reason.is_none(),
             reason: reason.unwrap_or_default(),
@@ -77,10 +83,11 @@ impl Approver for SpendingApprover {
 pub fn bind_server(
     arguments: Arguments,
 ) -> anyhow::Result<(SocketAddr, impl Future<Output = Result<(), Error>>)> {
+    let state_path = arguments.state_file.unwrap_or_else(|| arguments.tls_dir.join("spends.json"));
     let credentials = tls::watch_credentials(arguments.tls_dir)?;
     let listener = Listener::bind(arguments.listen, &credentials)?;
-    let limit = Mutex::new(DailyLimit::new(Amount::from_sat(arguments.daily_limit_sat)));
-    let service = ApproverServer::new(SpendingApprover { signer_name: arguments.signer, limit });
+    let ledger = Arc::new(Ledger::open(state_path, Amount::from_sat(arguments.daily_limit_sat))?);
+    let service = ApproverServer::new(SpendingApprover { signer_name: arguments.signer, ledger });
     // After a pause it reads every call that timed out. h2's default closes the connection at 21.
     let router =
         Server::builder().http2_max_pending_accept_reset_streams(Some(16_384)).add_service(service);
@@ -102,8 +109,10 @@ mod tests {
         let mut request = Request::new(ApproveRequest { request_id, ..received });
         let identity = TestAuthority::generate().issue_credentials("a").get_identity();
         request.extensions_mut().insert(identity);
-        let limit = Mutex::new(DailyLimit::new(Amount::ZERO));
-        let approver = SpendingApprover { signer_name: "a".into(), limit };
+        let directory = tempfile::tempdir().unwrap();
+        let ledger =
+            Ledger::open(directory.path().join("spends.json"), Amount::ZERO).unwrap().into();
+        let approver = SpendingApprover { signer_name: "a".into(), ledger };
         assert_eq!(approver.approve(request).await.unwrap().get_ref().request_id, expected);
     }
 }

@@ -25,8 +25,8 @@ pub(crate) fn verify_spend(request: &ApproveRequest) -> Result<Spend> {
     }
 }
 
-/// Checks that `message` is the BIP-341 `SIGHASH_DEFAULT` key path sighash of an input of the PSBT
-/// in `policy_data`.
+/// Checks that `message` is the BIP-341 key path sighash, with `SIGHASH_DEFAULT` or `SIGHASH_ALL`,
+/// of an input of the PSBT in `policy_data`.
 ///
 /// That sighash covers every output and the amount and script of every input. If the PSBT
 /// misstates any of them, the signature is therefore invalid on the chain.
@@ -40,13 +40,15 @@ fn verify_psbt(message: &[u8], policy_data: &[u8]) -> Result<Spend> {
     let mut cache = SighashCache::new(transaction);
     let input_index = (0..prevouts.len())
         .find(|&index| {
-            cache
-                .taproot_key_spend_signature_hash(
-                    index,
-                    &Prevouts::All(&prevouts),
-                    TapSighashType::Default,
-                )
-                .is_ok_and(|sighash| sighash.as_byte_array() == message)
+            [TapSighashType::Default, TapSighashType::All].into_iter().any(|sighash_type| {
+                cache
+                    .taproot_key_spend_signature_hash(
+                        index,
+                        &Prevouts::All(&prevouts),
+                        sighash_type,
+                    )
+                    .is_ok_and(|sighash| sighash.as_byte_array() == message)
+            })
         })
         .context("message is not the sighash of any input of the PSBT")?;
 

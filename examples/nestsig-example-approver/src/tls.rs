@@ -1,4 +1,4 @@
-//! Loads the TLS files again when they change and on SIGHUP, because a restart would reset the spending limit.
+//! Loads the TLS files again when they change and on SIGHUP.
 
 use std::path::PathBuf;
 

@@ -8,12 +8,11 @@ Expected: the decision on a sighash type does not depend on the number of inputs
 """
 
 from support.approvers import set_approver, start_example_approver
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.psbt import build_version_0, encode_output, encode_u32, generate_outpoint, sign_psbt
 
 
-@known_issue
 def test_approver_sighash_all_depends_on_input_count():
     with create_two_signer_cluster() as cluster:
         set_approver(

@@ -15,7 +15,7 @@ import signal
 import time
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 
 DURATION_S, MAX_FORK_COUNT = 30 if IS_CONTROL else 90, 3000
@@ -56,7 +56,6 @@ async def fork_workers(settings):
     return MAX_FORK_COUNT, 0
 
 
-@known_issue
 def test_client_in_forked_child_hangs():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         fork_count, status = asyncio.run(fork_workers(nestsig.Cluster.load(cluster.cluster_file)))

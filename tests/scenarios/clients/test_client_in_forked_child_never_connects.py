@@ -11,7 +11,7 @@ import signal
 import time
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 
 FORK_COUNT = 200
@@ -33,7 +33,6 @@ def run_worker(settings):
         os._exit(exit_code)
 
 
-@known_issue
 def test_client_in_forked_child_never_connects():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         settings = nestsig.Cluster.load(cluster.cluster_file)

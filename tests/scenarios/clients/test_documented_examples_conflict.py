@@ -13,14 +13,13 @@ import secrets
 import subprocess
 import sys
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.commands import BINARY, REPOSITORY
 
 PAGES = ["README.md", "docs/api.md", "docs/clients.md", "clients/python/README.md"]
 
 
-@known_issue
 def test_documented_examples_conflict():
     conflicts = []
     with Cluster(write_topology(["a", "b"], {}, {"custody": ["a", "b"]})) as cluster:

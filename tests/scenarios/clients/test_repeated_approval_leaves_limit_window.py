@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from support.approvers import set_approver, start_example_approver
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path
@@ -38,7 +38,6 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 """
 
 
-@known_issue
 def test_repeated_approval_leaves_limit_window():
     with create_two_signer_cluster() as cluster:
         preload, offset_path = (

@@ -18,6 +18,7 @@ from ._errors import (
     RejectedError,
     UnauthorizedError,
 )
+from ._fork import register_fork_hooks
 from ._models import (
     ChildStatus,
     CounterpartySession,
@@ -34,6 +35,8 @@ from ._models import (
 from ._native import generate_id
 from ._sync_client import Client
 from ._watcher import AsyncNonceWatcher, NonceWatcher
+
+register_fork_hooks()
 
 __all__ = [
     "AsyncClient",
