@@ -16,7 +16,6 @@ use tokio::runtime::Builder;
 use tracing::Instrument;
 
 use crate::reload::{NodeHost, ReloadStatus, RunningNode};
-use crate::settings::load_pem_files;
 
 /// The arguments of a role that runs one node.
 #[derive(clap::Args)]
@@ -97,7 +96,7 @@ pub async fn serve_nodes<H: NodeHost>(
         monitor.clone().start_server(address).await?;
     }
     for handle in &monitor.nodes {
-        tokio::spawn(handle.get_credentials().clone().follow_files(load_pem_files));
+        tokio::spawn(handle.get_credentials().clone().follow_files(nestsig_tls::Credentials::load));
         let listen = handle.get_listen_address().map(tracing::field::display);
         let version = crate::VERSION;
         tracing::info!(node = handle.get_name(), listen, version, "started");

@@ -1,7 +1,7 @@
 //! Conversions from configuration files that several roles share.
 
 use anyhow::{Context, Result};
-use nestsig_config::{ChildConfig, HexBytes, Name, NodeConfig, TlsFiles, files};
+use nestsig_config::{ChildConfig, HexBytes, Name, NodeConfig, TlsFiles};
 use nestsig_musig::PublicKey;
 use nestsig_runtime::AccessPolicy;
 use nestsig_tls::{CredentialFiles, Credentials};
@@ -10,14 +10,9 @@ use zeroize::Zeroizing;
 /// Loads the TLS files of a node or client. The key file must be private.
 pub fn load_tls_files(tls: &TlsFiles) -> Result<Credentials> {
     let TlsFiles { ca, certificate, key, revoked_keys } = tls.clone();
-    let credentials = load_pem_files(&CredentialFiles { ca, certificate, key })?;
+    let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
     credentials.revoke_keys(revoked_keys.into_iter().map(|pin| pin.0));
     Ok(credentials)
-}
-
-pub(crate) fn load_pem_files(pem_files: &CredentialFiles) -> Result<Credentials> {
-    files::check_secret_mode(&pem_files.key)?;
-    Ok(Credentials::load(pem_files)?)
 }
 
 /// Loads a node's TLS files, whose certificate must name the node.

@@ -1,5 +1,6 @@
 //! The one parser of certificate and key files, for nodes, clients and commands.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use rustls::RootCertStore;
@@ -33,7 +34,13 @@ pub fn read_roots(path: &Path) -> Result<RootCertStore> {
 }
 
 /// Returns the first private key in a PEM file: PKCS #8, SEC 1 or PKCS #1.
+/// Like any secret, it is refused if all users can access it.
 pub fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
+    let mode = path.metadata().map_err(blame_file(path))?.permissions().mode() & 0o777;
+    if mode & 0o007 != 0 {
+        let reason = format!("secret is accessible to all users: expected mode 600, got {mode:o}");
+        return Err(blame_file(path)(reason));
+    }
     PrivateKeyDer::from_pem_slice(read_text(path)?.as_bytes())
         .map_err(|_| blame_file(path)("expected an unencrypted private key in PEM format"))
 }

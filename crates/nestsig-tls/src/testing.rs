@@ -2,6 +2,7 @@
 #![expect(clippy::unwrap_used, reason = "test support")]
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tempfile::TempDir;
@@ -42,6 +43,7 @@ impl TestAuthority {
         let directory = TempDir::new_in(&self.directory).unwrap().keep();
         let write_file = |name: &str, contents: String| {
             fs::write(directory.join(name), contents).unwrap();
+            fs::set_permissions(directory.join(name), fs::Permissions::from_mode(0o600)).unwrap();
             directory.join(name)
         };
         let certificate = parameters.signed_by(&key, &self.issuer).unwrap();

@@ -123,3 +123,14 @@ async fn streamed_connection_times_out_only_without_a_complete_preface() {
         assert_eq!(matches!(result, Ok(Err(_))), byte_count < 24, "{byte_count} bytes");
     }
 }
+
+#[test]
+fn key_that_all_users_can_access_is_refused() {
+    let authority = TestAuthority::generate();
+    let files = authority.issue_files("client");
+    for (mode, is_accepted) in [(0o640, true), (0o644, false), (0o602, false)] {
+        let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);
+        std::fs::set_permissions(&files.key, permissions).unwrap();
+        assert_eq!(Credentials::load(&files).is_ok(), is_accepted, "{mode:o}");
+    }
+}
