@@ -1,6 +1,7 @@
 """Keys come from the cluster file's pins, not from the coordinator."""
 
 import dataclasses
+import functools
 
 import pytest
 
@@ -39,3 +40,23 @@ def test_recorded_only_starts_no_session(client: nestsig.Client) -> None:
         client.sign("lookup", recorded_only=True, **arguments)
     session = client.sign("lookup", **arguments)
     assert client.sign("lookup", recorded_only=True, **arguments) == session
+
+
+def test_recorded_only_compares_the_reservation(client: nestsig.Client) -> None:
+    client.reserve_nonces({"used": 1, "unused": 1}, tree="main", timeout_ms=TIMEOUT_MS)
+    sign_commitment = functools.partial(
+        client.sign_with_counterparty,
+        "commitment",
+        tree="main",
+        message=b"",
+        channel=1,
+        taproot="bip86",
+        counterparty_key=GENERATOR,
+        counterparty_nonce=2 * GENERATOR,
+        timeout_ms=TIMEOUT_MS,
+    )
+    assert sign_commitment(nonce_id="used") == sign_commitment(nonce_id="used", recorded_only=True)
+    with pytest.raises(nestsig.ConflictError):
+        sign_commitment(nonce_id="unused", recorded_only=True)
+    with pytest.raises(nestsig.OutcomeUnknownError, match="cannot compare"):
+        sign_commitment(nonce_id="never-reserved", recorded_only=True)

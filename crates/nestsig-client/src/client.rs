@@ -1,7 +1,7 @@
 //! The client's public interface.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nestsig_proto::limits::{MAX_REQUEST_BYTES, MAX_TIMEOUT_MS, MIN_TIMEOUT_MS};
 use tokio::runtime::Handle;
@@ -9,7 +9,9 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::batch::execute_batch;
 use crate::connection::{CALL_OVERHEAD_BYTES, Connector, CredentialSource};
-use crate::dispatcher::{Callback, MAX_COORDINATOR_COUNT, Route, Submission, find_timeout_field};
+use crate::dispatcher::{
+    Callback, MAX_COORDINATOR_COUNT, Route, Submission, find_timeout_field, get_timeout,
+};
 use crate::driver::Driver;
 use crate::verification::Expectation;
 use crate::{
@@ -251,18 +253,44 @@ impl Client {
     }
 
     /// Returns the verified, recorded outcome of the signing `request`, and never starts it.
+    /// With a `nonce_id`, it also queries that reservation, whose nonce the result must have.
     pub async fn look_up_session(&self, request: &Request) -> Result<Session> {
         let session_id = request.get_session_id().unwrap_or_default().into();
         let timeout_ms = find_timeout_field(&mut request.clone()).and_then(|field| *field);
         let timeout_ms = timeout_ms.or(self.timeout_ms);
-        let lookup = Request::GetSession(SessionRequest { session_id, timeout_ms });
+        let mut lookup = Request::GetSession(SessionRequest { session_id, timeout_ms });
+        let deadline = Instant::now() + get_timeout(&mut lookup);
         let expectation = self.create_expectation(request)?;
         let submit =
             |callback| self.submit_with_expectation(lookup, Route::Any, expectation, callback);
-        match wait_for_callback(submit).await? {
-            Response::Session(session) => Ok(session),
-            _ => Err(create_reply_type_error()),
+        let Response::Session(session) = wait_for_callback(submit).await? else {
+            return Err(create_reply_type_error());
+        };
+        if let Some(nonce_id) = request.get_nonce_id() {
+            self.check_session_nonce(&session, nonce_id, deadline).await?;
         }
+        Ok(session)
+    }
+
+    async fn check_session_nonce(
+        &self,
+        session: &Session,
+        nonce_id: &str,
+        deadline: Instant,
+    ) -> Result<()> {
+        let remaining_ms = deadline.saturating_duration_since(Instant::now()).as_millis() as u32;
+        let timeout_ms = Some(remaining_ms.max(MIN_TIMEOUT_MS));
+        let query = Request::GetNonce(NonceRequest { nonce_id: nonce_id.into(), timeout_ms });
+        // The query's `not_found` must not read as that of the session.
+        let status = async { execute_typed!(self, query, NonceStatus) }.await.map_err(|error| {
+            let message = format!("cannot compare the result with nonce_id {nonce_id:?}: {error}");
+            Error::new(ErrorCode::OutcomeUnknown, message)
+        })?;
+        if status.public_nonce != session.public_nonce() {
+            let message = format!("the session is recorded with another nonce than {nonce_id:?}");
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        Ok(())
     }
 
     /// Returns the key that `tree`, `channel` and `taproot` select.
