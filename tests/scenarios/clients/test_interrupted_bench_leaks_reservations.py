@@ -1,4 +1,4 @@
-"""Expected: after Ctrl-C, `nestsig bench --channel-updates` has released its reservations, so that
+"""Expected: after SIGINT or SIGTERM, `nestsig bench` has released its reservations, so that
 other reservations get the quota.
 
 Reservations never expire, and the IDs of a run derive from a seed that is never printed. A signer's
@@ -20,14 +20,17 @@ from support.processes import get_process, read_metric
 from support.python_client import create_client
 
 
-@pytest.mark.parametrize("signal_name", ["SIGINT", "SIGTERM"])
-def test_interrupted_bench_leaks_reservations(signal_name):
+@pytest.mark.parametrize(
+    ("signal_name", "workload"),
+    [("SIGINT", "--channel-updates --channels"), ("SIGTERM", "--counterparty --reservations")],
+)
+def test_interrupted_bench_leaks_reservations(signal_name, workload):
     with (
         create_two_signer_cluster("--allow-counterparty", "--reserved-nonces", 4000) as cluster,
         create_client(cluster) as client,
     ):
         bench, history_path = start_bench(
-            cluster, "t", 100, 3 if IS_CONTROL else 30, "--channel-updates", "--channels", 3000
+            cluster, "t", 100, 3 if IS_CONTROL else 30, *workload.split(), 3000
         )
         signer = get_process(cluster, "a")
         require(
