@@ -19,11 +19,15 @@ Rejected: the longer timeout alone, which loses the nonce in any longer pause. A
 Claiming in parallel with the check, which would make a coordinator without a link block its peers for the whole timeout. Keeping a secret
 nonce to sign again, which promise 2 forbids.
 
+A second model tester found three regressions in the first version. A delayed answer to a check was never repeated, so checks now use
+`Repeat`. Checks that waited for a dead leaf counted against the links of healthy children, which now count only unanswered ones. And sessions that
+a pause had held reached a signer's rate limit together, so such requests now wait for it, and checks fail while one does.
+
 **Cost** One more round trip through the tree for each session with a reserved nonce, without curve arithmetic. Its effect on throughput was
 not measured. A tree whose round trip exceeds half of the timeout answers `outcome_unknown` first, and the repeat gets the signature. The
 link protocol has two new records behind a capability, and a child without it gets a Query. A stopped holder is now `failed` with `timeout`
 at the deadline, instead of `nonce_lost` after 250 ms. An attempt that was already sent is still lost if a link closes or a stall outlasts
-its timeout, and so is one that a rate limit or an unavailable approver refuses.
+its timeout, and so is one that an unavailable approver refuses.
 
 **Tests** In the simulator, `silent_holder_at_any_level_is_named_and_keeps_its_reservation`, `session_waits_for_a_closed_link_at_any_level`
 and `session_during_a_long_pause_of_the_witness_consumes_nothing`. Every simulated run also checks that a loss follows a restart, or a fault

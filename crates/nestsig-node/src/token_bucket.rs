@@ -20,4 +20,9 @@ impl TokenBucket {
         }
         has_token
     }
+
+    /// Returns from when the bucket has a token, unless none was ever taken.
+    pub(crate) fn get_refill_time(&self, rate: NonZeroU32) -> Option<Instant> {
+        (self.full_at? + BURST_DURATION / rate.get()).checked_sub(BURST_DURATION)
+    }
 }

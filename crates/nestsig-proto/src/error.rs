@@ -66,7 +66,11 @@ impl std::error::Error for Error {}
 
 impl fmt::Display for Culprit {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let node = if self.path.is_empty() { "counterparty".into() } else { self.path.join("/") };
+        let node = match (&self.path[..], &*self.reason) {
+            ([], "interrupted") => "coordinator".into(),
+            ([], _) => "counterparty".into(),
+            (path, _) => path.join("/"),
+        };
         write!(formatter, "{node}: {}", self.reason)
     }
 }

@@ -22,6 +22,8 @@ const FIRST_ROUND_INTERVAL: Duration = Duration::from_millis(40);
 #[derive(Clone, Copy, Default)]
 struct StageLoad {
     round_count: usize,
+    /// A lower bound on those of them that this child has answered, and that wait for another.
+    answered_count: usize,
     next_first_round_at: Option<Instant>,
 }
 
@@ -61,11 +63,21 @@ impl Shares {
     }
 
     pub(crate) fn remove_round(&mut self, flow: &FlowKey, stages: impl Iterator<Item = Stage>) {
-        stages.for_each(|stage| self.stages[stage.get_index()].round_count -= 1);
+        for stage in stages {
+            let stage = &mut self.stages[stage.get_index()];
+            stage.round_count -= 1;
+            stage.answered_count = stage.answered_count.saturating_sub(1);
+        }
         match self.flow_loads.get_mut(flow) {
             Some(FlowLoad { round_count: count @ 2.., .. }) => *count -= 1,
             _ => _ = self.flow_loads.remove(flow),
         }
+    }
+
+    /// Notes that only `count` of the rounds of `stage` still occupy its link.
+    pub(crate) fn set_unanswered_count(&mut self, stage: Stage, count: usize) {
+        let stage = &mut self.stages[stage.get_index()];
+        stage.answered_count = stage.round_count.saturating_sub(count);
     }
 
     /// Returns the number of unfinished rounds of `flow`.
@@ -104,9 +116,8 @@ impl Shares {
             Stage::Querying(_) => MAX_QUERYING_COUNT,
             Stage::Arithmetic | Stage::Recording => return usize::MAX,
         };
-        limit.saturating_sub(
-            self.stages[stage.get_index()].round_count + flow_load / HEADROOM_DIVISOR,
-        )
+        let StageLoad { round_count, answered_count, .. } = self.stages[stage.get_index()];
+        limit.saturating_sub(round_count - answered_count + flow_load / HEADROOM_DIVISOR)
     }
 }
 

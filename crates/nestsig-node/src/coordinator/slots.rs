@@ -156,6 +156,13 @@ impl Slots {
         self.shares.record_signature(now, &permit.flow);
     }
 
+    /// Takes, by [`ChildId`], the number of queries and checks that wait for each child.
+    pub(super) fn set_unanswered_queries(&mut self, counts: Vec<usize>) {
+        for (index, count) in counts.into_iter().enumerate() {
+            self.shares.set_unanswered_count(Stage::Querying(ChildId(index)), count);
+        }
+    }
+
     pub(super) fn get_shares(&self) -> &Shares {
         &self.shares
     }

@@ -19,7 +19,7 @@ struct Reply {
 
 enum Content {
     Signature([u8; 32]),
-    Nonce(Box<ChildRecord>),
+    Record(Box<ChildRecord>),
     /// It is not sent again.
     Failure,
 }
@@ -33,14 +33,14 @@ pub(super) struct SentReplies {
 }
 
 impl SentReplies {
-    /// Keeps the reply to a commit or signing request, and evicts the one with the lowest request ID at the limit.
+    /// Keeps the reply to a commit request, signing request or check, and evicts the one with the lowest request ID at the limit.
     pub(super) fn insert(&mut self, deadline: Instant, record: &ChildRecord) {
         let (request_id, content) = match *record {
             ChildRecord::PartialSignature { request_id, signature } => {
                 (request_id, Content::Signature(signature))
             }
-            ChildRecord::Nonce { request_id, .. } => {
-                (request_id, Content::Nonce(Box::new(record.clone())))
+            ChildRecord::Nonce { request_id, .. } | ChildRecord::NonceState { request_id, .. } => {
+                (request_id, Content::Record(Box::new(record.clone())))
             }
             ChildRecord::Failure { request_id, .. } => (request_id, Content::Failure),
             _ => return,
@@ -77,7 +77,7 @@ impl SentReplies {
             &Content::Signature(signature) => {
                 Some(ChildRecord::PartialSignature { request_id, signature })
             }
-            Content::Nonce(record) => Some(ChildRecord::clone(record)),
+            Content::Record(record) => Some(ChildRecord::clone(record)),
             Content::Failure => None,
         }
     }

@@ -1,7 +1,8 @@
 //! Answers whether a reserved nonce can sign.
 //!
 //! A signing request consumes its nonce whatever the result. A check therefore passes only if the witness
-//! of the nonce's incarnation has just answered, and the audit log accepts entries.
+//! of the nonce's incarnation has just answered, the audit log accepts entries, and no request waits for the
+//! rate limit.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -41,6 +42,8 @@ impl Signer {
         };
         if query.header.is_some() && self.replies.probe_audit_log_failure(now) {
             self.parents.reject_query(now, query, Reason::Unavailable);
+        } else if query.header.is_some() && !self.throttled_tasks.is_empty() {
+            self.parents.reject_query(now, query, Reason::RateLimited);
         } else if query.header.is_some() && self.witnesses.probe_unless_confirmed(now, id) {
             self.pending_checks.insert_check(id, query);
         } else if self.witnesses.is_responsive(now, id) {

@@ -128,6 +128,11 @@ impl PolicyEngine {
             .is_none_or(|rate| self.rate_limit.take_token(now, rate))
     }
 
+    /// Returns from when the rate limit allows another signature.
+    pub(super) fn get_refill_time(&self) -> Option<Instant> {
+        self.rate_limit.get_refill_time(self.policy.max_signatures_per_second?)
+    }
+
     /// Returns the enrollment or local rule that now forbids `task`, other than the rate limit.
     pub(super) fn find_violated_rule(
         &self,

@@ -1,9 +1,10 @@
-//! Faults of single signing requests and their replies.
+//! Faults of single signing requests, and of single replies.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use nestsig_node::machine::{Event, LinkId};
+use nestsig_node::wire::progress::PROGRESS_QUERY_FLAG;
 use nestsig_node::wire::{ChildRecord, ParentRecord, Record, decode_frame, encode_frame};
 use rand::RngExt;
 
@@ -37,7 +38,10 @@ impl Simulation {
             return frame;
         }
         rewrite_frame(&frame, |record| match record {
-            ChildRecord::PartialSignature { .. } if self.rng.random_ratio(percent, 100) => {
+            ChildRecord::PartialSignature { request_id, .. }
+            | ChildRecord::NonceState { request_id, .. }
+                if request_id & PROGRESS_QUERY_FLAG == 0 && self.rng.random_ratio(percent, 100) =>
+            {
                 let frame = encode_frame([record]);
                 self.schedule_task(delay, move |simulation| {
                     simulation.transmit_frame(id, socket, frame)

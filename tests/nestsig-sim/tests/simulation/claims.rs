@@ -1,8 +1,10 @@
 //! A session loses its reserved nonce only if a holder does, or if its attempt was sent and interrupted.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use nestsig_node::coordinator::call::{Call, ErrorCode, MIN_TIMEOUT, ReservationState};
+use nestsig_node::signer::Policy;
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation, StoreFault, WITNESS};
 
 use crate::reservations::{CHANNEL, create_reserved_session, execute_on_replica, query_state};
@@ -204,4 +206,24 @@ fn used_nonce_is_a_conflict_while_its_holder_is_silent() {
     simulation.execute_call(Call::ReleaseNonce { nonce_id: "n".into() }).unwrap();
     assert_eq!(simulation.wait_for_result(index).unwrap_err().code, ErrorCode::Conflict);
     assert_eq!(query_state(simulation, 0, "n"), ReservationState::Released);
+}
+
+#[test]
+fn burst_waits_for_a_rate_limit() {
+    let mut spec = create_spec();
+    let policy = Policy { max_signatures_per_second: NonZeroU32::new(10), ..Policy::default() };
+    spec.policies.insert("team-1".into(), policy);
+    let simulation = &mut start_simulation(spec);
+    let calls = Vec::from_iter(
+        (0..50).map(|index| create_reserved_session(simulation, &format!("n{index}"))),
+    );
+    for call in &calls {
+        simulation.submit_to_replica(0, call.clone());
+    }
+    simulation.run_for(Duration::from_millis(2050));
+    assert_eq!(simulation.read_metric("team-1", "signer_partial_signatures_total"), 30);
+    simulation.run_for(LONG_FAULT_DURATION);
+    for call in calls {
+        simulation.execute_call(call).unwrap();
+    }
 }

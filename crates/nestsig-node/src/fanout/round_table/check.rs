@@ -40,6 +40,7 @@ impl<T> RoundTable<T> {
                 continue;
             }
             let record = if replicas[peer].supports(Capabilities::CHECKS) {
+                replicas[peer].checks.record_request(now, request_id);
                 ParentRecord::Check { header, nonce_id: nonce.id }
             } else {
                 ParentRecord::Query { request_id, timeout: header.timeout, nonce_id: nonce.id }
