@@ -147,7 +147,7 @@ class Link:
         elif is_reserved and self.reserved.is_cancelled(header.attempt_id):
             self.queue_failure(header, Reason.NONCE_LOST)
         elif nonce_count >= MAX_NONCES or len(self.queued_replies) >= MAX_QUEUED_REPLIES:
-            self.queue_failure(header, Reason.QUOTA_EXCEEDED)
+            self.queue_failure(header, Reason.QUOTA_EXCEEDED, is_temporary=not is_reserved)
         else:
             self.issue_nonce(header, is_reserved=is_reserved)
 
@@ -206,14 +206,18 @@ class Link:
     def remove_nonce(self, nonce_id: bytes) -> SecretNonce | None:
         return self.pooled.pop(nonce_id, None) or self.reserved.remove_nonce(nonce_id)
 
-    def queue_failure(self, header: Header, reason: Reason) -> None:
+    def queue_failure(self, header: Header, reason: Reason, *, is_temporary: bool = False) -> None:
         if len(self.queued_replies) < MAX_QUEUED_REPLIES:
-            self.queued_replies.append(lambda: self.encode_failure(header, reason))
+            self.queued_replies.append(
+                lambda: self.encode_failure(header, reason, is_temporary=is_temporary)
+            )
 
-    def encode_failure(self, header: Header, reason: Reason) -> bytes:
+    def encode_failure(
+        self, header: Header, reason: Reason, *, is_temporary: bool = False
+    ) -> bytes:
         enrollment = self.signer.enrollments.get(header.tree_key)
         report = seal_report(
             enrollment.audit_key if enrollment else None, header.attempt_id, reason
         )
-        is_retryable = enrollment is not None and reason == Reason.NONCE_LOST
+        is_retryable = enrollment is not None and (is_temporary or reason == Reason.NONCE_LOST)
         return ChildRecord.FAILURE.encode_fields(header.request_id, bytes([is_retryable]), report)

@@ -196,15 +196,25 @@ impl Diagnoses {
         let Some(child_id) = own.map(|own| own.child_id).or(blocker) else {
             return Blame::Awaited(None);
         };
+        Blame::Awaited(Some(self.name_late_subtree(child_id, opened_at..now, own, replicas)))
+    }
+
+    /// Returns the culprit of a call that has the evidence `own`, and waited for `child_id` during `period`.
+    pub(super) fn name_late_subtree(
+        &self,
+        child_id: ChildId,
+        period: Range<Instant>,
+        own: Option<&Suspicion>,
+        replicas: &ReplicaSet,
+    ) -> Culprit {
         let finding = self.0.get(&child_id).and_then(|diagnosis| diagnosis.finding.as_ref());
         let finding = finding.filter(|finding| {
-            finding.covers_period(opened_at..now)
-                && own.is_none_or(|own| finding.explains_suspicion(own))
+            finding.covers_period(period) && own.is_none_or(|own| finding.explains_suspicion(own))
         });
         let path = match finding.map(|finding| &finding.suspicion).or(own) {
             Some(suspicion) => suspicion.culprit.path.clone(),
             None => vec![replicas.get_child_name(child_id).to_string()],
         };
-        Blame::Awaited(Some(Culprit::new(path, CulpritReason::Late)))
+        Culprit::new(path, CulpritReason::Late)
     }
 }

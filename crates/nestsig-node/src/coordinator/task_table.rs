@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::attempt::SessionRequest;
 use super::call::{Answer, CallError, Culprit, ErrorCode, Responder, TaskId};
 use super::task::Task;
 use super::timer_batches::TimerBatches;
@@ -215,13 +216,26 @@ impl TaskTable {
         }
     }
 
-    pub(super) fn expire_calls(&mut self, now: Instant) {
+    /// Answers the calls whose deadlines have passed. A follower has no round, and names what `find_culprit` returns.
+    pub(super) fn expire_calls(
+        &mut self,
+        now: Instant,
+        find_culprit: impl Fn(&SessionRequest) -> Option<Culprit>,
+    ) {
         self.deadlines.drop_unneeded(|id| self.entries.find_index(id).is_some());
         while let Some(ids) = self.deadlines.pop_due_batch(now) {
             for id in ids {
                 let message =
                     "the record store confirmed no outcome; repeat the call with the same ID";
-                self.answer_call(id, Err(CallError::new(ErrorCode::OutcomeUnknown, message)));
+                let follower =
+                    self.entries.get_mut(id).filter(|entry| entry.role == Role::Follower);
+                let error = match follower
+                    .and_then(|entry| find_culprit(entry.task.get_session_request()?))
+                {
+                    None => CallError::new(ErrorCode::OutcomeUnknown, message),
+                    culprit => CallError::report_lateness(culprit),
+                };
+                self.answer_call(id, Err(error));
             }
         }
     }

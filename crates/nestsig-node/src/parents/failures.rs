@@ -56,7 +56,9 @@ pub(super) struct UnsealedFailure {
 
 impl UnsealedFailure {
     pub(super) fn from_reason(request: FailedRequest, reason: Reason) -> Self {
-        let is_retryable = request.enrollment.is_some() && reason.is_retryable();
+        // A coordinator that cannot open the report must not take a full pool for a verdict.
+        let is_pool_full = reason == Reason::QuotaExceeded && !request.may_be_reserved;
+        let is_retryable = request.enrollment.is_some() && (reason.is_retryable() || is_pool_full);
         Self { request, is_retryable, is_loss: false, finding: reason.into(), inner: None }
     }
 

@@ -1,6 +1,8 @@
 //! Signing requests that wait for the external approver.
+//!
+//! While the approver is overloaded, requests queue here, where the wait is no part of a call's timeout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,6 +11,7 @@ use nestsig_musig::KeySelector;
 use nestsig_signer_core::Token;
 
 use super::signing::UnsignedTask;
+use crate::control::concurrency::ConcurrencyLimit;
 use crate::enrollment::Enrollment;
 use crate::hash::hash_parts;
 use crate::parents::RequestKey;
@@ -20,6 +23,8 @@ pub const MAX_APPROVER_CALLS: u8 = 3;
 /// must not get three times the load.
 const REQUESTS_PER_REPEAT: u32 = 4;
 const MAX_REPEAT_DEBT: u32 = 256 * REQUESTS_PER_REPEAT;
+/// A call that fails after this part of the policy's timeout has timed out. The approver's own timer may fire first.
+const MIN_TIMEOUT_SHARE: f64 = 0.9;
 
 /// Identifies an [`ApprovalRequest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,14 +67,28 @@ pub enum Approval {
 
 struct PendingApproval {
     task: UnsignedTask,
+    /// The policy's timeout, which runs from the first call.
+    timeout: Duration,
+    started_at: Option<Instant>,
     call_count: u8,
     failure_count: u8,
+}
+
+/// The end of a request's calls.
+struct FinishedCall {
+    started_at: Instant,
+    timeout: Duration,
+    is_answered: bool,
 }
 
 #[derive(Default)]
 pub(super) struct PendingApprovals {
     approvals: BTreeMap<ApprovalId, Box<PendingApproval>>,
     ids: BTreeMap<RequestKey, ApprovalId>,
+    /// The approvals whose first call has not started.
+    waiting_ids: BTreeSet<ApprovalId>,
+    limit: ConcurrencyLimit,
+    finished_calls: Vec<FinishedCall>,
     unsent_calls: Vec<ApprovalRequest>,
     /// The requests that have yet to pay for earlier repeats.
     repeat_debt: u32,
@@ -88,7 +107,7 @@ impl PendingApprovals {
     ) {
         let (request, context) = (&task.0.request, &task.0.context);
         // The margin lets the failure reach the parent before it reports a timeout instead.
-        let deadline = now + timeout.min((request.deadline - now) * 3 / 4);
+        let deadline = now + (request.deadline - now) * 3 / 4;
         self.request_count += 1;
         self.encoding_buffer.clear();
         context.selector.encode(&mut self.encoding_buffer);
@@ -106,17 +125,20 @@ impl PendingApprovals {
         );
         let (id, key) = (ApprovalId { deadline, salt }, request.key());
         self.ids.insert(key, id);
-        self.approvals
-            .insert(id, Box::new(PendingApproval { task, call_count: 0, failure_count: 0 }));
-        self.queue_call(now, key);
+        let pending =
+            PendingApproval { task, timeout, started_at: None, call_count: 0, failure_count: 0 };
+        self.approvals.insert(id, Box::new(pending));
+        self.waiting_ids.insert(id);
     }
 
     /// Queues a call for the request `key`, if it is waiting and has calls left.
     pub(super) fn queue_call(&mut self, now: Instant, key: RequestKey) {
         if let Some(&id) = self.ids.get(&key)
             && let Some(pending) = self.approvals.get_mut(&id)
+            && pending.started_at.is_some()
             && pending.call_count < MAX_APPROVER_CALLS
-            && (pending.call_count == 0 || self.repeat_debt < MAX_REPEAT_DEBT)
+            && (pending.call_count == 0
+                || self.repeat_debt < MAX_REPEAT_DEBT && self.waiting_ids.is_empty())
         {
             self.repeat_debt = match pending.call_count {
                 0 => self.repeat_debt.saturating_sub(1),
@@ -135,7 +157,27 @@ impl PendingApprovals {
         }
     }
 
-    pub(super) fn drain_calls(&mut self) -> impl Iterator<Item = ApprovalRequest> {
+    /// Returns the calls to make now.
+    pub(super) fn drain_calls(&mut self, now: Instant) -> impl Iterator<Item = ApprovalRequest> {
+        let demand_count = self.approvals.len() + self.finished_calls.len();
+        for FinishedCall { started_at, timeout, is_answered } in self.finished_calls.drain(..) {
+            if is_answered {
+                self.limit.record_answer(now, started_at, started_at + timeout, demand_count);
+            } else if now - started_at >= timeout.mul_f64(MIN_TIMEOUT_SHARE) {
+                self.limit.record_timeout(now, started_at, demand_count - self.waiting_ids.len());
+            }
+        }
+        while self.limit.admits_call(now, self.approvals.len() - self.waiting_ids.len())
+            && let Some(id) = self.pop_waiting_id(now)
+            && let Some(mut pending) = self.approvals.remove(&id)
+        {
+            let id = ApprovalId { deadline: id.deadline.min(now + pending.timeout), ..id };
+            let key = pending.task.0.request.key();
+            pending.started_at = Some(now);
+            self.ids.insert(key, id);
+            self.approvals.insert(id, pending);
+            self.queue_call(now, key);
+        }
         self.unsent_calls.drain(..)
     }
 
@@ -152,11 +194,11 @@ impl PendingApprovals {
                 return None;
             }
         }
-        self.remove(id)
+        self.finish_approval(id, approval != Approval::Unavailable)
     }
 
     pub(super) fn pop_expired(&mut self, now: Instant) -> Option<UnsignedTask> {
-        self.remove(*self.approvals.keys().next().filter(|id| id.deadline <= now)?)
+        self.finish_approval(*self.approvals.keys().next().filter(|id| id.deadline <= now)?, false)
     }
 
     pub(super) fn remove_if(
@@ -169,11 +211,33 @@ impl PendingApprovals {
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        self.approvals.keys().next().map(|id| id.deadline)
+        let deadline = self.approvals.keys().next().map(|id| id.deadline);
+        deadline.into_iter().chain(self.limit.get_next_timeout()).min()
+    }
+
+    /// Returns the oldest waiting request, or the newest if the call of that one would be cut short.
+    fn pop_waiting_id(&mut self, now: Instant) -> Option<ApprovalId> {
+        let oldest_id = self.waiting_ids.first()?;
+        if now + self.approvals.get(oldest_id)?.timeout <= oldest_id.deadline {
+            self.waiting_ids.pop_first()
+        } else {
+            self.waiting_ids.pop_last()
+        }
+    }
+
+    fn finish_approval(&mut self, id: ApprovalId, is_answered: bool) -> Option<UnsignedTask> {
+        let PendingApproval { started_at, timeout, .. } = **self.approvals.get(&id)?;
+        self.finished_calls.extend(started_at.map(|started_at| FinishedCall {
+            started_at,
+            timeout,
+            is_answered,
+        }));
+        self.remove(id)
     }
 
     fn remove(&mut self, id: ApprovalId) -> Option<UnsignedTask> {
         let task = self.approvals.remove(&id)?.task;
+        self.waiting_ids.remove(&id);
         self.ids.remove(&task.0.request.key());
         Some(task)
     }

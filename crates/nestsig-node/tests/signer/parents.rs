@@ -58,6 +58,19 @@ fn parent_cannot_take_the_guarantee_of_another() {
 }
 
 #[test]
+fn full_quota_is_retryable_only_for_a_pooled_nonce() {
+    for is_reserved in [false, true] {
+        let mut network = Network::start();
+        assert!((0..200).any(|_| network.request_nonce(is_reserved) == QUOTA_EXCEEDED));
+        let is_retryable = network.iter_records().find_map(|record| match record {
+            ChildRecord::Failure { failure, .. } => Some(failure.is_retryable),
+            _ => None,
+        });
+        assert_eq!(is_retryable, Some(!is_reserved));
+    }
+}
+
+#[test]
 fn full_reserved_quota_refuses_without_evicting() {
     let mut network = Network::start();
     let nonces = [(); 15].map(|()| network.commit_nonce(true));

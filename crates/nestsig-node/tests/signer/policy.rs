@@ -78,6 +78,28 @@ fn only_a_timely_approval_signs() {
 }
 
 #[test]
+fn requests_wait_in_the_signer_after_calls_time_out_at_the_approver() {
+    let (mut network, timeout) = (Network::start(), Duration::from_millis(500));
+    set_policy(&mut network, Policy { approver_timeout: Some(timeout), ..APPROVER });
+    let start_requests = |network: &mut Network| {
+        [(); 4]
+            .map(|()| network.commit_nonce(false))
+            .map(|nonce| network.start_signing(nonce, TREE_KEY))
+    };
+    let request_ids = start_requests(&mut network);
+    network.advance_clock(timeout);
+    assert_eq!(request_ids.map(|id| network.get_reply(id)), [Some(UNAVAILABLE); 4]);
+
+    let request_ids = start_requests(&mut network);
+    for indexes in [4..6, 6..8] {
+        assert_eq!(network.approval_requests.len(), indexes.end);
+        network.advance_clock(timeout * 3 / 5);
+        indexes.for_each(|index| answer_approval(&mut network, index, Approval::Approved));
+    }
+    assert_eq!(request_ids.map(|id| network.get_reply(id)), [Some(Reply::Signed); 4]);
+}
+
+#[test]
 fn approval_does_not_override_a_later_freeze_or_unenrollment() {
     let frozen = Policy { is_frozen: true, ..Policy::default() };
     for (enrollments, policy) in

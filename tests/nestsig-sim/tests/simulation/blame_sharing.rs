@@ -136,3 +136,16 @@ fn pause_of_the_coordinator_is_evidence_against_no_child() {
         }
     }
 }
+
+#[test]
+fn repeat_that_ends_before_its_session_names_the_missing_subtree() {
+    for (fault, path) in
+        [(Fault::Crash, LEAF_PATH), (Fault::Dishonest(Misbehavior::EvasiveWithholding), "desk")]
+    {
+        let simulation = &mut start_simulation(create_distant_spec(100, false));
+        simulation.inject_fault("team-1", 0, fault);
+        let call = Call::Sign(simulation.create_sign_call("custody"));
+        simulation.submit_call(call.clone(), Duration::from_secs(10));
+        assert_culprit(&simulation.execute_call(call), ErrorCode::OutcomeUnknown, path, "late");
+    }
+}

@@ -98,3 +98,21 @@ fn stall_that_follows_another_rejects_nothing() {
         assert_no_rejection(&simulation.wait_for_calls(first..end), case);
     }
 }
+
+#[test]
+fn slow_standby_does_not_keep_the_load_from_the_first_replica() {
+    let simulation = &mut start_simulation(create_distant_spec(0, false).with_replicas("ops-1", 2));
+    simulation.inject_fault("ops-1", 1, Fault::SerialSigning(Duration::from_millis(4)));
+    simulation.inject_fault("ops-1", 1, Fault::SlowJobs(Duration::from_millis(1000)));
+    run_sessions(simulation, "small", 1000, 2000);
+    simulation.inject_fault("ops-1", 0, Fault::Pause);
+    run_sessions(simulation, "small", 1000, 1000);
+    simulation.clear_faults("ops-1", 0);
+    run_sessions(simulation, "small", 1000, 2000);
+    let calls = run_sessions(simulation, "small", 1000, 6000);
+    let entries = simulation.wait_for_calls(calls);
+    assert_answers(&entries, &["ok"], "after the pause");
+    let slow_count =
+        entries.iter().filter(|entry| entry.latency > Duration::from_millis(250)).count();
+    assert!(slow_count < entries.len() / 100, "{slow_count} sessions took over 250 ms");
+}

@@ -1,0 +1,19 @@
+# A slow standby kept the load from a healthy replica
+
+**Found by** a model tester, in the area of the signing path.
+
+**Scripts** `slow_standby_idles_healthy_replica`.
+
+**Symptom** After a pause of the first replica, a standby with less throughput got nearly all requests for seconds, and thousands
+of sessions were not signed.
+
+**Cause** Every limit on a replica grew with its own latency, so the standby stayed healthy, and its unserved refills covered the
+pool's whole deficit.
+
+**Fix** A replica whose oldest refill or signing request is older than four of a sibling's medians plus 150 ms counts as starved:
+it gets no refills, and those that it owes are requested elsewhere. Withdrawing its nonces too was rejected, because that would
+also hit a first replica under overload.
+
+**Cost** The nonces that it still owes arrive later, and their sessions are slow or hedged.
+
+**Tests** `recovery::slow_standby_does_not_keep_the_load_from_the_first_replica`.
