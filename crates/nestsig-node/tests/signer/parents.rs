@@ -58,6 +58,18 @@ fn parent_cannot_take_the_guarantee_of_another() {
 }
 
 #[test]
+fn pool_of_one_parent_replica_leaves_nonces_to_another() {
+    let mut network = Network::start();
+    network.open_link(LinkId(2), "parent");
+    let counts = [LINK, LinkId(2)].map(|link| {
+        network.link = link;
+        network.send_records(&[ParentRecord::Refill { count: u32::MAX, is_urgent: true }]);
+        network.count_pooled_nonces()
+    });
+    assert_eq!(counts, [90, 23]);
+}
+
+#[test]
 fn full_quota_is_retryable_only_for_a_pooled_nonce() {
     for is_reserved in [false, true] {
         let mut network = Network::start();

@@ -88,7 +88,7 @@ fn requests_wait_in_the_signer_after_calls_time_out_at_the_approver() {
     };
     let request_ids = start_requests(&mut network);
     network.advance_clock(timeout);
-    assert_eq!(request_ids.map(|id| network.get_reply(id)), [Some(UNAVAILABLE); 4]);
+    assert_eq!(request_ids.map(|id| network.get_reply(id)), [const { Some(UNAVAILABLE) }; 4]);
 
     let request_ids = start_requests(&mut network);
     for indexes in [4..6, 6..8] {
@@ -96,7 +96,7 @@ fn requests_wait_in_the_signer_after_calls_time_out_at_the_approver() {
         network.advance_clock(timeout * 3 / 5);
         indexes.for_each(|index| answer_approval(&mut network, index, Approval::Approved));
     }
-    assert_eq!(request_ids.map(|id| network.get_reply(id)), [Some(Reply::Signed); 4]);
+    assert_eq!(request_ids.map(|id| network.get_reply(id)), [const { Some(Reply::Signed) }; 4]);
 }
 
 #[test]
