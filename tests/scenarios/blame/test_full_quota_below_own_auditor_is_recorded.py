@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from support.api import count_answers, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_topology
 from support.commands import run_nestsig
 from support.concurrency import start_thread
@@ -23,7 +23,6 @@ from support.http2 import create_clients, create_sessions, send_at_rate
 from support.processes import get_process
 
 
-@known_issue
 def test_full_quota_below_own_auditor_is_recorded():
     with Cluster(write_topology(list("abc"), {"g": ["b", "c"]}, {"t": ["a", "g"]})) as cluster:
         auditor_directory, signer = (

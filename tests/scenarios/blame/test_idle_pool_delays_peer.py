@@ -9,14 +9,13 @@ import time
 from pathlib import Path
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_outcomes, finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, replace_text
 from support.processes import restart_with_log
 
 
-@known_issue
 def test_idle_pool_delays_peer():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         [signer] = cluster.find_processes("signer", "a")

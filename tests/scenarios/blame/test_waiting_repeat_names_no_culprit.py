@@ -8,13 +8,12 @@ left out.
 import time
 
 from support.api import get_culprit_paths, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread
 from support.processes import get_process
 
 
-@known_issue
 def test_waiting_repeat_names_no_culprit():
     with Cluster(write_small_topology()) as cluster:
         cluster.wait_until_signing("t")
