@@ -79,7 +79,16 @@ pub struct Engine {
     /// Set before compactions are cancelled.
     pub(super) is_closing: AtomicBool,
     /// Declared last, so that it is released after RocksDB has closed its files.
-    _directory_lock: File,
+    _directory_lock: DirectoryLock,
+}
+
+struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing the file would keep the lock while a forked child still shares the descriptor.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
 }
 
 impl Engine {
@@ -126,7 +135,7 @@ impl Engine {
             horizon: Mutex::default(),
             is_closing: AtomicBool::new(false),
             rocksdb,
-            _directory_lock: directory_lock,
+            _directory_lock: DirectoryLock(directory_lock),
         };
         engine.finish_opening(mode).map_err(|error| OpenError::from_store(directory, error))?;
         Ok(engine)
