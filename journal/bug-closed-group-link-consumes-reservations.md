@@ -32,3 +32,7 @@ its timeout, and so is one that an unavailable approver refuses.
 **Tests** In the simulator, `silent_holder_at_any_level_is_named_and_keeps_its_reservation`, `session_waits_for_a_closed_link_at_any_level`
 and `session_during_a_long_pause_of_the_witness_consumes_nothing`. Every simulated run also checks that a loss follows a restart, or a fault
 after the claiming call began.
+
+Two faults remain while a cluster mixes this release with the previous one, and their scenarios are expected to fail. Below an old group, a dead holder
+is reported as that group's `unavailable`, since only a signing request would bring a report. And an old coordinator answers `invalid_request` for an
+ID that was released without a reservation, and takes the path of a recorded loss for one name.

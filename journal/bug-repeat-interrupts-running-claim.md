@@ -18,3 +18,5 @@ deadline in the record, which would depend on synchronized clocks.
 coordinator of the previous release still races, until it is upgraded.
 
 **Tests** `repeats_wait_for_a_coordinator_that_pauses_at_any_step` and `one_repeat_takes_over_the_unsent_claim_of_a_crashed_coordinator`.
+A seeded run required the first repeat after its faults to be final. For a claim that one of several coordinators left when it stopped, it now
+requires that of a second repeat, 10 s later.

@@ -47,8 +47,8 @@ enum Candidacy {
     Unidentified,
     /// Its process has replaced the issuer at this address.
     Successor,
-    /// It was the issuer when its link closed.
-    DisconnectedIssuer,
+    /// It has the issuer's tag, or had it when its link closed. Two starts of one machine image can share a
+    /// tag, so an open link does not outweigh the recorded index.
     Issuer,
 }
 
@@ -58,7 +58,9 @@ impl ReplicaSet {
         if nonce.generation.is_some() {
             return nonce.peer;
         }
-        let rank_peer = |peer: &PeerId| (self.assess_candidate(*peer, nonce), *peer == nonce.peer);
+        let rank_peer = |peer: &PeerId| {
+            (self.assess_candidate(*peer, nonce), *peer == nonce.peer, self[*peer].is_connected())
+        };
         self.get_child(nonce.peer).peers.iter().copied().max_by_key(rank_peer).unwrap_or(nonce.peer)
     }
 
@@ -98,8 +100,7 @@ impl ReplicaSet {
         let (replica, tag) = (&self[peer], get_issuer_tag(&nonce.id));
         let is_identified = replica.is_connected() && replica.supports(Capabilities::REPLICA_TAGS);
         match (replica.tags.is_latest(tag), is_identified) {
-            (true, true) => Candidacy::Issuer,
-            (true, false) => Candidacy::DisconnectedIssuer,
+            (true, _) => Candidacy::Issuer,
             _ if replica.tags.is_replaced(tag) => Candidacy::Successor,
             (false, false) => Candidacy::Unidentified,
             (false, true) => Candidacy::OtherProcess,
