@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 
 use super::Engine;
+use super::directory::parse_file_number;
 use super::recovery::{list_logs, read_manifest_name};
 use super::watermark::WATERMARK_FILE_NAME;
 
@@ -23,11 +24,8 @@ impl NewestLog {
         if !is_listing_due && known_path.as_deref().is_some_and(Path::exists) {
             return Ok(());
         }
-        let parse_number = |path: &Option<PathBuf>| -> Option<u64> {
-            path.as_ref()?.file_stem()?.to_str()?.parse().ok()
-        };
-        let newest_path =
-            list_logs(directory)?.into_iter().map(Some).max_by_key(parse_number).flatten();
+        let parse_number = |path: &Option<PathBuf>| path.as_deref().and_then(parse_file_number);
+        let newest_path = list_logs(directory)?.pop();
         if newest_path.is_none() || parse_number(&newest_path) < parse_number(&known_path) {
             return Err(build_deletion_error("the write-ahead log"));
         }

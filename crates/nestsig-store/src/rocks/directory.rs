@@ -61,6 +61,18 @@ pub(super) fn list_files(directory: &Path, extension: &str) -> io::Result<Vec<Pa
     Ok(paths)
 }
 
+/// Returns RocksDB's files with `extension`, from oldest to newest. Their names are decimal numbers.
+pub(super) fn list_numbered_files(directory: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
+    let mut paths = list_files(directory, extension)?;
+    paths.retain(|path| parse_file_number(path).is_some());
+    paths.sort_by_key(|path| parse_file_number(path));
+    Ok(paths)
+}
+
+pub(super) fn parse_file_number(path: &Path) -> Option<u64> {
+    path.file_stem()?.to_str()?.parse().ok()
+}
+
 /// Returns whether the file system can hold the table files that recovery creates from the
 /// write-ahead logs in `directory` and in a database below it. It needs blocks, inodes and quota.
 pub fn has_space_for_recovery(directory: &Path) -> io::Result<bool> {
@@ -71,8 +83,9 @@ pub fn has_space_for_recovery(directory: &Path) -> io::Result<bool> {
 
     let entries = fs::read_dir(directory)?.flatten();
     let subdirectories = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
-    let nested_logs = subdirectories.flat_map(|entry| list_files(&entry.path(), "log")).flatten();
-    let logs = list_files(directory, "log")?.into_iter().chain(nested_logs);
+    let nested_logs =
+        subdirectories.flat_map(|entry| list_numbered_files(&entry.path(), "log")).flatten();
+    let logs = list_numbered_files(directory, "log")?.into_iter().chain(nested_logs);
     let log_bytes: u64 = logs.flat_map(|path| path.metadata()).map(|metadata| metadata.len()).sum();
     let required_bytes = log_bytes + MARGIN_BYTES;
     let statistics = nix::sys::statvfs::statvfs(directory)?;
@@ -94,7 +107,7 @@ fn refuses_new_files(directory: &Path) -> bool {
 
 /// Makes everything durable that a later read of the logs in `directory` returns. Needs no space.
 pub(super) fn sync_logs(directory: &Path) -> io::Result<()> {
-    for path in list_files(directory, "log")? {
+    for path in list_numbered_files(directory, "log")? {
         let file = File::open(path)?;
         file.sync_data()?;
         // After an earlier sync has failed, Linux keeps its unwritten pages and marks them as clean.

@@ -18,7 +18,7 @@ use rocksdb::{DB, DBPath, Options};
 use tempfile::TempDir;
 
 use super::OpenError;
-use super::directory::{LOG_COPY_PREFIX, list_files};
+use super::directory::{LOG_COPY_PREFIX, list_numbered_files};
 use super::log_format::{iterate_fragments, iterate_intact_fragments};
 use super::options::DatabaseOptions;
 use super::watermark::{StoredWatermark, parse_commit_number, read_commit_number};
@@ -105,7 +105,7 @@ fn check_unlisted_table_files(rocksdb: &DB, directory: &Path) -> Result<(), Open
         rocksdb.live_files().map_err(|error| OpenError::from_rocksdb(directory, error))?;
     let listed_numbers: HashSet<_> =
         listed_files.iter().map(|file| parse_number(&file.name)).collect();
-    for path in list_files(directory, "sst").map_err(convert_io_error)? {
+    for path in list_numbered_files(directory, "sst").map_err(convert_io_error)? {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         if parse_number(&name) < manifest_number && !listed_numbers.contains(&parse_number(&name)) {
             let reason = format!("its manifest has lost the record of table file {name}");
@@ -310,11 +310,9 @@ fn create_log_directory(store_directory: &Path) -> io::Result<TempDir> {
         .or_else(|_| TempDir::with_prefix_in(LOG_COPY_PREFIX, store_directory))
 }
 
-/// Returns the log files from oldest to newest. Their names are decimal numbers.
+/// Returns the log files from oldest to newest.
 pub(super) fn list_logs(directory: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut paths = list_files(directory, "log")?;
-    paths.sort_by_key(|path| (path.as_os_str().len(), path.clone()));
-    Ok(paths)
+    list_numbered_files(directory, "log")
 }
 
 /// Returns the index in `paths` and the file offset of the first invalid header.

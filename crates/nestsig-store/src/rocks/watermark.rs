@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rocksdb::{DB, WriteBatch, WriteOptions};
 
 use super::OpenError;
-use super::directory::{list_files, sync_path};
+use super::directory::{list_numbered_files, sync_path};
 use super::write_counter::read_integer;
 use crate::StoreError;
 
@@ -129,7 +129,8 @@ pub(super) fn parse_commit_number(batch: &[u8]) -> Option<u64> {
 /// neither.
 pub(super) fn contains_store(directory: &Path) -> Result<bool, OpenError> {
     let convert_error = |error| OpenError::from_io(directory, error);
-    let has_files = |extension| list_files(directory, extension).map(|paths| !paths.is_empty());
+    let has_files =
+        |extension| list_numbered_files(directory, extension).map(|paths| !paths.is_empty());
     Ok(directory.try_exists().map_err(convert_error)?
         && (directory.join("CURRENT").exists()
             || has_files("sst").map_err(convert_error)?

@@ -355,3 +355,12 @@ async fn files_reserve_no_space_beyond_their_length() {
         assert!(metadata.blocks() * 512 < metadata.len() + (1 << 20), "{entry:?}");
     }
 }
+
+#[tokio::test]
+async fn text_files_named_like_logs_are_ignored() {
+    let (directory, _) = create_store().await;
+    let paths = ["cron.log", "backup.log"].map(|name| directory.path().join(name));
+    paths.iter().for_each(|path| fs::write(path, "Wrote 1 records.").unwrap());
+    assert_records_present(&open_store(directory.path()), 0..RECORD_COUNT).await;
+    assert_eq!(paths.map(|path| fs::read_to_string(path).unwrap()), ["Wrote 1 records."; 2]);
+}
