@@ -3,6 +3,7 @@
 pub mod audit_log;
 mod key_paths;
 pub mod owner;
+pub mod parent_bookmarks;
 pub mod process;
 pub mod reload;
 pub mod settings;

@@ -8,6 +8,7 @@ use anyhow::Result;
 use nestsig_config::{PolicyConfig, SignerConfig, ValidSettings};
 use nestsig_host::audit_log::AuditLog;
 use nestsig_host::owner::{Cordon, MarkerFile, OwnerRequest, handle_owner_frame};
+use nestsig_host::parent_bookmarks::persist_bookmarks;
 use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
 use nestsig_host::reload::{
     FixedFile, MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
@@ -71,13 +72,11 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     };
     let thread = IoThread::start()?;
     let [effect_host, owner_host, policy_host] = [(); 3].map(|()| host.clone());
-    let handle = thread.spawn_node(
-        host.create_signer(key, enrollments)?,
-        options,
-        move |effect, handle| {
-            effect_host.start_effect(effect, handle);
-        },
-    )?;
+    let mut signer = host.create_signer(key, enrollments)?;
+    persist_bookmarks(signer.get_parent_bookmarks(), &config_path);
+    let handle = thread.spawn_node(signer, options, move |effect, handle| {
+        effect_host.start_effect(effect, handle);
+    })?;
     handle.serve_owner(move |signer, now, frame| {
         handle_owner_frame(frame, |request| owner_host.apply_request(signer, now, request))
     });

@@ -15,13 +15,13 @@ from pathlib import Path
 import pytest
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import restart_with_log
 
 
-@pytest.mark.parametrize("variant", ["default", pytest.param("restart", marks=known_issue)])
+@pytest.mark.parametrize("variant", ["default", "restart"])
 def test_old_store_while_children_are_unreachable(variant):
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -33,6 +33,10 @@ async fn start_cluster_on_fixture(release: &str, kind: &str, coordinator_count: 
     let arguments = ["--coordinators", &coordinator_count.to_string()];
     let mut cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
     cluster.stop_cluster(Signal::SIGTERM);
+    for child in ["alice", "pair"] {
+        let directory = &cluster.get_process(child, 0).unwrap().data_dir;
+        fs::write(directory.join("config.bookmarks"), "").unwrap();
+    }
     for replica in 0..coordinator_count {
         let directory = &cluster.get_process("coordinator", replica).unwrap().data_dir;
         fs::write(directory.join("store.bookmark"), "").unwrap();

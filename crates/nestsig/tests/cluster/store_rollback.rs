@@ -65,6 +65,32 @@ async fn children_expose_an_older_node_directory_until_the_loss_is_accepted() {
 }
 
 #[tokio::test]
+async fn restarted_children_expose_an_older_node_directory() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let (directory, older_copy) = (get_node_directory(&cluster, 0), tempfile::tempdir().unwrap());
+    cluster.kill_process("coordinator", 0).await.unwrap();
+    copy_directory(&directory, older_copy.path());
+    std::fs::remove_file(directory.join("store.bookmark")).unwrap();
+    cluster.restart_process("coordinator", 0).await.unwrap();
+    let child_file = cluster.get_process("alice", 0).unwrap().data_dir.join("config.bookmarks");
+    let is_saved = || async {
+        let payload = hex::encode(std::fs::read(directory.join("store.bookmark")).unwrap());
+        let content = std::fs::read_to_string(&child_file).unwrap_or_default();
+        !payload.is_empty() && content.contains(&payload)
+    };
+    wait_until("the child has saved the new bookmark", is_saved).await.unwrap();
+
+    for name in ["coordinator", "alice", "pair"] {
+        cluster.kill_process(name, 0).await.unwrap();
+    }
+    copy_directory(older_copy.path(), &directory);
+    for name in ["coordinator", "alice"] {
+        cluster.start_process(name, 0).unwrap();
+    }
+    assert_store_refused(&cluster, 0).await;
+}
+
+#[tokio::test]
 async fn bookmark_file_exposes_an_older_store_while_no_child_runs() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     let (directory, older_copy) = (get_node_directory(&cluster, 0), tempfile::tempdir().unwrap());
