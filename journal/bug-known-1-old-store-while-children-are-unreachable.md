@@ -9,7 +9,7 @@ restarted.
 
 **Cause** The collection ended after 1 s even without an answer, and children kept bookmarks only in memory.
 
-**Fix** A collection now needs the answer of at least one replica that keeps bookmarks. Waiting for all would let one dead replica
+**Fix** A collection now needs the answer of at least one replica. Waiting for all would let one dead replica
 stop every tree. Signers and groups also save bookmarks beside their configuration, unsynced and off the signing path.
 
 **Cost** A coordinator that starts, or changes its server, while no child answers serves no lookups. A top-level child writes a

@@ -1,14 +1,17 @@
 //! Inserts the positions of one issuer.
 
+use std::sync::Arc;
+
 use tokio::time::Instant;
 
 use crate::bookmark::Bookmark;
+use crate::bookmark_check::RecordReader;
 use crate::reserved::{IDENTITY_KEY, Identity, Position, get_unix_time_ms};
 use crate::retention::clock::RetentionClock;
-use crate::{BookmarkKey, Entry, RecordStore, StoreError};
+use crate::{BookmarkKey, Entry, HORIZON_KEY, Horizon, RecordStore, StoreError};
 
 pub(crate) struct PositionWriter<'a> {
-    store: &'a dyn RecordStore,
+    store: &'a Arc<dyn RecordStore>,
     key: &'a BookmarkKey,
     issuer: u64,
     /// Retention starts at the time of the last position, so that must not follow a jump either.
@@ -19,7 +22,7 @@ pub(crate) struct PositionWriter<'a> {
 }
 
 impl<'a> PositionWriter<'a> {
-    pub(crate) fn new(store: &'a dyn RecordStore, key: &'a BookmarkKey, issuer: u64) -> Self {
+    pub(crate) fn new(store: &'a Arc<dyn RecordStore>, key: &'a BookmarkKey, issuer: u64) -> Self {
         let clock = RetentionClock::new(None);
         Self { store, key, issuer, clock, last_time_ms: 0, registration: None }
     }
@@ -28,7 +31,11 @@ impl<'a> PositionWriter<'a> {
     pub(crate) async fn write_position(&mut self, generation: u64) -> Result<Bookmark, StoreError> {
         let identity = match self.registration {
             Some((registered, identity)) if registered == generation => identity,
-            _ => self.register_key().await?,
+            _ => {
+                let identity = self.register_key().await?;
+                self.advance_clock().await?;
+                identity
+            }
         };
         self.registration = Some((generation, identity));
         let time_ms = self.clock.read_time_ms(Instant::now(), get_unix_time_ms(), 0);
@@ -39,12 +46,23 @@ impl<'a> PositionWriter<'a> {
         Ok(Bookmark { identity, position, is_legacy: false, later_position: None })
     }
 
+    /// Advances the clock to the store's retention clock. Otherwise a start with an early system time
+    /// would keep every position below the horizon, also after a correction.
+    async fn advance_clock(&mut self) -> Result<(), StoreError> {
+        let horizon = Horizon::decode(self.store.read_value(HORIZON_KEY).await?.as_deref());
+        let system_time_ms = get_unix_time_ms();
+        let start_time_ms = if self.last_time_ms == 0 { system_time_ms } else { 0 };
+        let min_time_ms = start_time_ms.max(horizon.clock_ms).max(horizon.time_ms);
+        self.clock.read_time_ms(Instant::now(), system_time_ms, min_time_ms);
+        Ok(())
+    }
+
     /// Stores the key, and returns the store's identity, which it generates if there is none.
     async fn register_key(&self) -> Result<Identity, StoreError> {
         let entry = Entry::new(IDENTITY_KEY, Identity::generate().encode());
         let value = self.store.insert_if_absent(vec![entry]).await?.pop().flatten();
         let identity = Identity::decode(&value.unwrap_or_default())?;
-        self.key.store_key(self.store, identity).await?;
+        self.key.store_key(&**self.store, identity).await?;
         Ok(identity)
     }
 }

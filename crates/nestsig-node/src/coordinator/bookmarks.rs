@@ -21,10 +21,10 @@ pub enum BookmarkEvent {
 /// Which replicas have returned their bookmarks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CollectionProgress {
-    /// None that keeps bookmarks.
+    /// None.
     #[default]
     Empty,
-    /// At least one that keeps bookmarks.
+    /// At least one.
     Partial,
     /// Every replica of every child. Disconnected ones are excepted if another still held the last
     /// published bookmark, and so has forgotten no later one.
@@ -79,7 +79,7 @@ impl BookmarkRelay {
         for (peer, bookmarks) in new_links {
             listener(BookmarkEvent::Returned(bookmarks));
             listener(BookmarkEvent::Connected);
-            self.collection.record_new_link(replicas, peer);
+            self.collection.record_new_link(peer);
         }
         for bookmarks in self.collection.advance_links(replicas, actions) {
             self.has_current_replica |=
@@ -90,7 +90,7 @@ impl BookmarkRelay {
             let progress = if self.collection.have_all_answered(replicas, self.has_current_replica)
             {
                 CollectionProgress::Complete
-            } else if self.collection.has_capable_replica() {
+            } else if self.collection.has_answer() {
                 CollectionProgress::Partial
             } else {
                 CollectionProgress::Empty

@@ -9,8 +9,7 @@ use super::ReplicaSet;
 use super::handshake::Handshake;
 use crate::machine::{Action, Event, PeerId, StateMachine};
 use crate::wire::{
-    ANNOUNCEMENT_REQUEST_KEY, Bookmark, Capabilities, ChildRecord, ParentRecord, decode_frame,
-    encode_frame,
+    ANNOUNCEMENT_REQUEST_KEY, Bookmark, ChildRecord, ParentRecord, decode_frame, encode_frame,
 };
 
 /// Set in the [`PeerId`] of a second link. The other bits are those of its replica.
@@ -27,7 +26,6 @@ pub(crate) struct BookmarkCollection {
     stale_peers: Vec<PeerId>,
     events: Vec<(PeerId, Event)>,
     answered_peers: BTreeSet<PeerId>,
-    has_capable_replica: bool,
 }
 
 impl BookmarkCollection {
@@ -54,11 +52,10 @@ impl BookmarkCollection {
     }
 
     /// Records that the own link of `peer` has opened and returned its bookmarks.
-    pub(crate) fn record_new_link(&mut self, replicas: &ReplicaSet, peer: PeerId) {
+    pub(crate) fn record_new_link(&mut self, peer: PeerId) {
         // Its bookmarks may have been sent before a restart of the collection.
         if !self.uses_second_links {
             self.answered_peers.insert(peer);
-            self.has_capable_replica |= replicas[peer].supports(Capabilities::BOOKMARKS);
         }
     }
 
@@ -120,7 +117,6 @@ impl BookmarkCollection {
                     match record.map_err(|error| error.to_string())? {
                         ChildRecord::Hello { .. } => {
                             self.answered_peers.insert(peer);
-                            self.has_capable_replica |= handshake.supports(Capabilities::BOOKMARKS);
                             return Ok(handshake.take_bookmarks());
                         }
                         record => handshake.receive_record(record)?,
@@ -132,9 +128,9 @@ impl BookmarkCollection {
         Ok(None)
     }
 
-    /// Returns whether a replica that keeps bookmarks has answered.
-    pub(crate) fn has_capable_replica(&self) -> bool {
-        self.has_capable_replica
+    /// Returns whether any replica has answered.
+    pub(crate) fn has_answer(&self) -> bool {
+        !self.answered_peers.is_empty()
     }
 
     /// Returns whether every replica has answered, or with `is_link_required` every connected one.

@@ -146,7 +146,10 @@ impl Connection {
         let session = Self::prepare_session(slot, schema_mode, client, io_task);
         let connection = apply_timeout(session).await?;
         connection.check_other_servers().await?;
-        apply_timeout(check_promotion(&connection.client, slot.is_failover_fenced)).await?;
+        // A restore serves no client, and must not accept a promotion.
+        if schema_mode != SchemaMode::Restore {
+            apply_timeout(check_promotion(&connection.client, slot.is_failover_fenced)).await?;
+        }
         Ok(connection)
     }
 

@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use nestsig_host::process::Arguments;
 
 pub(crate) use coordinator::check_coordinator;
-pub(crate) use store_bookmarks::{COLLECTION_TIMEOUT, collect_bookmarks};
+pub(crate) use store_bookmarks::{COLLECTION_TIMEOUT, collect_bookmarks, read_own_bookmark};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

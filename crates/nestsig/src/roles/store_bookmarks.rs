@@ -119,9 +119,17 @@ pub(crate) async fn collect_bookmarks(
              addresses; this command continues without the bookmarks of that replica"
         );
     }
+    Ok(CollectedBookmarks { payload_lists, ..read_own_bookmark(config, config_path)? })
+}
+
+/// Returns only the bookmark that the coordinator's file holds.
+pub(crate) fn read_own_bookmark(
+    config: &CoordinatorConfig,
+    config_path: &Path,
+) -> Result<CollectedBookmarks> {
     Ok(CollectedBookmarks {
         key: BookmarkKey::derive(&*config.read_audit_secret_key()?),
         trusted_payload: BookmarkFile::new(config, config_path).read_payload()?,
-        payload_lists,
+        payload_lists: Vec::new(),
     })
 }

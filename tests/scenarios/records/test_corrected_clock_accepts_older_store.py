@@ -1,0 +1,97 @@
+"""Fault: a coordinator starts with its system time 120 s behind, and the time is corrected right
+afterwards. Its positions keep the wrong time until it stops, so they are below the horizon
+(`retention_s` is 60). On a store that release 972cbe9 once used, such a bookmark counts as swept,
+and an older copy is accepted although the children and the bookmark file contradict it.
+
+Expected (R7, R8; docs/storage.md): the older copy is refused, and "no clock decides whether a
+bookmark counts". With `--control`, the time is always correct.
+"""
+
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from support.assertions import IS_CONTROL, check_promise, require
+from support.cluster import create_two_signer_cluster
+from support.commands import BINARY
+from support.concurrency import wait_until
+from support.config import get_store_directory
+from support.processes import is_ready, read_log_tail, restart_with_log, stop_process
+
+SOURCE = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    static int (*read_clock)(clockid_t, struct timespec *);
+    if (!read_clock) read_clock = dlsym(RTLD_NEXT, "clock_gettime");
+    int status = read_clock(clock, time);
+    if (clock == CLOCK_REALTIME && !access(getenv("CLOCK_OFFSET_FILE"), F_OK))
+        time->tv_sec -= atoi(getenv("CLOCK_OFFSET_S"));
+    return status;
+}
+"""
+CLOCK_OFFSET_S, RETENTION_S = 120, 60
+
+
+@pytest.mark.skipif("NESTSIG_RELEASED_DIR" not in os.environ, reason="needs an earlier release")
+def test_corrected_clock_accepts_older_store():
+    cluster = create_two_signer_cluster("--retention-s", RETENTION_S)
+    cluster.command[0] = Path(os.environ["NESTSIG_RELEASED_DIR"]) / "nestsig-972cbe9"
+    with cluster:
+        [coordinator] = cluster.find_processes("coordinator")
+        library, offset_file, copy = (
+            Path(cluster.directory.name) / name for name in ("clock.so", "offset", "copy")
+        )
+        subprocess.run(
+            ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"],
+            input=SOURCE,
+            text=True,
+            check=True,
+        )
+        store = get_store_directory(coordinator)
+        for process in cluster.info["processes"]:
+            stop_process(process)
+            process["command"][0] = str(BINARY)
+            restart_with_log(cluster, process)
+        cluster.wait_until_signing("t")
+        time.sleep(1.5)
+        stop_process(coordinator)
+        shutil.copytree(store, copy)
+
+        if not IS_CONTROL:
+            offset_file.touch()
+        restart_with_log(
+            cluster,
+            coordinator,
+            [
+                "env",
+                f"LD_PRELOAD={library}",
+                f"CLOCK_OFFSET_FILE={offset_file}",
+                f"CLOCK_OFFSET_S={CLOCK_OFFSET_S}",
+            ],
+        )
+        require(
+            wait_until(lambda: is_ready(coordinator), 10),
+            f"not ready: {read_log_tail(coordinator, 2)}",
+        )
+        offset_file.unlink(missing_ok=True)
+        time.sleep(2)
+        require("signature" in cluster.sign("payment", "t", b"first"), "no signature")
+        time.sleep(0.5)
+        stop_process(coordinator)
+
+        shutil.rmtree(store)
+        copy.rename(store)
+        restart_with_log(cluster, coordinator)
+        wait_until(lambda: is_ready(coordinator), 4)
+        answer = cluster.sign("payment", "t", b"second")
+    check_promise(
+        "signature" not in answer, "the older copy signed the recorded ID for another message"
+    )
