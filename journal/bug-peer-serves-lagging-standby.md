@@ -14,3 +14,6 @@ and its bookmark is on its way to the children. [store-generations](store-genera
 **Cost** A second commit for each answer with that setting; [store-generations](store-generations.md) has the figures.
 
 **Tests** `failover_directly_after_an_answer_stops_the_peer`, and each script's scenario.
+
+A later test showed that this is incomplete: `answer_precedes_failover_bookmark` and `erasure_without_children_is_lost` lose an answer whose
+queued bookmark reaches no child. Closing both needs the answer to wait for a round trip to a child.
