@@ -18,6 +18,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from coincurve import PrivateKey
 
 from support.api import can_sign, get_error_code, open_connection, send_call
@@ -29,7 +30,9 @@ from support.processes import read_log_tail
 from support.tcp_proxy import TcpProxy, parse_port
 
 
-def test_postgres_restart_blames_healthy_subtree():
+# The first round trip checks the nonces, and the second signs.
+@pytest.mark.parametrize("restart_delay_s", [0.4, 2.4])
+def test_postgres_restart_blames_healthy_subtree(restart_delay_s):
     def sign_with_nonce(index):
         create_point = lambda: PrivateKey().public_key.format().hex()  # noqa: E731
         body = {
@@ -93,8 +96,7 @@ def test_postgres_restart_blames_healthy_subtree():
             link.one_way_delay_s = 1
         with ThreadPoolExecutor(20) as executor:
             outcomes = executor.map(sign_with_nonce, range(20))
-            # The signing requests follow the round trip that checks the nonces.
-            time.sleep(2.4)
+            time.sleep(restart_delay_s)
             if IS_CONTROL:
                 execute_sql(
                     port,

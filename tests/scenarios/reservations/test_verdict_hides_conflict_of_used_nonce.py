@@ -24,13 +24,16 @@ def test_verdict_hides_conflict_of_used_nonce():
 
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         cluster.wait_until_signing("t")
-        released_body, consumed_body, *bodies = create_completions(
-            cluster, 3 if IS_CONTROL else 101
+        released_body, consumed_body, short_body, *bodies = create_completions(
+            cluster, 4 if IS_CONTROL else 102
         )
         first = send_session("first", consumed_body)
         require("signature" in first, f"the first session answers {describe_answer(first)}")
         os.kill(get_process(cluster, "b")["pid"], signal.SIGSTOP)
-        joiners = [
+        # This session expires first, which yields a verdict on `b`.
+        joiners = [start_thread(send_session, "short", short_body)]
+        time.sleep(0.2)
+        joiners += [
             start_thread(send_session, f"s{index}", {**body, "timeout_ms": 5000})
             for index, body in enumerate(bodies)
         ]
