@@ -1,0 +1,59 @@
+"""Fault: with `failover_is_fenced = true`, a partition separates one coordinator and the primary
+from the children and the standby. That coordinator confirms an erasure although no child can
+receive its bookmark. After a fenced failover, the other coordinator reaches every child, accepts
+the lagging standby, and serves the erased signature.
+
+Expected (R4, R7, H9; docs/storage.md): "each answer waits for its bookmark", so the erasure is
+unconfirmed or the standby is refused. With `--control`, the children stay reachable.
+"""
+
+import time
+import tomllib
+
+from support.api import can_sign
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.config import get_config_path, replace_text
+from support.postgres import (
+    execute_sql,
+    start_cluster,
+    start_on_new_store,
+    start_server,
+    stop_postgres,
+)
+from support.tcp_proxy import TcpProxy, parse_port
+
+
+@known_issue
+def test_erasure_without_children_is_lost():
+    with start_cluster("--coordinators", 2) as (cluster, root, stack):
+        primary_port, primary = start_server(cluster, stack, root / "primary")
+        replication = TcpProxy(primary_port)
+        standby_port, _ = start_server(cluster, stack, root / "standby", replication.port)
+        config, links = get_config_path(cluster.find_processes("coordinator")[0]), []
+        for child in tomllib.loads(config.read_text())["children"]:
+            [address] = child["addresses"]
+            links.append(TcpProxy(parse_port(address)))
+            replace_text(config, f'"{address}"', f'"127.0.0.1:{links[-1].port}"')
+        coordinators = start_on_new_store(
+            cluster, [[primary_port, standby_port]] * 2, "failover_is_fenced = true"
+        )
+        require(
+            can_sign(cluster, 10) and "signature" in cluster.sign("payment", "t", b"revoked"),
+            "no signature",
+        )
+        time.sleep(1.5)
+        for proxy in [replication] + ([] if IS_CONTROL else links):
+            proxy.is_forwarding.clear()
+        time.sleep(5)
+        is_erased = cluster.send_request("DELETE", "/v1/sessions/payment").get("erased", False)
+        time.sleep(1)
+        cluster.kill_process(coordinators[0])
+        stop_postgres(primary)
+        replication.close_connections()
+        execute_sql(standby_port, "SELECT pg_promote()")
+        time.sleep(3)
+        answer = cluster.send_request("GET", "/v1/sessions/payment", coordinator=1)
+    check_promise(
+        not (is_erased and "signature" in answer),
+        "the lagging standby serves a signature whose erasure was confirmed",
+    )
