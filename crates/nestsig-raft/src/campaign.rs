@@ -41,12 +41,12 @@ pub(crate) async fn schedule_campaigns(member: &Member, replica: &Replica) -> In
                 failed_term_count = None;
             }
         }
-        let is_election_over = replica.log.get_vote_sync().is_some_and(|sync| {
+        let is_election_over = replica.log.get_vote_sync().is_some_and(|(synced_at, duration)| {
             let delay = failed_term_count.map_or(Duration::ZERO, |count| {
                 let backoff = lease * ((1 << count.min(MAX_BACKOFF_EXPONENT)) - 1);
-                (sync.end - sync.start) * SYNCS_PER_ELECTION + backoff
+                duration * SYNCS_PER_ELECTION + backoff
             });
-            sync.end.elapsed() >= delay
+            synced_at.elapsed() >= delay
         });
         let defers_to_others = replica.state_machine.has_unreadable_records()
             && last_leader_time.elapsed() < config.election_timeout * UNREADABLE_DELAY_TIMEOUTS;

@@ -8,6 +8,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use nestsig_store::StoreMetrics;
@@ -44,8 +45,10 @@ struct Cache {
     byte_count: usize,
     /// The greatest ID of a membership entry that was appended since the log was opened.
     last_membership_log_id: Option<LogId>,
-    /// The time that the last vote's sync took. `None` while one is in progress.
-    vote_sync: Option<Range<Instant>>,
+    /// When the last vote's sync ended. `None` while one is in progress.
+    vote_synced_at: Option<Instant>,
+    /// The durations of the last two votes' syncs.
+    vote_sync_durations: [Duration; 2],
 }
 
 impl Cache {
@@ -108,8 +111,12 @@ impl LogReader {
         self.cache.lock().last_membership_log_id
     }
 
-    pub(crate) fn get_vote_sync(&self) -> Option<Range<Instant>> {
-        self.cache.lock().vote_sync.clone()
+    /// Returns when the last vote's sync ended, and the shorter duration of the last two, which a
+    /// single stall does not raise.
+    pub(crate) fn get_vote_sync(&self) -> Option<(Instant, Duration)> {
+        let cache = self.cache.lock();
+        let [previous, last] = cache.vote_sync_durations;
+        Some((cache.vote_synced_at?, previous.min(last)))
     }
 
     /// Returns the cached entry from `start_index` on that was proposed with `records`.
@@ -210,7 +217,8 @@ impl LogStore {
             entries: VecDeque::new(),
             byte_count: 0,
             last_membership_log_id: None,
-            vote_sync: Some(Instant::now()..Instant::now()),
+            vote_synced_at: Some(Instant::now()),
+            vote_sync_durations: [Duration::ZERO; 2],
         };
         let (requests, receiver) = mpsc::unbounded_channel();
         spawn_task(run_writer(storage.log.clone(), receiver, metrics));
@@ -292,10 +300,11 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let start_time = Instant::now();
-        self.reader.cache.lock().vote_sync = None;
+        self.reader.cache.lock().vote_synced_at = None;
         self.sync_mutation(Mutation::SaveVote(*vote)).await?;
         let mut cache = self.reader.cache.lock();
-        (cache.summary.vote, cache.vote_sync) = (Some(*vote), Some(start_time..Instant::now()));
+        (cache.summary.vote, cache.vote_synced_at) = (Some(*vote), Some(Instant::now()));
+        cache.vote_sync_durations = [cache.vote_sync_durations[1], start_time.elapsed()];
         Ok(())
     }
 
