@@ -10,6 +10,6 @@
 
 **Fix** See [the rule for waiting requests](bug-reload-charges-rate-limit-again.md).
 
-**Cost** A signature that is already computed when the approver changes fails as `unavailable`, with its nonce.
+**Cost** A signature that is already computed when the approver changes [waits for the new one](bug-changed-approver-loses-reserved-nonces.md).
 
 **Tests** `policy::restriction_stops_a_signature_that_awaits_its_witness` in nestsig-node.

@@ -219,11 +219,15 @@ impl NodeHost for SignerHost {
             load_valid_enrollments(settings, &config.enrollments, self.public_key, &config.parents);
         let new_policy = settings.get_policy();
         Box::new(move |signer| {
-            enrollments.inspect(|enrollments| signer.restrict_enrollments(enrollments));
-            if new_policy.is_some_and(|policy| self.approver.add_policy(&policy)) {
+            enrollments.as_ref().inspect(|enrollments| signer.restrict_enrollments(enrollments));
+            if new_policy.as_ref().is_some_and(|policy| self.approver.add_policy(policy)) {
                 signer.invalidate_approvals();
             }
             let mut policy = self.convert_policy(&config.policy);
+            policy.trees = match new_policy.and_then(|policy| self.convert_policy(&policy).trees) {
+                Some(names) => Some(signer.intersect_trees(&names, enrollments.as_ref())),
+                None => signer.policy().trees.clone(),
+            };
             policy.is_frozen |= signer.policy().is_frozen;
             set_policy(signer, policy);
             if self.cordon.reconfigure(config.cordoned) {

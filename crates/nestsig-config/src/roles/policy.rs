@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::common::ensure_in_range;
-use super::restrictions::{intersect_rules, intersect_trees};
+use super::restrictions::intersect_rules;
 use crate::error::{Result, ensure};
 use crate::{Address, Name};
 
@@ -118,13 +118,14 @@ impl PolicyConfig {
         (self.kind == PolicyKind::Approver).then_some(timeout)
     }
 
-    /// Returns the rules of both policies, with the approver of `self` if it has one.
+    /// Returns the rules of both policies, with the approver of `self` if it has one. `trees` is left
+    /// to the signer, which knows their keys.
     pub(super) fn intersect(&self, other: &Self) -> Self {
         let approver_source = if self.kind == PolicyKind::Approver { self } else { other };
         Self {
             kind: self.kind.max(other.kind),
             frozen: self.frozen || other.frozen,
-            trees: intersect_trees(&self.trees, &other.trees),
+            trees: self.trees.clone(),
             channels: ChannelRange::intersect_all(&self.channels, &other.channels),
             max_signatures_per_second: intersect_rules(
                 &self.max_signatures_per_second,

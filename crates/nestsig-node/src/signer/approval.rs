@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use nestsig_musig::KeySelector;
-use nestsig_signer_core::Token;
+use nestsig_signer_core::{Nonce, ReleasedSignature, Token};
 
-use super::signing::UnsignedTask;
+use super::signing::SigningTask;
 use crate::control::concurrency::ConcurrencyLimit;
 use crate::enrollment::Enrollment;
 use crate::hash::hash_parts;
@@ -65,8 +65,17 @@ pub enum Approval {
     Unavailable,
 }
 
+/// What a request holds while it waits for the approver.
+pub(super) enum Payload {
+    Nonce(Nonce),
+    /// The approver changed after signing had begun.
+    Signature(ReleasedSignature),
+}
+
+pub(super) type UnapprovedTask = (SigningTask, Payload);
+
 struct PendingApproval {
-    task: UnsignedTask,
+    task: UnapprovedTask,
     /// The policy's timeout, which runs from the first call.
     timeout: Duration,
     started_at: Option<Instant>,
@@ -103,7 +112,7 @@ impl PendingApprovals {
         now: Instant,
         timeout: Duration,
         token: &Token,
-        task: UnsignedTask,
+        task: UnapprovedTask,
     ) {
         let (request, context) = (&task.0.request, &task.0.context);
         // The margin lets the failure reach the parent before it reports a timeout instead.
@@ -186,7 +195,7 @@ impl PendingApprovals {
         &mut self,
         id: ApprovalId,
         approval: Approval,
-    ) -> Option<UnsignedTask> {
+    ) -> Option<UnapprovedTask> {
         if approval == Approval::Unavailable {
             let pending = self.approvals.get_mut(&id)?;
             pending.failure_count += 1;
@@ -197,14 +206,14 @@ impl PendingApprovals {
         self.finish_approval(id, approval != Approval::Unavailable)
     }
 
-    pub(super) fn pop_expired(&mut self, now: Instant) -> Option<UnsignedTask> {
+    pub(super) fn pop_expired(&mut self, now: Instant) -> Option<UnapprovedTask> {
         self.finish_approval(*self.approvals.keys().next().filter(|id| id.deadline <= now)?, false)
     }
 
     pub(super) fn remove_if(
         &mut self,
-        predicate: impl Fn(&UnsignedTask) -> bool,
-    ) -> Vec<UnsignedTask> {
+        predicate: impl Fn(&UnapprovedTask) -> bool,
+    ) -> Vec<UnapprovedTask> {
         let matches = self.approvals.iter().filter(|(_, pending)| predicate(&pending.task));
         let ids: Vec<_> = matches.map(|(id, _)| *id).collect();
         ids.into_iter().filter_map(|id| self.remove(id)).collect()
@@ -225,7 +234,7 @@ impl PendingApprovals {
         }
     }
 
-    fn finish_approval(&mut self, id: ApprovalId, is_answered: bool) -> Option<UnsignedTask> {
+    fn finish_approval(&mut self, id: ApprovalId, is_answered: bool) -> Option<UnapprovedTask> {
         let PendingApproval { started_at, timeout, .. } = **self.approvals.get(&id)?;
         self.finished_calls.extend(started_at.map(|started_at| FinishedCall {
             started_at,
@@ -235,7 +244,7 @@ impl PendingApprovals {
         self.remove(id)
     }
 
-    fn remove(&mut self, id: ApprovalId) -> Option<UnsignedTask> {
+    fn remove(&mut self, id: ApprovalId) -> Option<UnapprovedTask> {
         let task = self.approvals.remove(&id)?.task;
         self.waiting_ids.remove(&id);
         self.ids.remove(&task.0.request.key());

@@ -159,15 +159,9 @@ impl PolicyEngine {
         (!is_allowed).then_some(Rule::Channels)
     }
 
-    /// Returns the rule that now forbids sending the finished signature of `task`.
-    pub(super) fn find_withholding_rule(
-        &self,
-        parents: &Parents<Nonce>,
-        task: &SigningTask,
-    ) -> Option<Rule> {
+    /// Returns whether there is an approver that has not been asked about `task`.
+    pub(super) fn needs_approval(&self, task: &SigningTask) -> bool {
         let generation = self.get_approver_generation();
-        let lacks_approval = generation.is_some() && generation != task.approver_generation;
-        self.find_violated_rule(parents, task)
-            .or(lacks_approval.then_some(Rule::ApproverUnavailable))
+        generation.is_some() && generation != task.approver_generation
     }
 }

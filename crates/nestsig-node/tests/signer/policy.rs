@@ -2,7 +2,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use nestsig_musig::KeySelector;
-use nestsig_node::enrollment::Enrollments;
+use nestsig_node::enrollment::{Enrollment, Enrollments};
 use nestsig_node::report::Reason;
 use nestsig_node::signer::{Approval, MAX_APPROVER_CALLS, Policy};
 use nestsig_node::wire::ParentRecord;
@@ -141,7 +141,6 @@ fn restriction_stops_a_signature_that_awaits_its_witness() {
         (enrollments(), Policy { is_frozen: true, ..Policy::default() }, REFUSED),
         (enrollments(), Policy { trees: Some(Vec::new()), ..Policy::default() }, REFUSED),
         (enrollments(), Policy { channels: Some(Vec::new()), ..Policy::default() }, REFUSED),
-        (enrollments(), APPROVER, UNAVAILABLE),
         (Enrollments::default(), Policy::default(), REFUSED),
     ] {
         let mut network = Network::start();
@@ -153,6 +152,50 @@ fn restriction_stops_a_signature_that_awaits_its_witness() {
         set_policy(&mut network, policy);
         assert_eq!(network.get_reply(request_id), Some(expected));
     }
+}
+
+#[test]
+fn new_approver_decides_a_finished_signature() {
+    for (approval, expected) in [(Approval::Approved, Reply::Signed), (Approval::Denied, REFUSED)] {
+        let mut network = Network::start();
+        network.signer.enable_audit_log();
+        let nonces = [(); 3].map(|()| network.commit_nonce(false));
+        // They wait for the current write, the next write and the witness.
+        let request_ids = [0, 1, 2].map(|index| {
+            network.witnesses[0].is_paused = index == 2;
+            network.start_signing(nonces[index], TREE_KEY)
+        });
+        network.witnesses[0].is_paused = false;
+        let finish_writes = |network: &mut Network| {
+            for _ in request_ids {
+                network.signer.finish_audit_write(network.now, true);
+                network.run_until_idle();
+            }
+        };
+        set_policy(&mut network, APPROVER);
+        finish_writes(&mut network);
+        assert_eq!(request_ids.map(|id| network.get_reply(id)), [const { None }; 3]);
+        (0..3).for_each(|index| answer_approval(&mut network, index, approval));
+        finish_writes(&mut network);
+        for request_id in request_ids {
+            assert_eq!(network.get_reply(request_id).as_ref(), Some(&expected));
+        }
+        assert_eq!(network.audit_entries.len(), 3 + usize::from(approval == Approval::Denied));
+    }
+}
+
+#[test]
+fn trees_are_intersected_by_key() {
+    let mut network = Network::start();
+    set_policy(&mut network, Policy { trees: Some(vec!["main".into()]), ..Policy::default() });
+    let renamed = Vec::from_iter(network.enrollments.iter().map(|enrollment| Enrollment {
+        tree_name: format!("new-{}", enrollment.tree_name),
+        ..Enrollment::clone(enrollment)
+    }));
+    let names = Vec::from_iter(renamed.iter().map(|enrollment| enrollment.tree_name.clone()));
+    let renamed = Enrollments::new(renamed).unwrap();
+    assert_eq!(network.signer.intersect_trees(&names, Some(&renamed)), ["main"]);
+    assert!(network.signer.intersect_trees(&names, None).is_empty());
 }
 
 #[test]
