@@ -61,6 +61,8 @@ pub(crate) struct State {
     chain: Vec<CertificateDer<'static>>,
     ca_expiry: Option<Expiry>,
     pub(crate) trust: Trust,
+    /// The roots that remain after a restriction by another file than `files.ca`.
+    root_limit: Option<Trust>,
     pub(crate) client_config: Arc<ClientConfig>,
     pub(crate) server_config: Arc<ServerConfig>,
 }
@@ -119,6 +121,7 @@ impl Credentials {
             chain,
             ca_expiry: Expiry::find_earliest(&ca_certificates),
             trust,
+            root_limit: None,
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
         };
@@ -168,6 +171,9 @@ impl Credentials {
                 }
             };
             state.trust.revoked_keys.clone_from(&current.trust.revoked_keys);
+            if let Some(limit) = &current.root_limit {
+                state.trust.intersect_roots(state.root_limit.insert(limit.clone()));
+            }
             // A concurrent reload or revocation takes precedence, and the next check follows it.
             self.state.send_if_modified(|latest| {
                 Arc::ptr_eq(latest, &current).then(|| *latest = state.into()).is_some()
@@ -181,9 +187,20 @@ impl Credentials {
     }
 
     /// Rejects every peer whose CA is not in the file `ca_path`, without trusting any further CA.
+    /// If that is their own CA file, this lasts until the files next load, and otherwise until
+    /// [`replace`](Self::replace).
     pub fn restrict_authorities(&self, ca_path: &Path) -> Result<()> {
         let other = Trust::new(&read_certificates(ca_path)?).map_err(blame_file(ca_path))?;
-        self.state.send_modify(|state| Arc::make_mut(state).trust.revoke_other_roots(&other));
+        self.state.send_modify(|state| {
+            let state = Arc::make_mut(state);
+            let has_changed = state.trust.intersect_roots(&other);
+            if ca_path != state.files.ca {
+                state.root_limit = Some(state.trust.clone());
+            } else if has_changed {
+                // A link that is switched back restores the previous versions too.
+                state.file_versions = FileVersions::default();
+            }
+        });
         Ok(())
     }
 

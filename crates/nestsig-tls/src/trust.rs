@@ -23,6 +23,8 @@ pub(crate) struct Trust {
     pub(crate) roots: RootCertStore,
     /// The pin of each of `roots`. It is `None` for an X.509 version 1 certificate.
     root_pins: Vec<Option<PublicKeyPin>>,
+    /// Whether the handshake accepts roots that `roots` lacks.
+    has_removed_roots: bool,
     pub(crate) revoked_keys: HashSet<PublicKeyPin>,
 }
 
@@ -33,14 +35,22 @@ impl Trust {
         Ok(Self {
             roots: crate::pem::build_roots(ca_certificates)?,
             root_pins: ca_certificates.iter().map(|ca| compute_pin(ca).ok()).collect(),
+            has_removed_roots: false,
             revoked_keys: HashSet::new(),
         })
     }
 
-    /// Revokes the key of each root that `other` lacks.
-    pub(crate) fn revoke_other_roots(&mut self, other: &Self) {
-        let missing_pins = self.root_pins.iter().filter(|pin| !other.root_pins.contains(pin));
-        self.revoked_keys.extend(missing_pins.flatten());
+    /// Removes each root whose key `other` lacks, and returns whether there was one.
+    pub(crate) fn intersect_roots(&mut self, other: &Self) -> bool {
+        let root_count = self.roots.len();
+        let roots = self.roots.roots.drain(..).zip(self.root_pins.drain(..));
+        let shared_roots = roots.filter(|(root, _)| {
+            let mut keys = other.roots.roots.iter().map(|root| &root.subject_public_key_info);
+            keys.any(|key| *key == root.subject_public_key_info)
+        });
+        (self.roots.roots, self.root_pins) = shared_roots.unzip();
+        self.has_removed_roots |= self.roots.len() < root_count;
+        self.roots.len() < root_count
     }
 
     /// Returns whether every chain that `previous` accepts is still accepted.
@@ -49,11 +59,11 @@ impl Trust {
             && previous.roots.roots.iter().all(|root| self.roots.roots.contains(root))
     }
 
-    /// Returns whether a key in `chain` or of a CA is revoked. It verifies no signature.
+    /// Returns whether a key in `chain` or of a CA is revoked, or a root was removed. It verifies no signature.
     pub(crate) fn may_be_revoked(&self, chain: &[CertificateDer<'_>]) -> bool {
         let chain_pins = chain.iter().map(|certificate| compute_pin(certificate).ok());
         let mut pins = chain_pins.chain(self.root_pins.iter().copied()).flatten();
-        pins.any(|pin| self.revoked_keys.contains(&pin))
+        self.has_removed_roots || pins.any(|pin| self.revoked_keys.contains(&pin))
     }
 
     /// Verifies `chain` at the current time as a handshake does, and also rejects revoked keys.

@@ -112,6 +112,26 @@ async fn renewed_files_are_loaded_unless_they_are_incomplete_or_name_another_nod
     assert!(error.to_string().contains("revoked"), "{error}");
 }
 
+#[tokio::test]
+async fn removed_ca_returns_only_if_the_file_that_lacked_it_is_loaded_again() {
+    let (authority, other_authority) = (TestAuthority::generate(), TestAuthority::generate());
+    let (server, other) = (authority.issue_credentials("server"), other_authority.issue_files("a"));
+    for is_own_file in [true, false] {
+        let files = authority.issue_files("a");
+        let (client, ca) = (Credentials::load(&files).unwrap(), std::fs::read(&files.ca).unwrap());
+        std::fs::copy(&other.ca, &files.ca).unwrap();
+        client.restrict_authorities(if is_own_file { &files.ca } else { &other.ca }).unwrap();
+        open_connection(&client, &server).await.unwrap_err();
+
+        std::fs::write(&files.ca, ca).unwrap();
+        tokio::time::pause();
+        let follower = client.clone().follow_files(Credentials::load);
+        tokio::time::timeout(Duration::from_secs(5), follower).await.unwrap_err();
+        tokio::time::resume();
+        assert_eq!(open_connection(&client, &server).await.is_ok(), is_own_file);
+    }
+}
+
 #[test]
 fn no_certificate_of_a_bundle_is_skipped_silently() {
     let authority = TestAuthority::generate();
