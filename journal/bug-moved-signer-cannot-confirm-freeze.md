@@ -8,8 +8,9 @@
 
 **Cause** `backup restore --address` appended to the descriptor.
 
-**Fix** It replaces a single address. Among several it cannot tell which is the lost one, so the runbook has the owner remove it.
+**Fix** None; it is open. Replacing a single address [hid a running replica from `freeze`](bug-restore-hides-running-replica-from-freeze.md),
+which is worse, and was undone. Only the owner knows which address is lost, so the command and the runbook ask them to remove it.
 
-**Cost** None.
+**Cost** Until then, `freeze` stops the replica but exits with 1.
 
-**Tests** `ceremony::replica_from_a_backup_stays_frozen_and_is_in_its_descriptor`.
+**Tests** The scenario, which is expected to fail.

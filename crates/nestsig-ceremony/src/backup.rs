@@ -40,7 +40,7 @@ pub struct RestoreOptions {
     pub is_replica: bool,
     /// Replaces `listen`.
     pub listen: Option<SocketAddr>,
-    /// Is added to the descriptor. A signer without other replicas loses its previous address.
+    /// Is added to the descriptor.
     pub address: Option<Address>,
     /// Replaces `node.metrics_listen`.
     pub metrics_listen: Option<SocketAddr>,
@@ -105,7 +105,10 @@ impl NodeDirectory {
                 }
             }
             if let Some(address) = &options.address {
-                directory.publish_address(address, options.is_replica)?;
+                directory.publish_address(address)?;
+                if !options.is_replica {
+                    warnings.push("remove any lost address from descriptor.toml, or `freeze` reports it as unconfirmed".into());
+                }
             }
             // The original may have kept these files outside its directory.
             directory.edit_config(|config| {
@@ -152,12 +155,10 @@ impl NodeDirectory {
         })
     }
 
-    fn publish_address(&self, address: &Address, is_replica: bool) -> Result<()> {
+    /// Removes no address: a backup cannot tell which replica is lost, and `freeze` must reach the others.
+    fn publish_address(&self, address: &Address) -> Result<()> {
         let path = self.join(file_names::DESCRIPTOR);
         let mut descriptor: Descriptor = files::read_toml(&path)?;
-        if !is_replica && descriptor.addresses.len() == 1 {
-            descriptor.addresses.clear();
-        }
         if !descriptor.addresses.contains(address) {
             descriptor.addresses.push(address.clone());
         }

@@ -9,7 +9,7 @@ restored at its old address.
 import tomllib
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, require
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_command
 from support.concurrency import wait_until
@@ -18,6 +18,7 @@ from support.processes import is_ready, restart_with_log, stop_process
 from support.tcp_proxy import find_free_port
 
 
+@known_issue
 def test_moved_signer_cannot_confirm_freeze():
     with create_two_signer_cluster() as cluster:
         root, [signer] = Path(cluster.directory.name), cluster.find_processes("signer", "a")

@@ -222,7 +222,7 @@ fn replica_from_a_backup_stays_frozen_and_is_in_its_descriptor() {
         test -e a2/frozen; test ! -e a2/cordoned
         grep '127.0.0.1:7101.*host-2:7111' a2/descriptor.toml
         nestsig backup restore --dir moved $options --identity-file a.identity --address host-3:7101
-        grep -F '[\"host-3:7101\"]' moved/descriptor.toml";
+        grep '127.0.0.1:7101.*host-3:7101' moved/descriptor.toml";
     prepare_workspace().run_script(".", script).unwrap();
 }
 

@@ -30,7 +30,7 @@ pub(crate) struct RestoreArguments {
     /// Replace the address to bind.
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
-    /// The address that parents and `freeze` connect to, which is added to descriptor.toml. `restore` replaces a single address there.
+    /// The address that parents and `freeze` connect to, which is added to descriptor.toml.
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<Address>,
     /// Replace the metrics address.
