@@ -12,8 +12,8 @@
 write fails, a signing call answers `outcome_unknown`. A lookup still succeeds then, because a channel must be able to close on a
 full disk.
 
-**Cost** With an audit log, each result waits for one more write and sync, and a failing or blocked log holds back signatures. A
-lookup during a failure has no line.
+**Cost** With an audit log, each result waits for one more write and sync, and a failing or blocked log stops new sessions.
+Lookups and repeats then [precede their lines](bug-blocked-audit-log-hangs-calls.md).
 At 4,000 sessions/s with two signers (test profile, three cores of a busy machine, three alternating runs of 5 s), every session was
 signed. The p99 was 14.1, 15.8 and 22.8 ms without a log, and 19.9, 24.1 and 19.5 ms with one.
 

@@ -92,10 +92,6 @@ impl AuditEntry {
         self
     }
 
-    pub(crate) fn has_message(&self) -> bool {
-        self.message.is_some()
-    }
-
     fn for_identity(identity: &Identity) -> Self {
         Self { client: identity.name.clone(), certificate: Hex(identity.pin), ..Self::default() }
     }

@@ -175,8 +175,8 @@ impl Api {
     }
 
     /// Logs `entry` and responds. A session's result waits for its line, so that no crash leaves a
-    /// client with a signature that the log lacks. Only a lookup, which a channel needs to close
-    /// while the disk is full, succeeds without one.
+    /// client with a signature that the log lacks. While the log fails, lookups and repeats, which
+    /// start no attempt and which a channel needs to close, succeed before their lines are written.
     fn audit_answer(
         &self,
         entry: AuditEntry,
@@ -188,9 +188,9 @@ impl Api {
             self.audit_call(entry, find_error(&response), attempt_ids);
             return respond(response);
         };
-        let is_signing_call = entry.has_message();
+        let has_signed = !attempt_ids.is_empty();
         let finish_call = move |is_written: bool| {
-            if is_signing_call && !is_written {
+            if has_signed && !is_written {
                 let message = "the coordinator cannot write its audit log";
                 return respond(Response::Error(Error::new(ErrorCode::OutcomeUnknown, message)));
             }

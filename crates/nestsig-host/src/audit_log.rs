@@ -94,6 +94,12 @@ impl<E: Serialize + Send + 'static> AuditLog<E> {
         }
     }
 
+    /// Reports the log as failing until a write succeeds, and counts the entries that the caller dropped.
+    pub fn record_failure(&self, dropped_count: usize) {
+        self.status.finished_counts[0].fetch_add(dropped_count as u64, Relaxed);
+        self.status.has_last_failed.store(true, Relaxed);
+    }
+
     /// Waits until all earlier entries are written or have failed.
     pub async fn flush(&self) {
         let (sender, receiver) = tokio::sync::oneshot::channel();

@@ -1,6 +1,7 @@
 //! The long-running commands. Each builds a state machine from its configuration and runs it.
 
 mod bookmark_file;
+mod call_log;
 mod coordinator;
 mod group;
 mod record_store;

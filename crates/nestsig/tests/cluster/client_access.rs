@@ -146,8 +146,14 @@ async fn signing_call_is_answered_only_after_its_audit_line() {
     assert!(fs::read_to_string(directory.join("audit")).unwrap().contains(&request.session_id));
 
     fs::remove_dir_all(&directory).unwrap();
-    let error =
-        client.sign(SignRequest { timeout_ms: Some(2000), ..request.clone() }).await.unwrap_err();
-    assert_eq!(error.code(), ErrorCode::OutcomeUnknown);
+    assert_eq!(client.sign(request.clone()).await.unwrap(), session);
     assert_eq!(client.get_session(&request.session_id).await.unwrap(), session);
+
+    fs::create_dir(&directory).unwrap();
+    let has_line = || async {
+        fs::read_to_string(directory.join("audit"))
+            .is_ok_and(|text| text.contains(&request.session_id))
+    };
+    wait_until("the queued lines are written", has_line).await.unwrap();
+    wait_until_signing(&client, "main").await;
 }
