@@ -72,10 +72,20 @@ struct CommonArguments {
 impl CommonArguments {
     /// Runs `action`, whose calls wait for a coordinator within their timeouts.
     fn run_with_client(&self, action: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+        self.run_with_options(
+            ClientOptions { waits_for_connection: false, ..ClientOptions::default() },
+            action,
+        )
+    }
+
+    fn run_with_options(
+        &self,
+        options: ClientOptions,
+        action: impl AsyncFnOnce(Client) -> Result<()>,
+    ) -> Result<()> {
         let cluster = ClusterFile::load(&self.cluster)?;
         let runtime = build_runtime(tokio::runtime::Builder::new_current_thread().enable_all())?;
         self.print_api_error(runtime.block_on(async {
-            let options = ClientOptions { waits_for_connection: false, ..ClientOptions::default() };
             let client = Client::connect_with_options(&cluster, &options).await?;
             client.list_expiry_warnings().iter().for_each(print_warning);
             action(client).await

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use nestsig_client::{Client, FinalScan, NonceStatus, NonceWatcher};
+use nestsig_client::{Client, ClientOptions, FinalScan, NonceStatus, NonceWatcher};
 use serde_json::json;
 
 use super::{CommonArguments, print_warning, warn_unless_pinned};
@@ -58,7 +58,10 @@ pub(super) fn run(mut command: Command) -> Result<()> {
     | Command::Release(arguments)
     | Command::Watch { arguments, .. }) = &command;
     let nonce_ids = arguments.nonce_ids.clone();
-    arguments.common.run_with_client(async |client| match &command {
+    // A watch has no timeout that would report a connection error.
+    let waits_for_connection = matches!(command, Command::Watch { .. });
+    let options = ClientOptions { waits_for_connection, ..ClientOptions::default() };
+    arguments.common.run_with_options(options, async |client| match &command {
         Command::Reserve { tree, channel, .. } => {
             warn_unless_pinned(&client, tree);
             let reservations = nonce_ids.into_iter().map(|nonce_id| (nonce_id, *channel));
