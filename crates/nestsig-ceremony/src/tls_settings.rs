@@ -92,7 +92,8 @@ impl NodeDirectory {
         Ok(tls)
     }
 
-    /// Adds `pins` to the revoked keys of every node, client and approver in this directory.
+    /// Adds `pins` to the revoked keys of every node, client and approver in this directory. An unreadable
+    /// file fails the call, but only after the others have changed.
     pub fn revoke_keys(&self, pins: &[HexBytes<32>]) -> Result<()> {
         let mut paths = self.list_settings_files()?;
         paths.extend(Some(self.join(REVOKED_KEYS)).filter(|path| path.exists()));
@@ -103,11 +104,24 @@ impl NodeDirectory {
             self.path().display()
         );
         let _lock = files::lock_files(&paths)?;
+        let mut errors = Vec::new();
+        paths.retain(|path| {
+            path.ends_with(REVOKED_KEYS)
+                || TlsSettings::read_file(path)
+                    .map_err(|error| errors.push(format!("{error:#}")))
+                    .is_ok()
+        });
         let outputs = paths.into_iter().map(|path| {
             let text = self.add_revoked_keys(&path, pins)?;
             Ok((path, text))
         });
-        Ok(files::replace_public_files(&outputs.collect::<Result<Vec<_>>>()?)?)
+        files::replace_public_files(&outputs.collect::<Result<Vec<_>>>()?)?;
+        ensure!(
+            errors.is_empty(),
+            "the revocation is missing only from these files: {}",
+            errors.join("; ")
+        );
+        Ok(())
     }
 
     /// Returns the text of the file at `path` with `pins` among its revoked keys.

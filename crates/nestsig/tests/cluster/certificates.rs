@@ -162,7 +162,8 @@ fn revocation_reaches_every_configuration_and_covers_every_node_of_a_bundle() {
     let script = "mv a/config.toml a/first.toml; cp a/first.toml a/second.toml
         cat b.crt ca/ca.crt c.crt > bundle.pem
         nestsig certificate revoke --dir a --certificate bundle.pem
-        mv b/config.toml elsewhere.toml; echo '[' > c/second.toml";
+        mv b/config.toml elsewhere.toml; echo '[' > c/second.toml
+        ! nestsig certificate revoke --dir c --certificate a.crt";
     let workspace = prepare_workspace();
     workspace.run_script(".", script).unwrap();
     let read_pin = |path| HexBytes(nestsig_tls::read_identity(&workspace.join(path)).unwrap().pin);
@@ -170,6 +171,8 @@ fn revocation_reaches_every_configuration_and_covers_every_node_of_a_bundle() {
         let config = SignerConfig::load(&workspace.join(path)).unwrap();
         assert_eq!(config.tls.revoked_keys, ["b.crt", "c.crt"].map(read_pin));
     }
+    let config = SignerConfig::load(&workspace.join("c/config.toml")).unwrap();
+    assert_eq!(config.tls.revoked_keys, [read_pin("a.crt")]);
     assert_refusals(
         &workspace,
         &[
