@@ -1,0 +1,23 @@
+# Refuted suspicions
+
+Models noted these while they fixed related bugs. None is an open violation of a promise.
+
+## Run
+
+| Suspicion | Result |
+|---|---|
+| A pending host change makes SIGHUP ignore a new PostgreSQL password. | True of 8f30687, and fixed since a reload takes the password separately. The scenario `pending_host_change_ignores_password` fails on that release and passes now. |
+| With all members' disks full, the repeat of a completed close still fails. | It returns the recorded answer. On 8f30687 it answers `outcome_unknown`. |
+| `sign --json` omits a generated session ID from its error, so `outcome_unknown` cannot be resolved. | The JSON lacks it, but standard error names it. |
+| The manual's remedy for a corrupt block was never run. | A full backup fails, but an earlier one and a new `store backup --base` restored all 40,517 records. |
+
+## Decided by reading
+
+| Suspicion | Why it breaks no promise |
+|---|---|
+| A removed client's waiting session may still be recorded. | It was authorized when it started, and its answer is withheld. |
+| A withheld signature leaves a `signed` line before its `refused` one, and lookups succeed while a coordinator's audit log fails. | Both are [documented](../docs/operations.md#audit-logs) and deliberate: a line precedes its signature, and channels must be able to close. |
+| Nobody can release a removed client's reservations. | Only a reservation's creator may release it, so that client must be configured again. |
+| A child whose link keeps reopening is `late`, without a record. | It is alive, and it is named by the deadline. |
+| `store recover` after a partial snapshot may store the losing insertion of a deleted key. | An accepted loss may change what an ID answers. |
+| A block that no voter can read also fails the reads that are merged with it. | The store tolerates damage to a minority, and those reads fail instead of answering wrongly. |

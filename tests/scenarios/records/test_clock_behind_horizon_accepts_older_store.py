@@ -1,0 +1,68 @@
+"""Expected: an older copy of the store is refused, whatever the coordinator's clock was.
+
+A store of release 972cbe9 has a retention period of 60 s. A coordinator whose system time stays
+120 s behind signs a session on it. With `--control`, the time is correct.
+"""
+
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from records.test_corrected_clock_accepts_older_store import SOURCE
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.cluster import create_two_signer_cluster
+from support.commands import BINARY
+from support.concurrency import wait_until
+from support.config import get_store_directory
+from support.processes import (
+    read_metric,
+    restart_with,
+    restart_with_log,
+    stop_process,
+)
+
+
+@known_issue
+@pytest.mark.skipif("NESTSIG_RELEASED_DIR" not in os.environ, reason="needs an earlier release")
+def test_clock_behind_horizon_accepts_older_store():
+    cluster = create_two_signer_cluster("--retention-s", 60)
+    cluster.command[0] = Path(os.environ["NESTSIG_RELEASED_DIR"]) / "nestsig-972cbe9"
+    with cluster:
+        [coordinator] = cluster.find_processes("coordinator")
+        store, library = get_store_directory(coordinator), Path(cluster.directory.name) / "clock.so"
+        command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"]
+        subprocess.run(command, input=SOURCE, text=True, check=True)
+        for process in cluster.info["processes"]:
+            stop_process(process)
+            process["command"][0] = str(BINARY)
+            restart_with_log(cluster, process)
+        cluster.wait_until_signing("t")
+        require(
+            wait_until(lambda: read_metric(coordinator, "nestsig_store_horizon_seconds"), 15),
+            "the store has no horizon",
+        )
+        stop_process(coordinator)
+        shutil.copytree(store, store.with_name("older"))
+
+        environment = {
+            "LD_PRELOAD": str(library),
+            "CLOCK_OFFSET_FILE": str(library),
+            "CLOCK_OFFSET_S": "0" if IS_CONTROL else "120",
+        }
+        restart_with(cluster, coordinator, subprocess.DEVNULL, environment=environment)
+        cluster.wait_until_signing("t")
+        require("signature" in cluster.sign("payment", "t", b"pay alice"), "no signature")
+        time.sleep(1)
+        stop_process(coordinator)
+
+        shutil.rmtree(store)
+        store.with_name("older").rename(store)
+        restart_with_log(cluster, coordinator)
+        check_promise(
+            not wait_until(lambda: "signature" in cluster.sign("payment", "t", b"pay bob"), 8),
+            "the confirmed ID got a second signature, for another message",
+        )

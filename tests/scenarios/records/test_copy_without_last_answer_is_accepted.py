@@ -1,0 +1,69 @@
+"""Expected: a copy of the store that lacks a confirmed session is refused.
+
+The coordinator crashes directly after an answer, before its next bookmark, and restarts on a copy
+from directly before that session. Each attempt has 100 ms for this; after a refusal, the next one
+starts from the current store. With `--control`, the crash comes 1 s after the answer.
+"""
+
+import contextlib
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.cluster import create_two_signer_cluster
+from support.concurrency import wait_until
+from support.config import (
+    get_store_directory,
+)
+from support.processes import (
+    is_ready,
+    read_metric,
+    restart_with_log,
+    stop_process,
+)
+
+ATTEMPT_COUNT = 2 if IS_CONTROL else 15
+
+
+@known_issue
+def test_copy_without_last_answer_is_accepted():
+    with create_two_signer_cluster() as cluster:
+        [coordinator] = cluster.find_processes("coordinator")
+        store = get_store_directory(coordinator)
+        older_store, current_store = store.with_name("older"), store.with_name("current")
+        bookmark_path = Path(coordinator["data_dir"]) / "store.bookmark"
+
+        def start_bookmark_interval():
+            time.sleep(0.3)
+            bookmark, deadline = bookmark_path.read_bytes(), time.monotonic() + 10
+            cluster.wait_until_signing("t")
+            while bookmark_path.read_bytes() == bookmark:
+                require(time.monotonic() < deadline, "no bookmark was issued")
+
+        def is_store_checked():
+            with contextlib.suppress(OSError):
+                return is_ready(coordinator) or read_metric(coordinator, "nestsig_store_refused")
+
+        for index in range(ATTEMPT_COUNT):
+            session_id = f"payment-{index}"
+            start_bookmark_interval()
+            shutil.copytree(store, older_store)
+            require("signature" in cluster.sign(session_id, "t", b"pay alice"), "no signature")
+            if IS_CONTROL:
+                time.sleep(1)
+            stop_process(coordinator, signal.SIGKILL)
+            store.rename(current_store)
+            older_store.rename(store)
+            restart_with_log(cluster, coordinator)
+            require(wait_until(is_store_checked, 15), "the copy is neither accepted nor refused")
+            check_promise(
+                "signature" not in cluster.sign(session_id, "t", b"pay bob"),
+                f"the confirmed ID {session_id} got a second signature, for another message",
+            )
+            stop_process(coordinator, signal.SIGKILL)
+            shutil.rmtree(store)
+            current_store.rename(store)
+            restart_with_log(cluster, coordinator)
+            cluster.wait_until_signing("t")

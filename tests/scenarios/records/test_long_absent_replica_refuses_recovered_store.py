@@ -1,0 +1,58 @@
+"""Expected: a store stays usable after `store recover`, also when an absent replica returns.
+
+One signer replica is unreachable during 20 starts of the coordinator, more than a child keeps
+bookmarks for, and during the recovery. With `--control`, it misses 2 starts.
+"""
+
+import shutil
+import time
+
+from support.api import can_sign
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.cluster import create_two_signer_cluster
+from support.concurrency import wait_until
+from support.config import get_config_path, get_store_directory, replace_text
+from support.postgres import create_replacement_store
+from support.processes import (
+    read_metric,
+    restart_and_wait,
+    restart_with_log,
+    stop_process,
+)
+from support.tcp_proxy import insert_proxies
+
+
+@known_issue
+def test_long_absent_replica_refuses_recovered_store():
+    with create_two_signer_cluster("--signer-replicas", 2) as cluster:
+        [coordinator] = cluster.find_processes("coordinator")
+        cluster.wait_until_signing("t")
+        time.sleep(1)
+        [_, proxy] = insert_proxies(coordinator, "a")
+        proxy.set_mode("drop")
+        # Each start would wait 1 s for a listed replica.
+        config_path = get_config_path(coordinator)
+        config_text = config_path.read_text()
+        replace_text(config_path, f', "{proxy.address}"', "")
+        for _ in range(2 if IS_CONTROL else 20):
+            restart_and_wait(cluster, coordinator)
+            cluster.wait_until_signing("t")
+            time.sleep(0.15)
+        stop_process(coordinator)
+        config_path.write_text(config_text)
+        shutil.rmtree(get_store_directory(coordinator))
+        create_replacement_store(config_path)
+        restart_with_log(cluster, coordinator)
+        cluster.wait_until_signing("t")
+
+        proxy.set_mode("forward")
+        metric = r'nestsig_child_connected\{.*child="a"'
+        require(
+            wait_until(lambda: read_metric(coordinator, metric) == 2, 10),
+            "the replica did not return",
+        )
+        is_refused = wait_until(lambda: read_metric(coordinator, "nestsig_store_refused"), 3)
+        check_promise(
+            not is_refused and can_sign(cluster, 5),
+            "the recovered store is refused after the replica's return",
+        )
