@@ -9,4 +9,13 @@ the lagging standby, and signed the ID for another message.
 
 **Cause** The gate waited only until the bookmark was queued, and the link deferred it.
 
-**Fix** None yet. The scenario is expected to fail.
+**Fix** A heartbeat with its own request ID follows each awaited bookmark on every link, and the answer waits for the first reply.
+Requests take effect in order, so released children confirm too, which a new record type would have excluded. The next bookmark
+does not wait for that reply. The operation fails after 1.5 s without one. If no replica has announced that it keeps bookmarks,
+there is nothing to wait for.
+
+**Cost** With `failover_is_fenced` only: a round trip to the nearest child per store operation. While no such child is reachable,
+no record is returned, not even that of a failure.
+
+**Tests** `result_that_a_failover_could_lose_is_withheld_until_a_child_holds_its_bookmark`,
+`only_the_reply_to_its_query_confirms_a_bookmark`, and the script's scenario.

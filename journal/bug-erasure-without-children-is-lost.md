@@ -9,4 +9,9 @@ peer served the erased signature.
 
 **Cause** The gate counted a bookmark as published although no link could carry it.
 
-**Fix** None yet. The scenario is expected to fail.
+**Fix** The answer [waits until a child has confirmed its bookmark](bug-answer-precedes-failover-bookmark.md). Sending the bookmark
+at once would not have sufficed.
+
+**Cost** Such a coordinator confirms no erasure and serves no record.
+
+**Tests** Those of that fix, and the script's scenario.

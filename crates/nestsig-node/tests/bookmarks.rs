@@ -12,7 +12,10 @@ use nestsig_node::coordinator::{
 };
 use nestsig_node::machine::{Action, Event, PeerId, StateMachine};
 use nestsig_node::report::AuditSecretKey;
-use nestsig_node::wire::{Announcement, Bookmark, Capabilities, ChildRecord, encode_frame};
+use nestsig_node::wire::{
+    Announcement, Bookmark, Capabilities, ChildRecord, NonceState, ParentRecord, decode_frame,
+    encode_frame,
+};
 use nestsig_node::{ChildConfig, DEFAULT_HEARTBEAT_TIMEOUT};
 
 const BOOKMARK: Bookmark = Bookmark { issuer: [1; 16], payload: [2; 96] };
@@ -26,6 +29,7 @@ struct Fixture {
     now: Instant,
     links: Vec<Link>,
     closed_peers: Vec<PeerId>,
+    sent_records: Vec<ParentRecord>,
 }
 
 fn get_child_key(name: u8) -> PublicKey {
@@ -50,7 +54,14 @@ impl Fixture {
         let mut coordinator = Coordinator::new(config, [4; 32]).unwrap();
         let ((sender, events), (links, closed_peers)) = (mpsc::channel(), Default::default());
         coordinator.get_bookmark_relay().set_listener(move |event| sender.send(event).unwrap());
-        let mut fixture = Self { coordinator, events, now: Instant::now(), links, closed_peers };
+        let mut fixture = Self {
+            coordinator,
+            events,
+            now: Instant::now(),
+            links,
+            closed_peers,
+            sent_records: Vec::new(),
+        };
         fixture.deliver_events([]);
         fixture
     }
@@ -66,6 +77,10 @@ impl Fixture {
                 }
                 Action::Disconnect { peer } | Action::ResetOutbound { peer, .. } => {
                     self.closed_peers.push(peer);
+                }
+                Action::SendOutbound { frame, .. } => {
+                    self.sent_records
+                        .extend(decode_frame::<ParentRecord>(frame).map(Result::unwrap));
                 }
                 _ => {}
             }
@@ -93,6 +108,20 @@ impl Fixture {
             Some(&BookmarkEvent::Collected(index, progress)) => Some((index, progress)),
             _ => None,
         }
+    }
+
+    /// Publishes a bookmark with `index`, and returns the ID of the query that follows it.
+    fn request_confirmation(&mut self, index: u64) -> Option<u64> {
+        self.sent_records.clear();
+        self.coordinator.get_bookmark_relay().publish_bookmark(BOOKMARK);
+        self.coordinator.get_bookmark_relay().request_confirmation(index);
+        self.deliver_events([]);
+        self.sent_records.windows(2).find_map(|records| match records {
+            [ParentRecord::Bookmark(_), ParentRecord::Query { request_id, .. }] => {
+                Some(*request_id)
+            }
+            _ => None,
+        })
     }
 
     fn collect_again(&mut self, collection_index: u64) {
@@ -123,4 +152,22 @@ fn disconnected_replica_is_awaited_unless_another_still_holds_the_last_bookmark(
     assert_eq!(fixture.open_link(4, None), Some((1, Partial)));
     fixture.collect_again(2);
     assert_eq!(fixture.open_link(5, Some(BOOKMARK)), Some((2, Complete)));
+}
+
+#[test]
+fn only_the_reply_to_its_query_confirms_a_bookmark() {
+    let mut fixture = Fixture::new();
+    fixture.open_link(0, None);
+    let (peer, query_id) = (fixture.links[0].0, fixture.request_confirmation(1).unwrap());
+    for (request_id, expected) in
+        [(query_id + 1, None), (query_id, Some(BookmarkEvent::Confirmed(1)))]
+    {
+        let frame = encode_frame([ChildRecord::NonceState { request_id, state: NonceState::Lost }]);
+        fixture.deliver_events([Event::OutboundFrame { peer, frame }]);
+        assert_eq!(fixture.events.try_recv().ok(), expected);
+    }
+
+    fixture.deliver_events([Event::OutboundClosed { peer }]);
+    assert_eq!(fixture.request_confirmation(2), None);
+    assert_eq!(fixture.events.try_recv().ok(), None);
 }

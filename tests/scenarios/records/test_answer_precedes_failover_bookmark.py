@@ -1,16 +1,13 @@
-"""Fault: with `failover_is_fenced = true`, a coordinator answers up to 10 ms before it sends the
-answer's bookmark to the children. It fails together with the primary in that interval, as when
-their machine loses power. The other coordinator accepts the promoted lagging standby, and signs the
-confirmed ID for another message.
+"""With `failover_is_fenced = true`, a coordinator and the primary fail directly after an answer.
 
-Expected (H9, R7; docs/storage.md): "each answer waits for its bookmark", and "a failover has no
-such interval". With `--control`, the failure comes 50 ms after the answer.
+Expected: a child already holds the answer's bookmark, so the other coordinator refuses the promoted
+lagging standby. With `--control`, the failure comes 50 ms after the answer.
 """
 
 import time
 
 from support.api import can_sign, open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.postgres import (
     execute_sql,
     start_cluster,
@@ -21,7 +18,6 @@ from support.postgres import (
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_answer_precedes_failover_bookmark():
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         primary_port, primary = start_server(cluster, stack, root / "primary")

@@ -1,17 +1,15 @@
-"""Fault: with `failover_is_fenced = true`, a partition separates one coordinator and the primary
-from the children and the standby. That coordinator confirms an erasure although no child can
-receive its bookmark. After a fenced failover, the other coordinator reaches every child, accepts
-the lagging standby, and serves the erased signature.
+"""With `failover_is_fenced = true`, a partition separates one coordinator and the primary from the
+children and the standby. That coordinator receives an erasure, and a fenced failover follows.
 
-Expected (R4, R7, H9; docs/storage.md): "each answer waits for its bookmark", so the erasure is
-unconfirmed or the standby is refused. With `--control`, the children stay reachable.
+Expected: the erasure is unconfirmed, or the other coordinator refuses the lagging standby. With
+`--control`, the children stay reachable.
 """
 
 import time
 import tomllib
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.config import get_config_path, replace_text
 from support.postgres import (
     execute_sql,
@@ -23,7 +21,6 @@ from support.postgres import (
 from support.tcp_proxy import TcpProxy, parse_port
 
 
-@known_issue
 def test_erasure_without_children_is_lost():
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         primary_port, primary = start_server(cluster, stack, root / "primary")

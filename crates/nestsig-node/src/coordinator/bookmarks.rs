@@ -1,9 +1,10 @@
 //! Carries bookmarks between the children and the driver, which checks the store against them.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use crate::fanout::{BookmarkCollection, Fanout};
-use crate::machine::{Action, Event, StateMachine};
+use crate::machine::{Action, Event, PeerId, StateMachine};
 use crate::wire::Bookmark;
 
 /// What the driver learns from the children.
@@ -16,6 +17,9 @@ pub enum BookmarkEvent {
     Connected,
     /// The collection with this index has progressed. The one at start-up has index 0.
     Collected(u64, CollectionProgress),
+    /// A replica holds the bookmark that [`BookmarkRelay::request_confirmation`] gave this index, or
+    /// no replica is known to keep bookmarks.
+    Confirmed(u64),
 }
 
 /// Which replicas have returned their bookmarks.
@@ -42,6 +46,11 @@ pub struct BookmarkRelay {
     /// Whether the current collection has returned `last_sent_bookmark`.
     has_current_replica: bool,
     reported_progress: CollectionProgress,
+    /// The index under which `unsent_bookmark` must be confirmed.
+    unsent_index: Option<u64>,
+    confirmed_index: u64,
+    /// The replicas whose latest link, open or closed, announced that they keep bookmarks.
+    capable_peers: BTreeSet<PeerId>,
 }
 
 impl BookmarkRelay {
@@ -53,6 +62,12 @@ impl BookmarkRelay {
     /// Gives `bookmark` to the connected children.
     pub fn publish_bookmark(&mut self, bookmark: Bookmark) {
         self.unsent_bookmark = Some(bookmark);
+    }
+
+    /// Requests [`BookmarkEvent::Confirmed`] for the bookmark that was just published. `index` must be
+    /// positive and grow. If that bookmark is lost, only a later one is confirmed.
+    pub fn request_confirmation(&mut self, index: u64) {
+        self.unsent_index = Some(index);
     }
 
     /// Asks every replica for the other coordinators' latest bookmarks. No link in use is closed.
@@ -80,6 +95,11 @@ impl BookmarkRelay {
             listener(BookmarkEvent::Returned(bookmarks));
             listener(BookmarkEvent::Connected);
             self.collection.record_new_link(peer);
+            if fanout.supports_bookmarks(peer) {
+                self.capable_peers.insert(peer);
+            } else {
+                self.capable_peers.remove(&peer);
+            }
         }
         for bookmarks in self.collection.advance_links(replicas, actions) {
             self.has_current_replica |=
@@ -99,9 +119,22 @@ impl BookmarkRelay {
                 listener(BookmarkEvent::Collected(self.collection_index, progress));
             }
         }
+        let has_capable_peer =
+            replicas.list_configured_peers().any(|peer| self.capable_peers.contains(&peer));
+        let mut confirmed_index = fanout.get_confirmed_bookmark_index();
+        let unsent_index = self.unsent_index.take();
         if let Some(bookmark) = self.unsent_bookmark.take().filter(|_| !has_new_link) {
             self.last_sent_bookmark = Some(bookmark);
             fanout.send_bookmark(now, bookmark);
+            match unsent_index {
+                Some(index) if has_capable_peer => fanout.request_bookmark_confirmation(now, index),
+                Some(index) => confirmed_index = index,
+                None => {}
+            }
+        }
+        if confirmed_index > self.confirmed_index {
+            self.confirmed_index = confirmed_index;
+            listener(BookmarkEvent::Confirmed(confirmed_index));
         }
     }
 }

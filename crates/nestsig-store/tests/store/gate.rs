@@ -29,7 +29,7 @@ async fn run_gate(
     gate.submit_bookmarks(bookmarks);
     let mut issued = None;
     let result = tokio::select! {
-        never = gate.run_tasks(async || (), |payload| issued = Some(payload)) => match never {},
+        never = gate.run_tasks(async || (), |payload, _| issued = Some(payload)) => match never {},
         result = pass_gate(&gate) => result,
     };
     store.shutdown().await;
@@ -63,7 +63,7 @@ async fn issue_bookmarks<const N: usize>(directory: &Path) -> [BookmarkPayload; 
         bookmarks
     };
     tokio::select! {
-        never = gate.run_tasks(async || (), |payload| sender.send(payload).unwrap()) => match never {},
+        never = gate.run_tasks(async || (), |payload, _| sender.send(payload).unwrap()) => match never {},
         bookmarks = receive_bookmarks => bookmarks,
     }
 }
@@ -192,7 +192,7 @@ async fn late_bookmark_withholds_the_result_of_an_operation_in_progress() {
         Ok(vec![Some(())])
     };
     tokio::select! {
-        never = gate.run_tasks(async || (), drop) => match never {},
+        never = gate.run_tasks(async || (), |_, _| ()) => match never {},
         result = gate.run_operation(operation) => assert!(matches!(result, Err(StoreError::Refused(_)))),
     }
 }
@@ -218,7 +218,7 @@ async fn own_bookmark_counts_under_a_key_that_the_store_has_never_seen() {
     let gate = StoreGate::new(Arc::new(open_store(empty.path())), BookmarkKey::derive(b"new"));
     gate.submit_trusted_bookmark(&bookmark);
     tokio::select! {
-        never = gate.run_tasks(async || (), drop) => match never {},
+        never = gate.run_tasks(async || (), |_, _| ()) => match never {},
         result = pass_gate(&gate) => assert!(matches!(result, Err(StoreError::Refused(_)))),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -29,6 +29,7 @@ struct Deployment {
     is_shared: bool,
     has_lossy_failover: bool,
     child_bookmarks: Mutex<Vec<BookmarkPayload>>,
+    are_children_unreachable: AtomicBool,
 }
 
 #[async_trait]
@@ -87,7 +88,13 @@ impl Deployment {
             let collect_bookmarks = || async {
                 running_gate.submit_bookmarks(&payloads.lock());
             };
-            running_gate.run_tasks(collect_bookmarks, |payload| payloads.lock().push(payload)).await
+            let publish_bookmark = |payload, index: Option<u64>| {
+                if !deployment.are_children_unreachable.load(Ordering::SeqCst) {
+                    payloads.lock().push(payload);
+                    index.into_iter().for_each(|index| running_gate.confirm_bookmark(index));
+                }
+            };
+            running_gate.run_tasks(collect_bookmarks, publish_bookmark).await
         });
         sleep(IDLE_DURATION).await;
         gate
@@ -200,6 +207,29 @@ async fn failover_directly_after_an_answer_stops_the_peer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn result_that_a_failover_could_lose_is_withheld_until_a_child_holds_its_bookmark() {
+    for has_lossy_failover in [false, true] {
+        let store = Arc::new(Deployment { has_lossy_failover, ..Deployment::default() });
+        let gate = store.start_gate().await;
+        store.are_children_unreachable.store(true, Ordering::SeqCst);
+        assert_eq!(
+            gate.run_operation(|| store.insert_payment()).await.is_err(),
+            has_lossy_failover
+        );
+        assert_eq!(gate.run_operation(|| store.read_payment()).await.is_err(), has_lossy_failover);
+
+        let reconnect_child = async {
+            sleep(Duration::from_millis(500)).await;
+            store.are_children_unreachable.store(false, Ordering::SeqCst);
+            gate.request_bookmark();
+        };
+        let (result, ()) =
+            tokio::join!(gate.run_operation(|| store.read_payment()), reconnect_child);
+        assert_eq!(result, Ok(vec![Some("signature".into())]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn operations_fail_until_the_collection_has_finished() {
     let (store, answer) = (Arc::new(Deployment::default()), Notify::new());
     let gate = StoreGate::new(store.clone(), BookmarkKey::derive(b"secret"));
@@ -211,7 +241,7 @@ async fn operations_fail_until_the_collection_has_finished() {
         gate.run_operation(|| store.read_payment()).await
     };
     tokio::select! {
-        never = gate.run_tasks(|| answer.notified(), drop) => match never {},
+        never = gate.run_tasks(|| answer.notified(), |_, _| ()) => match never {},
         result = read_twice => assert_eq!(result, Ok(vec![None])),
     }
 }

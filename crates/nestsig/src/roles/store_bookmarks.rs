@@ -43,6 +43,7 @@ impl BookmarkExchange {
                 listener_gate.submit_bookmarks(&list_payloads(&bookmarks))
             }
             BookmarkEvent::Connected => listener_gate.request_bookmark(),
+            BookmarkEvent::Confirmed(index) => listener_gate.confirm_bookmark(index),
             BookmarkEvent::Collected(index, progress) => _ = sender.send_replace((index, progress)),
         });
         Ok(Self { gate, file, progress })
@@ -52,10 +53,14 @@ impl BookmarkExchange {
     pub(super) async fn run_tasks(self, handle: Handle<Coordinator>) -> Infallible {
         let Self { gate, file, progress } = self;
         let issuer = u128::from(gate.get_issuer()).to_be_bytes();
-        let publish_bookmark = |payload| {
+        let publish_bookmark = |payload, confirmation_index| {
             file.set_payload(payload);
             handle.apply_update(Box::new(move |coordinator, _| {
-                coordinator.get_bookmark_relay().publish_bookmark(Bookmark { issuer, payload });
+                let relay = coordinator.get_bookmark_relay();
+                relay.publish_bookmark(Bookmark { issuer, payload });
+                if let Some(index) = confirmation_index {
+                    relay.request_confirmation(index);
+                }
             }));
         };
         let mut collection_count = 0;
@@ -109,7 +114,9 @@ pub(crate) async fn collect_bookmarks(
             match event {
                 BookmarkEvent::Returned(bookmarks) => payload_lists.push(list_payloads(&bookmarks)),
                 BookmarkEvent::Collected(_, CollectionProgress::Complete) => break,
-                BookmarkEvent::Collected(..) | BookmarkEvent::Connected => {}
+                BookmarkEvent::Collected(..)
+                | BookmarkEvent::Connected
+                | BookmarkEvent::Confirmed(_) => {}
             }
         }
     };
