@@ -9,4 +9,11 @@
 
 **Cause** Such a store holds no former key, so the children's bookmarks were dropped as forgeries.
 
-**Fix** None yet. The scenario is expected to fail.
+**Fix** A store without an identity must pass the children's bookmarks under any key. `store recover` gives it an identity, after
+which unknown keys are ignored with a warning. Keeping the keys in backups would have missed `store init` and existing backups.
+Counting unknown keys on every store would let one child stop all trees at any time.
+
+**Cost** The runbook's "A compromised coordinator" needs `store recover`, as does a new deployment whose children knew a coordinator
+of the same name. A child can force that command before a store's first start.
+
+**Tests** `store_without_identity_must_pass_bookmarks_of_any_key_until_the_loss_is_accepted`, and the script's scenario.

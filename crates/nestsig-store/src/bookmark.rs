@@ -4,6 +4,8 @@
 //! position's time and issuer, 1 (0 from release 972cbe9), and two zeros.
 //! An HMAC-SHA256 tag of them follows.
 
+use std::path::PathBuf;
+
 use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
@@ -59,12 +61,71 @@ impl Bookmark {
     }
 }
 
+/// The content of a coordinator's own file. It counts under any key, since no child can forge it.
+pub struct FileBookmark {
+    /// The file's path, for errors.
+    pub path: PathBuf,
+    /// The file's content.
+    pub payload: BookmarkPayload,
+}
+
+impl FileBookmark {
+    /// Performs [`check_bookmark`]. A payload that no key authenticates proves no loss, so its
+    /// refusal names the file instead.
+    pub(crate) async fn check_store(
+        &self,
+        store: &dyn RecordReader,
+        key: &BookmarkKey,
+    ) -> Result<(), StoreError> {
+        let Some(bookmark) = Bookmark::decode(&self.payload) else { return Ok(()) };
+        let result = check_bookmark(store, key, bookmark).await;
+        if matches!(result, Err(StoreError::Refused(_)))
+            && !key.is_authentic(&self.payload)
+            && !Keyring::read_keys(store).await?.accepts_payload(&self.payload)
+        {
+            return Err(StoreError::Refused(format!(
+                "it does not match bookmark_file {}, which no known key authenticates. If \
+                 audit_secret_key is unchanged, that file is damaged: delete it and restart. \
+                 Otherwise the store lacks records",
+                self.path.display()
+            )));
+        }
+        result
+    }
+}
+
+/// The keys that have been used with the current branch of a store.
+pub(crate) enum Keyring {
+    /// The store has no identity: it is new or restored, and any key may have been its predecessor's.
+    Unknown,
+    Known(Vec<BookmarkKey>),
+}
+
+impl Keyring {
+    pub(crate) async fn read_keys(store: &dyn RecordReader) -> Result<Self, StoreError> {
+        let Some(identity) = store.read_identity().await? else { return Ok(Self::Unknown) };
+        let mut keys = Vec::new();
+        while let Some(key) = store.read_value(&identity.to_keyring_key(keys.len() as u64)).await? {
+            keys.push(BookmarkKey(key));
+        }
+        Ok(Self::Known(keys))
+    }
+
+    /// Returns whether the store must pass `payload`.
+    pub(crate) fn accepts_payload(&self, payload: &BookmarkPayload) -> bool {
+        match self {
+            Self::Unknown => true,
+            Self::Known(keys) => keys.iter().any(|key| key.is_authentic(payload)),
+        }
+    }
+}
+
 /// The bookmarks that a command has collected from a coordinator's file and children.
 pub struct CollectedBookmarks {
     /// The coordinator's key.
     pub key: BookmarkKey,
-    /// The content of the coordinator's own file, which counts under any key.
-    pub trusted_payload: Option<BookmarkPayload>,
+    /// The content of the coordinator's own file.
+    pub file_bookmark: Option<FileBookmark>,
     /// What each link returned.
     pub payload_lists: Vec<Vec<BookmarkPayload>>,
 }
@@ -73,28 +134,29 @@ impl CollectedBookmarks {
     /// Returns the positions that a new branch must void. It starts without the former keys.
     pub fn collect_positions(&self) -> VoidedPositions {
         let mut positions = VoidedPositions::default();
-        self.open_bookmarks(&[]).for_each(|bookmark| positions.insert(bookmark.position));
+        let own = self.file_bookmark.as_ref().and_then(|file| Bookmark::decode(&file.payload));
+        self.open_bookmarks(&Keyring::Known(Vec::new()))
+            .chain(own)
+            .for_each(|bookmark| positions.insert(bookmark.position));
         positions
     }
 
     /// Fails if a coordinator with these bookmarks would refuse `store`.
     pub(crate) async fn check_store(&self, store: &dyn RecordReader) -> Result<(), StoreError> {
-        for bookmark in self.open_bookmarks(&BookmarkKey::read_stored_keys(store).await?) {
+        for bookmark in self.open_bookmarks(&Keyring::read_keys(store).await?) {
             check_bookmark(store, &self.key, bookmark).await?;
+        }
+        if let Some(file) = &self.file_bookmark {
+            file.check_store(store, &self.key).await?;
         }
         Ok(())
     }
 
-    fn open_bookmarks(&self, former_keys: &[BookmarkKey]) -> impl Iterator<Item = Bookmark> {
+    fn open_bookmarks(&self, keyring: &Keyring) -> impl Iterator<Item = Bookmark> {
         let bookmarks = self.payload_lists.iter().flat_map(|list| Bookmark::decode_list(list));
-        let authentic = bookmarks.filter_map(|(payload, bookmark)| {
-            former_keys
-                .iter()
-                .chain([&self.key])
-                .any(|key| key.is_authentic(payload))
-                .then_some(bookmark)
-        });
-        authentic.chain(self.trusted_payload.as_ref().and_then(Bookmark::decode))
+        bookmarks.filter_map(|(payload, bookmark)| {
+            (self.key.is_authentic(payload) || keyring.accepts_payload(payload)).then_some(bookmark)
+        })
     }
 }
 
@@ -110,18 +172,6 @@ impl BookmarkKey {
     pub fn derive(secret: &[u8]) -> Self {
         let tag = start_hmac(secret, b"nestsig/bookmark-key").finalize().into_bytes();
         Self(Bytes::copy_from_slice(&tag))
-    }
-
-    /// Returns the keys that have been used with the current branch of `store`.
-    pub(crate) async fn read_stored_keys(
-        store: &dyn RecordReader,
-    ) -> Result<Vec<Self>, StoreError> {
-        let mut keys = Vec::new();
-        let Some(identity) = store.read_identity().await? else { return Ok(keys) };
-        while let Some(key) = store.read_value(&identity.to_keyring_key(keys.len() as u64)).await? {
-            keys.push(Self(key));
-        }
-        Ok(keys)
     }
 
     /// Adds this key to those of the branch `identity` of `store`, unless it is among them.

@@ -2,8 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use crate::bookmark::Bookmark;
-use crate::{BookmarkKey, BookmarkPayload};
+use crate::BookmarkPayload;
+use crate::bookmark::{Bookmark, Keyring};
 
 /// Further payloads of an unknown key are ignored until the store's keys have been read.
 const MAX_UNOPENED_PAYLOADS: usize = 4096;
@@ -17,8 +17,9 @@ pub(crate) struct KnownBookmarks {
     /// The issuers whose latest bookmark it has passed. This process's own implies all others.
     checked_issuers: HashSet<u64>,
     /// The keys that coordinators have used with the current store, once they have been read.
-    stored_keys: Option<Vec<BookmarkKey>>,
+    stored_keys: Option<Keyring>,
     unopened_payloads: HashMap<BookmarkPayload, Bookmark>,
+    has_ignored_payload: bool,
 }
 
 impl KnownBookmarks {
@@ -32,11 +33,17 @@ impl KnownBookmarks {
         }
     }
 
-    /// Inserts `bookmark` if one of the store's keys authenticates its `payload`.
+    /// Inserts `bookmark` if the store's keyring accepts its `payload`.
     pub(crate) fn insert_payload(&mut self, payload: &BookmarkPayload, bookmark: Bookmark) {
         if let Some(keys) = &self.stored_keys {
-            if keys.iter().any(|key| key.is_authentic(payload)) {
+            if keys.accepts_payload(payload) {
                 self.insert_bookmark(bookmark);
+            } else if !std::mem::replace(&mut self.has_ignored_payload, true) {
+                tracing::warn!(
+                    "ignoring a child's bookmark of {}, and further ones that no key of this store \
+                     authenticates; this is expected after `store recover` with a new audit_secret_key",
+                    bookmark.identity
+                );
             }
         } else if self.unopened_payloads.len() < MAX_UNOPENED_PAYLOADS {
             self.unopened_payloads.insert(*payload, bookmark);
@@ -48,11 +55,13 @@ impl KnownBookmarks {
         !self.unopened_payloads.is_empty()
     }
 
-    pub(crate) fn set_stored_keys(&mut self, keys: Vec<BookmarkKey>) {
+    pub(crate) fn set_stored_keys(&mut self, keys: Keyring) {
         self.stored_keys = Some(keys);
         for (payload, bookmark) in std::mem::take(&mut self.unopened_payloads) {
             self.insert_payload(&payload, bookmark);
         }
+        // The store's first position ends this state.
+        self.stored_keys.take_if(|keys| matches!(keys, Keyring::Unknown));
     }
 
     /// Inserts a bookmark that this process issued on a store that passed all of `implied`.

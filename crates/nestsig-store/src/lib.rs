@@ -21,7 +21,7 @@ pub mod rocks;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use bookmark::{BookmarkKey, BookmarkPayload, CollectedBookmarks};
+pub use bookmark::{BookmarkKey, BookmarkPayload, CollectedBookmarks, FileBookmark};
 pub use error::StoreError;
 pub use gate::StoreGate;
 pub use horizon::{HORIZON_EXEMPT_KEY_PREFIX, Horizon};

@@ -1,22 +1,19 @@
-"""Fault: the coordinator trusts its bookmark file without verifying the tag. One flipped bit in
-that file names a position that never existed, so the intact store is refused as "an older copy".
+"""One flipped bit makes the bookmark file name a position that never existed.
 
-Expected (docs/storage.md, Detecting lost records): only a store that lacks records is refused. The
-coordinator serves the store, as 8f30687 does, or names the damaged file. With `--control`, no bit
-is flipped.
+Expected: the coordinator serves the intact store, or its error names the damaged file. With
+`--control`, no bit is flipped.
 """
 
 import time
 from pathlib import Path
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import is_ready, read_log_tail, restart_with_log, stop_process
 
 
-@known_issue
 def test_damaged_bookmark_file_refuses_intact_store():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

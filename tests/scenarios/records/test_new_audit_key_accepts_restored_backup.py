@@ -1,10 +1,7 @@
-"""Fault: a restored backup holds no bookmark keys, so with a new `audit_secret_key` the coordinator
-ignores the bookmarks of its running children. It serves the backup without `store recover
---accept-data-loss`, and signs a recorded ID for another message. The coordinator's volume is lost
-here, with its store, bookmark file and audit key. With the argument `init`, the store is a new one.
+"""A coordinator's volume is lost, with its store, bookmark file and audit key. It restarts with a
+new key on a restored backup, or in the variant `init` on a new store.
 
-Expected (docs/storage.md, Bookmarks): "replacing the secret voids no bookmark", and "a restore
-voids no bookmark". With `--control`, the audit key stays.
+Expected: the children's bookmarks refuse that store. With `--control`, the audit key stays.
 """
 
 import secrets
@@ -14,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
@@ -22,7 +19,6 @@ from support.config import get_config_path, get_store_directory
 from support.processes import is_ready, restart_with_log, stop_process
 
 
-@known_issue
 @pytest.mark.parametrize("variant", ["default", "init"])
 def test_new_audit_key_accepts_restored_backup(variant):
     with create_two_signer_cluster() as cluster:

@@ -8,8 +8,8 @@ use nestsig_store::backup::{BackupError, BackupSource, create_backup, restore_ba
 use nestsig_store::retention::sweep_store;
 use nestsig_store::testing::copy_directory;
 use nestsig_store::{
-    BookmarkKey, BookmarkPayload, CollectedBookmarks, Entry, Horizon, RecordStore, RocksConfig,
-    RocksStore, StoreError, StoreGate,
+    BookmarkKey, BookmarkPayload, CollectedBookmarks, Entry, FileBookmark, Horizon, RecordStore,
+    RocksConfig, RocksStore, StoreError, StoreGate,
 };
 use sha2::Sha256;
 use tempfile::tempdir;
@@ -42,7 +42,7 @@ async fn pass_gate(gate: &StoreGate) -> Result<(), StoreError> {
 
 fn collect_bookmarks(payloads: &[BookmarkPayload]) -> CollectedBookmarks {
     let key = BookmarkKey::derive(SECRET);
-    CollectedBookmarks { key, trusted_payload: None, payload_lists: vec![payloads.into()] }
+    CollectedBookmarks { key, file_bookmark: None, payload_lists: vec![payloads.into()] }
 }
 
 fn accept_loss(directory: &Path, bookmarks: &[BookmarkPayload]) {
@@ -216,11 +216,37 @@ async fn own_bookmark_counts_under_a_key_that_the_store_has_never_seen() {
     let [current, empty] = [(); 2].map(|()| tempdir().unwrap());
     let [bookmark] = issue_bookmarks(current.path()).await;
     let gate = StoreGate::new(Arc::new(open_store(empty.path())), BookmarkKey::derive(b"new"));
-    gate.submit_trusted_bookmark(&bookmark);
+    gate.submit_trusted_bookmark(FileBookmark { path: "own.bookmark".into(), payload: bookmark });
     tokio::select! {
         never = gate.run_tasks(async || (), |_, _| ()) => match never {},
         result = pass_gate(&gate) => assert!(matches!(result, Err(StoreError::Refused(_)))),
     }
+}
+
+#[tokio::test]
+async fn store_without_identity_must_pass_bookmarks_of_any_key_until_the_loss_is_accepted() {
+    let [lost, new] = [(); 2].map(|()| tempdir().unwrap());
+    let bookmarks = issue_bookmarks::<1>(lost.path()).await;
+    RocksStore::create(new.path()).unwrap();
+    let result = run_gate(new.path(), b"new", &bookmarks).await;
+    assert!(matches!(result, Err(StoreError::Refused(_))), "{result:?}");
+
+    accept_loss(new.path(), &[]);
+    run_gate(new.path(), b"new", &bookmarks).await.unwrap();
+}
+
+#[tokio::test]
+async fn damaged_file_is_named_and_proves_no_older_copy() {
+    let directory = tempdir().unwrap();
+    let [mut payload] = issue_bookmarks(directory.path()).await;
+    payload[39] ^= 1;
+    let gate = StoreGate::new(Arc::new(open_store(directory.path())), BookmarkKey::derive(SECRET));
+    gate.submit_trusted_bookmark(FileBookmark { path: "own.bookmark".into(), payload });
+    let error = tokio::select! {
+        never = gate.run_tasks(async || (), |_, _| ()) => match never {},
+        result = pass_gate(&gate) => result.unwrap_err().to_string(),
+    };
+    assert!(error.contains("own.bookmark") && !error.contains("older copy"), "{error}");
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use nestsig_config::CoordinatorConfig;
 use nestsig_node::machine::Metric;
 use nestsig_runtime::Dependency;
-use nestsig_store::BookmarkPayload;
+use nestsig_store::{BookmarkPayload, FileBookmark};
 use tokio::sync::watch;
 
 const DEFAULT_FILE_NAME: &str = "store.bookmark";
@@ -37,7 +37,7 @@ impl BookmarkFile {
 
     /// Returns `None` if the file is missing or empty. Another length is an error: the file may have
     /// another purpose, and no write would make a longer one valid.
-    pub(super) fn read_payload(&self) -> Result<Option<BookmarkPayload>> {
+    pub(super) fn read_bookmark(&self) -> Result<Option<FileBookmark>> {
         let path = self.path.display();
         let content = match fs::read(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
@@ -49,7 +49,7 @@ impl BookmarkFile {
             "bookmark_file {path}: expected {expected} bytes, got {actual}; correct the setting, or \
              delete the file"
         );
-        Ok(content.try_into().ok())
+        Ok(content.try_into().ok().map(|payload| FileBookmark { path: self.path.clone(), payload }))
     }
 
     /// Fails if the file cannot be written, unless its disk is full: reads must work then.

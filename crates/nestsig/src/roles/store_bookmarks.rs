@@ -35,7 +35,9 @@ impl BookmarkExchange {
         coordinator: &mut Coordinator,
     ) -> Result<Self> {
         file.check_writable()?;
-        file.read_payload()?.iter().for_each(|payload| gate.submit_trusted_bookmark(payload));
+        if let Some(bookmark) = file.read_bookmark()? {
+            gate.submit_trusted_bookmark(bookmark);
+        }
         let ((sender, progress), listener_gate) =
             (watch::channel(Default::default()), gate.clone());
         coordinator.get_bookmark_relay().set_listener(move |event| match event {
@@ -136,7 +138,7 @@ pub(crate) fn read_own_bookmark(
 ) -> Result<CollectedBookmarks> {
     Ok(CollectedBookmarks {
         key: BookmarkKey::derive(&*config.read_audit_secret_key()?),
-        trusted_payload: BookmarkFile::new(config, config_path).read_payload()?,
+        file_bookmark: BookmarkFile::new(config, config_path).read_bookmark()?,
         payload_lists: Vec::new(),
     })
 }
