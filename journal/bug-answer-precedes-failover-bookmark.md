@@ -15,7 +15,8 @@ does not wait for that reply. The operation fails after 1.5 s without one. If no
 there is nothing to wait for.
 
 **Cost** With `failover_is_fenced` only: a round trip to the nearest child per store operation. While no such child is reachable,
-no record is returned, not even that of a failure.
+no record is returned, and a failed session answers `outcome_unknown` with its culprit. Two alternating 6 s runs at 4,000 sessions/s
+with two signers signed every session. The median latency went from 8.7 and 9.3 ms to 9.5 and 11.3 ms, and the maximum was 47 ms.
 
 **Tests** `result_that_a_failover_could_lose_is_withheld_until_a_child_holds_its_bookmark`,
 `only_the_reply_to_its_query_confirms_a_bookmark`, and the script's scenario.
