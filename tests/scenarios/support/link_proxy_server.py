@@ -97,6 +97,9 @@ async def serve_proxy_commands():
             address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
             links[address] = link
             print(address, flush=True)
+        elif "new_target" in command:
+            links[command["address"]].target = command["new_target"]
+            print("ok", flush=True)
         else:
             for address in command["addresses"]:
                 links[address].apply_mode(command["mode"], command["delay_ms"])

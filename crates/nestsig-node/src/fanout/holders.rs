@@ -45,7 +45,7 @@ enum Candidacy {
     OtherProcess,
     /// Its link is closed, or it has no replica tags.
     Unidentified,
-    /// Its process has replaced the issuer at this address.
+    /// A new process has replaced the issuer at this address.
     Successor,
     /// It has the issuer's tag, or had it when its link closed. Two starts of one machine image can share a
     /// tag, so an open link does not outweigh the recorded index.
@@ -101,10 +101,19 @@ impl ReplicaSet {
         let is_identified = replica.is_connected() && replica.supports(Capabilities::REPLICA_TAGS);
         match (replica.tags.is_latest(tag), is_identified) {
             (true, _) => Candidacy::Issuer,
-            _ if replica.tags.is_replaced(tag) => Candidacy::Successor,
+            _ if replica.tags.is_replaced(tag) && !self.has_moved(peer) => Candidacy::Successor,
             (false, false) => Candidacy::Unidentified,
             (false, true) => Candidacy::OtherProcess,
         }
+    }
+
+    /// Returns whether the process of `peer` has also answered at another address of its child. The one
+    /// that it has replaced may then have moved too.
+    fn has_moved(&self, peer: PeerId) -> bool {
+        let siblings = self.get_child(peer).peers.iter().filter(|sibling| **sibling != peer);
+        siblings
+            .flat_map(|sibling| &self[*sibling].tags.0)
+            .any(|tag| self[peer].tags.is_latest(*tag))
     }
 
     fn compute_wildcard(&self, peer: PeerId) -> ReplicaTag {
