@@ -105,3 +105,27 @@ pub(super) fn restore_nonces(
     });
     nonces.collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha20Rng;
+
+    use super::*;
+    use crate::wire::reservation_id::get_client_tag;
+
+    /// A known issue, expected to fail: two clients with one tag share one limit at every signer.
+    #[test]
+    #[should_panic(expected = "has the tag of another client")]
+    fn clients_have_distinct_tags() {
+        let (key, rng) = (AttemptKey([1; 32]), &mut ChaCha20Rng::from_seed([2; 32]));
+        let mut tags = BTreeSet::new();
+        for index in 0..1000 {
+            let caller = Caller { name: format!("client-{index}").into(), ..Caller::default() };
+            let tag = get_client_tag(&key.draw_attempt(&caller, "n", rng)).unwrap();
+            assert!(tags.insert(tag), "{} has the tag of another client", caller.name);
+        }
+    }
+}
