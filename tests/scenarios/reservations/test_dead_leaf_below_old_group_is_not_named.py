@@ -12,13 +12,12 @@ from pathlib import Path
 import pytest
 
 from support.api import describe_answer, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.processes import get_process, restart_with_log
 
 
-@known_issue
 @pytest.mark.skipif("NESTSIG_RELEASED_DIR" not in os.environ, reason="needs an earlier release")
 def test_dead_leaf_below_old_group_is_not_named():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:

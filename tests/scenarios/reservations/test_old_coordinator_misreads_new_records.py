@@ -14,14 +14,13 @@ from pathlib import Path
 import pytest
 
 from support.api import get_culprit_paths, get_error_code, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import wait_until
 from support.processes import get_process, is_ready, read_log_tail, restart_with_log
 
 
-@known_issue
 @pytest.mark.skipif("NESTSIG_RELEASED_DIR" not in os.environ, reason="needs an earlier release")
 def test_old_coordinator_misreads_new_records():
     with Cluster(write_small_topology(), "--allow-counterparty", "--coordinators", 3) as cluster:

@@ -4,6 +4,7 @@
 
 use super::blame::{Blame, Inquiry};
 use super::call::CulpritReason;
+use super::records::Consumption;
 use super::task::CheckResult;
 use crate::report::{AuditSecretKey, Reason};
 
@@ -14,17 +15,27 @@ pub(super) struct FailedCheck {
 }
 
 impl FailedCheck {
-    /// Opens the report, which takes a key exchange per level.
-    pub(super) fn open_report(&self, audit_key: &AuditSecretKey) -> CheckResult {
+    /// Opens the report, which takes a key exchange per level. If the coordinator `has_old_peer`, which
+    /// takes a recorded loss for one name, only the top node's child is recorded.
+    pub(super) fn open_report(
+        &self,
+        audit_key: &AuditSecretKey,
+        has_old_peer: bool,
+    ) -> CheckResult {
         let Some(suspicion) = self.inquiry.open_report(audit_key) else {
             return CheckResult::Unavailable(Blame::Awaited(None));
         };
         let mut culprit = suspicion.culprit;
         if self.is_loss {
-            return CheckResult::Lost(culprit);
+            let depth = if has_old_peer { 1 } else { culprit.path.len() };
+            let loss = Consumption::from_lost_path(&culprit.path[..depth]);
+            return CheckResult::Lost(culprit, loss);
         }
         if suspicion.is_verdict {
             return CheckResult::Unavailable(Blame::Verdict(culprit));
+        }
+        if culprit.reason == Reason::Unavailable.into() {
+            return CheckResult::Unexplained(culprit, suspicion.child_id);
         }
         // A link has closed or opened, which ends a round but loses only pooled nonces.
         if culprit.reason == Reason::NonceLost.into() {

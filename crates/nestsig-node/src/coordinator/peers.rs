@@ -2,7 +2,8 @@
 //!
 //! A coordinator that lacks a link cannot tell whose fault that is. Each therefore publishes a status: a
 //! version byte, its calls per second in 4 bytes, and for each replica that misses heartbeats a 4-byte tag
-//! and the number of missed ticks in 2. Entries with 0 ticks follow, which list its replicas' own tags.
+//! and the number of missed ticks in 2. Entries with 0 ticks follow: [`RECORD_FORMAT_MARKER`], and its
+//! replicas' own tags.
 
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,10 @@ const HEADER_BYTES: usize = 5;
 const ENTRY_BYTES: usize = 6;
 /// Keeps a status within every store's limit. A replica that is left out is not blamed.
 const MAX_ENTRY_COUNT: usize = 640;
+/// Says that the sender reads the record of a released ID without a reservation, and the path in a loss.
+const RECORD_FORMAT_MARKER: [u8; ENTRY_BYTES] = *b"rec2\0\0";
+/// A peer without a status for this long has stopped, and no longer limits what is recorded.
+const OLD_PEER_LIFETIME: Duration = Duration::from_secs(10);
 
 /// The entries of each peer's latest status, and when they expire.
 #[derive(Default)]
@@ -68,16 +73,25 @@ impl PeerStatuses {
 pub(super) fn create_status<T>(rate: f64, fanout: &Fanout<T>) -> Bytes {
     let mut status = vec![FORMAT_VERSION];
     status.put_u32(rate as u32);
-    for (child_name, index, tick_count) in fanout.list_missed_ticks().take(MAX_ENTRY_COUNT) {
+    for (child_name, index, tick_count) in fanout.list_missed_ticks().take(MAX_ENTRY_COUNT - 1) {
         status.put_slice(&compute_tag(child_name, index));
         status.put_u16(tick_count.try_into().unwrap_or(u16::MAX));
     }
+    status.put_slice(&RECORD_FORMAT_MARKER);
     for tag in fanout.replicas().list_tags() {
         status.put_slice(&tag);
         status.put_u16(0);
     }
     status.truncate(HEADER_BYTES + MAX_ENTRY_COUNT * ENTRY_BYTES);
     status.into()
+}
+
+/// Returns whether one of `statuses` is from a running peer that lacks the [`RECORD_FORMAT_MARKER`].
+pub(super) fn has_old_peer(statuses: &[(Duration, Bytes)]) -> bool {
+    statuses.iter().any(|(age, status)| {
+        let entries = status.get(HEADER_BYTES..).filter(|_| *age < OLD_PEER_LIFETIME);
+        entries.is_some_and(|entries| !entries.as_chunks().0.contains(&RECORD_FORMAT_MARKER))
+    })
 }
 
 /// Returns the replica tags that `statuses` list, or `None` without a status. An old status counts too,
@@ -101,4 +115,18 @@ fn compute_tag(child_name: &str, replica_index: usize) -> [u8; 4] {
         &[&(replica_index as u32).to_be_bytes(), child_name.as_bytes()],
     );
     std::array::from_fn(|index| digest[index])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_recent_status_without_the_marker_is_from_an_old_peer() {
+        let current = (Duration::ZERO, create_status(0.0, &Fanout::<()>::default()));
+        let old_status = Bytes::from_static(&[FORMAT_VERSION, 0, 0, 0, 0]);
+        assert!(!has_old_peer(&[]));
+        assert!(has_old_peer(&[current.clone(), (Duration::from_secs(1), old_status.clone())]));
+        assert!(!has_old_peer(&[current, (OLD_PEER_LIFETIME, old_status)]));
+    }
 }

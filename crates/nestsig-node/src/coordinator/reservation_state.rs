@@ -46,6 +46,8 @@ pub(super) struct ReservationCall {
     nonce_id: Arc<str>,
     intent: Intent,
     trees: Arc<Trees>,
+    /// Such a peer would take the record of an ID without a reservation for one of an unknown tree.
+    has_old_peer: bool,
     /// `None` until the record is read. It has no tree if none with its key is configured here.
     reservation: Option<(Option<Arc<Tree>>, Arc<ReservationRecord>)>,
     state: State,
@@ -88,7 +90,7 @@ impl Task for ReservationCall {
             }
             (State::Diagnosing(subtree), Event::Checked(result)) => {
                 let loss = match result {
-                    CheckResult::Lost(culprit) => Consumption::from_lost_path(&culprit.path),
+                    CheckResult::Lost(_, loss) => loss,
                     _ => Consumption::Lost(subtree),
                 };
                 self.end_reservation(loss, &record, commands)
@@ -136,12 +138,19 @@ impl Task for ReservationCall {
 }
 
 impl ReservationCall {
-    pub(super) fn new(origin: Origin, nonce_id: &str, intent: Intent, trees: Arc<Trees>) -> Self {
+    pub(super) fn new(
+        origin: Origin,
+        nonce_id: &str,
+        intent: Intent,
+        trees: Arc<Trees>,
+        has_old_peer: bool,
+    ) -> Self {
         Self {
             origin,
             nonce_id: nonce_id.into(),
             intent,
             trees,
+            has_old_peer,
             reservation: None,
             state: State::Querying,
         }
@@ -155,6 +164,9 @@ impl ReservationCall {
         let caller = &self.origin.caller;
         let stored = reply.decode_read::<ReservationRecord>();
         if self.intent == Intent::Release && matches!(stored, Ok(None)) {
+            if self.has_old_peer {
+                return Err(report_missing_reservation(&self.nonce_id));
+            }
             // The reply returns here, with the record of a reservation that was faster.
             let record = ReservationRecord::create_unreserved(caller.name.clone());
             commands.push(StoreRequest::insert_record(&self.nonce_id, &record).into());

@@ -24,12 +24,16 @@ fn create_distant_spec(coordinator_count: usize) -> ClusterSpec {
 fn run_until_checked(simulation: &mut Simulation, call: &Call) -> usize {
     let attempt_count = simulation.read_metric(COORDINATOR, "attempts_total");
     let index = simulation.submit_to_replica(0, call.clone());
+    run_until_next_attempt(simulation, attempt_count);
+    index
+}
+
+fn run_until_next_attempt(simulation: &mut Simulation, attempt_count: usize) {
     let is_checked = (0..10_000).any(|_| {
         simulation.run_for(Duration::from_micros(100));
         simulation.read_metric(COORDINATOR, "attempts_total") > attempt_count
     });
     assert!(is_checked);
-    index
 }
 
 #[test]
@@ -225,5 +229,39 @@ fn burst_waits_for_a_rate_limit() {
     simulation.run_for(LONG_FAULT_DURATION);
     for call in calls {
         simulation.execute_call(call).unwrap();
+    }
+}
+
+#[test]
+fn stopped_leaf_below_a_group_without_checks_is_named_and_keeps_its_reservation() {
+    for names in [&["desk"][..], &["region"], &["desk", "region"]] {
+        let mut spec = create_spec();
+        spec.unannounced_nodes.extend(names.iter().map(|name| name.to_string()));
+        let simulation = &mut start_simulation(spec);
+        let call = create_reserved_session(simulation, "n");
+        simulation.inject_fault("team-1", 0, Fault::Pause);
+        simulation.run_for(LONG_FAULT_DURATION);
+        assert_culprit(&simulation.execute_call(call), ErrorCode::Failed, LEAF_PATH, "timeout");
+        simulation.clear_faults("team-1", 0);
+        let call = simulation.create_counterparty_call("custody", CHANNEL, Some("n"));
+        simulation.execute_call(Call::Sign(call)).unwrap();
+    }
+}
+
+#[test]
+fn stalled_claim_leaves_a_slow_tree_the_timeout_of_its_call() {
+    for outage_s in 1..20 {
+        let simulation = &mut start_simulation(create_spec());
+        let call = create_reserved_session(simulation, "n");
+        simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(7)));
+        let attempt_count = simulation.read_metric(COORDINATOR, "attempts_total");
+        simulation.submit_call(call.clone(), Duration::from_secs(10)).unwrap();
+        run_until_next_attempt(simulation, attempt_count);
+        simulation.set_store_fault(Some(StoreFault::Outage));
+        simulation.run_for(Duration::from_secs(outage_s));
+        simulation.set_store_fault(None);
+        simulation.run_for(LONG_FAULT_DURATION);
+        let result = simulation.execute_call(call);
+        assert!(result.is_ok(), "after an outage of {outage_s} s: {result:?}");
     }
 }
