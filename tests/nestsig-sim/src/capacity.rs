@@ -53,6 +53,7 @@ impl Simulation {
     /// Limits every process of `name`, also after a restart.
     pub fn set_capacity(&mut self, name: &str, capacity: Capacity) {
         self.capacities.insert(name.into(), capacity);
+        self.checkers.capacity_limits.set_active(self.now, true);
     }
 
     /// Gives each signer `capacity`, and each group and coordinator four times as much.
@@ -66,6 +67,7 @@ impl Simulation {
     /// Makes all further work free.
     pub fn clear_capacities(&mut self) {
         self.capacities.clear();
+        self.checkers.capacity_limits.set_active(self.now, false);
     }
 
     pub(crate) fn start_job(&mut self, id: ProcessId, serial_number: u64) {

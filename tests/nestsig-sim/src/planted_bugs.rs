@@ -4,21 +4,25 @@
 use std::time::Duration;
 
 use nestsig_node::coordinator::StoreOperation;
+use nestsig_node::coordinator::call::{Answer, CallError, Culprit, CulpritReason, ErrorCode};
 use nestsig_node::coordinator::records::{
     SessionOutcome, SessionRecord, decode_record, encode_record,
 };
 use nestsig_node::machine::PeerId;
+use nestsig_node::report::Reason;
 use nestsig_node::wire::{
     ChildRecord, ParentRecord, REPORT_BYTES, REPORT_SLOT_BYTES, decode_frame, encode_frame,
 };
 use nestsig_node::witness::{WitnessReply, WitnessRequest, compute_next_head};
 use rand::RngExt;
 
-use crate::Simulation;
 use crate::cluster::Role;
 use crate::driver::{Output, Socket};
 use crate::faults::rewrite_frame;
 use crate::process::ProcessId;
+use crate::{CallIndex, Simulation};
+
+const PLANTED_DELAY: Duration = Duration::from_millis(300);
 
 /// A defect that the simulator adds to the system under test.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,14 +49,30 @@ pub enum PlantedBug {
     NoRelease,
     /// A parent does not tell its children to discard reserved nonces.
     NoCancellation,
+    /// A parent releases a reserved nonce before it checks it.
+    ReleaseBeforeCheck,
+    /// A parent releases a nonce before it requests a signature with it.
+    ReleaseBeforeSign,
+    /// A coordinator names only the first node of a culprit's path.
+    TruncatedCulpritPath,
+    /// A coordinator names another child of the top node than the culprit's.
+    WrongCulpritPath,
+    /// A coordinator gives every culprit the reason `timeout`.
+    TimeoutForEveryReason,
+    /// A coordinator gives every lost nonce the reason `interrupted`.
+    LossAsInterruption,
+    /// A coordinator that resumes from a pause answers its expired calls 300 ms later.
+    DelayedAnswersAfterPause,
+    /// A coordinator answers `overloaded` as soon as any node has a limited capacity.
+    SpuriousRejections,
+    /// A coordinator answers `overloaded` while any coordinator is unreachable.
+    RejectionsWithoutPeer,
 }
 
 impl Simulation {
     pub(crate) fn plant_timer_bug(&self, id: ProcessId, timeout: Duration) -> Duration {
         match (self.options.planted_bug, self.processes[id].role) {
-            (Some(PlantedBug::LateTimers), Role::Coordinator) => {
-                timeout + Duration::from_millis(300)
-            }
+            (Some(PlantedBug::LateTimers), Role::Coordinator) => timeout + PLANTED_DELAY,
             (Some(PlantedBug::ExpiredTimeout), Role::Group) => self.now,
             _ => timeout,
         }
@@ -139,10 +159,63 @@ impl Simulation {
                     (PlantedBug::NoRelease, ParentRecord::Release { .. })
                     | (PlantedBug::NoCancellation, ParentRecord::Cancel { .. }) => Vec::new(),
                     (PlantedBug::LostHeartbeats, ParentRecord::Query { .. }) => Vec::new(),
+                    (PlantedBug::ReleaseBeforeCheck, &ParentRecord::Check { nonce_id, .. }) => {
+                        vec![ParentRecord::Release { nonce_id }, record]
+                    }
+                    (PlantedBug::ReleaseBeforeSign, ParentRecord::Sign(request)) => {
+                        vec![ParentRecord::Release { nonce_id: request.nonce_id }, record]
+                    }
                     _ => vec![record],
                 });
             }
+            (PlantedBug::DelayedAnswersAfterPause, _, output @ Output::Answer(..))
+                if self.processes[id].resumed_at == self.now =>
+            {
+                // The simulator ignores a `Redial`.
+                let answer = std::mem::replace(output, Output::Redial);
+                self.schedule_task(PLANTED_DELAY, move |simulation| {
+                    simulation.execute_output(id, answer)
+                });
+            }
+            (_, _, Output::Answer(index, result)) => self.plant_answer_bug(bug, *index, result),
             _ => {}
+        }
+    }
+
+    fn plant_answer_bug(
+        &self,
+        bug: PlantedBug,
+        index: CallIndex,
+        result: &mut Result<Answer, CallError>,
+    ) {
+        let is_rejected = match bug {
+            PlantedBug::SpuriousRejections => !self.capacities.is_empty(),
+            PlantedBug::RejectionsWithoutPeer => (self.processes.iter()).any(|process| {
+                process.role == Role::Coordinator
+                    && process.driver.is_some()
+                    && !process.faults.is_reachable()
+            }),
+            _ => false,
+        };
+        if is_rejected {
+            *result = Err(CallError::new(ErrorCode::Overloaded, "planted rejection"));
+        }
+        let (Err(error), Some(tree)) = (result, self.calls[index].get_tree()) else { return };
+        for Culprit { path, reason, .. } in &mut error.culprits {
+            match bug {
+                PlantedBug::TruncatedCulpritPath => path.truncate(1),
+                PlantedBug::WrongCulpritPath => {
+                    let other = self.cluster.paths[tree]
+                        .values()
+                        .find(|other| other.first() != path.first());
+                    *path = other.map_or(Vec::new(), |other| other[..1].to_vec());
+                }
+                PlantedBug::TimeoutForEveryReason => *reason = Reason::Timeout.into(),
+                PlantedBug::LossAsInterruption if error.code == ErrorCode::NonceLost => {
+                    *reason = CulpritReason::Interrupted
+                }
+                _ => {}
+            }
         }
     }
 }

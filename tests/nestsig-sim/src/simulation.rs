@@ -140,7 +140,7 @@ impl Simulation {
                 );
             } else {
                 self.kill_process(id);
-                self.checkers.faults.record_start(&name, replica, crate::Fault::Crash);
+                self.checkers.faults.record_start(self.now, &name, replica, crate::Fault::Crash);
                 self.checkers.faults.record_end(self.now, &name, replica);
             }
         }

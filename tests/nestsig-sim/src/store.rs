@@ -73,6 +73,11 @@ impl StoreModel {
             .collect()
     }
 
+    /// Returns when the first record of `id` became durable.
+    pub(crate) fn find_creation_time<R: StoredRecord>(&self, id: &str) -> Option<Duration> {
+        Some(self.versions.get(&encode_key::<R>(id))?.first()?.0)
+    }
+
     fn read_value(&self, key: &Bytes, time: Duration) -> Option<Bytes> {
         let mut versions = self.versions.get(key)?.iter();
         versions.rfind(|(durable_at, _)| *durable_at <= time).map(|(_, value)| value.clone())
@@ -105,6 +110,7 @@ impl Simulation {
     pub fn set_store_fault(&mut self, fault: Option<StoreFault>) {
         self.print_trace(|| format!("store fault {fault:?}"));
         self.store.fault = fault;
+        self.checkers.store_faults.set_active(self.now, fault.is_some());
         if let Some(fault) = fault {
             self.increment_count(format!("fault {fault:?}"));
         }

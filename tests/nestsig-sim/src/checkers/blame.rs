@@ -3,15 +3,19 @@
 use std::ops::Range;
 
 use nestsig_node::coordinator::call::{Call, CallError, Culprit, ErrorCode};
+use nestsig_node::coordinator::records::SessionRecord;
 
-use crate::{COORDINATOR, CallIndex, Simulation};
+use crate::{COORDINATOR, CallIndex, Fault, Simulation};
 
 impl Simulation {
     pub(super) fn check_deadline(&self, index: CallIndex) {
         let entry = &self.calls[index];
-        // A coordinator wakes up once to accept the call and once to expire it, unless it is paused.
-        let started_at = entry.submitted_at.max(self.processes[entry.coordinator].resumed_at);
-        let (latency, limit) = (self.now - started_at, entry.timeout + 2 * self.timing.wakeup);
+        let (resumed_at, wakeup) =
+            (self.processes[entry.coordinator].resumed_at, self.timing.wakeup);
+        // A paused coordinator accepts no call, and answers an expired one as soon as it resumes.
+        let deadline = self.checkers.traffic.acceptance_times[&index] + entry.timeout;
+        let [latency, limit] =
+            [self.now, deadline.max(resumed_at) + wakeup].map(|time| time - entry.submitted_at);
         assert!(
             latency <= limit,
             "promise 4: call {index} was answered after {latency:?}, expected at most {limit:?}"
@@ -35,7 +39,7 @@ impl Simulation {
             let reason = reason.as_str();
             assert!(
                 reason != "interrupted" || self.has_unrecorded_run(index),
-                "promise 4: call {index} ran only once, but returned {error}"
+                "promise 4: call {index} had no interrupted run, but returned {error}"
             );
             assert!(
                 self.cluster.paths[tree].values().any(|known| known == path),
@@ -56,18 +60,21 @@ impl Simulation {
         }
     }
 
-    /// Returns whether the session of the call `index` can have run twice: one of its calls ended without
-    /// an outcome, or was unanswered when another coordinator process got one.
+    /// Returns whether a coordinator that got the session of the call `index` stopped, was paused or lacked
+    /// its store before that session was recorded.
     fn has_unrecorded_run(&self, index: CallIndex) -> bool {
         let Call::Sign(call) = &self.calls[index].call else { return false };
-        let entries: Vec<_> = (self.calls.iter())
-            .filter(|entry| matches!(&entry.call, Call::Sign(other) if other.session_id == call.session_id))
-            .collect();
-        entries.iter().enumerate().any(|(entry_index, first)| {
-            let is_unrecorded = matches!(&first.result, Some(Err(error)) if error.code == ErrorCode::OutcomeUnknown);
-            entries[entry_index + 1..].iter().any(|second| {
-                is_unrecorded || second.coordinator != first.coordinator && second.submitted_at - first.submitted_at < first.latency
-            })
+        let recorded_at =
+            self.store.find_creation_time::<SessionRecord>(&call.session_id).unwrap_or(self.now);
+        self.list_calls_with_same_id(index).iter().any(|entry| {
+            let (period, coordinator) =
+                (entry.submitted_at..=recorded_at, &self.processes[entry.coordinator]);
+            let is_paused = (self.checkers.faults.list_faults(&period).iter())
+                .any(|period| period.fault == Fault::Pause && period.is_fault_of(coordinator));
+            !period.is_empty()
+                && (is_paused
+                    || self.has_stopped_by(entry.coordinator, recorded_at)
+                    || self.checkers.store_faults.was_active(&period))
         })
     }
 

@@ -3,6 +3,7 @@
 
 mod blame;
 mod durability;
+mod history;
 mod nonces;
 mod reservations;
 mod resources;
@@ -26,9 +27,12 @@ pub(crate) struct Checkers {
     pub dishonest_nodes: BTreeSet<String>,
     /// The signers whose memory has been rolled back or cloned.
     pub copied_signers: BTreeSet<String>,
-    /// Whether a fault may have destroyed the only knowledge of an unrecorded reservation.
-    pub may_lose_cancellations: bool,
-    pub faults: timeouts::FaultHistory,
+    /// Whether a process may have sent arbitrary records, such as a release of any nonce.
+    pub has_frame_edits: bool,
+    pub faults: history::FaultHistory,
+    pub store_faults: history::ConditionHistory,
+    pub capacity_limits: history::ConditionHistory,
+    traffic: history::TrafficHistory,
     nonces: nonces::NonceHistory,
     sessions: durability::SessionHistory,
 }
@@ -45,14 +49,14 @@ impl Simulation {
 
     pub(crate) fn check_answer(&mut self, index: CallIndex, result: &Result<Answer, CallError>) {
         self.check_deadline(index);
+        self.check_reservation_loss(index, result);
         match result {
             Ok(answer) => self.check_signatures(index, answer),
             Err(error) => {
                 self.check_culprits(index, error);
-                self.check_timeout_culprits(index, error);
+                self.check_culprit_causes(index, error);
             }
         }
         self.check_durability(index, result);
-        self.check_reservation_loss(index, result);
     }
 }

@@ -1,11 +1,23 @@
 //! A reservation is lost only for a cause that `docs/payment-channels.md` lists.
+//!
+//! The cause must precede the record of the loss, and concern a process that held a part or sent the attempt.
+
+use std::time::Duration;
 
 use nestsig_node::coordinator::call::{
     Answer, Call, CallError, ErrorCode, ReservationState, SignCall,
 };
-use nestsig_node::coordinator::records::{Consumption, ConsumptionRecord};
+use nestsig_node::coordinator::records::{
+    Consumption, ConsumptionRecord, ReservationRecord, SessionRecord,
+};
 
-use crate::{COORDINATOR, CallIndex, Fault, Simulation};
+use super::history::Period;
+use crate::cluster::Role;
+use crate::process::ProcessId;
+use crate::{CallEntry, CallIndex, Fault, Simulation, WITNESS};
+
+/// The shortest timeout of an attempt, less the margins of five levels.
+const MIN_STALL_DURATION: Duration = Duration::from_secs(7);
 
 impl Simulation {
     pub(super) fn check_reservation_loss(
@@ -13,44 +25,123 @@ impl Simulation {
         index: CallIndex,
         result: &Result<Answer, CallError>,
     ) {
-        let ((
-            Call::GetNonce { nonce_id },
-            Ok(Answer::ReservationState(_, ReservationState::Lost, _)),
-        )
-        | (
-            Call::Sign(SignCall { nonce_id: Some(nonce_id), .. }),
-            Err(CallError { code: ErrorCode::NonceLost, .. }),
-        )) = (&self.calls[index].call, result)
-        else {
+        let Some((nonce_id, lost_at)) = self.find_loss(index, result) else { return };
+        let lifetime = self.find_reservation_call(nonce_id).submitted_at..=lost_at;
+        let attempt_id =
+            self.store.list_versions::<ReservationRecord>(nonce_id, Duration::MAX)[0].attempt_id;
+        let holders: Vec<_> = (0..self.processes.len())
+            .filter(|id| {
+                self.processes[*id].issued_nonces.reservation_attempts.contains(&attempt_id)
+            })
+            .collect();
+        if self.checkers.has_frame_edits || self.has_lost_part(&holders, &lifetime) {
             return;
+        }
+        let attempts = self.calls.iter().filter_map(|entry| match &entry.call {
+            Call::Sign(call) if call.nonce_id.as_deref() == Some(nonce_id) => {
+                self.checkers.traffic.first_attempts.get(&call.message)
+            }
+            _ => None,
+        });
+        let Some(&(sent_at, sender)) = attempts.min() else {
+            panic!(
+                "reservations: call {index} returned {result:?}, but no holder of {nonce_id} restarted and no attempt was sent"
+            );
         };
+        assert!(
+            self.is_attempt_interrupted(sender, &holders, &(sent_at..=lost_at)),
+            "reservations: call {index} returned {result:?}, but no holder of {nonce_id} restarted and nothing interrupted the attempt sent at {sent_at:?}"
+        );
+    }
+
+    pub(super) fn find_reservation_call(&self, nonce_id: &str) -> &CallEntry {
         let reservation = self.calls.iter().find(
             |entry| matches!(&entry.call, Call::ReserveNonce { nonce_id: other, .. } if other == nonce_id),
         );
-        let reserved_at = reservation.expect("a lost nonce was reserved").submitted_at;
-        let has_lost_memory =
-            self.checkers.faults.list_faults(reserved_at).any(|(name, fault)| match fault {
-                Fault::Crash
-                | Fault::GracefulRestart
-                | Fault::MemoryRollback
-                | Fault::MemoryClone => name != COORDINATOR,
-                Fault::Dishonest(_) | Fault::UnreliableLinks => true,
-                _ => false,
-            });
-        let consumption = self.store.read_record::<ConsumptionRecord>(nonce_id, self.now);
-        let claim = self.calls.iter().find(|entry| match (&entry.call, &consumption) {
-            (Call::Sign(call), Some(record)) => {
-                record.consumption == Consumption::Session(call.session_id.as_str().into())
+        reservation.expect("a lost nonce was reserved")
+    }
+
+    /// Returns the nonce ID that `result` shows to be lost, and when that was recorded.
+    fn find_loss(
+        &self,
+        index: CallIndex,
+        result: &Result<Answer, CallError>,
+    ) -> Option<(&str, Duration)> {
+        let (Call::GetNonce { nonce_id }
+        | Call::ReleaseNonce { nonce_id }
+        | Call::Sign(SignCall { nonce_id: Some(nonce_id), .. })) = &self.calls[index].call
+        else {
+            return None;
+        };
+        let record = self.store.read_record::<ConsumptionRecord>(nonce_id, self.now);
+        let claimant = match record.map(|record| record.consumption) {
+            Some(Consumption::Session(session_id)) => Some(session_id),
+            _ => None,
+        };
+        let is_lost = match (&self.calls[index].call, result) {
+            (_, Ok(Answer::ReservationState(_, state, _))) => *state == ReservationState::Lost,
+            // A timeout after the claim spends the nonce too. `check_culprit_causes` covers other verdicts.
+            (Call::Sign(call), Err(CallError { code: ErrorCode::Failed, culprits, .. })) => {
+                claimant.as_deref() == Some(&call.session_id)
+                    && culprits.iter().any(|culprit| culprit.reason.as_str() == "timeout")
             }
-            _ => false,
-        });
-        // Load, distance and faults of the store interrupt no attempt.
-        let is_interrupted = claim.is_some_and(|entry| {
-            self.checkers.faults.list_faults(entry.submitted_at).next().is_some()
-        });
-        assert!(
-            has_lost_memory || is_interrupted,
-            "reservations: call {index} returned {result:?}, but no holder restarted and no attempt was interrupted"
-        );
+            (_, result) => result.as_ref().is_err_and(|error| error.code == ErrorCode::NonceLost),
+        };
+        let lost_at = match claimant {
+            Some(session_id) => self.store.find_creation_time::<SessionRecord>(&session_id),
+            None => self.store.find_creation_time::<ConsumptionRecord>(nonce_id),
+        };
+        is_lost.then_some((nonce_id, lost_at.unwrap_or(self.now)))
+    }
+
+    fn has_lost_part(&self, holders: &[ProcessId], lifetime: &Period) -> bool {
+        holders.iter().any(|id| self.has_stopped_by(*id, *lifetime.end()))
+            || self.checkers.faults.list_faults(lifetime).iter().any(|period| {
+                let holder = (holders.iter().map(|id| &self.processes[*id]))
+                    .find(|holder| period.is_fault_of(holder));
+                match period.fault {
+                    Fault::Crash | Fault::GracefulRestart => period.name == WITNESS,
+                    Fault::MemoryClone | Fault::MemoryRollback | Fault::Dishonest(_) => {
+                        holder.is_some()
+                    }
+                    // A witness takes a lost or repeated frame, which TLS rules out, for a rollback.
+                    Fault::UnreliableLinks => {
+                        period.name == WITNESS
+                            || holder.is_some_and(|holder| holder.role == Role::Signer)
+                    }
+                    _ => false,
+                }
+            })
+    }
+
+    fn is_attempt_interrupted(
+        &self,
+        sender: ProcessId,
+        holders: &[ProcessId],
+        attempt: &Period,
+    ) -> bool {
+        let (sent_at, lost_at) = (*attempt.start(), *attempt.end());
+        let participants = [holders, &[sender]].concat();
+        let has_closed_link =
+            self.checkers.traffic.closed_links.iter().any(|(time, dialer, address)| {
+                attempt.contains(time)
+                    && participants.contains(dialer)
+                    && holders.iter().any(|id| self.processes[*id].address == **address)
+            });
+        let has_expired = lost_at.saturating_sub(sent_at) >= MIN_STALL_DURATION;
+        has_closed_link
+            || self.has_stopped_by(sender, lost_at)
+            || self.checkers.faults.list_faults(attempt).iter().any(|period| {
+                let is_involved = period.name == WITNESS
+                    || participants.iter().any(|id| period.is_fault_of(&self.processes[*id]));
+                // TLS closes a link that drops or repeats a frame.
+                let corrupts_link =
+                    matches!(period.fault, Fault::UnreliableLinks | Fault::Dishonest(_));
+                is_involved && (has_expired || corrupts_link)
+            })
+    }
+
+    pub(super) fn has_stopped_by(&self, id: ProcessId, time: Duration) -> bool {
+        self.processes[id].stopped_at.is_some_and(|stopped_at| stopped_at <= time)
     }
 }

@@ -10,7 +10,7 @@ use rand::RngExt;
 use crate::cluster::Role;
 use crate::driver::{Input, Socket};
 use crate::process::ProcessId;
-use crate::{COORDINATOR, Simulation};
+use crate::{COORDINATOR, Fault, Misbehavior, Simulation};
 
 /// The size to which a parent trims an idle pool.
 const MAX_IDLE_POOL_SIZE: usize = 32;
@@ -110,7 +110,9 @@ impl Simulation {
         }
     }
 
+    /// A release frees every nonce of its ID, even one that a stopped coordinator never recorded.
     fn check_reserved_nonces(&self) {
+        let faults = self.checkers.faults.list_faults(&(Duration::ZERO..=self.now));
         let histories: Vec<_> = (self.calls.iter())
             .filter_map(|entry| match &entry.call {
                 Call::ReserveNonce { nonce_id, .. } => {
@@ -130,7 +132,16 @@ impl Simulation {
             let attempts = process.issued_nonces.reservation_attempts.iter();
             let unrecorded_count =
                 attempts.filter(|attempt_id| !recorded_attempts.contains(*attempt_id)).count();
-            let limit = if self.checkers.may_lose_cancellations { unrecorded_count } else { 0 };
+            let has_corrupt_link = faults.iter().any(|period| {
+                let is_ancestor = period.name == COORDINATOR
+                    || self.cluster.is_ancestor(&period.name, &process.name);
+                match period.fault {
+                    Fault::UnreliableLinks => is_ancestor || period.is_fault_of(process),
+                    Fault::Dishonest(Misbehavior::WithheldReleases) => is_ancestor,
+                    _ => false,
+                }
+            });
+            let limit = if is_copy || has_corrupt_link { unrecorded_count } else { 0 };
             let actual = process.read_metric("issued_nonces:reserved");
             assert!(
                 actual <= limit,

@@ -23,8 +23,10 @@ pub struct FrameEdit {
 impl Simulation {
     /// Applies `edit` to a frame that one replica of `name` sends later.
     pub fn schedule_frame_edit(&mut self, name: &str, replica: usize, edit: FrameEdit) {
+        self.checkers.has_frame_edits = true;
         self.checkers.dishonest_nodes.insert(name.into());
         self.checkers.faults.record_start(
+            self.now,
             name,
             replica,
             Fault::Dishonest(Misbehavior::MalformedFrames),

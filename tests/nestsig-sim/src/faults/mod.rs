@@ -148,7 +148,7 @@ impl Simulation {
         };
         self.print_process_trace(id, || format!("fault {fault:?}"));
         self.increment_count(format!("fault {}", fault.format_name()));
-        self.checkers.faults.record_start(name, replica, fault);
+        self.checkers.faults.record_start(self.now, name, replica, fault);
         let socket = Vec::from_iter(self.processes[id].connections.keys())
             .choose(&mut self.rng)
             .map(|socket| **socket);
@@ -169,10 +169,7 @@ impl Simulation {
                 }
             }
             Fault::LinkReset => socket.into_iter().for_each(|socket| self.close_socket(id, socket)),
-            Fault::UnreliableLinks => {
-                faults.has_unreliable_links = true;
-                self.checkers.may_lose_cancellations = true;
-            }
+            Fault::UnreliableLinks => faults.has_unreliable_links = true,
             Fault::SlowNetwork(delay) => faults.send_delay = delay,
             Fault::SlowJobs(delay) => faults.job_delay = delay,
             Fault::DelayedReplies(delay) => faults.reply_delay = Some(delay),
@@ -182,7 +179,6 @@ impl Simulation {
             Fault::Dishonest(misbehavior) => {
                 faults.misbehavior = Some(misbehavior);
                 self.checkers.dishonest_nodes.insert(name.into());
-                self.checkers.may_lose_cancellations |= misbehavior.applies_to(Role::Coordinator);
             }
             Fault::AbandonedNonces => self.request_unlimited_nonces(id),
             Fault::Freeze => {

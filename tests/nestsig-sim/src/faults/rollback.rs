@@ -32,7 +32,6 @@ impl Simulation {
         );
         self.processes[id].ancestor = ancestor;
         self.checkers.copied_signers.insert(name.clone());
-        self.checkers.may_lose_cancellations = true;
 
         let max_distance = [16, 128, usize::MAX][self.rng.random_range(0..3)].min(prefix.len());
         let max_length = prefix.len() - self.rng.random_range(0..=max_distance);

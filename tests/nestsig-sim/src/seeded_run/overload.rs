@@ -9,9 +9,12 @@ use rand::seq::IteratorRandom;
 use super::phases::DRAIN_DURATION;
 use crate::{COORDINATOR, Capacity, Fault, Simulation, StoreFault};
 
+/// Calls with a shorter timeout can be rejected below the capacity, as the test `spare_capacity` shows.
+const MIN_CHECKED_TIMEOUT: Duration = Duration::from_secs(1);
+
 impl Simulation {
     /// Offers up to ten times the capacity while a coordinator or the store may stall. No session
-    /// may fail. Some runs keep the capacity limits for the next phase.
+    /// may fail, and below the capacity all are signed. Some runs keep the capacity limits for the next phase.
     pub(super) fn run_overload(&mut self) {
         let capacity_per_s = self.rng.random_range(100..400);
         let capacity = Capacity::from_rate(capacity_per_s, self.rng.random_range(1..=4));
@@ -26,7 +29,12 @@ impl Simulation {
             false => Duration::from_millis(200 << self.rng.random_range(0..5)),
         };
         self.print_trace(|| format!("{rate_per_s}/s for {duration:?} with {:?}", self.capacities));
-        self.schedule_stall(duration);
+        let stall_duration = self.schedule_stall(duration);
+        // A call is rejected only after it has waited half of its time. A stall leaves a backlog that takes
+        // half as long to serve.
+        let has_spare_capacity = rate_per_s < capacity_per_s
+            && stall_duration < timeout / 4
+            && timeout >= MIN_CHECKED_TIMEOUT;
         let calls = self.run_load(rate_per_s, duration, |simulation| {
             let call = simulation.create_new_session();
             simulation.submit_call(call, timeout);
@@ -38,6 +46,10 @@ impl Simulation {
                     matches!(error.code, ErrorCode::Overloaded | ErrorCode::OutcomeUnknown),
                     "promise 4: call {index} returned {error} although every node is healthy"
                 );
+                assert!(
+                    !has_spare_capacity,
+                    "availability: call {index} returned {error} at {rate_per_s}/s, below the capacity of {capacity_per_s}/s, with the timeout {timeout:?} and a stall of {stall_duration:?}"
+                );
             }
         }
         if self.rng.random_ratio(3, 4) {
@@ -46,8 +58,8 @@ impl Simulation {
         self.run_for(DRAIN_DURATION);
     }
 
-    /// Pauses or isolates a coordinator, or stops the store, in three runs of four.
-    fn schedule_stall(&mut self, duration: Duration) {
+    /// Pauses or isolates a coordinator, or stops the store, in three runs of four. Returns for how long.
+    fn schedule_stall(&mut self, duration: Duration) -> Duration {
         let starts_after = self.draw_delay(duration);
         let ends_after = starts_after + self.draw_delay(Duration::from_secs(4));
         let coordinator_count = self.cluster.spec.count_replicas(COORDINATOR);
@@ -65,5 +77,6 @@ impl Simulation {
             simulation.set_store_fault(None);
             simulation.clear_faults(COORDINATOR, replica);
         });
+        if kind < 3 { ends_after - starts_after } else { Duration::ZERO }
     }
 }

@@ -126,6 +126,24 @@ impl Simulation {
         self.run_for(DRAIN_DURATION);
     }
 
+    /// Stops, pauses or isolates one coordinator under load. The sessions of the others must succeed.
+    pub(super) fn run_coordinator_fault(&mut self) {
+        let faults =
+            [Fault::Crash, Fault::GracefulRestart, Fault::Pause, Fault::Partition, Fault::OldDisk];
+        let fault = faults[self.rng.random_range(0..faults.len())];
+        let replica = self.rng.random_range(0..self.cluster.spec.count_replicas(COORDINATOR));
+        let first_index = self.run_sessions(5).start;
+        self.inject_fault(COORDINATOR, replica, fault);
+        let calls = first_index..self.run_sessions(15).end;
+        self.clear_faults(COORDINATOR, replica);
+        self.run_for(DRAIN_DURATION);
+        for index in calls {
+            if self.processes[self.calls[index].coordinator].replica != replica {
+                self.check_success(index..index + 1);
+            }
+        }
+    }
+
     /// Runs every type of call under a random subset of the faults, several at a time.
     pub(super) fn run_overlapping_faults(&mut self) {
         let duration = Duration::from_millis(250 << self.rng.random_range(0..6));
@@ -161,8 +179,9 @@ impl Simulation {
         self.run_load(compute_rate(150, duration), duration, Self::submit_random_call);
     }
 
-    /// Checks that signing resumes, that every ID can be resolved, and that nothing is left over.
-    pub(super) fn run_recovery(&mut self) {
+    /// Checks that signing resumes, that every ID can be resolved, and that nothing is left over. An
+    /// earlier recovery has resolved the sessions before the call `first_index`.
+    pub(super) fn run_recovery(&mut self, first_index: CallIndex) {
         self.set_store_fault(None);
         self.clear_capacities();
         for (name, replica) in self.list_replicas() {
@@ -175,9 +194,9 @@ impl Simulation {
         self.check_success(calls);
 
         let (mut repeats, mut releases) = (BTreeMap::new(), BTreeMap::new());
-        for entry in history {
+        for (index, entry) in history.into_iter().enumerate() {
             match entry.call {
-                Call::Sign(call) => {
+                Call::Sign(call) if index >= first_index => {
                     _ = repeats.entry(call.session_id.clone()).or_insert(Call::Sign(call))
                 }
                 Call::ReserveNonce { nonce_id, .. } => {
@@ -212,13 +231,16 @@ impl Simulation {
     }
 
     /// Returns whether the call `index` found its session claimed and unrecorded, after one of several
-    /// coordinators had stopped with that session. It must then wait for the timeout of that claim.
+    /// coordinators had stopped with that session, or the store had left its claim unconfirmed. It must then
+    /// wait for the timeout of that claim.
     fn has_orphaned_claim(&self, index: CallIndex) -> bool {
         let entry = &self.calls[index];
         let Call::Sign(SignCall { session_id, nonce_id: Some(nonce_id), .. }) = &entry.call else {
             return false;
         };
         let claim = self.store.read_record::<ConsumptionRecord>(nonce_id, entry.submitted_at);
+        let is_unconfirmed = (self.store.find_creation_time::<ConsumptionRecord>(nonce_id))
+            .is_some_and(|time| self.checkers.store_faults.was_active(&(time..=time)));
         self.cluster.spec.count_replicas(crate::COORDINATOR) > 1
             && claim.is_some_and(|claim| {
                 claim.consumption == Consumption::Session(session_id.as_str().into())
@@ -226,7 +248,7 @@ impl Simulation {
             && self.store.read_record::<SessionRecord>(session_id, entry.submitted_at).is_none()
             && self.calls.iter().any(|other| {
                 matches!(&other.call, Call::Sign(call) if call.session_id == *session_id)
-                    && self.processes[other.coordinator].driver.is_none()
+                    && (is_unconfirmed || self.processes[other.coordinator].driver.is_none())
             })
     }
 
@@ -236,7 +258,7 @@ impl Simulation {
         self.run_load(compute_rate(count, duration), duration, Self::submit_new_session)
     }
 
-    fn choose_fault(&mut self, faults: &[Fault]) -> Option<(String, usize, Fault)> {
+    pub(super) fn choose_fault(&mut self, faults: &[Fault]) -> Option<(String, usize, Fault)> {
         let fault = *faults.choose(&mut self.rng)?;
         let targets = self
             .list_replicas()

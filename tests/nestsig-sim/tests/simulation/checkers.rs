@@ -64,3 +64,13 @@ fn missing_release_leaks_pooled_nonces() {
 fn missing_cancellation_leaks_reserved_nonces() {
     assert_detected(PlantedBug::NoCancellation, "memory", "reserved nonces");
 }
+
+#[test]
+fn rejection_below_the_capacity_is_detected() {
+    assert_detected(PlantedBug::SpuriousRejections, "availability", "below the capacity");
+}
+
+#[test]
+fn dependence_on_a_peer_coordinator_is_detected() {
+    assert_detected(PlantedBug::RejectionsWithoutPeer, "availability", "expected success");
+}

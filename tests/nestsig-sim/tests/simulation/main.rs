@@ -2,6 +2,7 @@
 
 mod blame;
 mod blame_sharing;
+mod checker_excuses;
 mod checkers;
 mod claims;
 mod corruption;
@@ -16,4 +17,5 @@ mod replicas;
 mod reservations;
 mod seeds;
 mod shares;
+mod spare_capacity;
 mod support;

@@ -19,7 +19,11 @@ fn start_with_capacity() -> Simulation {
 #[track_caller]
 fn assert_none_failed(entries: &[CallEntry], min_signed_count: usize) {
     let mut errors = entries.iter().filter_map(|entry| entry.result.as_ref()?.as_ref().err());
-    assert_eq!(errors.find(|error| error.code == ErrorCode::Failed), None);
+    assert_eq!(
+        errors
+            .find(|error| !matches!(error.code, ErrorCode::Overloaded | ErrorCode::OutcomeUnknown)),
+        None
+    );
     let signed_count = count_results(entries, None);
     assert!(
         signed_count >= min_signed_count,

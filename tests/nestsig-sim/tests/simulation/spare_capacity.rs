@@ -1,0 +1,38 @@
+//! Load at half of the signers' capacity, with a short timeout.
+
+use std::time::Duration;
+
+use nestsig_node::coordinator::call::ErrorCode;
+use nestsig_sim::{COORDINATOR, Capacity, ClusterSpec, Options, Simulation, Timing};
+
+use crate::support::*;
+
+const NESTED_TOPOLOGY: &str = r#"
+signers = ["a", "b", "c"]
+[groups]
+inner = ["a", "b"]
+outer = ["inner"]
+[trees]
+main = ["outer", "c"]
+"#;
+
+/// A known issue: see `journal/bug-short-timeouts-are-rejected-below-capacity.md`.
+#[test]
+#[should_panic(expected = "rejected below the capacity")]
+fn abrupt_load_at_half_of_the_capacity_is_not_rejected() {
+    let [network, wakeup, job, sync] = [375, 500, 3000, 2500].map(Duration::from_micros);
+    for seed in 0..20 {
+        let spec = ClusterSpec::new(NESTED_TOPOLOGY);
+        let spec =
+            spec.with_replicas(COORDINATOR, 3).with_replicas("inner", 2).with_replicas("a", 2);
+        let timing = Timing { network, wakeup, job, sync };
+        let simulation = &mut Simulation::start(spec, timing, seed, Options::default());
+        run_successful_sessions(simulation, "main", 50, 1000);
+        simulation.run_for(Duration::from_secs(6));
+        simulation.set_cluster_capacity(Capacity::from_rate(240, 1));
+        let calls =
+            run_sessions_with_timeout(simulation, "main", 120, 2000, Duration::from_millis(400));
+        let count = count_results(&simulation.wait_for_calls(calls), Some(ErrorCode::Overloaded));
+        assert!(count == 0, "seed {seed}: {count} calls were rejected below the capacity");
+    }
+}
