@@ -68,6 +68,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [store-growth](store-growth.md) | Latency and memory with 100 million records |
 | [rejoin-guard](rejoin-guard.md) | Members that return with an old or empty disk |
 | [store-bookmarks](store-bookmarks.md) | Evidence that a store is complete and current |
+| [store-generations](store-generations.md) | Checking a store whenever it may have changed |
 | [store-accepting-loss](store-accepting-loss.md) | What voids a bookmark |
 | [store-round-trips](store-round-trips.md) | Round trips to each store |
 | [store-purge](store-purge.md) | Purges and backups in proportion to changes |
@@ -85,4 +86,15 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [promise-check](promise-check.md) | Independent checks of the promises, the docs and the relaxed tests |
 | [library-review](library-review.md) | A model's review of library assumptions, authorization and the public contract |
 | [independent-review](independent-review.md) | Two models' reviews: the fail-closed fixes and the fan-out; the hints, the coordinator and the transport |
+| [scenario-suite](scenario-suite.md) | One test on real processes for each bug |
 | [test-cluster-start-up](test-cluster-start-up.md) | Starting large test clusters |
+
+## Bugs
+
+Each `bug-NAME.md` has one bug's finder, cause, fix, cost and tests. The README lists [the open ones](../README.md#known-issues).
+
+| Entry | Subject |
+|---|---|
+| [cost-of-bug-fixes](cost-of-bug-fixes.md) | Latency and CPU against `8f30687` |
+| [unlanded-branch](unlanded-branch.md) | What was taken from a branch that CI refused |
+| [reservation-suspicions](reservation-suspicions.md), [refuted-suspicions](refuted-suspicions.md) | Suspected bugs, and what became of them |

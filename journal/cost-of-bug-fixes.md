@@ -1,0 +1,26 @@
+# What the bug fixes cost together
+
+`8f30687` and `628c989` ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC threads. Each load ran for 3 s on
+`topologies/large.toml`, through `measure_load` of `benchmarks/`. Channel updates used 5,000 channels, and 30,000 in the overload. Replies were delayed, except in the rows with held requests.
+The table has medians, with ranges in parentheses. Neither commit missed a session at these rates.
+
+| Load | p99 before, ms | p99 after, ms | CPU per session before and after, ms |
+|---|---|---|---|
+| 4,000/s | 20.5 (20.5 to 21.0) | 21.2 (20.5 to 21.5) | 2.97; 2.96 |
+| 4,000/s, held requests | 55 (54 to 61) | 55 (51 to 99) | 3.95; 3.97 |
+| 4,000/s, channel updates | 66 (57 to 74) | 61 (59 to 64) | 3.87; 4.07 |
+| Replicated, 4,000/s | 26.2 (26.0 to 27.0) | 27.6 (26.3 to 28.8) | 3.51; 3.65 |
+| Replicated, held requests | 75 (67 to 80) | 71 (71 to 78) | 4.52; 4.58 |
+| Replicated, channel updates | 89 (88 to 114) | 124 (106 to 157) | 5.90; 6.36 |
+| 12,000/s | 71 (71 to 85) | 74 (73 to 81) | 2.05; 2.04 |
+
+| Overload | Signed per second before | After |
+|---|---|---|
+| 40,000/s | 16,734 (15,682 to 18,254) | 16,496 (16,420 to 16,824) |
+| 16,000/s, channel updates | 10,832 (10,268 to 12,971) | 11,883 (11,520 to 12,007) |
+
+Ordinary sessions cost about the same. Channel updates cost 5 to 8% more CPU, presumably for the check before a claim; no fix was timed alone here.
+
+The same comparison with `037f8c8` had shown a p99 of 299 ms for channel updates, against 69 ms. A [delayed reply to a check was never repeated](bug-slow-check-reply-is-not-repeated.md).
+
+Not measured: held rates, PostgreSQL with this tree, audit logs, approvers and the watcher's further queries.
