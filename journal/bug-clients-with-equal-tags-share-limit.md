@@ -8,6 +8,6 @@
 
 **Cause** Signers know a client by 15 bits of a keyed hash of its name, so about one pair of names in 32,768 counts as one client.
 
-**Fix** Open. No fix was attempted. Another name gives another tag.
+**Fix** Open; see [the same bug's unit test and design notes](bug-clients-share-a-tag.md). Another name gives another tag.
 
 **Tests** `tests/scenarios/reservations/test_clients_with_equal_tags_share_limit.py` is expected to fail.

@@ -17,7 +17,6 @@ Models noted these while they fixed related bugs. None is an open violation of a
 |---|---|
 | A removed client's waiting session may still be recorded. | It was authorized when it started, and its answer is withheld. |
 | A withheld signature leaves a `signed` line before its `refused` one, and lookups succeed while a coordinator's audit log fails. | Both are [documented](../docs/operations.md#audit-logs) and deliberate: a line precedes its signature, and channels must be able to close. |
-| Nobody can release a removed client's reservations. | Only a reservation's creator may release it, so that client must be configured again. |
 | A child whose link keeps reopening is `late`, without a record. | It is alive, and it is named by the deadline. |
 | `store recover` after a partial snapshot may store the losing insertion of a deleted key. | An accepted loss may change what an ID answers. |
 | A block that no voter can read also fails the reads that are merged with it. | The store tolerates damage to a minority, and those reads fail instead of answering wrongly. |
