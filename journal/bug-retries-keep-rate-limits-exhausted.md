@@ -16,7 +16,7 @@ was rejected, because a failover or an approver's restart needs every retry at o
 because it still exhausts a limit that is 95% used.
 
 **Cost** A retry after `rate_limited` waits up to 1 s. A retryable failure that is sealed to another auditor may be a rate limit,
-and pauses retries too. A reserved nonce that meets an empty bucket during the burst itself is still lost.
+and pauses retries too [if it is frequent](bug-undisclosed-failures-stop-retries.md). A reserved nonce that meets an empty bucket during the burst itself is still lost.
 
 **Tests** `recovery::retries_do_not_keep_rate_limits_exhausted` in the simulator, over links of 0 to 450 ms and with own auditors,
 and the unit test in `retries.rs`.

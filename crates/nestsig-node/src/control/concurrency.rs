@@ -2,6 +2,9 @@
 //!
 //! A call's timeout includes the service's queue, so beyond some concurrency every call fails while the
 //! service works at its capacity. As in TCP, a timeout halves the limit, and answers raise it again.
+//!
+//! A stall or a slow decision also causes timeouts, and the limit must not outlast those. The first answer after
+//! a stall restores the earlier concurrency, and calls that hold every slot do not prevent a periodic probe.
 
 use std::time::{Duration, Instant};
 
@@ -10,19 +13,41 @@ const LIMIT_LIFETIME: Duration = Duration::from_secs(10);
 /// The growth of the limit for each answer that took over a third of its timeout. A faster one adds 1.
 const SLOW_GROWTH: f64 = 0.125;
 
+/// The shortest interval between probes, which are calls above the limit.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// This many halvings without an answer between them indicate a stall.
+const STALL_HALVING_COUNT: u32 = 2;
+
+#[derive(Clone, Copy)]
+pub(crate) struct CallStart {
+    pub started_at: Instant,
+    /// The number of calls that were active at `started_at`, including this one.
+    pub concurrency: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct ConcurrencyLimit {
     /// The number of concurrent calls, and when it was last lowered.
     limit: Option<(f64, Instant)>,
     /// The latest start time of an answered call.
     answered_until: Option<Instant>,
+    last_answer_concurrency: usize,
+    last_answer_latency: Duration,
+    /// The halvings since the latest answer.
+    halving_count: u32,
+    probe_at: Option<Instant>,
 }
 
 impl ConcurrencyLimit {
-    /// Returns whether a call may start beside `active_count` others.
-    pub(crate) fn admits_call(&mut self, now: Instant, active_count: usize) -> bool {
+    /// Admits a call beside `active_count` others, unless it must wait.
+    pub(crate) fn admit_call(&mut self, now: Instant, active_count: usize) -> bool {
         self.limit.take_if(|(_, lowered_at)| *lowered_at + LIMIT_LIFETIME <= now);
-        self.limit.is_none_or(|(limit, _)| active_count < limit as usize)
+        let is_admitted = self.limit.is_none_or(|(limit, _)| active_count < limit as usize)
+            || self.probe_at.is_none_or(|probe_at| probe_at <= now);
+        if is_admitted {
+            self.probe_at = Some(now + MIN_PROBE_INTERVAL.max(2 * self.last_answer_latency));
+        }
+        is_admitted
     }
 
     /// Notes an answer at `now` to a call that had until `deadline`, and was one of `demand_count` that are
@@ -30,10 +55,21 @@ impl ConcurrencyLimit {
     pub(crate) fn record_answer(
         &mut self,
         now: Instant,
-        started_at: Instant,
+        CallStart { started_at, concurrency }: CallStart,
         deadline: Instant,
         demand_count: usize,
     ) {
+        if let Some((limit, lowered_at)) = &mut self.limit {
+            if self.halving_count >= STALL_HALVING_COUNT {
+                *limit = limit.max(self.last_answer_concurrency as f64);
+            }
+            if *lowered_at <= started_at {
+                *limit = limit.max(concurrency as f64);
+            }
+        }
+        self.halving_count = 0;
+        self.last_answer_concurrency = concurrency;
+        self.last_answer_latency = now - started_at;
         self.answered_until = self.answered_until.max(Some(started_at));
         if let Some((limit, _)) =
             self.limit.as_mut().filter(|(limit, _)| demand_count as f64 >= *limit)
@@ -57,12 +93,14 @@ impl ConcurrencyLimit {
             && self.limit.is_none_or(|(_, lowered_at)| lowered_at <= started_at)
         {
             self.limit = Some(((active_count / 2).max(1) as f64, now));
+            self.halving_count = self.halving_count.saturating_add(1);
         }
     }
 
-    /// Returns when the limit ends.
+    /// Returns when a waiting call is admitted even if no active call ends.
     pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
-        self.limit.map(|(_, lowered_at)| lowered_at + LIMIT_LIFETIME)
+        let (_, lowered_at) = self.limit?;
+        Some(self.probe_at?.min(lowered_at + LIMIT_LIFETIME))
     }
 }
 
@@ -79,22 +117,25 @@ mod tests {
             (ConcurrencyLimit::default(), Instant::now(), 100);
         let (mut now, mut idle_times, mut calls) = (origin, vec![origin; worker_count], Vec::new());
         while remaining_count > 0 && now - origin < 1000 * TIMEOUT {
-            while calls.len() < remaining_count && limit.admits_call(now, calls.len()) {
+            while calls.len() < remaining_count && limit.admit_call(now, calls.len()) {
                 let idle_at = idle_times.iter_mut().min().unwrap();
                 let answered_at = now.max(*idle_at) + Duration::from_millis(300);
                 if *idle_at < now + TIMEOUT {
                     *idle_at = answered_at;
                 }
-                calls.push((now, answered_at));
+                calls.push((
+                    CallStart { started_at: now, concurrency: calls.len() + 1 },
+                    answered_at,
+                ));
             }
             now += Duration::from_millis(10);
             let active_count = calls.len();
-            calls.retain(|&(started_at, answered_at)| {
+            calls.retain(|&(start @ CallStart { started_at, .. }, answered_at)| {
                 let deadline = started_at + TIMEOUT;
                 if deadline <= now {
                     limit.record_timeout(now, started_at, active_count);
                 } else if answered_at <= now {
-                    limit.record_answer(now, started_at, deadline, remaining_count);
+                    limit.record_answer(now, start, deadline, remaining_count);
                     remaining_count -= 1;
                 }
                 now < deadline.min(answered_at)
@@ -113,13 +154,43 @@ mod tests {
     }
 
     #[test]
+    fn first_answer_after_a_stall_restores_the_concurrency() {
+        let (mut limit, mut now) = (ConcurrencyLimit::default(), Instant::now());
+        let answer_call = |limit: &mut ConcurrencyLimit, started_at, concurrency| {
+            let start = CallStart { started_at, concurrency };
+            limit.record_answer(started_at + TIMEOUT / 2, start, started_at + TIMEOUT, 32);
+        };
+        answer_call(&mut limit, now, 32);
+        for active_count in [32, 16, 8, 4, 2] {
+            limit.record_timeout(now + TIMEOUT, now, active_count);
+            now += TIMEOUT;
+        }
+        assert_eq!([0, 1].map(|count| limit.admit_call(now, count)), [true, false]);
+        answer_call(&mut limit, now, 1);
+        assert_eq!([31, 32].map(|count| limit.admit_call(now + TIMEOUT / 2, count)), [true, false]);
+    }
+
+    #[test]
+    fn answered_probe_raises_the_limit_above_the_undecided_calls() {
+        let (mut limit, origin) = (ConcurrencyLimit::default(), Instant::now());
+        limit.record_timeout(origin + TIMEOUT, origin, 1);
+        assert_eq!([0, 20].map(|count| limit.admit_call(origin + TIMEOUT, count)), [true, false]);
+        let now = origin + TIMEOUT + MIN_PROBE_INTERVAL;
+        assert_eq!(limit.get_next_timeout(), Some(now));
+        assert_eq!([20, 21].map(|count| limit.admit_call(now, count)), [true, false]);
+        limit.record_answer(now, CallStart { started_at: now, concurrency: 21 }, now + TIMEOUT, 21);
+        assert!(limit.admit_call(now, 21));
+    }
+
+    #[test]
     fn overtaken_call_sets_no_limit_and_a_limit_ends() {
         let (mut limit, now) = (ConcurrencyLimit::default(), Instant::now());
-        limit.record_answer(now + TIMEOUT / 2, now + TIMEOUT / 4, now + 2 * TIMEOUT, 8);
+        let start = CallStart { started_at: now + TIMEOUT / 4, concurrency: 8 };
+        limit.record_answer(now + TIMEOUT / 2, start, now + 2 * TIMEOUT, 8);
         limit.record_timeout(now + TIMEOUT, now, 8);
-        assert!(limit.admits_call(now + TIMEOUT, 1000));
+        assert!(limit.admit_call(now + TIMEOUT, 1000));
         limit.record_timeout(now + 2 * TIMEOUT, now + TIMEOUT, 8);
-        assert_eq!([3, 4].map(|count| limit.admits_call(now + 2 * TIMEOUT, count)), [true, false]);
-        assert!(limit.admits_call(now + 2 * TIMEOUT + LIMIT_LIFETIME, 1000));
+        assert_eq!([3, 4].map(|count| limit.admit_call(now + 2 * TIMEOUT, count)), [true, false]);
+        assert!(limit.admit_call(now + 2 * TIMEOUT + LIMIT_LIFETIME, 1000));
     }
 }

@@ -3,6 +3,7 @@
 //! An attempt that one signer refuses uses a token of every other signer. Retries that each session timed
 //! by itself would therefore keep all rate limits exhausted under a load that is below each of them. After a
 //! refusal, a tree's retries pause so that the signers' buckets refill, and then resume as in TCP's slow start.
+//! A failure with an undisclosed reason counts as a refusal only while over a fifth of the tree's attempts fail.
 
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,11 @@ const BUDGET_LIFETIME: Duration = Duration::from_millis(1500);
 const RETRY_COST: u32 = 64;
 /// The credits at the end of a pause.
 const INITIAL_CREDIT_COUNT: u32 = 16 * RETRY_COST;
+/// A retryable failure adds this to its tree's failure score, and a signed attempt subtracts one.
+const FAILURE_WEIGHT: u32 = 4;
+/// From this failure score on, a failure with an undisclosed reason counts as a refusal.
+const OVERLOAD_FAILURE_SCORE: u32 = 8 * FAILURE_WEIGHT;
+const MAX_FAILURE_SCORE: u32 = 2 * OVERLOAD_FAILURE_SCORE;
 
 struct Budget {
     first_refusal_at: Instant,
@@ -29,9 +35,25 @@ struct Budget {
 }
 
 #[derive(Default)]
-pub(crate) struct RetryBudgets(FxHashMap<TreeId, Budget>);
+pub(crate) struct RetryBudgets {
+    budgets: FxHashMap<TreeId, Budget>,
+    failure_scores: FxHashMap<TreeId, u32>,
+}
 
 impl RetryBudgets {
+    /// Notes a retryable failure, whatever its reason.
+    pub(crate) fn record_failure(&mut self, tree_id: TreeId) {
+        let score = self.failure_scores.entry(tree_id).or_default();
+        *score = (*score + FAILURE_WEIGHT).min(MAX_FAILURE_SCORE);
+    }
+
+    /// Notes that the report of a retryable failure is sealed to another auditor.
+    pub(crate) fn record_undisclosed_reason(&mut self, now: Instant, tree_id: TreeId) {
+        if self.failure_scores.get(&tree_id).is_some_and(|score| *score >= OVERLOAD_FAILURE_SCORE) {
+            self.record_refusal(now, tree_id);
+        }
+    }
+
     pub(crate) fn record_refusal(&mut self, now: Instant, tree_id: TreeId) {
         let (first_refusal_at, credit_count) = (self.find_budget(now, tree_id))
             .map_or((now, 0), |budget| {
@@ -39,10 +61,13 @@ impl RetryBudgets {
             });
         let paused_until = Some(now + ((now - first_refusal_at) / 2).clamp(MIN_PAUSE, MAX_PAUSE));
         let budget = Budget { first_refusal_at, last_refusal_at: now, paused_until, credit_count };
-        self.0.insert(tree_id, budget);
+        self.budgets.insert(tree_id, budget);
     }
 
     pub(crate) fn record_signature(&mut self, now: Instant, tree_id: TreeId) {
+        if let Some(score) = self.failure_scores.get_mut(&tree_id) {
+            *score = score.saturating_sub(1);
+        }
         if let Some(budget) = self.find_budget(now, tree_id) {
             budget.credit_count += if budget.paused_until.is_some() { 1 } else { 2 * RETRY_COST };
         }
@@ -57,7 +82,7 @@ impl RetryBudgets {
     }
 
     fn find_budget(&mut self, now: Instant, tree_id: TreeId) -> Option<&mut Budget> {
-        let budget = self.0.get_mut(&tree_id)?;
+        let budget = self.budgets.get_mut(&tree_id)?;
         if budget.paused_until.take_if(|paused_until| *paused_until <= now).is_some() {
             budget.credit_count = INITIAL_CREDIT_COUNT;
         }
@@ -68,6 +93,20 @@ impl RetryBudgets {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn undisclosed_failures_pause_retries_only_if_they_are_frequent() {
+        for (signatures_per_failure, is_admitted) in [(9, true), (4, true), (3, false), (0, false)]
+        {
+            let (mut budgets, now) = (RetryBudgets::default(), Instant::now());
+            for _ in 0..100 {
+                (0..signatures_per_failure).for_each(|_| budgets.record_signature(now, 0));
+                budgets.record_failure(0);
+                budgets.record_undisclosed_reason(now, 0);
+            }
+            assert_eq!((0..2).all(|_| budgets.admit_retry(now, 0)), is_admitted);
+        }
+    }
 
     #[test]
     fn refusal_pauses_the_retries_of_its_tree_which_then_follow_the_signatures() {

@@ -1,6 +1,7 @@
 //! Signing requests that wait for the external approver.
 //!
 //! While the approver is overloaded, requests queue here, where the wait is no part of a call's timeout.
+//! A request with a reserved nonce never queues, since its expiry would lose the nonce.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use nestsig_musig::KeySelector;
 use nestsig_signer_core::{Nonce, ReleasedSignature, Token};
 
 use super::signing::SigningTask;
-use crate::control::concurrency::ConcurrencyLimit;
+use crate::control::concurrency::{CallStart, ConcurrencyLimit};
 use crate::enrollment::Enrollment;
 use crate::hash::hash_parts;
 use crate::parents::RequestKey;
@@ -78,14 +79,14 @@ struct PendingApproval {
     task: UnapprovedTask,
     /// The policy's timeout, which runs from the first call.
     timeout: Duration,
-    started_at: Option<Instant>,
+    start: Option<CallStart>,
     call_count: u8,
     failure_count: u8,
 }
 
 /// The end of a request's calls.
 struct FinishedCall {
-    started_at: Instant,
+    start: CallStart,
     timeout: Duration,
     is_answered: bool,
 }
@@ -94,8 +95,10 @@ struct FinishedCall {
 pub(super) struct PendingApprovals {
     approvals: BTreeMap<ApprovalId, Box<PendingApproval>>,
     ids: BTreeMap<RequestKey, ApprovalId>,
-    /// The approvals whose first call has not started.
+    /// The approvals whose first call waits for `limit`.
     waiting_ids: BTreeSet<ApprovalId>,
+    /// The approvals with reserved nonces, until `drain_calls` starts their first call.
+    reserved_ids: BTreeSet<ApprovalId>,
     limit: ConcurrencyLimit,
     finished_calls: Vec<FinishedCall>,
     unsent_calls: Vec<ApprovalRequest>,
@@ -134,20 +137,25 @@ impl PendingApprovals {
         );
         let (id, key) = (ApprovalId { deadline, salt }, request.key());
         self.ids.insert(key, id);
+        if request.is_reserved() {
+            self.reserved_ids.insert(id);
+        } else {
+            self.waiting_ids.insert(id);
+        }
         let pending =
-            PendingApproval { task, timeout, started_at: None, call_count: 0, failure_count: 0 };
+            PendingApproval { task, timeout, start: None, call_count: 0, failure_count: 0 };
         self.approvals.insert(id, Box::new(pending));
-        self.waiting_ids.insert(id);
     }
 
     /// Queues a call for the request `key`, if it is waiting and has calls left.
     pub(super) fn queue_call(&mut self, now: Instant, key: RequestKey) {
         if let Some(&id) = self.ids.get(&key)
             && let Some(pending) = self.approvals.get_mut(&id)
-            && pending.started_at.is_some()
+            && pending.start.is_some()
             && pending.call_count < MAX_APPROVER_CALLS
             && (pending.call_count == 0
-                || self.repeat_debt < MAX_REPEAT_DEBT && self.waiting_ids.is_empty())
+                || self.repeat_debt < MAX_REPEAT_DEBT
+                    && (self.waiting_ids.is_empty() || pending.task.0.request.is_reserved()))
         {
             self.repeat_debt = match pending.call_count {
                 0 => self.repeat_debt.saturating_sub(1),
@@ -169,20 +177,22 @@ impl PendingApprovals {
     /// Returns the calls to make now.
     pub(super) fn drain_calls(&mut self, now: Instant) -> impl Iterator<Item = ApprovalRequest> {
         let demand_count = self.approvals.len() + self.finished_calls.len();
-        for FinishedCall { started_at, timeout, is_answered } in self.finished_calls.drain(..) {
+        let active_count = self.count_active_approvals() + self.finished_calls.len();
+        for FinishedCall { start, timeout, is_answered } in self.finished_calls.drain(..) {
+            let started_at = start.started_at;
             if is_answered {
-                self.limit.record_answer(now, started_at, started_at + timeout, demand_count);
+                self.limit.record_answer(now, start, started_at + timeout, demand_count);
             } else if now - started_at >= timeout.mul_f64(MIN_TIMEOUT_SHARE) {
-                self.limit.record_timeout(now, started_at, demand_count - self.waiting_ids.len());
+                self.limit.record_timeout(now, started_at, active_count);
             }
         }
-        while self.limit.admits_call(now, self.approvals.len() - self.waiting_ids.len())
-            && let Some(id) = self.pop_waiting_id(now)
+        while let Some(id) = self.pop_admitted_id(now)
             && let Some(mut pending) = self.approvals.remove(&id)
         {
             let id = ApprovalId { deadline: id.deadline.min(now + pending.timeout), ..id };
             let key = pending.task.0.request.key();
-            pending.started_at = Some(now);
+            let concurrency = self.count_active_approvals() + 1;
+            pending.start = Some(CallStart { started_at: now, concurrency });
             self.ids.insert(key, id);
             self.approvals.insert(id, pending);
             self.queue_call(now, key);
@@ -221,13 +231,24 @@ impl PendingApprovals {
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
         let deadline = self.approvals.keys().next().map(|id| id.deadline);
-        deadline.into_iter().chain(self.limit.get_next_timeout()).min()
+        let admission_time = self.waiting_ids.first().and(self.limit.get_next_timeout());
+        deadline.into_iter().chain(admission_time).min()
     }
 
-    /// Returns the oldest waiting request, or the newest if the call of that one would be cut short.
-    fn pop_waiting_id(&mut self, now: Instant) -> Option<ApprovalId> {
+    fn count_active_approvals(&self) -> usize {
+        self.approvals.len() - self.waiting_ids.len() - self.reserved_ids.len()
+    }
+
+    /// Returns a request with a reserved nonce. Otherwise, if `limit` admits a call, returns the oldest
+    /// waiting request, or the newest if the call of the oldest would be cut short.
+    fn pop_admitted_id(&mut self, now: Instant) -> Option<ApprovalId> {
+        if let Some(id) = self.reserved_ids.pop_first() {
+            return Some(id);
+        }
         let oldest_id = self.waiting_ids.first()?;
-        if now + self.approvals.get(oldest_id)?.timeout <= oldest_id.deadline {
+        if !self.limit.admit_call(now, self.count_active_approvals()) {
+            None
+        } else if now + self.approvals.get(oldest_id)?.timeout <= oldest_id.deadline {
             self.waiting_ids.pop_first()
         } else {
             self.waiting_ids.pop_last()
@@ -235,18 +256,15 @@ impl PendingApprovals {
     }
 
     fn finish_approval(&mut self, id: ApprovalId, is_answered: bool) -> Option<UnapprovedTask> {
-        let PendingApproval { started_at, timeout, .. } = **self.approvals.get(&id)?;
-        self.finished_calls.extend(started_at.map(|started_at| FinishedCall {
-            started_at,
-            timeout,
-            is_answered,
-        }));
+        let PendingApproval { start, timeout, .. } = **self.approvals.get(&id)?;
+        self.finished_calls.extend(start.map(|start| FinishedCall { start, timeout, is_answered }));
         self.remove(id)
     }
 
     fn remove(&mut self, id: ApprovalId) -> Option<UnapprovedTask> {
         let task = self.approvals.remove(&id)?.task;
         self.waiting_ids.remove(&id);
+        self.reserved_ids.remove(&id);
         self.ids.remove(&task.0.request.key());
         Some(task)
     }

@@ -100,6 +100,23 @@ fn requests_wait_in_the_signer_after_calls_time_out_at_the_approver() {
 }
 
 #[test]
+fn requests_with_reserved_nonces_bypass_the_concurrency_limit() {
+    let (mut network, timeout) = (Network::start(), Duration::from_millis(500));
+    set_policy(&mut network, Policy { approver_timeout: Some(timeout), ..APPROVER });
+    let start_request = |network: &mut Network, is_reserved| {
+        let nonce = network.commit_nonce(is_reserved);
+        let selector = if is_reserved { create_counterparty_selector() } else { TREE_KEY };
+        network.start_signing(nonce, selector);
+        network.approval_requests.len()
+    };
+    start_request(&mut network, false);
+    network.advance_clock(timeout);
+    let call_counts =
+        [false, false, true, true].map(|is_reserved| start_request(&mut network, is_reserved));
+    assert_eq!(call_counts, [2, 2, 3, 4]);
+}
+
+#[test]
 fn approval_does_not_override_a_later_freeze_or_unenrollment() {
     let frozen = Policy { is_frozen: true, ..Policy::default() };
     for (enrollments, policy) in
