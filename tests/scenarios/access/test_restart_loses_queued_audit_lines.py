@@ -1,0 +1,45 @@
+"""While its audit log's directory is missing, a coordinator returns a signature to a lookup. It is
+stopped with SIGTERM, and started after the directory is created again.
+
+Expected: the log has a line for that lookup. With `--control`, the log recovers before the stop.
+"""
+
+from pathlib import Path
+
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.cluster import create_two_signer_cluster
+from support.concurrency import wait_until
+from support.config import append_text, get_config_path
+from support.processes import is_ready, restart_and_wait, restart_with_log, stop_process
+
+
+@known_issue
+def test_restart_loses_queued_audit_lines() -> None:
+    with create_two_signer_cluster() as cluster:
+        [coordinator] = cluster.find_processes("coordinator")
+        # The session precedes the log, so only the lookup can write its ID there.
+        require("signature" in cluster.sign("payment", "t", b"pay alice"), "no signature")
+        log_directory = Path(coordinator["data_dir"]) / "audit"
+        log_directory.mkdir()
+        append_text(get_config_path(coordinator), '\n[audit_log]\nfile = "audit/audit.jsonl"\n')
+        restart_and_wait(cluster, coordinator)
+        log_directory.rename(log_directory.with_name("rotated"))
+
+        def is_log_failing() -> bool:
+            cluster.send_request("GET", "/v1/sessions/unused")
+            return not is_ready(coordinator)
+
+        require(wait_until(is_log_failing, 10), "the audit log does not fail")
+        answer = cluster.send_request("GET", "/v1/sessions/payment")
+        if IS_CONTROL:
+            log_directory.mkdir()
+            require(wait_until(lambda: is_ready(coordinator), 10), "the audit log does not recover")
+        stop_process(coordinator)
+        log_directory.mkdir(exist_ok=True)
+        restart_with_log(cluster, coordinator)
+        cluster.wait_until_signing("t")
+        log_text = (log_directory / "audit.jsonl").read_text()
+    check_promise(
+        "signature" not in answer or '"payment"' in log_text,
+        "the lookup that returned the signature has no audit line",
+    )
