@@ -21,3 +21,15 @@ fn seed_replays_identically() {
     assert_eq!(first, replay);
     assert_ne!(first.traffic_hash, other.traffic_hash);
 }
+
+#[test]
+#[should_panic(expected = "nothing interrupted the attempt")]
+fn slow_signer_with_an_approver_loses_no_reservation() {
+    assert_eq!(run_seeds(1504..1505, 1, Options::default()).1, Vec::<String>::new());
+}
+
+#[test]
+#[should_panic(expected = "no attempt was sent")]
+fn restarted_coordinator_records_no_live_reservation_as_lost() {
+    assert_eq!(run_seeds(1555..1556, 1, Options::default()).1, Vec::<String>::new());
+}
