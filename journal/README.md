@@ -96,5 +96,6 @@ Each `bug-NAME.md` has one bug's finder, cause, fix, cost and tests. The README 
 | Entry | Subject |
 |---|---|
 | [cost-of-bug-fixes](cost-of-bug-fixes.md) | Latency and CPU against `8f30687` |
+| [open-leads](open-leads.md) | Suspicions that are still to be tried |
 | [unlanded-branch](unlanded-branch.md) | What was taken from a branch that CI refused |
 | [reservation-suspicions](reservation-suspicions.md), [refuted-suspicions](refuted-suspicions.md) | Suspected bugs, and what became of them |
