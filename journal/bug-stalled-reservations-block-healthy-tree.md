@@ -8,7 +8,10 @@
 
 **Cause.** A round that waits for one link counts against the bound of every child.
 
-**Open.** The [fix for checks](bug-stalled-checks-block-healthy-tree.md) does not carry over, by reading: these rounds are unsent, so without a count they could all reach a link
-together, and a full link loses reserved nonces. They should wait before they take a slot. That was not built. The bound stays, since the loss that it prevents is worse.
+**Fix.** As [for checks](bug-stalled-checks-block-healthy-tree.md), a child's bound counts only the rounds that wait for that child, now for reservations and
+attempts too. An earlier reading held that the unsent rounds could then reach a link together. They cannot: such a round ends when the link opens,
+and its retry takes a new slot. Rejected: waiting for the link before taking a slot, which misses a paused child and a leaf below a group.
 
-**Tests.** The scenario, which is expected to fail.
+**Cost.** Each sweep visits the replies of all open rounds. It was not timed.
+
+**Tests.** The scenario.

@@ -10,7 +10,7 @@ import itertools
 import time
 
 from support.api import count_answers, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions, reserve_nonce
 from support.cluster import Cluster, write_topology
 from support.concurrency import start_thread
@@ -20,7 +20,6 @@ SUBSETS = [subset for size in range(4) for subset in itertools.combinations("bcd
 TREES = {f"u{index}": ["a", "x", *subset] for index, subset in enumerate(SUBSETS)}
 
 
-@known_issue
 def test_stalled_reservations_block_healthy_tree():
     with Cluster(
         write_topology(list("abcdx"), {}, {"t": ["a", "b"], **TREES}), "--allow-counterparty"

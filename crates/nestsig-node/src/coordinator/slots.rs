@@ -156,10 +156,12 @@ impl Slots {
         self.shares.record_signature(now, &permit.flow);
     }
 
-    /// Takes, by [`ChildId`], the number of queries and checks that wait for each child.
-    pub(super) fn set_unanswered_queries(&mut self, counts: Vec<usize>) {
-        for (index, count) in counts.into_iter().enumerate() {
-            self.shares.set_unanswered_count(Stage::Querying(ChildId(index)), count);
+    /// Takes, by [`Stage::get_index`], the number of started rounds that wait for `child_id`. Those that wait
+    /// only for other children do not count against its link.
+    pub(super) fn set_unanswered_counts(&mut self, child_id: ChildId, counts: &[usize]) {
+        for stage in [Stage::Signing, Stage::Reserving, Stage::Querying].map(|kind| kind(child_id)) {
+            let index = stage.get_index();
+            self.shares.set_unanswered_count(stage, counts[index] + self.stages[index].held_count);
         }
     }
 
