@@ -9,7 +9,12 @@ record its live reservations as `lost`, and their sessions answer `nonce_lost`.
 
 **Cause** An unknown process at the issuer's address counts as its successor.
 
-**Fix** Open. It remains of [the fix for exchanged addresses](bug-swapped-replicas-lose-reservations.md), which rejected waiting for
-every link: that hides each restart while a standby is down.
+**Fix** A replica ID ends with an installation ID: a hash of the machine ID, the host name, the `listen` address and the configuration's path.
+Two running processes cannot share all four, so a new process with the issuer's installation ID proves that the issuer is gone. Any other process at its
+address proves nothing. Rejected: a random ID in a file, which a copied or restored directory repeats, and
+[waiting for every link](bug-swapped-replicas-lose-reservations.md), which hides each restart while a standby is down.
 
-**Tests** `tests/scenarios/reservations/test_moved_holder_loses_reservations.py` is expected to fail.
+**Cost** While a standby is down, a restart leaves reservations `unknown` if one of the four has changed, or if the replica is a device or an
+earlier release. Copies of a machine with equal names, paths and wildcard addresses still count as one installation.
+
+**Tests** The scenario, and `restart_of_the_issuer_is_a_loss_while_its_sibling_is_down`.

@@ -4,8 +4,11 @@
 
 **Symptom.** In seed 1555, a coordinator that has just restarted checks the holder's sibling, and records its answer as a loss.
 
-**Cause.** By reading, both replicas have one tag, because the simulator repeats their entropy, and the holder's link was not yet open. This is not confirmed.
+**Cause.** The simulator starts both replicas of a signer with one seed, as two starts of a machine image might, and the replica ID depended on nothing else.
+Both had the issuer's tag, and the sibling's link opened first. The simulator is right: nonces must survive repeated entropy, and so must this.
 
-**Open.** No fix was tried.
+**Fix.** The replica ID also depends on the [installation](bug-moved-holder-loses-reservations.md).
 
-**Tests.** `restarted_coordinator_records_no_live_reservation_as_lost`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `restarted_coordinator_records_no_live_reservation_as_lost`.

@@ -11,9 +11,7 @@
 **Fix** A process that has also answered at another address of the child is no successor. The reservation is `unknown` until the other addresses answer.
 Rejected: never believing a successor while a link is closed, which hides every restart while a standby is down.
 
-**Cost** A signer that restarts with its sibling's entropy has that sibling's tag, so its loss is found only once the sibling answers.
-The simulator restarts signers like that. `restart_of_the_issuer_is_a_loss_while_its_sibling_is_down` therefore now restarts a group at each of three levels,
-and its previous set-up is `restart_with_the_tag_of_a_sibling_is_a_loss_once_that_answers`.
-A process that the parent has never met still counts as the successor, even if the issuer has moved to an address that is unreachable.
+**Cost** None remains. A signer that restarted with its sibling's entropy had that sibling's tag, and a process that the parent had never met still
+counted as the successor, until [installation IDs](bug-moved-holder-loses-reservations.md) settled both.
 
-**Tests** The scenario, which failed without the fix, and those two tests.
+**Tests** The scenario, which failed without the fix.

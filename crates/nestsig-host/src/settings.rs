@@ -1,5 +1,8 @@
 //! Conversions from configuration files that several roles share.
 
+use std::net::SocketAddr;
+use std::path::Path;
+
 use anyhow::{Context, Result};
 use nestsig_config::{ChildConfig, HexBytes, Name, NodeConfig, TlsFiles};
 use nestsig_musig::PublicKey;
@@ -52,6 +55,14 @@ pub fn convert_children(children: &[ChildConfig]) -> Result<Vec<nestsig_node::Ch
             })
         };
     children.iter().map(convert_child).collect()
+}
+
+/// Returns what a node keeps when it restarts, and shares with no running replica: only one process of a
+/// machine can listen on `listen`. A container may lack a machine ID.
+pub fn describe_installation(config_path: &Path, listen: SocketAddr) -> Vec<u8> {
+    let machine = ["/etc/machine-id", "/proc/sys/kernel/hostname"]
+        .map(|path| std::fs::read_to_string(path).ok());
+    format!("{machine:?} {listen} {:?}", std::path::absolute(config_path).ok()).into()
 }
 
 /// Draws a state machine's seed from the operating system.

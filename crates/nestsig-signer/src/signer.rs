@@ -13,7 +13,7 @@ use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
 use nestsig_host::reload::{
     FixedFile, MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
 };
-use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
+use nestsig_host::settings::{build_access_policy, describe_installation, generate_seed, load_credentials};
 use nestsig_host::{load_enrollments, load_valid_enrollments};
 use nestsig_musig::PublicKey;
 use nestsig_node::enrollment::Enrollments;
@@ -73,6 +73,7 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     let thread = IoThread::start()?;
     let [effect_host, owner_host, policy_host] = [(); 3].map(|()| host.clone());
     let mut signer = host.create_signer(key, enrollments)?;
+    signer.set_installation(&describe_installation(&config_path, host.initial.listen));
     persist_bookmarks(signer.get_parent_bookmarks(), &config_path);
     let handle = thread.spawn_node(signer, options, move |effect, handle| {
         effect_host.start_effect(effect, handle);

@@ -5,7 +5,7 @@ Expected: every reservation signs once the holder is reachable. With `--control`
 """
 
 from support.api import count_answers, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -14,7 +14,6 @@ from support.link_proxy import LinkProxy
 from support.processes import get_process, restart_and_wait
 
 
-@known_issue
 def test_moved_holder_loses_reservations() -> None:
     with create_two_signer_cluster("--allow-counterparty", "--signer-replicas", 2) as cluster:
         proxy, [coordinator] = LinkProxy(cluster), cluster.find_processes("coordinator")

@@ -1,8 +1,8 @@
 //! Finds the replica that holds a reserved nonce, although addresses change while the nonce lives.
 //!
 //! Every replica but the issuer answers that the nonce is lost. Another one is therefore asked only on
-//! evidence that the issuer is gone: a new process has replaced it at its address, or neither this node
-//! nor a peer coordinator has an address at which it could be.
+//! evidence that the issuer is gone: a new process of the issuer's installation answers at its address, or
+//! neither this node nor a peer coordinator has an address at which it could be.
 
 use std::collections::VecDeque;
 
@@ -10,32 +10,41 @@ use super::nonce::ChildNonce;
 use super::replica_set::ReplicaSet;
 use crate::hash::hash_parts;
 use crate::machine::PeerId;
-use crate::wire::reservation_id::{ReplicaTag, get_issuer_tag};
-use crate::wire::{Announcement, Capabilities};
+use crate::wire::reservation_id::{
+    ReplicaTag, get_installation_id, get_issuer_tag, get_replica_tag,
+};
+use crate::wire::{Announcement, Capabilities, ReplicaId};
 
 /// The processes that are remembered for one address.
 const MAX_TAG_COUNT: usize = 16;
 
-/// The tags of the processes that have answered at one address, latest first. It outlasts the links.
+/// The processes with replica tags that have answered at one address, latest first. It outlasts the links.
 #[derive(Debug, Default)]
-pub(super) struct TagHistory(VecDeque<ReplicaTag>);
+pub(super) struct TagHistory(VecDeque<ReplicaId>);
 
 impl TagHistory {
     pub(super) fn record_announcement(&mut self, announcement: Announcement) {
         if announcement.capabilities.contains(Capabilities::REPLICA_TAGS) {
-            let tag = std::array::from_fn(|index| announcement.replica_id[index]);
-            self.0.retain(|known| *known != tag);
-            self.0.push_front(tag);
+            self.0.retain(|known| *known != announcement.replica_id);
+            self.0.push_front(announcement.replica_id);
             self.0.truncate(MAX_TAG_COUNT);
         }
     }
 
-    fn is_latest(&self, tag: ReplicaTag) -> bool {
-        self.0.front() == Some(&tag)
+    fn get_latest_tag(&self) -> Option<ReplicaTag> {
+        self.0.front().map(get_replica_tag)
     }
 
-    fn is_replaced(&self, tag: ReplicaTag) -> bool {
-        !self.is_latest(tag) && self.0.contains(&tag)
+    fn is_latest(&self, tag: ReplicaTag) -> bool {
+        self.get_latest_tag() == Some(tag)
+    }
+
+    /// Returns whether the latest process is a restart of an earlier one with `tag`.
+    fn is_restarted(&self, tag: ReplicaTag) -> bool {
+        let installation_id = self.0.front().map(get_installation_id);
+        self.0.iter().skip(1).any(|earlier| {
+            get_replica_tag(earlier) == tag && Some(get_installation_id(earlier)) == installation_id
+        })
     }
 }
 
@@ -45,9 +54,9 @@ enum Candidacy {
     OtherProcess,
     /// Its link is closed, or it has no replica tags.
     Unidentified,
-    /// A new process has replaced the issuer at this address.
+    /// The issuer has restarted at this address.
     Successor,
-    /// It has the issuer's tag, or had it when its link closed. Two starts of one machine image can share a
+    /// It has the issuer's tag, or had it when its link closed. Copies of one process share a
     /// tag, so an open link does not outweigh the recorded index.
     Issuer,
 }
@@ -90,8 +99,8 @@ impl ReplicaSet {
     /// Lists the latest tag of each configured replica, for the peer coordinators. A replica that has never
     /// answered may be any process of its child, and is listed as that child's wildcard.
     pub(crate) fn list_tags(&self) -> impl Iterator<Item = ReplicaTag> {
-        self.list_configured_peers().filter_map(|peer| match self[peer].tags.0.front() {
-            Some(tag) => Some(*tag),
+        self.list_configured_peers().filter_map(|peer| match self[peer].tags.get_latest_tag() {
+            Some(tag) => Some(tag),
             None => (!self[peer].is_connected()).then(|| self.compute_wildcard(peer)),
         })
     }
@@ -101,19 +110,19 @@ impl ReplicaSet {
         let is_identified = replica.is_connected() && replica.supports(Capabilities::REPLICA_TAGS);
         match (replica.tags.is_latest(tag), is_identified) {
             (true, _) => Candidacy::Issuer,
-            _ if replica.tags.is_replaced(tag) && !self.has_moved(peer) => Candidacy::Successor,
+            _ if replica.tags.is_restarted(tag) && !self.has_moved(peer) => Candidacy::Successor,
             (false, false) => Candidacy::Unidentified,
             (false, true) => Candidacy::OtherProcess,
         }
     }
 
     /// Returns whether the process of `peer` has also answered at another address of its child. The one
-    /// that it has replaced may then have moved too.
+    /// that it has replaced may then have moved too, if both run on copies of one machine.
     fn has_moved(&self, peer: PeerId) -> bool {
         let siblings = self.get_child(peer).peers.iter().filter(|sibling| **sibling != peer);
         siblings
             .flat_map(|sibling| &self[*sibling].tags.0)
-            .any(|tag| self[peer].tags.is_latest(*tag))
+            .any(|replica_id| self[peer].tags.0.front() == Some(replica_id))
     }
 
     fn compute_wildcard(&self, peer: PeerId) -> ReplicaTag {

@@ -21,7 +21,8 @@ pub const BOOKMARK_PAYLOAD_BYTES: usize = 96;
 pub const MAX_BOOKMARKS: usize = 16;
 
 /// Names one run of a replica's process, which is as long as its reserved nonces can live. It is
-/// pseudorandom, and independent of the link, the address and the epoch.
+/// independent of the link, the address and the epoch, and ends with an
+/// [`InstallationId`](super::reservation_id::InstallationId).
 pub type ReplicaId = [u8; 16];
 
 /// A set of optional parent records that a child accepts. A parent ignores unknown bits.

@@ -13,6 +13,9 @@ pub const EXEMPTION_FLAG: u16 = 1 << 15;
 /// The part of a replica ID that its reserved nonces' IDs repeat.
 pub type ReplicaTag = [u8; REPLICA_TAG_BYTES];
 
+/// The end of a replica ID. Two processes share it only if they cannot run at the same time.
+pub type InstallationId = [u8; 8];
+
 /// Tells the clients of a coordinator apart, so that a signer can limit each one.
 pub type ClientTag = std::num::NonZeroU16;
 
@@ -61,7 +64,17 @@ pub fn get_issuer_tag(&[.., a, b, c, d]: &NonceId) -> ReplicaTag {
     [a, b, c, d]
 }
 
+/// Returns the tag with which the replica `replica_id` ends its reserved nonces' IDs.
+pub fn get_replica_tag(&[a, b, c, d, ..]: &ReplicaId) -> ReplicaTag {
+    [a, b, c, d]
+}
+
+/// Returns the part of `replica_id` that a restart keeps. A replica may draw it anew at each start.
+pub fn get_installation_id(&[.., a, b, c, d, e, f, g, h]: &ReplicaId) -> InstallationId {
+    [a, b, c, d, e, f, g, h]
+}
+
 /// Returns whether the reserved nonce `nonce_id` names the replica `replica_id` as its issuer.
 pub fn has_replica_tag(nonce_id: &NonceId, replica_id: &ReplicaId) -> bool {
-    nonce_id.ends_with(&replica_id[..REPLICA_TAG_BYTES])
+    get_issuer_tag(nonce_id) == get_replica_tag(replica_id)
 }

@@ -19,7 +19,7 @@ use nestsig_host::reload::{
     MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
 };
 use nestsig_host::settings::{
-    build_access_policy, convert_children, generate_seed, load_credentials,
+    build_access_policy, convert_children, describe_installation, generate_seed, load_credentials,
 };
 
 /// A group locks no memory, and each of its reservations needs one from every signer below it, so
@@ -70,6 +70,7 @@ fn start_group(
     let mut group = build_machine_config(&initial)
         .and_then(|machine_config| Ok(Group::new(machine_config, *generate_seed()?)?))
         .with_context(|| config_path.display().to_string())?;
+    group.set_installation(&describe_installation(&config_path, initial.listen));
     let cordon = Arc::new(Cordon::new(&config_path, initial.cordoned));
     group.set_cordoned(Instant::now(), cordon.is_set());
     persist_bookmarks(group.get_parent_bookmarks(), &config_path);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestsig_node::coordinator::call::{Answer, Call, DEFAULT_TIMEOUT, ReservationState};
-use nestsig_sim::{COORDINATOR, Fault, Simulation};
+use nestsig_sim::{COORDINATOR, Fault};
 
 use crate::reservations::{
     create_reservation_call, create_reserved_session, execute_on_replica, query_state,
@@ -46,30 +46,16 @@ fn coordinator_without_the_address_of_a_new_replica_finds_no_loss() {
 
 #[test]
 fn restart_of_the_issuer_is_a_loss_while_its_sibling_is_down() {
-    for name in ["desk", "region", "team"] {
-        let simulation = &mut restart_issuer_without_sibling(name);
-        assert_eq!(query_state(simulation, 0, "n"), ReservationState::Lost);
+    // The signer restarts with its sibling's entropy.
+    for name in ["desk", "region", "team", "team-1"] {
+        let simulation = &mut start_simulation(create_spec().with_replicas(name, 2));
+        simulation.inject_fault(name, 1, Fault::Crash);
+        reserve_nonce(simulation, "n");
+        simulation.inject_fault(name, 0, Fault::Crash);
+        simulation.clear_faults(name, 0);
+        simulation.run_for(Duration::from_secs(1));
+        assert_eq!(query_state(simulation, 0, "n"), ReservationState::Lost, "{name}");
     }
-}
-
-/// This signer restarts with its sibling's entropy and tag, as if the two had exchanged their addresses.
-#[test]
-fn restart_with_the_tag_of_a_sibling_is_a_loss_once_that_answers() {
-    let simulation = &mut restart_issuer_without_sibling("team-1");
-    assert_eq!(query_state(simulation, 0, "n"), ReservationState::Unknown);
-    simulation.clear_faults("team-1", 1);
-    simulation.run_for(Duration::from_secs(1));
-    assert_eq!(query_state(simulation, 0, "n"), ReservationState::Lost);
-}
-
-fn restart_issuer_without_sibling(name: &str) -> Simulation {
-    let mut simulation = start_simulation(create_spec().with_replicas(name, 2));
-    simulation.inject_fault(name, 1, Fault::Crash);
-    reserve_nonce(&mut simulation, "n");
-    simulation.inject_fault(name, 0, Fault::Crash);
-    simulation.clear_faults(name, 0);
-    simulation.run_for(Duration::from_secs(1));
-    simulation
 }
 
 #[test]

@@ -29,7 +29,6 @@ fn slow_signer_with_an_approver_loses_no_reservation() {
 }
 
 #[test]
-#[should_panic(expected = "no attempt was sent")]
 fn restarted_coordinator_records_no_live_reservation_as_lost() {
     assert_eq!(run_seeds(1555..1556, 1, Options::default()).1, Vec::<String>::new());
 }
