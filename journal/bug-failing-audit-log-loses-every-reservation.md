@@ -12,6 +12,6 @@
 `unavailable`. Such a request also retries the last unwritten line, as a refusal, so recovery needs no signing request. An empty write would
 not show a full disk. A parent also moves reservations from a replica whose reserved attempt has failed retryably.
 
-**Cost** The attempts that first meet the fault are lost.
+**Cost** The attempts that first met the fault were lost, until [checks tested the log](bug-slow-approval-loses-reserved-nonce.md).
 
 **Tests** `reserved_nonces_are_unavailable_until_a_blocked_or_failed_log_recovers`.

@@ -8,7 +8,7 @@
 
 **Cause.** The sessions waited in their checks, and then reached the limited signer together.
 
-**Fix.** A request with a reserved nonce waits for the rate limit, and checks fail while one does. A [far larger burst](bug-burst-outlasts-rate-limit-queue.md) still loses nonces.
+**Fix.** A request with a reserved nonce waits for the rate limit. A [far larger burst](bug-burst-outlasts-rate-limit-queue.md) still lost nonces, until checks booked the limit.
 
 **Cost.** Such requests hold their slots longer.
 

@@ -5,7 +5,7 @@
 **Symptom.** In seed 1555, a coordinator that has just restarted checks the holder's sibling, and records its answer as a loss.
 
 **Cause.** The simulator starts both replicas of a signer with one seed, as two starts of a machine image might, and the replica ID depended on nothing else.
-Both had the issuer's tag, and the sibling's link opened first. The simulator is right: nonces must survive repeated entropy, and so must this.
+The trace shows that only the sibling's link had opened, and a coordinator without a history then asks it only if it has the issuer's tag. The simulator is right: nonces must survive repeated entropy, and so must this.
 
 **Fix.** The replica ID also depends on the [installation](bug-moved-holder-loses-reservations.md).
 

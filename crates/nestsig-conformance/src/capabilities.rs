@@ -6,7 +6,7 @@ use nestsig_node::report::{Reason, open_report};
 use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_node::wire::reservation_id::has_replica_tag;
 use nestsig_node::wire::{
-    Bookmark, Capabilities, ChildRecord, MAX_BOOKMARKS, NonceState, ParentRecord,
+    Bookmark, Capabilities, ChildRecord, MAX_BOOKMARKS, NonceState, ParentRecord, SignRequest,
 };
 
 use crate::checks::{TREE_KEY, add_counterparty, list_checks, prepare_with_new_nonce};
@@ -181,14 +181,22 @@ async fn check_replica_tags(device: &Device) -> Result<()> {
 async fn check_reservation_checks(device: &Device) -> Result<()> {
     let (mut link, tree) = (ChildLink::open(device).await?, &device.trees.counterparty);
     let nonce = link.commit_nonce(tree, true).await?;
-    let header = link.create_header(tree);
-    link.send_records([ParentRecord::Check { header, nonce_id: nonce.id }]);
-    let reply = link.receive_record(Some(header.request_id)).await?;
-    ensure!(
-        matches!(reply, ChildRecord::NonceState { state: NonceState::Live, .. }),
-        "unused nonce: expected the state live"
-    );
     let prepared = link.prepare_request(tree, nonce, add_counterparty(TREE_KEY)?)?;
+    let [header, signing_header] = [(); 2].map(|()| link.create_header(tree));
+    let mut check = SignRequest { header: signing_header, ..prepared.request.clone() };
+    check.context.nonce_path.clear();
+    (check.context.final_nonce_hint, check.context.root_point) = (None, None);
+    for (header, record) in [
+        (header, ParentRecord::Check { header, nonce_id: nonce.id }),
+        (signing_header, ParentRecord::CheckSigning(check)),
+    ] {
+        link.send_records([record]);
+        let reply = link.receive_record(Some(header.request_id)).await?;
+        ensure!(
+            matches!(reply, ChildRecord::NonceState { state: NonceState::Live, .. }),
+            "unused nonce: expected the state live"
+        );
+    }
     link.sign_request(&prepared).await?;
 
     let header = link.create_header(tree);

@@ -13,10 +13,14 @@ use anyhow::{Context, Result};
 use nestsig_config::{AuditLogConfig, files};
 use nestsig_node::machine::Metric;
 use nestsig_runtime::Dependency;
+use nix::errno::Errno;
+use nix::fcntl::{FallocateFlags, fallocate};
 use serde::Serialize;
 use time::UtcDateTime;
 use time::format_description::well_known::Iso8601;
 
+/// The space that a write without entries allocates for the next ones.
+const PROBE_BYTES: i64 = 64 << 10;
 /// The `version` of every line.
 const FORMAT_VERSION: u32 = 1;
 const LINE_PREFIX: &[u8] = br#"{"version":1,"time":"#;
@@ -192,12 +196,19 @@ impl Writer {
     }
 }
 
+/// Without `lines`, it fails unless the file can grow.
 fn append_lines(mut file: &File, lines: &[u8], needs_sync: bool) -> io::Result<()> {
     // A crash or a failed truncation can leave an incomplete line, which must not absorb the next entry.
     let (length, mut last_byte) = (file.metadata()?.len(), *b"\n");
     file.read_at(&mut last_byte, length.saturating_sub(1))?;
     if last_byte != *b"\n" {
         file.write_all(b"\n")?;
+    }
+    if lines.is_empty()
+        && let Err(errno @ (Errno::ENOSPC | Errno::EDQUOT | Errno::EFBIG)) =
+            fallocate(file, FallocateFlags::FALLOC_FL_KEEP_SIZE, length as i64, PROBE_BYTES)
+    {
+        return Err(errno.into());
     }
     let result =
         file.write_all(lines).and_then(|()| if needs_sync { file.sync_data() } else { Ok(()) });

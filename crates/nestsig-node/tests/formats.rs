@@ -124,6 +124,11 @@ fn parent_records_match_their_snapshots() {
                 ),
             );
         }
+        let context = SigningContext { nonce_path: Default::default(), ..context };
+        assert_link_record(
+            ParentRecord::CheckSigning(SignRequest { header, nonce_id, context }),
+            &format!("0d {header_hex} bb*16 {selector_hex} 00000001 11 00000002 22*2 00000000"),
+        );
     }
     assert_link_record(ParentRecord::Check { header, nonce_id }, &format!("0c {header_hex} bb*16"));
 }

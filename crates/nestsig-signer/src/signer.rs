@@ -13,7 +13,9 @@ use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
 use nestsig_host::reload::{
     FixedFile, MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
 };
-use nestsig_host::settings::{build_access_policy, describe_installation, generate_seed, load_credentials};
+use nestsig_host::settings::{
+    build_access_policy, describe_installation, generate_seed, load_credentials,
+};
 use nestsig_host::{load_enrollments, load_valid_enrollments};
 use nestsig_musig::PublicKey;
 use nestsig_node::enrollment::Enrollments;

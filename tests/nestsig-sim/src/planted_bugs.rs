@@ -159,8 +159,8 @@ impl Simulation {
                     (PlantedBug::NoRelease, ParentRecord::Release { .. })
                     | (PlantedBug::NoCancellation, ParentRecord::Cancel { .. }) => Vec::new(),
                     (PlantedBug::LostHeartbeats, ParentRecord::Query { .. }) => Vec::new(),
-                    (PlantedBug::ReleaseBeforeCheck, &ParentRecord::Check { nonce_id, .. }) => {
-                        vec![ParentRecord::Release { nonce_id }, record]
+                    (PlantedBug::ReleaseBeforeCheck, ParentRecord::CheckSigning(request)) => {
+                        vec![ParentRecord::Release { nonce_id: request.nonce_id }, record]
                     }
                     (PlantedBug::ReleaseBeforeSign, ParentRecord::Sign(request)) => {
                         vec![ParentRecord::Release { nonce_id: request.nonce_id }, record]

@@ -10,7 +10,7 @@ import asyncio
 import time
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import create_two_signer_cluster
 from support.http2 import create_clients, send_at_rate
@@ -33,7 +33,6 @@ async def run_load(cluster, bodies):
     return count_answers(answers), count_answers(records)
 
 
-@known_issue
 def test_burst_outlasts_rate_limit_queue():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         set_policy(

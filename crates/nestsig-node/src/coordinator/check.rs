@@ -7,8 +7,11 @@ use super::call::CulpritReason;
 use super::records::Consumption;
 use super::task::CheckResult;
 use crate::report::{AuditSecretKey, Reason};
+use crate::wire::AttemptId;
 
 pub(super) struct FailedCheck {
+    /// The attempt ID that binds its report, and that a signer's audit log has for a refusal.
+    pub(super) id: AttemptId,
     pub(super) inquiry: Inquiry,
     /// Whether a holder has answered that its part is gone.
     pub(super) is_loss: bool,

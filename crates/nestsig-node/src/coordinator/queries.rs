@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use super::attempt::SessionRequest;
 use super::blame::Blame;
 use super::call::{Culprit, CulpritReason, TaskId};
 use super::records::ReservationRecord;
@@ -13,7 +14,7 @@ use crate::control::admission::{Blocker, FlowKey, Stage, Stages, Waiter};
 use crate::control::shares::Shares;
 use crate::wire::{AttemptId, NonceState};
 
-/// The [`FlowKey::kind`] of queries. Checks have the next one, so that no scan delays a session.
+/// The [`FlowKey::kind`] of queries. The checks of sessions have the next one, so that no scan delays a session.
 const FLOW_KIND: u8 = 3;
 
 pub(super) struct Query {
@@ -24,9 +25,21 @@ pub(super) struct Query {
     pub(super) deadline: Instant,
     /// For a check, the ID that binds its reports.
     pub(super) check_id: Option<AttemptId>,
+    /// For the check of a session, its request.
+    pub(super) request: Option<Arc<SessionRequest>>,
 }
 
 impl Query {
+    pub(super) fn new(
+        now: Instant,
+        id: TaskId,
+        tree: Arc<Tree>,
+        record: Arc<ReservationRecord>,
+        deadline: Instant,
+    ) -> Self {
+        Self { id, tree, record, queued_at: now, deadline, check_id: None, request: None }
+    }
+
     /// Returns its result if it is never sent, after waiting for the child `blocker_name`.
     pub(super) fn create_unanswered_event(&self, blocker_name: Option<&str>) -> Event {
         if self.check_id.is_none() {
@@ -42,7 +55,7 @@ impl Waiter for Query {
         FlowKey {
             client: self.record.owner.clone(),
             tree_id: self.tree.id,
-            kind: FLOW_KIND + u8::from(self.check_id.is_some()),
+            kind: FLOW_KIND + u8::from(self.request.is_some()),
         }
     }
 

@@ -159,7 +159,8 @@ impl Slots {
     /// Takes, by [`Stage::get_index`], the number of started rounds that wait for `child_id`. Those that wait
     /// only for other children do not count against its link.
     pub(super) fn set_unanswered_counts(&mut self, child_id: ChildId, counts: &[usize]) {
-        for stage in [Stage::Signing, Stage::Reserving, Stage::Querying].map(|kind| kind(child_id)) {
+        for stage in [Stage::Signing, Stage::Reserving, Stage::Querying].map(|kind| kind(child_id))
+        {
             let index = stage.get_index();
             self.shares.set_unanswered_count(stage, counts[index] + self.stages[index].held_count);
         }

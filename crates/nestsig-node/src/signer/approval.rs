@@ -1,7 +1,8 @@
-//! Signing requests that wait for the external approver.
+//! Signing requests and checks that wait for the external approver.
 //!
-//! While the approver is overloaded, requests queue here, where the wait is no part of a call's timeout.
-//! A request with a reserved nonce never queues, since its expiry would lose the nonce.
+//! While the approver is overloaded, they queue here, where the wait is no part of a call's timeout.
+//! A signing request with a reserved nonce would lose it, so it never queues, and is asked about again
+//! after each failure until its deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,14 +12,15 @@ use bytes::{Bytes, BytesMut};
 use nestsig_musig::KeySelector;
 use nestsig_signer_core::{Nonce, ReleasedSignature, Token};
 
+use super::preapprovals::RequestDigest;
 use super::signing::SigningTask;
 use crate::control::concurrency::{CallStart, ConcurrencyLimit};
 use crate::enrollment::Enrollment;
 use crate::hash::hash_parts;
-use crate::parents::RequestKey;
-use crate::wire::{Record, put_bytes};
+use crate::parents::{CheckedRequest, RequestKey};
+use crate::wire::{Record, SigningContext, put_bytes};
 
-/// The most calls for one signing request, however often its parent repeats it.
+/// The most calls for one request within the policy's timeout, however often its parent repeats it.
 pub const MAX_APPROVER_CALLS: u8 = 3;
 /// This many requests earn one further call. An overloaded approver makes every reply overdue, and
 /// must not get three times the load.
@@ -26,6 +28,9 @@ const REQUESTS_PER_REPEAT: u32 = 4;
 const MAX_REPEAT_DEBT: u32 = 256 * REQUESTS_PER_REPEAT;
 /// A call that fails after this part of the policy's timeout has timed out. The approver's own timer may fire first.
 const MIN_TIMEOUT_SHARE: f64 = 0.9;
+
+/// The least time between the start of a failed call for a reserved nonce and that of the next.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Identifies an [`ApprovalRequest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,8 +80,59 @@ pub(super) enum Payload {
 
 pub(super) type UnapprovedTask = (SigningTask, Payload);
 
+/// What the approver is asked about.
+#[expect(clippy::large_enum_variant, reason = "it is stored in a box")]
+pub(super) enum Subject {
+    Task(UnapprovedTask),
+    Check {
+        digest: RequestDigest,
+        key: RequestKey,
+        deadline: Instant,
+        request: Box<CheckedRequest>,
+    },
+}
+
+impl Subject {
+    fn get_key(&self) -> RequestKey {
+        match self {
+            Self::Task((task, _)) => task.request.key(),
+            Self::Check { key, .. } => *key,
+        }
+    }
+
+    fn get_question(&self) -> (&Arc<Enrollment>, &SigningContext) {
+        match self {
+            Self::Task((task, _)) => (&task.request.enrollment, &task.context),
+            Self::Check { request, .. } => (&request.enrollment, &request.context),
+        }
+    }
+
+    /// Returns the deadline of a signing request with a reserved nonce.
+    fn get_reserved_deadline(&self) -> Option<Instant> {
+        match self {
+            Self::Task((task, _)) if task.request.is_reserved() => Some(task.request.deadline),
+            _ => None,
+        }
+    }
+}
+
+/// Appends all that the approver is told about a request. The part of variable length is last.
+pub(super) fn encode_question(
+    buffer: &mut BytesMut,
+    enrollment: &Enrollment,
+    context: &SigningContext,
+) {
+    buffer.extend_from_slice(&enrollment.key_path.tree_key().to_bytes());
+    context.selector.encode(buffer);
+    put_bytes(buffer, &context.message);
+    put_bytes(buffer, &context.policy_data);
+    buffer.extend_from_slice(enrollment.tree_name.as_bytes());
+}
+
 struct PendingApproval {
-    task: UnapprovedTask,
+    subject: Subject,
+    /// With a reserved nonce, the earliest time of its first call.
+    due_at: Instant,
     /// The policy's timeout, which runs from the first call.
     timeout: Duration,
     start: Option<CallStart>,
@@ -98,7 +154,7 @@ pub(super) struct PendingApprovals {
     /// The approvals whose first call waits for `limit`.
     waiting_ids: BTreeSet<ApprovalId>,
     /// The approvals with reserved nonces, until `drain_calls` starts their first call.
-    reserved_ids: BTreeSet<ApprovalId>,
+    reserved_ids: BTreeSet<(Instant, ApprovalId)>,
     limit: ConcurrencyLimit,
     finished_calls: Vec<FinishedCall>,
     unsent_calls: Vec<ApprovalRequest>,
@@ -109,42 +165,28 @@ pub(super) struct PendingApprovals {
 }
 
 impl PendingApprovals {
-    /// Queues the first call for `task`, whose nonce belongs to the incarnation `token`.
+    /// Queues the first call for `subject`, whose nonce belongs to the incarnation `token`.
     pub(super) fn insert(
         &mut self,
         now: Instant,
         timeout: Duration,
         token: &Token,
-        task: UnapprovedTask,
+        subject: Subject,
     ) {
-        let (request, context) = (&task.0.request, &task.0.context);
-        // The margin lets the failure reach the parent before it reports a timeout instead.
-        let deadline = now + (request.deadline - now) * 3 / 4;
+        let deadline = subject.get_reserved_deadline().unwrap_or(match &subject {
+            // The margin lets the failure reach the parent before it reports a timeout instead.
+            Subject::Task((task, _)) => now + (task.request.deadline - now) * 3 / 4,
+            Subject::Check { deadline, .. } => *deadline,
+        });
         self.request_count += 1;
         self.encoding_buffer.clear();
-        context.selector.encode(&mut self.encoding_buffer);
-        put_bytes(&mut self.encoding_buffer, &context.message);
-        put_bytes(&mut self.encoding_buffer, &context.policy_data);
+        let (enrollment, context) = subject.get_question();
+        encode_question(&mut self.encoding_buffer, enrollment, context);
         let salt = hash_parts(
             "nestsig/approval-request",
-            &[
-                token,
-                &self.request_count.to_be_bytes(),
-                &request.header.tree_key,
-                &self.encoding_buffer,
-                request.enrollment.tree_name.as_bytes(),
-            ],
+            &[token, &self.request_count.to_be_bytes(), &self.encoding_buffer],
         );
-        let (id, key) = (ApprovalId { deadline, salt }, request.key());
-        self.ids.insert(key, id);
-        if request.is_reserved() {
-            self.reserved_ids.insert(id);
-        } else {
-            self.waiting_ids.insert(id);
-        }
-        let pending =
-            PendingApproval { task, timeout, start: None, call_count: 0, failure_count: 0 };
-        self.approvals.insert(id, Box::new(pending));
+        self.queue_subject(now, timeout, ApprovalId { deadline, salt }, subject);
     }
 
     /// Queues a call for the request `key`, if it is waiting and has calls left.
@@ -155,21 +197,22 @@ impl PendingApprovals {
             && pending.call_count < MAX_APPROVER_CALLS
             && (pending.call_count == 0
                 || self.repeat_debt < MAX_REPEAT_DEBT
-                    && (self.waiting_ids.is_empty() || pending.task.0.request.is_reserved()))
+                    && (self.waiting_ids.is_empty()
+                        || pending.subject.get_reserved_deadline().is_some()))
         {
             self.repeat_debt = match pending.call_count {
                 0 => self.repeat_debt.saturating_sub(1),
                 _ => self.repeat_debt + REQUESTS_PER_REPEAT,
             };
             pending.call_count += 1;
-            let (task, _) = &pending.task;
+            let (enrollment, context) = pending.subject.get_question();
             self.unsent_calls.push(ApprovalRequest {
                 id,
                 timeout: id.deadline - now,
-                enrollment: task.request.enrollment.clone(),
-                selector: task.context.selector,
-                message: task.context.message.clone(),
-                policy_data: task.context.policy_data.clone(),
+                enrollment: enrollment.clone(),
+                selector: context.selector,
+                message: context.message.clone(),
+                policy_data: context.policy_data.clone(),
             });
         }
     }
@@ -190,7 +233,7 @@ impl PendingApprovals {
             && let Some(mut pending) = self.approvals.remove(&id)
         {
             let id = ApprovalId { deadline: id.deadline.min(now + pending.timeout), ..id };
-            let key = pending.task.0.request.key();
+            let key = pending.subject.get_key();
             let concurrency = self.count_active_approvals() + 1;
             pending.start = Some(CallStart { started_at: now, concurrency });
             self.ids.insert(key, id);
@@ -200,12 +243,8 @@ impl PendingApprovals {
         self.unsent_calls.drain(..)
     }
 
-    /// Returns the task that `approval` decides, if any.
-    pub(super) fn finish_call(
-        &mut self,
-        id: ApprovalId,
-        approval: Approval,
-    ) -> Option<UnapprovedTask> {
+    /// Returns the subject that `approval` decides, if any.
+    pub(super) fn finish_call(&mut self, id: ApprovalId, approval: Approval) -> Option<Subject> {
         if approval == Approval::Unavailable {
             let pending = self.approvals.get_mut(&id)?;
             pending.failure_count += 1;
@@ -216,34 +255,71 @@ impl PendingApprovals {
         self.finish_approval(id, approval != Approval::Unavailable)
     }
 
-    pub(super) fn pop_expired(&mut self, now: Instant) -> Option<UnapprovedTask> {
-        self.finish_approval(*self.approvals.keys().next().filter(|id| id.deadline <= now)?, false)
+    pub(super) fn pop_expired(&mut self, now: Instant) -> Option<Subject> {
+        loop {
+            let id = *self.approvals.keys().next().filter(|id| id.deadline <= now)?;
+            if let Some(subject) = self.finish_approval(id, false) {
+                return Some(subject);
+            }
+        }
     }
 
+    /// Removes the signing requests that match `predicate`.
     pub(super) fn remove_if(
         &mut self,
         predicate: impl Fn(&UnapprovedTask) -> bool,
     ) -> Vec<UnapprovedTask> {
-        let matches = self.approvals.iter().filter(|(_, pending)| predicate(&pending.task));
+        let matches = self.approvals.iter().filter(
+            |(_, pending)| matches!(&pending.subject, Subject::Task(task) if predicate(task)),
+        );
         let ids: Vec<_> = matches.map(|(id, _)| *id).collect();
-        ids.into_iter().filter_map(|id| self.remove(id)).collect()
+        let remove_task = |id| match self.remove(id)? {
+            Subject::Task(task) => Some(task),
+            Subject::Check { .. } => None,
+        };
+        ids.into_iter().filter_map(remove_task).collect()
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
         let deadline = self.approvals.keys().next().map(|id| id.deadline);
         let admission_time = self.waiting_ids.first().and(self.limit.get_next_timeout());
-        deadline.into_iter().chain(admission_time).min()
+        let retry_time = self.reserved_ids.first().map(|(due_at, _)| *due_at);
+        [deadline, admission_time, retry_time].into_iter().flatten().min()
+    }
+
+    fn queue_subject(
+        &mut self,
+        due_at: Instant,
+        timeout: Duration,
+        id: ApprovalId,
+        subject: Subject,
+    ) {
+        self.ids.insert(subject.get_key(), id);
+        if subject.get_reserved_deadline().is_some() {
+            self.reserved_ids.insert((due_at, id));
+        } else {
+            self.waiting_ids.insert(id);
+        }
+        let pending = PendingApproval {
+            subject,
+            due_at,
+            timeout,
+            start: None,
+            call_count: 0,
+            failure_count: 0,
+        };
+        self.approvals.insert(id, Box::new(pending));
     }
 
     fn count_active_approvals(&self) -> usize {
         self.approvals.len() - self.waiting_ids.len() - self.reserved_ids.len()
     }
 
-    /// Returns a request with a reserved nonce. Otherwise, if `limit` admits a call, returns the oldest
+    /// Returns a due request with a reserved nonce. Otherwise, if `limit` admits a call, returns the oldest
     /// waiting request, or the newest if the call of the oldest would be cut short.
     fn pop_admitted_id(&mut self, now: Instant) -> Option<ApprovalId> {
-        if let Some(id) = self.reserved_ids.pop_first() {
-            return Some(id);
+        if self.reserved_ids.first().is_some_and(|(due_at, _)| *due_at <= now) {
+            return self.reserved_ids.pop_first().map(|(_, id)| id);
         }
         let oldest_id = self.waiting_ids.first()?;
         if !self.limit.admit_call(now, self.count_active_approvals()) {
@@ -255,17 +331,28 @@ impl PendingApprovals {
         }
     }
 
-    fn finish_approval(&mut self, id: ApprovalId, is_answered: bool) -> Option<UnapprovedTask> {
+    /// Ends the calls for `id`, and returns its subject unless that is asked about again.
+    fn finish_approval(&mut self, id: ApprovalId, is_answered: bool) -> Option<Subject> {
         let PendingApproval { start, timeout, .. } = **self.approvals.get(&id)?;
         self.finished_calls.extend(start.map(|start| FinishedCall { start, timeout, is_answered }));
-        self.remove(id)
+        let subject = self.remove(id)?;
+        let (Some(start), Some(deadline), false) =
+            (start, subject.get_reserved_deadline(), is_answered)
+        else {
+            return Some(subject);
+        };
+        // No answer to an earlier call may count.
+        let salt = hash_parts("nestsig/approval-retry", &[&id.salt]);
+        let due_at = start.started_at + RETRY_INTERVAL;
+        self.queue_subject(due_at, timeout, ApprovalId { deadline, salt }, subject);
+        None
     }
 
-    fn remove(&mut self, id: ApprovalId) -> Option<UnapprovedTask> {
-        let task = self.approvals.remove(&id)?.task;
+    fn remove(&mut self, id: ApprovalId) -> Option<Subject> {
+        let PendingApproval { subject, due_at, .. } = *self.approvals.remove(&id)?;
         self.waiting_ids.remove(&id);
-        self.reserved_ids.remove(&id);
-        self.ids.remove(&task.0.request.key());
-        Some(task)
+        self.reserved_ids.remove(&(due_at, id));
+        self.ids.remove(&subject.get_key());
+        Some(subject)
     }
 }

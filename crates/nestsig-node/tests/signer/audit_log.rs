@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use nestsig_node::report::Reason;
 use nestsig_node::signer::{AuditDecision, Policy};
-use nestsig_node::wire::{NonceState, ParentRecord};
+use nestsig_node::wire::NonceState;
 
 use crate::network::*;
 
@@ -66,10 +66,10 @@ fn reserved_nonces_are_unavailable_until_a_blocked_or_failed_log_recovers() {
     let mut network = Network::start();
     network.signer.enable_audit_log();
     let [pooled, reserved] = [false, true].map(|is_reserved| network.commit_nonce(is_reserved));
+    let request = network.create_sign_request(reserved, create_counterparty_selector());
     let check_nonce = |network: &mut Network| {
-        let header = network.create_header();
-        network.send_records(&[ParentRecord::Check { header, nonce_id: reserved.id }]);
-        network.get_reply(header.request_id).unwrap()
+        let check_id = network.start_check(&request);
+        network.get_reply(check_id).unwrap()
     };
     network.start_signing(pooled, TREE_KEY);
     network.advance_clock(Duration::from_secs(1));

@@ -182,10 +182,10 @@ fn store_fault_at_any_step_loses_no_outcome() {
         {
             let simulation = &mut start_simulation(create_distant_spec(1));
             let call = create_reserved_session(simulation, "n");
+            run_until_checked(simulation, &call);
             if is_refused {
                 simulation.inject_fault("team-1", 0, Fault::Freeze);
             }
-            run_until_checked(simulation, &call);
             simulation.run_for(delay);
             simulation.set_store_fault(Some(fault));
             simulation.run_for(LONG_FAULT_DURATION);
@@ -229,6 +229,63 @@ fn burst_waits_for_a_rate_limit() {
     simulation.run_for(LONG_FAULT_DURATION);
     for call in calls {
         simulation.execute_call(call).unwrap();
+    }
+}
+
+fn start_with_rate_limit(rate: u32) -> Simulation {
+    let mut spec = create_distant_spec(1);
+    let policy = Policy { max_signatures_per_second: NonZeroU32::new(rate), ..Policy::default() };
+    spec.policies.insert("team-1".into(), policy);
+    spec.limits.max_reserved_nonces = 4096;
+    start_simulation(spec)
+}
+
+#[test]
+fn burst_far_above_a_rate_limit_loses_no_nonce() {
+    let simulation = &mut start_with_rate_limit(1);
+    let calls = Vec::from_iter(
+        (0..40).map(|index| create_reserved_session(simulation, &format!("n{index}"))),
+    );
+    for call in &calls {
+        simulation.submit_to_replica(0, call.clone());
+    }
+    simulation.run_for(LONG_FAULT_DURATION);
+    for call in calls {
+        simulation.execute_call(call).unwrap();
+    }
+}
+
+#[test]
+fn sessions_with_reserved_nonces_leave_half_of_a_rate_limit_to_others() {
+    let simulation = &mut start_with_rate_limit(20);
+    let calls = Vec::from_iter(
+        (0..400).map(|index| create_reserved_session(simulation, &format!("n{index}"))),
+    );
+    let (mut calls, mut indexes) = (calls.into_iter(), Vec::new());
+    simulation.run_load(5, Duration::from_secs(10), |simulation| {
+        let call = Call::Sign(simulation.create_sign_call("custody"));
+        indexes.push(simulation.submit_to_replica(0, call));
+        calls.by_ref().take(8).for_each(|call| _ = simulation.submit_to_replica(0, call));
+    });
+    let signed_count =
+        indexes.iter().filter(|index| simulation.wait_for_result(**index).is_ok()).count();
+    assert!(signed_count * 10 >= indexes.len() * 9, "{signed_count} of {}", indexes.len());
+}
+
+#[test]
+fn refusal_or_stalled_approver_consumes_no_reserved_nonce() {
+    for (fault, code, reason) in [
+        (Fault::Freeze, ErrorCode::Failed, "refused"),
+        (Fault::SlowJobs(1000 * LONG_FAULT_DURATION), ErrorCode::OutcomeUnknown, "late"),
+    ] {
+        let mut spec = create_spec();
+        spec.approver_signers.insert("team-1".into());
+        let simulation = &mut start_simulation(spec);
+        let call = create_reserved_session(simulation, "n");
+        simulation.inject_fault("team-1", 0, fault);
+        assert_culprit(&simulation.execute_call(call), code, LEAF_PATH, reason);
+        simulation.run_for(LONG_FAULT_DURATION);
+        assert_eq!(query_state(simulation, 0, "n"), ReservationState::Live);
     }
 }
 

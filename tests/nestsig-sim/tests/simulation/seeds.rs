@@ -23,7 +23,6 @@ fn seed_replays_identically() {
 }
 
 #[test]
-#[should_panic(expected = "nothing interrupted the attempt")]
 fn slow_signer_with_an_approver_loses_no_reservation() {
     assert_eq!(run_seeds(1504..1505, 1, Options::default()).1, Vec::<String>::new());
 }

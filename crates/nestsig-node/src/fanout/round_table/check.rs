@@ -11,17 +11,18 @@ use crate::fanout::round::Reply;
 use crate::fanout::{ChildNonce, Fault, Outcome, ReplicaSet, RoundHeader};
 use crate::machine::PeerId;
 use crate::report::{Finding, Reason};
-use crate::wire::{Capabilities, NonceState, ParentRecord, Report};
+use crate::wire::{Capabilities, NonceState, ParentRecord, Report, SignRequest, SigningContext};
 
 impl<T> RoundTable<T> {
-    /// Asks the holder of each of the reserved `nonces`. The round waits for one that cannot be asked,
-    /// until a link of its child opens.
+    /// Asks the holder of each of the reserved `nonces` about `context`. The round waits for one that cannot be
+    /// asked, until a link of its child opens.
     pub(in crate::fanout) fn start_check(
         &mut self,
         now: Instant,
         replicas: &mut ReplicaSet,
         header: RoundHeader,
         nonces: &[ChildNonce],
+        context: Option<SigningContext>,
         state: T,
     ) {
         let replies = nonces.iter().map(|nonce| (replicas.find_holder(nonce), Reply::Pending));
@@ -41,7 +42,10 @@ impl<T> RoundTable<T> {
             }
             let record = if replicas[peer].supports(Capabilities::CHECKS) {
                 replicas[peer].checks.record_request(now, request_id);
-                ParentRecord::Check { header, nonce_id: nonce.id }
+                let nonce_id = nonce.id;
+                context.clone().map_or(ParentRecord::Check { header, nonce_id }, |context| {
+                    ParentRecord::CheckSigning(SignRequest { header, nonce_id, context })
+                })
             } else {
                 ParentRecord::Query { request_id, timeout: header.timeout, nonce_id: nonce.id }
             };

@@ -1,0 +1,83 @@
+//! The part of the rate limit that passed checks have promised to their signing requests.
+//!
+//! A booking is no token: the request still waits for one, ahead of those with pooled nonces. Bookings keep
+//! that wait far below the timeout of an attempt, even if every booked request arrives at once.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use super::policy::Backlog;
+use crate::timers::Timers;
+use crate::wire::{KeyBytes, NonceId};
+
+/// A booking needs a backlog within this, of which the bucket absorbs one second.
+const MAX_BACKLOG: Duration = Duration::from_secs(3);
+/// The same without the bookings of other trees. A tree that waits for another signer thus leaves some.
+const MAX_TREE_BACKLOG: Duration = Duration::from_secs(2);
+/// It exceeds [`MAX_BACKLOG`], so requests that never arrive are booked more slowly than the limit signs.
+const BOOKING_LIFETIME: Duration = Duration::from_secs(4);
+/// Beyond this backlog, bookings leave half of the rate to requests with pooled nonces,
+const MAX_UNPACED_BACKLOG: Duration = Duration::from_millis(500);
+/// if one has arrived within this time.
+const POOLED_DEMAND_LIFETIME: Duration = Duration::from_secs(2);
+/// Paced bookings may be this early.
+const PACING_TOLERANCE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Bookings {
+    bookings: BTreeMap<NonceId, (Instant, KeyBytes)>,
+    expiries: Timers<NonceId>,
+    tree_counts: BTreeMap<KeyBytes, usize>,
+    pooled_request_at: Option<Instant>,
+    next_paced_at: Option<Instant>,
+}
+
+impl Bookings {
+    /// Returns whether `nonce_id` has a booking, or gets one behind `backlog`.
+    pub(super) fn book(
+        &mut self,
+        now: Instant,
+        nonce_id: NonceId,
+        tree_key: KeyBytes,
+        backlog: Backlog,
+    ) -> bool {
+        while let Some(expired_id) = self.expiries.pop_expired(now) {
+            self.remove_booking(&expired_id);
+        }
+        if self.bookings.contains_key(&nonce_id) {
+            return true;
+        }
+        let tree_count = self.tree_counts.get(&tree_key).copied().unwrap_or_default();
+        let [tree_backlog, total_backlog] =
+            [tree_count, self.bookings.len()].map(|count| backlog.add_requests(count + 1));
+        if tree_backlog > MAX_TREE_BACKLOG || total_backlog > MAX_BACKLOG {
+            return false;
+        }
+        if tree_backlog > MAX_UNPACED_BACKLOG
+            && self.pooled_request_at.is_some_and(|time| now < time + POOLED_DEMAND_LIFETIME)
+        {
+            let paced_at = self.next_paced_at.map_or(now, |time| time.max(now));
+            if paced_at > now + PACING_TOLERANCE {
+                return false;
+            }
+            self.next_paced_at = Some(paced_at + 2 * backlog.interval);
+        }
+        self.bookings.insert(nonce_id, (now + BOOKING_LIFETIME, tree_key));
+        self.expiries.insert(now + BOOKING_LIFETIME, nonce_id);
+        self.tree_counts.insert(tree_key, tree_count + 1);
+        true
+    }
+
+    pub(super) fn record_pooled_request(&mut self, now: Instant) {
+        self.pooled_request_at = Some(now);
+    }
+
+    pub(super) fn remove_booking(&mut self, nonce_id: &NonceId) {
+        let Some((expires_at, tree_key)) = self.bookings.remove(nonce_id) else { return };
+        self.expiries.remove(expires_at, *nonce_id);
+        match self.tree_counts.get_mut(&tree_key) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.tree_counts.remove(&tree_key),
+        }
+    }
+}

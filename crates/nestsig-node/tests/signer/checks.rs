@@ -1,0 +1,197 @@
+//! Whatever can refuse a request with a reserved nonce does so in its check, or waits.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nestsig_node::report::Reason;
+use nestsig_node::signer::{Approval, AuditDecision, Policy};
+use nestsig_node::wire::{NonceState, ParentRecord, SignRequest};
+
+use crate::network::*;
+
+const APPROVER_TIMEOUT: Duration = Duration::from_millis(500);
+const LIVE: Reply = Reply::State(NonceState::Live);
+const RATE_LIMITED: Reply = Reply::Failed(Some(Reason::RateLimited));
+
+fn start_with_policy(approver_timeout: Option<Duration>, rate: u32) -> Network {
+    let mut network = Network::start();
+    let max_signatures_per_second = NonZeroU32::new(rate);
+    let policy = Policy { approver_timeout, max_signatures_per_second, ..Policy::default() };
+    network.signer.set_policy(network.now, policy);
+    network
+}
+
+fn create_reserved_request(network: &mut Network) -> SignRequest {
+    let nonce = network.commit_nonce(true);
+    network.create_sign_request(nonce, create_counterparty_selector())
+}
+
+fn answer_latest_call(network: &mut Network, approval: Approval) {
+    network.signer.handle_approval(network.approval_requests.last().unwrap().id, approval);
+    network.run_until_idle();
+}
+
+fn run_check(network: &mut Network, request: &SignRequest) -> Option<Reply> {
+    let check_id = network.start_check(request);
+    network.get_reply(check_id)
+}
+
+#[test]
+fn approver_fails_or_denies_the_check_and_the_nonce_stays() {
+    let mut network = start_with_policy(Some(APPROVER_TIMEOUT), 0);
+    let request = create_reserved_request(&mut network);
+    for (approval, expected) in [
+        (None, UNAVAILABLE),
+        (Some(Approval::Unavailable), UNAVAILABLE),
+        (Some(Approval::Denied), REFUSED),
+        (Some(Approval::Approved), LIVE),
+    ] {
+        let check_ids = [(); 2].map(|()| network.start_check(&request));
+        match approval {
+            Some(approval) => answer_latest_call(&mut network, approval),
+            None => network.advance_clock(APPROVER_TIMEOUT),
+        }
+        assert!(check_ids.iter().all(|id| network.get_reply(*id).as_ref() == Some(&expected)));
+    }
+    assert_eq!(run_check(&mut network, &request), Some(LIVE));
+    let request_id = network.send_sign_request(request);
+    assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
+    assert_eq!(network.approval_requests.len(), 4);
+}
+
+#[test]
+fn approval_of_a_check_covers_only_its_request_nonce_approver_and_lifetime() {
+    let changes: [fn(&mut Network, &mut SignRequest); 6] = [
+        |_, request| request.context.message = Bytes::from("another message"),
+        |_, request| request.context.policy_data = Bytes::from("other data"),
+        |_, request| request.context.selector.channel = Some(4),
+        |network, request| request.nonce_id = network.commit_nonce(true).id,
+        |network, _| network.signer.invalidate_approvals(),
+        |network, _| network.advance_clock(Duration::from_secs(61)),
+    ];
+    for (index, apply_change) in changes.into_iter().enumerate() {
+        let mut network = start_with_policy(Some(APPROVER_TIMEOUT), 0);
+        let mut request = create_reserved_request(&mut network);
+        network.start_check(&request);
+        answer_latest_call(&mut network, Approval::Approved);
+        apply_change(&mut network, &mut request);
+        let request_id = network.send_sign_request(request);
+        answer_latest_call(&mut network, Approval::Denied);
+        assert_eq!(network.get_reply(request_id), Some(REFUSED), "change {index}");
+    }
+}
+
+#[test]
+fn approval_that_outlasts_its_check_serves_the_next() {
+    let mut network = start_with_policy(Some(10 * REQUEST_TIMEOUT), 0);
+    let request = create_reserved_request(&mut network);
+    let check_id = network.start_check(&request);
+    network.advance_clock(2 * REQUEST_TIMEOUT);
+    assert_eq!(network.get_reply(check_id), Some(Reply::Failed(Some(Reason::Timeout))));
+    answer_latest_call(&mut network, Approval::Approved);
+    assert_eq!(run_check(&mut network, &request), Some(LIVE));
+}
+
+#[test]
+fn restriction_refuses_a_waiting_check_and_an_approved_request() {
+    let mut network = start_with_policy(Some(APPROVER_TIMEOUT), 0);
+    let [approved, waiting] = [(); 2].map(|()| create_reserved_request(&mut network));
+    network.start_check(&approved);
+    answer_latest_call(&mut network, Approval::Approved);
+    let check_id = network.start_check(&waiting);
+    let frozen = Policy { is_frozen: true, ..network.signer.policy().clone() };
+    network.signer.set_policy(network.now, frozen);
+    let request_id = network.send_sign_request(approved);
+    assert_eq!(
+        [check_id, request_id].map(|id| network.get_reply(id)),
+        [const { Some(REFUSED) }; 2]
+    );
+    assert_eq!(network.send_query(waiting.nonce_id), LIVE);
+}
+
+#[test]
+fn request_without_a_check_asks_the_approver_until_its_deadline() {
+    let mut network = start_with_policy(Some(APPROVER_TIMEOUT), 0);
+    let request = create_reserved_request(&mut network);
+    let request_id = network.send_sign_request(request);
+    answer_latest_call(&mut network, Approval::Unavailable);
+    network.advance_clock(REQUEST_TIMEOUT * 4 / 5);
+    network.signer.handle_approval(network.approval_requests[1].id, Approval::Approved);
+    network.run_until_idle();
+    assert_eq!((network.get_reply(request_id), network.approval_requests.len()), (None, 4));
+    answer_latest_call(&mut network, Approval::Approved);
+    assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
+
+    let request = create_reserved_request(&mut network);
+    let request_id = network.send_sign_request(request);
+    network.advance_clock(REQUEST_TIMEOUT);
+    assert_eq!(network.get_reply(request_id), Some(UNAVAILABLE));
+}
+
+#[test]
+fn checks_pass_only_as_many_requests_as_the_rate_limit_signs_soon() {
+    let mut network = start_with_policy(None, 2);
+    let requests = [(); 6].map(|()| create_reserved_request(&mut network));
+    for _ in 0..2 {
+        let replies = requests.each_ref().map(|request| run_check(&mut network, request).unwrap());
+        assert_eq!(replies, [LIVE, LIVE, LIVE, LIVE, RATE_LIMITED, RATE_LIMITED]);
+    }
+    let request_ids = [0, 1, 2].map(|index| network.send_sign_request(requests[index].clone()));
+    let count_replies = |network: &Network| {
+        request_ids.iter().filter(|id| network.get_reply(**id) == Some(Reply::Signed)).count()
+    };
+    assert_eq!(count_replies(&network), 2);
+    assert_eq!(run_check(&mut network, &requests[4]), Some(RATE_LIMITED));
+    network.advance_clock(Duration::from_millis(500));
+    assert_eq!(count_replies(&network), 3);
+    assert_eq!(run_check(&mut network, &requests[4]), Some(LIVE));
+}
+
+#[test]
+fn checks_reach_the_approver_at_the_rate_limit() {
+    let mut network = start_with_policy(Some(APPROVER_TIMEOUT), 2);
+    let requests = [(); 3].map(|()| create_reserved_request(&mut network));
+    let replies = requests.map(|request| run_check(&mut network, &request));
+    assert_eq!((replies, network.approval_requests.len()), ([None, None, Some(RATE_LIMITED)], 2));
+}
+
+#[test]
+fn check_tests_an_idle_audit_log_and_a_failed_entry_is_written_again() {
+    let mut network = Network::start();
+    network.signer.enable_audit_log();
+    let finish_write = |network: &mut Network, is_written| {
+        network.signer.finish_audit_write(network.now, is_written);
+        network.run_until_idle();
+    };
+    let request = create_reserved_request(&mut network);
+    let check_id = network.start_check(&request);
+    finish_write(&mut network, false);
+    assert_eq!(network.get_reply(check_id), Some(UNAVAILABLE));
+    finish_write(&mut network, true);
+    assert_eq!(run_check(&mut network, &request), Some(LIVE));
+
+    let request_id = network.send_sign_request(request);
+    finish_write(&mut network, false);
+    network.advance_clock(REQUEST_TIMEOUT / 2);
+    assert_eq!(network.get_reply(request_id), None);
+    finish_write(&mut network, true);
+    assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
+    assert_eq!(network.audit_entries.last().unwrap().decision, AuditDecision::Signed);
+}
+
+#[test]
+fn full_link_admits_a_request_with_a_reserved_nonce() {
+    let mut network = Network::start();
+    let request = create_reserved_request(&mut network);
+    network.holds_jobs = true;
+    let commits = Vec::from_iter(
+        (0..LIMITS.max_requests_per_link)
+            .map(|_| ParentRecord::Commit { header: network.create_header(), is_reserved: false }),
+    );
+    network.send_records(&commits);
+    let request_id = network.send_sign_request(request);
+    network.holds_jobs = false;
+    network.run_held_jobs();
+    assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
+}
