@@ -11,7 +11,7 @@
 **Fix** A query that finds a loss sends a Check, and records the path from its report. Queries do not use Checks from the start, because
 those wait for closed links.
 
-**Cost** A restart can lose 120,000 reservations, and each report costs a key exchange per level. A coordinator therefore diagnoses 200
-losses per second, and records the others with the top-level child, as before.
+**Cost** A restart can lose 120,000 reservations, and each report costs a key exchange per level. A coordinator therefore diagnosed only 200
+losses per second, until [equal losses shared a report](bug-batch-query-of-losses-names-only-ancestor.md).
 
 **Tests** `restart_loses_reservations_visibly_and_leaves_no_orphans` and `leaf_restart_names_the_leaf`.

@@ -4,14 +4,13 @@ After a leaf's restart, one batch query finds 1,000 losses. With `--control`, it
 """
 
 from support.api import count_answers, open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states, create_completions
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import wait_until
 from support.processes import get_process, restart_and_wait
 
 
-@known_issue
 def test_batch_query_of_losses_names_only_ancestor():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         cluster.wait_until_signing("t")

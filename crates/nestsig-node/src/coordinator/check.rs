@@ -2,12 +2,14 @@
 //!
 //! The evidence concerns only the replicas that hold this nonce, so no other call shares it.
 
+use std::collections::BTreeMap;
+
 use super::blame::{Blame, Inquiry};
-use super::call::CulpritReason;
+use super::call::{Culprit, CulpritReason, TaskId};
 use super::records::Consumption;
 use super::task::CheckResult;
 use crate::report::{AuditSecretKey, Reason};
-use crate::wire::AttemptId;
+use crate::wire::{AttemptId, Report};
 
 pub(super) struct FailedCheck {
     /// The attempt ID that binds its report, and that a signer's audit log has for a refusal.
@@ -17,14 +19,39 @@ pub(super) struct FailedCheck {
     pub(super) is_loss: bool,
 }
 
+/// Returns the result of each of `checks`. The report that several losses share is opened once.
+pub(super) fn open_reports(
+    checks: &[(TaskId, FailedCheck)],
+    audit_key: &AuditSecretKey,
+    has_old_peer: bool,
+) -> Vec<CheckResult> {
+    let mut losses: BTreeMap<_, (Culprit, Consumption)> = BTreeMap::new();
+    let open_report = |check| {
+        let Some(key) = FailedCheck::identify_loss(check) else {
+            return check.open_report(audit_key, has_old_peer);
+        };
+        if let Some((culprit, loss)) = losses.get(&key) {
+            return CheckResult::Lost(culprit.clone(), loss.clone());
+        }
+        let result = check.open_report(audit_key, has_old_peer);
+        if let CheckResult::Lost(culprit, loss) = &result {
+            losses.insert(key, (culprit.clone(), loss.clone()));
+        }
+        result
+    };
+    checks.iter().map(|(_, check)| check).map(open_report).collect()
+}
+
 impl FailedCheck {
+    /// Returns all that the result depends on, if it is a loss with a report.
+    fn identify_loss(&self) -> Option<(AttemptId, &str, &Report)> {
+        let fault = &self.inquiry.evidence.as_ref().filter(|_| self.is_loss)?.fault;
+        Some((self.id, fault.finding.child.as_deref()?, fault.report.as_ref()?))
+    }
+
     /// Opens the report, which takes a key exchange per level. If the coordinator `has_old_peer`, which
     /// takes a recorded loss for one name, only the top node's child is recorded.
-    pub(super) fn open_report(
-        &self,
-        audit_key: &AuditSecretKey,
-        has_old_peer: bool,
-    ) -> CheckResult {
+    fn open_report(&self, audit_key: &AuditSecretKey, has_old_peer: bool) -> CheckResult {
         let Some(suspicion) = self.inquiry.open_report(audit_key) else {
             return CheckResult::Unavailable(Blame::Awaited(None));
         };

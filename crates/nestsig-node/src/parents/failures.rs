@@ -2,6 +2,7 @@
 //!
 //! A report takes longer to seal than a partial signature takes to compute. Failures that many
 //! nodes have at once, a lost pooled nonce or a full quota, are therefore sealed at a limited rate.
+//! A restart can lose every reserved nonce, so equal losses under one attempt ID share a report.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
@@ -12,6 +13,7 @@ use rand::RngExt;
 
 use super::{Parents, Query, Request};
 use crate::enrollment::Enrollment;
+use crate::hash::hash_parts;
 use crate::machine::{Action, LinkId, Metric, StateMachine, create_timed_job};
 use crate::report::{Finding, Reason, create_blank_report, is_blank_report, seal_report};
 use crate::token_bucket::TokenBucket;
@@ -27,6 +29,9 @@ pub const MAX_QUEUED_REPORTS: usize = 8192;
 pub const MAX_LOSS_REPORT_RATE: NonZeroU32 = NonZeroU32::new(20).unwrap();
 /// About 2% of a core. Further requests beyond a quota in a second are not answered.
 const MAX_QUOTA_REPORT_RATE: NonZeroU32 = NonZeroU32::new(200).unwrap();
+
+/// The reports of losses that are kept for further checks.
+const MAX_SHARED_REPORTS: usize = 64;
 
 /// The request that a failure answers.
 pub(super) struct FailedRequest {
@@ -48,8 +53,8 @@ impl FailedRequest {
 pub(super) struct UnsealedFailure {
     request: FailedRequest,
     pub is_retryable: bool,
-    /// Whether it answers a check of a nonce that can never sign.
-    is_loss: bool,
+    /// If it answers a check of a nonce that can never sign, the seed of its report.
+    loss_seed: Option<[u8; 32]>,
     finding: Finding,
     inner: Option<Report>,
 }
@@ -59,7 +64,17 @@ impl UnsealedFailure {
         // A coordinator that cannot open the report must not take a full pool for a verdict.
         let is_pool_full = reason == Reason::QuotaExceeded && !request.may_be_reserved;
         let is_retryable = request.enrollment.is_some() && (reason.is_retryable() || is_pool_full);
-        Self { request, is_retryable, is_loss: false, finding: reason.into(), inner: None }
+        Self { request, is_retryable, loss_seed: None, finding: reason.into(), inner: None }
+    }
+
+    /// Returns a seed that is equal only for reports with equal contents.
+    fn derive_seed(&self, secret: &[u8; 32]) -> [u8; 32] {
+        let FailedRequest { header, enrollment, .. } = &self.request;
+        let audit_key = enrollment.as_ref().map(|enrollment| enrollment.audit_key.to_bytes());
+        let inner = self.inner.as_ref().map_or(&[][..], |inner| inner.as_slice());
+        let (audit_key, finding) = (audit_key.unwrap_or_default(), self.finding.encode());
+        let parts = [&secret[..], &header.attempt_id, &audit_key, &finding, inner];
+        hash_parts("nestsig/loss-report-seed", &parts)
     }
 
     fn seal(&self, seed: [u8; 32]) -> Report {
@@ -73,12 +88,18 @@ impl UnsealedFailure {
 pub(super) struct Failures {
     queue: VecDeque<UnsealedFailure>,
     job_count: usize,
+    /// The latest reports of losses, each with its seed.
+    shared_reports: VecDeque<([u8; 32], Report)>,
     loss_reports: TokenBucket,
     quota_reports: TokenBucket,
     counts: BTreeMap<Option<Reason>, u64>,
 }
 
 impl Failures {
+    fn find_shared_report(&self, loss_seed: &[u8; 32]) -> Option<&Report> {
+        self.shared_reports.iter().find(|(seed, _)| seed == loss_seed).map(|(_, report)| report)
+    }
+
     pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         metrics.extend(self.counts.iter().map(|(reason, &count)| {
             Metric::new("request_failures_total", "Requests of parents that failed", count as f64)
@@ -100,7 +121,7 @@ impl<T> Parents<T> {
         self.queue_failure(UnsealedFailure {
             request,
             is_retryable,
-            is_loss: false,
+            loss_seed: None,
             finding,
             inner,
         });
@@ -123,7 +144,10 @@ impl<T> Parents<T> {
         };
         let enrollment = self.enrollments.get(&header.tree_key).cloned();
         let request = FailedRequest { link, header, deadline, enrollment, may_be_reserved: true };
-        self.queue_failure(UnsealedFailure { request, is_retryable, is_loss, finding, inner });
+        let mut failure =
+            UnsealedFailure { request, is_retryable, loss_seed: None, finding, inner };
+        failure.loss_seed = is_loss.then(|| failure.derive_seed(&self.reservation_id_key));
+        self.queue_failure(failure);
     }
 
     /// Answers `query` with a finding about this node.
@@ -162,7 +186,11 @@ impl<T> Parents<T> {
             }
             _ => true,
         };
-        if is_allowed && failures.queue.len() < MAX_QUEUED_REPORTS {
+        if let Some(report) = failure.loss_seed.and_then(|seed| failures.find_shared_report(&seed))
+        {
+            let report = Some(report.clone());
+            self.finish_failure(now, failure, report);
+        } else if is_allowed && failures.queue.len() < MAX_QUEUED_REPORTS {
             failures.queue.push_back(failure);
         } else {
             self.finish_failure(now, failure, only_needs_retry.then(create_blank_report));
@@ -189,14 +217,35 @@ impl<T> Parents<T> {
             self.failures.job_count += 1;
             actions.push(Action::RunJob(create_timed_job(
                 seal_batch,
-                move |machine, now, results: Vec<_>| {
+                move |machine, now, results: Vec<(Option<Report>, UnsealedFailure)>| {
                     let parents = get_parents(machine);
                     parents.failures.job_count -= 1;
                     for (report, failure) in results {
+                        if let (Some(seed), Some(report)) = (failure.loss_seed, &report) {
+                            parents.share_report(now, seed, report);
+                        }
                         parents.finish_failure(now, failure, report);
                     }
                 },
             )));
+        }
+    }
+
+    /// Answers the queued and the later losses that have `seed` with `report`.
+    fn share_report(&mut self, now: Instant, seed: [u8; 32], report: &Report) {
+        let failures = &mut self.failures;
+        if failures.find_shared_report(&seed).is_some() {
+            return;
+        }
+        failures.shared_reports.truncate(MAX_SHARED_REPORTS - 1);
+        failures.shared_reports.push_front((seed, report.clone()));
+        if failures.queue.iter().any(|failure| failure.loss_seed == Some(seed)) {
+            let equal: VecDeque<_>;
+            (equal, failures.queue) =
+                failures.queue.drain(..).partition(|failure| failure.loss_seed == Some(seed));
+            for failure in equal {
+                self.finish_failure(now, failure, Some(report.clone()));
+            }
         }
     }
 
@@ -208,7 +257,8 @@ impl<T> Parents<T> {
         {
             if now < failure.request.get_expiry() && self.links.contains_key(&failure.request.link)
             {
-                batch.push((failure, self.rng.random()));
+                let seed = failure.loss_seed.unwrap_or_else(|| self.rng.random());
+                batch.push((failure, seed));
             } else {
                 self.finish_failure(now, failure, None);
             }
@@ -224,7 +274,7 @@ impl<T> Parents<T> {
         let FailedRequest { link, header, deadline, .. } = failure.request;
         let Some(report) = report else { return self.omit_reply(link) };
         let (request_id, is_retryable) = (header.request_id, failure.is_retryable);
-        let reply = if failure.is_loss {
+        let reply = if failure.loss_seed.is_some() {
             ChildRecord::Loss { request_id, report }
         } else {
             ChildRecord::Failure { request_id, failure: Failure { is_retryable, report } }

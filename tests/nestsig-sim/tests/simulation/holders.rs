@@ -59,6 +59,32 @@ fn restart_of_the_issuer_is_a_loss_while_its_sibling_is_down() {
 }
 
 #[test]
+fn burst_of_queries_records_the_leaf_that_lost_each_nonce() {
+    let mut spec = create_spec();
+    spec.limits.max_reserved_nonces = 4096;
+    let (simulation, mut sessions) = (&mut start_simulation(spec), Vec::new());
+    for (name, path) in [("team-1", LEAF_PATH), ("desk-1", "desk/desk-1")] {
+        // The first restart's nonces are lost at both leaves.
+        let paths = [path, "desk/desk-1"];
+        for index in 0..250 {
+            let nonce_id = format!("{name}-{index}");
+            sessions.push((create_reserved_session(simulation, &nonce_id), nonce_id, paths));
+        }
+        simulation.inject_fault(name, 0, Fault::Crash);
+        simulation.clear_faults(name, 0);
+        simulation.run_for(Duration::from_secs(1));
+    }
+    for (_, nonce_id, _) in &sessions {
+        simulation.submit_to_replica(0, Call::GetNonce { nonce_id: nonce_id.clone() });
+    }
+    simulation.run_for(DEFAULT_TIMEOUT);
+    for (call, nonce_id, paths) in sessions {
+        let path = simulation.execute_call(call).unwrap_err().culprits[0].path.join("/");
+        assert!(paths.contains(&&*path), "{nonce_id}: {path}");
+    }
+}
+
+#[test]
 fn restart_of_the_issuer_and_every_coordinator_is_a_loss() {
     let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 2));
     reserve_nonce(simulation, "n");
