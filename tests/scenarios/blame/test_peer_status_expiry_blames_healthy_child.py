@@ -14,16 +14,14 @@ import tomllib
 import pytest
 
 from support.api import can_sign, count_signatures, get_error_code, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
 from support.postgres import start_cluster, start_on_new_store, start_server
 from support.tcp_proxy import TcpProxy, parse_port
 
 
-@pytest.mark.parametrize(
-    "variant", ["default", pytest.param("at-start", marks=intermittent_known_issue)]
-)
+@pytest.mark.parametrize("variant", ["default", "at-start"])
 def test_peer_status_expiry_blames_healthy_child(variant):
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         port, _ = start_server(cluster, stack, root / "primary")

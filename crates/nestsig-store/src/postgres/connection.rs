@@ -33,7 +33,7 @@ use crate::{Consistency, Entry, Horizon, SCAN_PAGE_KEYS, is_reserved_key};
 /// Likewise, the server must end the transaction of a lost coordinator, whose locks block the others.
 ///
 /// With `row_security` off, a policy that would hide rows causes an error instead.
-const CONFIGURE_SESSION: &str = "
+pub(super) const CONFIGURE_SESSION: &str = "
     SET default_transaction_isolation = 'read committed';
     SET client_min_messages = warning;
     SET enable_seqscan = off;

@@ -1,7 +1,10 @@
 //! Carries the coordinators' statuses in PostgreSQL notifications, on a connection of its own.
 //!
-//! A peer that is cut off from PostgreSQL looks like one that has stopped, so a coordinator that has ever heard
-//! a peer never concludes that it is alone. Notifications reach the whole database, so a sender's ID names its schema.
+//! A peer that is cut off from PostgreSQL looks like one that has stopped, so a coordinator that has ever known
+//! a peer never concludes that it is alone. Any two that are connected at one time know each other before both
+//! serve: the later one finds the lock of the earlier one, and notifies it.
+//!
+//! Locks and notifications reach the whole database, so a sender's ID names its schema.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -9,18 +12,26 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio_postgres::AsyncMessage;
+use bytes::Bytes;
+use tokio::sync::watch;
+use tokio_postgres::{AsyncMessage, Client};
 
 use super::ConnectError;
 use super::config::ConnectionParameters;
+use super::connection::CONFIGURE_SESSION;
 use super::pool::{RECONNECT_INTERVAL, apply_timeout};
 use super::schema::ANNOUNCE_RETENTION_SUPPORT;
 use crate::{PeerView, StatusExchange};
 
 /// A status needs no durability, and must not wait for a standby.
 const START_LISTENING: &str = "SET synchronous_commit = off; LISTEN nestsig_status_v1";
-/// The payload is the sender's ID (8 bytes, big-endian) and its status, in hex.
+/// The payload is the sender's ID (8 bytes, big-endian) and its status, in hex. A new connection sends only the ID.
 const SEND_STATUS: &str = "SELECT pg_notify('nestsig_status_v1', $1)";
+/// Each status connection holds an advisory lock whose key is its sender's ID.
+const LOCK_ID: &str = "SELECT pg_advisory_lock_shared($1::bigint)";
+const SELECT_LOCKED_IDS: &str = "
+    SELECT classid::bigint << 32 | objid::bigint FROM pg_locks JOIN pg_database ON oid = database
+    WHERE locktype = 'advisory' AND objsubid = 1 AND datname = current_database()";
 const SELECT_SCHEMA: &str =
     "SELECT relnamespace FROM pg_class WHERE oid = 'nestsig_records'::regclass";
 /// A sender's ID is this marker, the low 16 bits of its schema's OID, and 24 random bits. An ID without
@@ -33,7 +44,9 @@ pub(super) struct StatusChannel {
     pub(super) exchange: StatusExchange,
     random_bytes: [u8; 3],
     own_id: AtomicU64,
-    has_heard_peer: AtomicBool,
+    has_known_peer: AtomicBool,
+    /// Whether the peers have been told of this coordinator, or the error of the latest attempt.
+    join_result: watch::Sender<Option<Result<(), ConnectError>>>,
 }
 
 impl StatusChannel {
@@ -42,7 +55,8 @@ impl StatusChannel {
             exchange: StatusExchange::default(),
             random_bytes: rand::random(),
             own_id: AtomicU64::default(),
-            has_heard_peer: AtomicBool::default(),
+            has_known_peer: AtomicBool::default(),
+            join_result: watch::Sender::default(),
         }
     }
 
@@ -52,7 +66,7 @@ impl StatusChannel {
         let echo = statuses.extract_if(.., |status| status.peer_id == own_id).next();
         let is_listening = echo.is_some_and(|echo| echo.age < MAX_ECHO_AGE);
         PeerView {
-            has_peers: !is_listening || self.has_heard_peer.load(Ordering::Relaxed),
+            has_peers: !is_listening || self.has_known_peer.load(Ordering::Relaxed),
             statuses,
         }
     }
@@ -70,9 +84,39 @@ impl StatusChannel {
         let own_id = self.own_id.load(Ordering::Relaxed).to_be_bytes();
         let schema_prefix = &own_id[..own_id.len() - self.random_bytes.len()];
         if sender_id.starts_with(schema_prefix) || !sender_id.starts_with(&SCHEMA_MARKER) {
-            self.has_heard_peer.fetch_or(sender_id != own_id, Ordering::Relaxed);
-            self.exchange.receive_status(u64::from_be_bytes(sender_id), payload.to_vec().into());
+            self.has_known_peer.fetch_or(sender_id != own_id, Ordering::Relaxed);
+            if !payload.is_empty() {
+                self.exchange
+                    .receive_status(u64::from_be_bytes(sender_id), payload.to_vec().into());
+            }
         }
+    }
+
+    /// Connects, and returns once this coordinator and the connected ones know each other.
+    pub(super) async fn join_peers(&self) -> Result<(), ConnectError> {
+        let mut results = self.join_result.subscribe();
+        // An empty status is within the limit, and `self` holds the sender.
+        let _ = self.exchange.publish_status(Bytes::new());
+        let _ = results.wait_for(Option::is_some).await;
+        self.join_result.borrow().clone().unwrap_or(Ok(()))
+    }
+
+    /// Starts listening on `client`, finds the connected coordinators and notifies them. Returns the own ID.
+    async fn announce_sender(&self, client: &Client) -> Result<u64, ConnectError> {
+        // The lock of a coordinator whose host is lost must end with its keepalives.
+        client.batch_execute(CONFIGURE_SESSION).await?;
+        client.batch_execute(ANNOUNCE_RETENTION_SUPPORT).await?;
+        let own_id = self.set_schema(client.query_one(SELECT_SCHEMA, &[]).await?.try_get(0)?);
+        client.batch_execute(START_LISTENING).await?;
+        client.execute(LOCK_ID, &[&own_id.cast_signed()]).await?;
+        for row in client.query(SELECT_LOCKED_IDS, &[]).await? {
+            let sender_id = row.try_get::<_, i64>(0)?.to_be_bytes();
+            if sender_id.starts_with(&SCHEMA_MARKER) {
+                self.receive_status(sender_id, &[]);
+            }
+        }
+        client.execute(SEND_STATUS, &[&format!("{own_id:016x}")]).await?;
+        Ok(own_id)
     }
 
     /// Returns a task that connects once a status is published, and again after each error.
@@ -86,6 +130,7 @@ impl StatusChannel {
                 let Err(error) = self.exchange_statuses(&parameters).await;
                 // The store's other connections report an outage.
                 tracing::debug!(%error, "cannot exchange statuses with other coordinators");
+                self.join_result.send_replace(Some(Err(error)));
                 tokio::time::sleep(RECONNECT_INTERVAL).await;
             }
         }
@@ -109,12 +154,8 @@ impl StatusChannel {
         };
         let send_statuses = async {
             let mut own_status = self.exchange.watch_own_status();
-            apply_timeout(async { Ok(client.batch_execute(ANNOUNCE_RETENTION_SUPPORT).await?) })
-                .await?;
-            let select_schema =
-                async { Ok(client.query_one(SELECT_SCHEMA, &[]).await?.try_get(0)?) };
-            let own_id = self.set_schema(apply_timeout(select_schema).await?);
-            apply_timeout(async { Ok(client.batch_execute(START_LISTENING).await?) }).await?;
+            let own_id = apply_timeout(self.announce_sender(&client)).await?;
+            self.join_result.send_replace(Some(Ok(())));
             let statement = apply_timeout(async { Ok(client.prepare(SEND_STATUS).await?) }).await?;
             loop {
                 // It cannot fail, because `self` holds the sender.

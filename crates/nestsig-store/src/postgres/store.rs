@@ -98,6 +98,11 @@ impl PostgresStore {
         Ok(Self { read_pool, write_pool, workers: Mutex::new(workers), first_slot, status_channel })
     }
 
+    /// Makes a coordinator and the connected ones count each other as peers. It must precede serving.
+    pub async fn join_peers(&self) -> Result<(), ConnectError> {
+        self.status_channel.join_peers().await
+    }
+
     /// Uses the password and TLS files of `config` for later connections.
     pub fn reload_credentials(&self, config: &PostgresConfig) -> Result<(), ConnectError> {
         if !self.first_slot.parameters.replace_credentials(config.try_into()?) {

@@ -86,6 +86,25 @@ async fn statuses_reach_the_other_stores_also_after_a_server_crash() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stores_that_have_joined_count_each_other_without_a_status() {
+    for sender_index in 0..2 {
+        let server = start_server_with_store().await;
+        let stores = [connect_store(&server).await, connect_store(&server).await];
+        for store in &stores {
+            store.join_peers().await.unwrap();
+        }
+        // A store whose own status has come back would otherwise conclude that it is alone.
+        wait_until("the status has arrived", async || {
+            stores[sender_index].publish_status("status".into()).unwrap();
+            !stores[1 - sender_index].get_peer_view().statuses.is_empty()
+        })
+        .await;
+        let view = stores[sender_index].get_peer_view();
+        assert!(view.has_peers && view.statuses.is_empty(), "store {sender_index} has {view:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stores_that_share_a_database_agree() {
     let server = start_server_with_store().await;
     server.execute_sql("ALTER ROLE nestsig SET default_transaction_isolation = serializable");
