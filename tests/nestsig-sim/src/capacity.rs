@@ -159,9 +159,10 @@ impl Simulation {
             queue.jobs.pop_front();
             queue.busy_until = self.now + cost;
             queue.running_count += 1;
-            // The core stays taken until the job's records, which may need a witness, are charged.
+            // A signing job is paid for. After any other, the core stays taken until its records are charged.
             let timing = self.timing;
-            let occupancy = cost + timing.job + 2 * timing.network + 3 * timing.wakeup;
+            let charge_delay = timing.job + 2 * timing.network + 3 * timing.wakeup;
+            let occupancy = if request_count > 0 { cost } else { charge_delay };
             self.schedule_task(cost, move |simulation| {
                 simulation.deliver_after_job_delay(id, input)
             });

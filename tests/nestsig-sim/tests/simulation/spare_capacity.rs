@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::ErrorCode;
 use nestsig_sim::{COORDINATOR, Capacity, ClusterSpec, Options, Simulation, Timing};
 
 use crate::support::*;
@@ -16,11 +15,19 @@ outer = ["inner"]
 main = ["outer", "c"]
 "#;
 
-/// A known issue: see `journal/bug-short-timeouts-are-rejected-below-capacity.md`.
 #[test]
-#[should_panic(expected = "rejected below the capacity")]
 fn abrupt_load_at_half_of_the_capacity_is_not_rejected() {
-    let [network, wakeup, job, sync] = [375, 500, 3000, 2500].map(Duration::from_micros);
+    assert_abrupt_load_is_signed([375, 500, 3000, 2500]);
+}
+
+/// The latency that the coordinators have learned is far below that of the loaded signers.
+#[test]
+fn tail_probes_do_not_use_up_the_spare_capacity() {
+    assert_abrupt_load_is_signed([50, 50, 100, 2500]);
+}
+
+fn assert_abrupt_load_is_signed(timing_us: [u64; 4]) {
+    let [network, wakeup, job, sync] = timing_us.map(Duration::from_micros);
     for seed in 0..20 {
         let spec = ClusterSpec::new(NESTED_TOPOLOGY);
         let spec =
@@ -32,7 +39,6 @@ fn abrupt_load_at_half_of_the_capacity_is_not_rejected() {
         simulation.set_cluster_capacity(Capacity::from_rate(240, 1));
         let calls =
             run_sessions_with_timeout(simulation, "main", 120, 2000, Duration::from_millis(400));
-        let count = count_results(&simulation.wait_for_calls(calls), Some(ErrorCode::Overloaded));
-        assert!(count == 0, "seed {seed}: {count} calls were rejected below the capacity");
+        assert_answers(&simulation.wait_for_calls(calls), &["ok"], seed);
     }
 }
