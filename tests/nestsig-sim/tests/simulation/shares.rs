@@ -120,3 +120,24 @@ fn burst_of_queries_leaves_the_link_to_sessions() {
         0
     );
 }
+
+#[test]
+fn slow_start_of_a_slow_signer_rejects_no_claim() {
+    for case @ (round_trip_ms, has_own_auditor) in [(0, false), (50, true), (200, false)] {
+        let hold = RecordDelay { percent: 100, delay: Duration::from_millis(600 - round_trip_ms) };
+        let mut spec = create_distant_spec(round_trip_ms, has_own_auditor);
+        spec.limits.max_reserved_nonces = 2048;
+        let simulation = &mut start_simulation(spec);
+        let claims = create_claims(simulation, 480);
+        simulation.inject_fault("team-1", 0, Fault::HeldRequests(hold));
+        let mut indexes = Vec::new();
+        for claim in claims {
+            indexes.extend(simulation.submit_call(claim, DEFAULT_TIMEOUT));
+            simulation.run_for(Duration::from_secs(1) / 60);
+        }
+        let entries = wait_for_indexes(simulation, indexes);
+        let counts = count_answers(&entries);
+        assert!(!counts.contains_key("overloaded"), "{case:?}: {counts:?}");
+        assert_answers(&entries[300..], &["ok"], case);
+    }
+}
