@@ -8,7 +8,10 @@
 
 **Cause.** An unresponsive replica ranks above a quarantined one, so only the paused replica is asked. The signer does not count as silent, because the corrupt replica answers heartbeats.
 
-**Open.** Invalid data [is a verdict](bug-corrupt-replica-fails-session-with-repaired-sibling.md) once the sibling is silent, but the corrupt replica is rarely asked then.
-Ranking every unresponsive replica lower would send retries to a corrupt one after each missed heartbeat. A separate rank for a silent replica is the likely fix, and was not tried.
+**Fix.** A silent replica has a rank of its own, below a quarantined one. The corrupt replica is then asked, and its invalid data
+[is a verdict](bug-corrupt-replica-fails-session-with-repaired-sibling.md). Ranking every unresponsive replica lower was rejected, since it would send
+retries to a corrupt one after each missed heartbeat.
 
-**Tests.** The scenario, which is expected to fail.
+**Cost.** None beyond that of a stopped sibling.
+
+**Tests.** The scenario, and `corruption::corrupt_replica_is_recorded_while_its_sibling_is_paused` in the simulator.

@@ -9,11 +9,17 @@ although a retry would have been signed. This was an unreleased regression from 
 
 **Cause** Every retryable failure that was sealed to another auditor counted as `rate_limited`, and extended the pause of retries.
 
-**Fix** As in gRPC's retry throttling, each tree has a score: a retryable failure adds 4, and a signature subtracts 1. An undisclosed
-reason pauses retries only from a score of 32. Letting only failed retries extend the pause was rejected, because retries fail
-as often as first attempts.
+**Fix** Exhausted rate limits fail first attempts, whatever their client. Each tree, and each client on it, therefore has a score: failed first attempts
+minus signed ones, within 8 of zero. An undisclosed reason pauses retries only while the tree's score is positive, and only for the clients whose own is.
 
-**Cost** While over a fifth of a tree's attempts fail with undisclosed reasons, its retries still pause, since the coordinator cannot
-distinguish that from a rate limit.
+| Rejected | Why |
+|---|---|
+| One score of all attempts, with a limit of a fifth | It was the first fix. The retries of a few sessions that always fail reached that limit, and paused every client. |
+| Letting only failed retries extend the pause | Retries fail as often as first attempts. |
+| A budget per client | Each of many clients would get its own burst of retries. |
+| A flag for rate limits outside the sealed report | It would disclose a reason that the group has sealed. |
 
-**Tests** The scenario and `undisclosed_failures_pause_retries_only_if_they_are_frequent`.
+**Cost** While most first attempts of a client and of its tree fail with undisclosed reasons, that client's retries still pause, since the coordinator cannot
+distinguish that from a rate limit. Below that share, retries can double the requests at an undisclosed limit.
+
+**Tests** The scenario, and the unit tests in `control/retries.rs`.

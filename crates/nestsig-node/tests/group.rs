@@ -13,7 +13,8 @@ use nestsig_node::parents::{MAX_LOSS_REPORT_RATE, ParentLimits};
 use nestsig_node::report::{create_blank_report, has_indistinguishable_slots, is_blank_report};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticTree};
 use nestsig_node::wire::{
-    ChildRecord, Failure, ParentRecord, RequestHeader, SignRequest, decode_frame, encode_frame,
+    ChildRecord, Failure, NonceState, ParentRecord, RequestHeader, SignRequest, decode_frame,
+    encode_frame,
 };
 
 const LINK: LinkId = LinkId(1);
@@ -291,4 +292,78 @@ fn link_without_a_hello_is_dialed_again_and_at_once_for_a_request() {
     let header = RequestHeader { request_id: 1, timeout, attempt_id: [1; 16], tree_key };
     fixture.send_parent_records(vec![ParentRecord::Commit { header, is_reserved: false }]);
     assert!(matches!(run_ticks(&mut fixture, 1)[..], [Action::Redial { peer: PeerId(0) }]));
+}
+
+impl Fixture {
+    /// Lets `tick_count` ticks pass, and returns whether a request that expires then gets a verdict.
+    fn is_silent_after(&mut self, tick_count: u32) -> bool {
+        let (interval, tree_key) = (Duration::from_millis(50), self.tree.tree_key());
+        for index in 0..tick_count {
+            if index + 1 == tick_count {
+                let header = RequestHeader {
+                    request_id: 1,
+                    timeout: interval,
+                    attempt_id: [1; 16],
+                    tree_key,
+                };
+                self.send_parent_records(vec![ParentRecord::Commit { header, is_reserved: false }]);
+            }
+            self.now += interval;
+            self.send_parent_records(Vec::new());
+        }
+        let verdict = self.sent_to_parent.drain(..).find_map(|record| match record {
+            ChildRecord::Failure { failure, .. } => Some(!failure.is_retryable),
+            _ => None,
+        });
+        verdict.unwrap()
+    }
+}
+
+#[test]
+fn each_step_of_a_dial_restarts_the_silence_once() {
+    let (mut fixture, peer) = (Fixture::start_group(), PEERS[0]);
+    let [closed, opened] = [Event::OutboundClosed { peer }, Event::OutboundOpened { peer }];
+    let [connected, reachable] =
+        [false, true].map(|was_unreachable| Event::OutboundConnected { peer, was_unreachable });
+    // Each step takes 450 ms. The replica never sends its hello.
+    let steps = [
+        (&closed, false),
+        (&connected, false),
+        (&opened, false),
+        (&closed, true),
+        (&connected, true),
+        (&opened, true),
+        (&closed, true),
+        (&reachable, false),
+        (&opened, false),
+        (&closed, true),
+    ];
+    for (index, (event, expected)) in steps.into_iter().enumerate() {
+        fixture.deliver_event(event.clone());
+        assert_eq!(fixture.is_silent_after(9), expected, "step {index}: {event:?}");
+    }
+}
+
+#[test]
+fn connection_to_a_paused_replica_does_not_end_its_silence() {
+    let (mut fixture, peer) = (Fixture::start_group(), PEERS[0]);
+    fixture.deliver_event(Event::OutboundClosed { peer });
+    assert!(fixture.is_silent_after(10));
+    fixture.deliver_event(Event::OutboundConnected { peer, was_unreachable: false });
+    assert!(fixture.is_silent_after(1));
+}
+
+#[test]
+fn check_without_a_request_gets_no_failure() {
+    let mut fixture = Fixture::start_group();
+    let (header, forwarded) = fixture.start_reservation();
+    fixture.finish_reservation(forwarded);
+    let Some(ChildRecord::Nonce { nonce_id, .. }) = fixture.sent_to_parent.pop() else {
+        panic!("expected a nonce")
+    };
+    fixture.send_parent_records(vec![ParentRecord::Check { header, nonce_id }]);
+    fixture.deliver_event(Event::OutboundClosed { peer: PEERS[0] });
+    let expected =
+        ChildRecord::NonceState { request_id: header.request_id, state: NonceState::Unknown };
+    assert_eq!(fixture.sent_to_parent.pop(), Some(expected));
 }

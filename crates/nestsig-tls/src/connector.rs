@@ -1,17 +1,18 @@
 //! The client side: authenticated streams and gRPC channels.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::{Channel, Endpoint};
 use tracing::Instrument;
 
-use crate::dial::connect_socket;
 use crate::verified_stream::Peer;
 use crate::{
     ClientStream, Credentials, Error, Identity, PublicKeyPin, Result, Stage, get_dns_name,
@@ -87,9 +88,20 @@ impl Target {
 ///
 /// In TLS 1.3 the client finishes first, so the server's rejection appears on the first read.
 pub async fn connect(credentials: &Credentials, target: &Target) -> Result<ClientStream> {
+    connect_through(credentials, target, TcpStream::connect).await
+}
+
+/// Like [`connect`], and leaves the TCP connection to each address to `open_socket`.
+pub async fn connect_through<F: Future<Output = io::Result<TcpStream>>>(
+    credentials: &Credentials,
+    target: &Target,
+    open_socket: impl Fn(SocketAddr) -> F,
+) -> Result<ClientStream> {
     let (host, port) = target.split_address()?;
     let addresses = resolve_host(host, port).await?.into_iter();
-    let attempts = addresses.map(|address| connect_address(credentials, target, address)).collect();
+    let attempts = addresses
+        .map(|address| connect_address(credentials, target, address, open_socket(address)))
+        .collect();
     race_attempts(attempts).await.map_err(|errors| {
         // An address without a listener must not hide the error of one that got further.
         let get_progress = |error: &Error| match error {
@@ -104,9 +116,10 @@ async fn connect_address(
     credentials: &Credentials,
     target: &Target,
     address: SocketAddr,
+    open_socket: impl Future<Output = io::Result<TcpStream>>,
 ) -> Result<ClientStream> {
     let server_name = target.get_server_name()?;
-    let socket = crate::prepare_socket(connect_socket(address).await?)?;
+    let socket = crate::prepare_socket(Stage::Tcp.run_operation(address, open_socket).await?)?;
     let state = credentials.get_state();
     let mut config = state.client_config.clone();
     if let Some(protocol) = target.protocol {

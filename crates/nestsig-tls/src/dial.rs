@@ -11,7 +11,6 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::{Error, Result};
@@ -124,11 +123,6 @@ impl Drop for SuspendedLookups {
             self.lookups.drain().for_each(std::mem::forget);
         }
     }
-}
-
-/// Opens a TCP connection to `address`.
-pub(crate) async fn connect_socket(address: SocketAddr) -> Result<TcpStream> {
-    Stage::Tcp.run_operation(address, TcpStream::connect(address)).await
 }
 
 /// Returns the result of the first of `attempts` that succeeds, or all errors. An attempt starts

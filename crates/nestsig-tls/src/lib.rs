@@ -20,7 +20,7 @@ mod verified_stream;
 
 use std::time::Duration;
 
-pub use connector::{Target, connect, create_channel, create_endpoint};
+pub use connector::{Target, connect, connect_through, create_channel, create_endpoint};
 pub use credentials::{CredentialFiles, Credentials, read_identity, read_signing_key};
 pub use dial::{Stage, SuspendedLookups, race_attempts, resolve_host, suspend_lookups};
 pub use error::{Error, Result};

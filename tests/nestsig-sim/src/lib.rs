@@ -23,6 +23,7 @@ mod workload;
 
 pub use calls::{CallEntry, CallIndex};
 pub use capacity::Capacity;
+pub use checkers::RecordShape;
 pub use cluster::{COORDINATOR, ClusterSpec, WITNESS};
 pub use faults::{Fault, FrameEdit, Misbehavior, RecordDelay};
 pub use planted_bugs::PlantedBug;

@@ -30,6 +30,9 @@ fn main() -> ExitCode {
     for (name, count) in &summary.counts {
         println!("{count:>10} {name}");
     }
+    let (signers, groups) = (&summary.signer_shapes, &summary.group_shapes);
+    println!("records of groups only: {:?}", groups.difference(signers).collect::<Vec<_>>());
+    println!("records of signers only: {:?}", signers.difference(groups).collect::<Vec<_>>());
     println!("{} of {count} seeds failed", failures.len());
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -11,7 +11,8 @@ use nestsig_node::coordinator::records::{
 use nestsig_node::machine::PeerId;
 use nestsig_node::report::Reason;
 use nestsig_node::wire::{
-    ChildRecord, ParentRecord, REPORT_BYTES, REPORT_SLOT_BYTES, decode_frame, encode_frame,
+    ChildRecord, NoticeKind, ParentRecord, REPORT_BYTES, REPORT_SLOT_BYTES, decode_frame,
+    encode_frame,
 };
 use nestsig_node::witness::{WitnessReply, WitnessRequest, compute_next_head};
 use rand::RngExt;
@@ -43,6 +44,8 @@ pub enum PlantedBug {
     LostHeartbeats,
     /// A signer omits the dummy slots of its failure reports.
     VariableSizeReport,
+    /// A group withdraws its nonces as stale, which a signer does only when they expire.
+    StaleNoticeOfGroup,
     /// A group reports a timeout that has already passed.
     ExpiredTimeout,
     /// A parent does not tell its children to discard pooled nonces.
@@ -153,6 +156,18 @@ impl Simulation {
                 if let Some(Ok(ChildRecord::Failure { .. })) = decode_frame(frame.clone()).last() {
                     frame.truncate(frame.len() - (REPORT_BYTES - REPORT_SLOT_BYTES));
                 }
+            }
+            (
+                PlantedBug::StaleNoticeOfGroup,
+                Role::Group,
+                Output::Send(Socket::Inbound(_), frame),
+            ) => {
+                *frame = rewrite_frame(frame, |record| match record {
+                    ChildRecord::Notice { epoch, kind: NoticeKind::Lost } => {
+                        vec![ChildRecord::Notice { epoch, kind: NoticeKind::Stale }]
+                    }
+                    _ => vec![record],
+                });
             }
             (_, Role::Group | Role::Coordinator, Output::Send(Socket::Outbound(_), frame)) => {
                 *frame = rewrite_frame(frame, |record| match (bug, &record) {

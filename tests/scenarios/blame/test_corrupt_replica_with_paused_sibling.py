@@ -11,13 +11,12 @@ import os
 import signal
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.processes import get_process
 
 
-@known_issue
 def test_corrupt_replica_with_paused_sibling():
     with Cluster(write_small_topology(), "--signer-replicas", 2) as cluster:
         cluster.wait_until_signing("t")

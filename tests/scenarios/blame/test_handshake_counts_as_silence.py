@@ -7,14 +7,13 @@ session with a timeout of 1 s starts. With `--control`, the link is not reset.
 import time
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import get_process
 from support.tcp_proxy import insert_proxies
 
 
-@known_issue
 def test_handshake_counts_as_silence():
     with create_two_signer_cluster() as cluster:
         [proxy] = insert_proxies(get_process(cluster, "coordinator"), "a")

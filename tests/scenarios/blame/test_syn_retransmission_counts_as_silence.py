@@ -4,31 +4,22 @@ The link is reset, and the next dial's packets are dropped for 1.2 s. A session 
 500 ms then starts before TCP retransmits again. With `--control`, it starts after the reconnection.
 """
 
-import ctypes
-import socket
-import struct
 import time
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import get_process
-from support.tcp_proxy import insert_proxies
-
-SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RET = 26, 27, 6
+from support.tcp_proxy import drop_packets, insert_proxies
 
 
 def partition_link(proxy, duration_s):
-    instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
-    program = struct.pack("HP", 1, ctypes.addressof(instruction))
-    proxy.listener.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
-    proxy.close_connections()
-    time.sleep(duration_s)
-    proxy.listener.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+    with drop_packets([proxy.listener]):
+        proxy.close_connections()
+        time.sleep(duration_s)
 
 
-@known_issue
 def test_syn_retransmission_counts_as_silence():
     with create_two_signer_cluster() as cluster:
         [proxy] = insert_proxies(get_process(cluster, "coordinator"), "a")

@@ -1,16 +1,34 @@
 """A proxy in the scenario's own process, which can inspect the forwarded bytes."""
 
 import contextlib
+import ctypes
 import os
 import queue
 import signal
 import socket
+import struct
 import threading
 import time
 import tomllib
 
 from support.concurrency import start_thread
 from support.config import get_config_path, replace_text
+
+SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RET = 26, 27, 6
+
+
+@contextlib.contextmanager
+def drop_packets(sockets):
+    """Drop the packets that arrive at the open ones of `sockets`, as a partition does."""
+    instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
+    program = struct.pack("HP", 1, ctypes.addressof(instruction))
+    for connection in sockets:
+        if connection.fileno() >= 0:
+            connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+    yield
+    for connection in sockets:
+        if connection.fileno() >= 0:
+            connection.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
 
 
 def find_free_port():

@@ -3,8 +3,12 @@
 //! An attempt that one signer refuses uses a token of every other signer. Retries that each session timed
 //! by itself would therefore keep all rate limits exhausted under a load that is below each of them. After a
 //! refusal, a tree's retries pause so that the signers' buckets refill, and then resume as in TCP's slow start.
-//! A failure with an undisclosed reason counts as a refusal only while over a fifth of the tree's attempts fail.
+//!
+//! A failure with an undisclosed reason may be a refusal too. Exhausted rate limits fail first attempts, whatever
+//! their client. Such a failure therefore counts only while most first attempts of the tree fail, and pauses
+//! only the clients of which that is true as well.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
@@ -21,64 +25,93 @@ const BUDGET_LIFETIME: Duration = Duration::from_millis(1500);
 const RETRY_COST: u32 = 64;
 /// The credits at the end of a pause.
 const INITIAL_CREDIT_COUNT: u32 = 16 * RETRY_COST;
-/// A retryable failure adds this to its tree's failure score, and a signed attempt subtracts one.
-const FAILURE_WEIGHT: u32 = 4;
-/// From this failure score on, a failure with an undisclosed reason counts as a refusal.
-const OVERLOAD_FAILURE_SCORE: u32 = 8 * FAILURE_WEIGHT;
-const MAX_FAILURE_SCORE: u32 = 2 * OVERLOAD_FAILURE_SCORE;
+/// The bound, in both directions, of a failure score: the failed first attempts minus the signed ones.
+const MAX_FAILURE_SCORE: i8 = 8;
 
 struct Budget {
     first_refusal_at: Instant,
     last_refusal_at: Instant,
     paused_until: Option<Instant>,
     credit_count: u32,
+    /// The time of the latest refusal whose report has disclosed a rate limit.
+    disclosed_at: Option<Instant>,
+}
+
+/// The failure scores of one tree. Most first attempts fail if a score is positive.
+struct FailureScores {
+    total: i8,
+    by_client: FxHashMap<Arc<str>, i8>,
 }
 
 #[derive(Default)]
 pub(crate) struct RetryBudgets {
     budgets: FxHashMap<TreeId, Budget>,
-    failure_scores: FxHashMap<TreeId, u32>,
+    failure_scores: FxHashMap<TreeId, FailureScores>,
 }
 
 impl RetryBudgets {
-    /// Notes a retryable failure, whatever its reason.
-    pub(crate) fn record_failure(&mut self, tree_id: TreeId) {
-        let score = self.failure_scores.entry(tree_id).or_default();
-        *score = (*score + FAILURE_WEIGHT).min(MAX_FAILURE_SCORE);
+    /// Notes that the first attempt of a session of `client` was signed, or `has_failed` retryably.
+    pub(crate) fn record_first_attempt(
+        &mut self,
+        tree_id: TreeId,
+        client: &Arc<str>,
+        has_failed: bool,
+    ) {
+        let scores = self.failure_scores.entry(tree_id).or_insert_with(|| FailureScores {
+            total: -MAX_FAILURE_SCORE,
+            by_client: FxHashMap::default(),
+        });
+        for score in [&mut scores.total, scores.by_client.entry(client.clone()).or_default()] {
+            let change = if has_failed { 1 } else { -1 };
+            *score = (*score + change).clamp(-MAX_FAILURE_SCORE, MAX_FAILURE_SCORE);
+        }
     }
 
     /// Notes that the report of a retryable failure is sealed to another auditor.
     pub(crate) fn record_undisclosed_reason(&mut self, now: Instant, tree_id: TreeId) {
-        if self.failure_scores.get(&tree_id).is_some_and(|score| *score >= OVERLOAD_FAILURE_SCORE) {
-            self.record_refusal(now, tree_id);
+        if self.failure_scores.get(&tree_id).is_some_and(|scores| scores.total > 0) {
+            self.pause_retries(now, tree_id);
         }
     }
 
     pub(crate) fn record_refusal(&mut self, now: Instant, tree_id: TreeId) {
-        let (first_refusal_at, credit_count) = (self.find_budget(now, tree_id))
-            .map_or((now, 0), |budget| {
-                (budget.first_refusal_at, budget.credit_count.min(RETRY_COST))
-            });
-        let paused_until = Some(now + ((now - first_refusal_at) / 2).clamp(MIN_PAUSE, MAX_PAUSE));
-        let budget = Budget { first_refusal_at, last_refusal_at: now, paused_until, credit_count };
-        self.budgets.insert(tree_id, budget);
+        self.pause_retries(now, tree_id).disclosed_at = Some(now);
     }
 
     pub(crate) fn record_signature(&mut self, now: Instant, tree_id: TreeId) {
-        if let Some(score) = self.failure_scores.get_mut(&tree_id) {
-            *score = score.saturating_sub(1);
-        }
         if let Some(budget) = self.find_budget(now, tree_id) {
             budget.credit_count += if budget.paused_until.is_some() { 1 } else { 2 * RETRY_COST };
         }
     }
 
-    /// Charges a retry or a hedge, unless it must wait.
-    pub(crate) fn admit_retry(&mut self, now: Instant, tree_id: TreeId) -> bool {
-        let Some(budget) = self.find_budget(now, tree_id) else { return true };
+    /// Charges a retry or a hedge of `client`, unless it must wait.
+    pub(crate) fn admit_retry(&mut self, now: Instant, tree_id: TreeId, client: &str) -> bool {
+        let score =
+            self.failure_scores.get(&tree_id).and_then(|scores| scores.by_client.get(client));
+        let is_failing = score.is_some_and(|score| *score > 0);
+        let budget = self.find_budget(now, tree_id).filter(|budget| {
+            is_failing || budget.disclosed_at.is_some_and(|time| now < time + BUDGET_LIFETIME)
+        });
+        let Some(budget) = budget else { return true };
         let Some(credit_count) = budget.credit_count.checked_sub(RETRY_COST) else { return false };
         budget.credit_count = credit_count;
         true
+    }
+
+    fn pause_retries(&mut self, now: Instant, tree_id: TreeId) -> &mut Budget {
+        let (first_refusal_at, credit_count, disclosed_at) = (self.find_budget(now, tree_id))
+            .map_or((now, 0, None), |budget| {
+                (budget.first_refusal_at, budget.credit_count.min(RETRY_COST), budget.disclosed_at)
+            });
+        let paused_until = Some(now + ((now - first_refusal_at) / 2).clamp(MIN_PAUSE, MAX_PAUSE));
+        let budget = Budget {
+            first_refusal_at,
+            last_refusal_at: now,
+            paused_until,
+            credit_count,
+            disclosed_at,
+        };
+        self.budgets.entry(tree_id).insert_entry(budget).into_mut()
     }
 
     fn find_budget(&mut self, now: Instant, tree_id: TreeId) -> Option<&mut Budget> {
@@ -94,25 +127,45 @@ impl RetryBudgets {
 mod tests {
     use super::*;
 
-    #[test]
-    fn undisclosed_failures_pause_retries_only_if_they_are_frequent() {
-        for (signatures_per_failure, is_admitted) in [(9, true), (4, true), (3, false), (0, false)]
-        {
-            let (mut budgets, now) = (RetryBudgets::default(), Instant::now());
-            for _ in 0..100 {
-                (0..signatures_per_failure).for_each(|_| budgets.record_signature(now, 0));
-                budgets.record_failure(0);
+    /// Records pairs of failed first attempts of the client `failing`, each after a signed one of all `signed_clients`.
+    fn record_undisclosed_failures(now: Instant, signed_clients: &[&str]) -> RetryBudgets {
+        let mut budgets = RetryBudgets::default();
+        for _ in 0..100 {
+            for client in signed_clients {
+                budgets.record_first_attempt(0, &Arc::from(*client), false);
+            }
+            for _ in 0..2 {
+                budgets.record_first_attempt(0, &"failing".into(), true);
                 budgets.record_undisclosed_reason(now, 0);
             }
-            assert_eq!((0..2).all(|_| budgets.admit_retry(now, 0)), is_admitted);
         }
+        budgets
+    }
+
+    #[test]
+    fn undisclosed_failures_pause_retries_only_if_most_first_attempts_fail() {
+        for (signed_count, is_admitted) in [(18, true), (3, true), (1, false), (0, false)] {
+            let now = Instant::now();
+            let mut budgets = record_undisclosed_failures(now, &vec!["failing"; signed_count]);
+            assert_eq!((0..2).all(|_| budgets.admit_retry(now, 0, "failing")), is_admitted);
+        }
+    }
+
+    #[test]
+    fn only_a_disclosed_refusal_pauses_the_retries_of_another_client() {
+        let now = Instant::now();
+        let mut budgets = record_undisclosed_failures(now, &["other"]);
+        assert!(!budgets.admit_retry(now, 0, "failing"));
+        assert!((0..100).all(|_| budgets.admit_retry(now, 0, "other")));
+        budgets.record_refusal(now, 0);
+        assert!(!budgets.admit_retry(now, 0, "other"));
     }
 
     #[test]
     fn refusal_pauses_the_retries_of_its_tree_which_then_follow_the_signatures() {
         let (mut budgets, now) = (RetryBudgets::default(), Instant::now());
         let count_retries = |budgets: &mut RetryBudgets, delay, tree_id| {
-            (0..100).filter(|_| budgets.admit_retry(now + delay, tree_id)).count()
+            (0..100).filter(|_| budgets.admit_retry(now + delay, tree_id, "client")).count()
         };
         budgets.record_refusal(now, 0);
         assert_eq!(count_retries(&mut budgets, Duration::ZERO, 0), 0);

@@ -1,7 +1,8 @@
 //! Decides which subtree a call names, and whether its failure is recorded.
 //!
 //! A call uses another round's evidence only if that concerns the child rather than the request, and
-//! either still holds or has held for most of the call's time.
+//! either still holds or has held for most of the call's time. Evidence lags by a round trip, so it counts
+//! only if a child that had returned before the call would have been noticed.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -26,6 +27,8 @@ const MAX_ROUND_GAP: Duration = Duration::from_millis(50);
 struct Outage {
     /// The latest one.
     verdict: Suspicion,
+    /// Whether that is from a probe. A child that cannot sign may still supply nonces from its pools.
+    lacks_nonces: bool,
     started_at: Instant,
     recovered_at: Option<Instant>,
 }
@@ -63,6 +66,25 @@ struct Diagnosis {
     delivered_at: Option<Instant>,
 }
 
+impl Diagnosis {
+    /// Ends the outages that concern `tree_id`, if a round that ended at `found_at` `refutes` them.
+    fn end_outages(
+        &mut self,
+        found_at: Instant,
+        tree_id: TreeId,
+        refutes: impl Fn(&Outage) -> bool,
+    ) {
+        for key in [None, Some(tree_id)] {
+            if let Some(outage) = self.outages.get_mut(&key)
+                && outage.verdict.found_at < found_at
+                && refutes(outage)
+            {
+                outage.recovered_at.get_or_insert(found_at);
+            }
+        }
+    }
+}
+
 /// What all rounds have shown about each child. Calls that wait for it share that.
 #[derive(Default)]
 pub(super) struct Diagnoses(FxHashMap<ChildId, Diagnosis>);
@@ -81,12 +103,31 @@ impl Diagnoses {
         }
     }
 
+    /// Notes that a probe for `tree_id` has obtained a nonce.
+    pub(super) fn record_successful_probe(
+        &mut self,
+        now: Instant,
+        child_id: ChildId,
+        tree_id: TreeId,
+    ) {
+        if let Some(diagnosis) = self.0.get_mut(&child_id) {
+            diagnosis.end_outages(now, tree_id, |outage| outage.lacks_nonces);
+        }
+    }
+
     /// A probe has no request, so every verdict of a round that `is_probe` concerns the child.
     pub(super) fn record_suspicion(&mut self, suspicion: &Suspicion, is_probe: bool) {
         use Reason::{InvalidNonce, InvalidPartialSignature, Timeout};
 
         let Suspicion { culprit, is_verdict, tree_id, child_id, found_at, duration } = suspicion;
-        let Diagnosis { outages, finding, delivered_at } = self.0.entry(*child_id).or_default();
+        let diagnosis = self.0.entry(*child_id).or_default();
+        if !is_verdict {
+            // The node's parent would have given a verdict if it were still silent.
+            diagnosis.end_outages(*found_at, *tree_id, |outage| {
+                outage.verdict.culprit.path == culprit.path
+            });
+        }
+        let Diagnosis { outages, finding, delivered_at } = diagnosis;
         let concerns_child = is_probe
             || matches!(
                 culprit.reason,
@@ -105,6 +146,7 @@ impl Diagnoses {
                 continued.map_or(round_start, |known| known.started_at.min(round_start));
             let outage = Outage {
                 verdict: suspicion.clone(),
+                lacks_nonces: is_probe,
                 started_at: started_at.max(delivered_at.unwrap_or(started_at)),
                 recovered_at: delivered_at.filter(|delivered_at| delivered_at > found_at),
             };
@@ -139,12 +181,16 @@ impl Diagnoses {
         period: Range<Instant>,
         own: Option<&'a Suspicion>,
         blocker: Option<ChildId>,
+        replicas: &ReplicaSet,
     ) -> Option<&'a Culprit> {
         let awaited_ids = [own.map(|own| own.child_id), blocker];
         let own = own.filter(|own| own.is_verdict);
         if let Some(own) = own.filter(|own| own.culprit.reason != Reason::Timeout.into()) {
             return Some(&own.culprit);
         }
+        let own = own.filter(|own| {
+            period.start + replicas.estimate_detection_time(own.child_id).start <= period.end
+        });
         let mut longest = own.map(|own| (own.duration, own));
         for Diagnosis { outages, delivered_at, .. } in
             tree.child_ids.iter().filter_map(|id| self.0.get(id))
@@ -152,14 +198,18 @@ impl Diagnoses {
             // A child that fails only some requests would have signed this one on a retry.
             let tree_outage =
                 outages.get(&Some(tree.id)).filter(|_| *delivered_at < Some(period.start));
-            for Outage { verdict, started_at, recovered_at } in
+            for Outage { verdict, started_at, recovered_at, .. } in
                 outages.get(&None).into_iter().chain(tree_outage)
             {
                 let expires_at = verdict.found_at + verdict.duration + VERDICT_GRACE_PERIOD;
                 let missing_time = recovered_at.unwrap_or(period.end).min(expires_at)
                     - period.start.max(*started_at);
-                let is_current = recovered_at.is_none() && period.end <= expires_at;
-                let is_cause = 2 * missing_time >= period.end - period.start
+                let detection_time = replicas.estimate_detection_time(verdict.child_id);
+                let is_current = recovered_at.is_none()
+                    && (period.start + detection_time.start..=expires_at).contains(&period.end);
+                let is_confirmed =
+                    is_current || period.start + detection_time.end <= verdict.found_at;
+                let is_cause = is_confirmed && 2 * missing_time >= period.end - period.start
                     || is_current && awaited_ids.contains(&Some(verdict.child_id));
                 let is_longest =
                     longest.is_none_or(|(longest_time, _)| longest_time < missing_time);
@@ -181,7 +231,7 @@ impl Diagnoses {
         replicas: &ReplicaSet,
     ) -> Blame {
         let &Inquiry { ref tree, opened_at, blocker, .. } = inquiry;
-        if let Some(culprit) = self.find_verdict(tree, opened_at..now, own, blocker) {
+        if let Some(culprit) = self.find_verdict(tree, opened_at..now, own, blocker, replicas) {
             return Blame::Verdict(culprit.clone());
         }
         // A lost pooled nonce is only why the call had to wait, and a short round only its consequence.
@@ -190,7 +240,8 @@ impl Diagnoses {
             CulpritReason::Late => blocker.is_none() || 2 * own.duration >= now - opened_at,
             _ => true,
         });
-        if let Some(own) = own.filter(|own| own.culprit.reason != CulpritReason::Late) {
+        let late_reasons = [CulpritReason::Late, Reason::Timeout.into()];
+        if let Some(own) = own.filter(|own| !late_reasons.contains(&own.culprit.reason)) {
             return Blame::Awaited(Some(own.culprit.clone()));
         }
         let Some(child_id) = own.map(|own| own.child_id).or(blocker) else {

@@ -87,7 +87,6 @@ pub(super) fn quarantine_replica(
     let corruption = Corruption::extend(replicas[peer].link.corruption, now, was_last_replica);
     replicas[peer].link.corruption = Some(corruption);
     let (child_id, has_peers) = (replicas[peer].child, replicas.has_peers);
-    let tick_limit = replicas.get_child(peer).tick_limit;
     let lacks_replica = replicas.get_child_health(now, child_id) >= Health::Quarantined;
     let mut has_usable_sibling = false;
     replicas.visit_replicas(child_id, |replica| {
@@ -95,7 +94,7 @@ pub(super) fn quarantine_replica(
             if lacks_replica {
                 replica.end_quarantine();
             }
-            has_usable_sibling |= !replica.liveness.is_silent(tick_limit, has_peers);
+            has_usable_sibling |= !replica.liveness.is_silent(replica.tick_limit, has_peers);
         }
     });
     let is_retryable =

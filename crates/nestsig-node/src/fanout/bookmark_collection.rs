@@ -39,7 +39,8 @@ impl BookmarkCollection {
     /// Consumes the event of a second link, and returns any other.
     pub(crate) fn intercept_event(&mut self, event: Event) -> Option<Event> {
         match event {
-            Event::OutboundOpened { peer }
+            Event::OutboundConnected { peer, .. }
+            | Event::OutboundOpened { peer }
             | Event::OutboundFrame { peer, .. }
             | Event::OutboundClosed { peer }
                 if peer.0 & SECOND_LINK_FLAG != 0 =>

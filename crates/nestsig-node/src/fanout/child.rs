@@ -58,8 +58,6 @@ pub(super) struct Child {
     pub(super) parent_keys: Vec<KeyBytes>,
     /// Empty once the child is removed.
     pub(super) peers: Vec<PeerId>,
-    /// The missed ticks after which a replica is silent.
-    pub(super) tick_limit: u32,
     pub(super) signing_rate: RateEstimate,
     pub(super) rotation: Rotation,
     /// Of its signing requests, and of its requests to reserve.
@@ -75,7 +73,6 @@ impl Child {
             key: config.key,
             parent_keys: Vec::new(),
             peers: Vec::new(),
-            tick_limit: SILENT_TICK_COUNT,
             signing_rate: RateEstimate::default(),
             rotation: Rotation::default(),
             progress: Default::default(),

@@ -128,7 +128,8 @@ impl<T> Parents<T> {
     }
 
     /// Answers that the nonce of `query` cannot sign now or, if it `is_loss`, ever. A check also gets a
-    /// report of `finding`, followed by the child's report `inner`.
+    /// report of `finding`, followed by the child's report `inner`. One without a request gets it only for
+    /// a loss, since a signer has no other finding then (promise 5).
     pub(crate) fn fail_query(
         &mut self,
         now: Instant,
@@ -138,7 +139,8 @@ impl<T> Parents<T> {
         finding: Finding,
         inner: Option<Report>,
     ) {
-        let Query { header: Some(header), link, deadline, .. } = query else {
+        let Query { header, link, deadline, .. } = query;
+        let Some(header) = header.filter(|_| is_loss || query.request.is_some()) else {
             let state = if is_loss { NonceState::Lost } else { NonceState::Unknown };
             return self.send_nonce_state(now, query, state);
         };

@@ -34,7 +34,7 @@ pub enum ChildRecord {
 /// Why a child withdraws its pooled nonces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NoticeKind {
-    /// They expire soon or may be slow. The parent may use them until replacements arrive.
+    /// They expire soon. The parent may use them until replacements arrive.
     Stale = 0,
     /// They may be unusable.
     Lost = 1,

@@ -3,8 +3,8 @@ use std::time::Duration;
 use nestsig_node::enrollment::Enrollments;
 use nestsig_node::machine::{Event, LinkId, StateMachine};
 use nestsig_node::outbox::MAX_DEFERRAL;
-use nestsig_node::parents::{EXPIRY_GRACE_PERIOD, POOLED_NONCE_LIFETIME};
-use nestsig_node::report::Reason;
+use nestsig_node::parents::{EXPIRY_GRACE_PERIOD, MAX_LOSS_REPORT_RATE, POOLED_NONCE_LIFETIME};
+use nestsig_node::report::{Reason, is_blank_report};
 use nestsig_node::wire::reservation_id::{ClientTag, create_reservation_attempt};
 use nestsig_node::wire::{
     ChildRecord, NonceState, NoticeKind, ParentRecord, RequestHeader, encode_frame,
@@ -255,4 +255,31 @@ fn epoch_changes_once_every_earlier_link_has_closed() {
     network.open_link(LinkId(4), "parent");
     network.deliver_event(Event::InboundClosed { link: LinkId(3) });
     assert_ne!(get_epoch(&network), epoch);
+}
+
+/// Sends `record`, and returns whether its failure is retryable and whether it is blank.
+fn get_failure_flags(network: &mut Network, record: ParentRecord) -> Option<(bool, bool)> {
+    network.send_records(&[record]);
+    match network.iter_records().last()? {
+        ChildRecord::Failure { failure, .. } => {
+            Some((failure.is_retryable, is_blank_report(&failure.report)))
+        }
+        _ => None,
+    }
+}
+
+#[test]
+fn signer_can_fail_commits_in_every_way_that_a_group_does() {
+    let mut network = Network::start();
+    let header = RequestHeader { tree_key: [2; 33], ..network.create_header() };
+    for record in [false, true].map(|is_reserved| ParentRecord::Commit { header, is_reserved }) {
+        assert_eq!(get_failure_flags(&mut network, record), Some((false, false)));
+    }
+
+    network.signer.begin_shutdown(network.now);
+    let flags = Vec::from_iter((0..=MAX_LOSS_REPORT_RATE.get()).map(|_| {
+        let header = network.create_header();
+        get_failure_flags(&mut network, ParentRecord::Commit { header, is_reserved: false })
+    }));
+    assert_eq!([flags[0], flags[flags.len() - 1]], [Some((true, false)), Some((true, true))]);
 }

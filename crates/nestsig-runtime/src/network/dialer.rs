@@ -1,19 +1,21 @@
 //! Keeps dialing one peer until a link opens.
 //!
-//! A closed link counts as the peer's silence, so no backoff exceeds a heartbeat interval while the link is needed.
+//! A closed link counts as the peer's silence. While the link is needed, no backoff therefore exceeds a heartbeat
+//! interval, and each TCP connection is reported before its handshake.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nestsig_node::machine::PeerId;
-use nestsig_tls::{Credentials, Target};
+use nestsig_tls::{Credentials, Error, Stage, Target};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use super::NewLink;
 use super::dial_limiter::DialLimiter;
+use super::socket_opener::SocketOpener;
 use crate::link::{Link, LinkError};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
@@ -82,38 +84,64 @@ impl Dialer {
         let (credentials, new_links) = (credentials.clone(), new_links.clone());
         let dial = async move {
             wait_for_backoff(Instant::now(), delay, &demand).await;
-            let link = dial_until_open(&credentials, &target, &demand).await;
-            let _ = new_links.send(NewLink::Outbound { peer, task_id: tokio::task::id(), link });
+            let task_id = tokio::task::id();
+            let report_connection = |was_unreachable| {
+                let _ = new_links.send(NewLink::Connected { peer, task_id, was_unreachable });
+            };
+            let link = dial_until_open(&credentials, &target, &demand, report_connection).await;
+            let _ = new_links.send(NewLink::Outbound { peer, task_id, link });
         };
         self.task = Some(AbortOnDropHandle::new(tokio::spawn(dial.instrument(span))));
     }
 
-    /// Limits the present or the next backoff to [`MAX_SHORT_BACKOFF`].
+    /// Limits the present or the next backoff, or wait for a lost SYN, to [`MAX_SHORT_BACKOFF`].
     pub(super) fn shorten_backoff(&self) {
         self.demand.notify_one();
     }
 
+    /// Returns whether the task `task_id` is the one that is dialing.
+    pub(super) fn is_current_task(&self, task_id: tokio::task::Id) -> bool {
+        self.task.as_ref().is_some_and(|task| task.abort_handle().id() == task_id)
+    }
+
     /// Records that the task `task_id` opened a link. Returns false if that task was cancelled.
     pub(super) fn finish_dialing(&mut self, task_id: tokio::task::Id) -> bool {
-        let is_current = self.task.take_if(|task| task.abort_handle().id() == task_id).is_some();
+        let is_current = self.is_current_task(task_id);
         if is_current {
+            self.task = None;
             self.opened_at = Some(Instant::now());
         }
         is_current
     }
 }
 
-async fn dial_until_open(credentials: &Credentials, target: &Target, demand: &Notify) -> Link {
+async fn dial_until_open(
+    credentials: &Credentials,
+    target: &Target,
+    demand: &Notify,
+    report_connection: impl Fn(bool),
+) -> Link {
+    let (opener, report_connection) = (&SocketOpener::new(demand), &report_connection);
+    let open_socket = |address| async move {
+        let (socket, was_unreachable) = opener.open_socket(address).await?;
+        report_connection(was_unreachable);
+        Ok(socket)
+    };
     let mut backoff = Duration::ZERO;
     let mut next_warning_time = Instant::now() + WARNING_INTERVAL;
     let mut is_unresponsive = false;
     loop {
         let start = Instant::now();
-        let attempt = async { Link::open(nestsig_tls::connect(credentials, target).await?).await };
+        let attempt = async {
+            Link::open(nestsig_tls::connect_through(credentials, target, open_socket).await?).await
+        };
         let error = match DIAL_LIMITER.run_dial(is_unresponsive, attempt).await {
             Ok(link) => return link,
             Err(error) => error,
         };
+        if let LinkError::Tls(Error::Connect { stage: Stage::Lookup | Stage::Tcp, .. }) = error {
+            opener.record_failure();
+        }
         let kind = if let LinkError::Tls(error) = &error { error.get_io_kind() } else { None };
         is_unresponsive = kind == Some(ErrorKind::TimedOut);
         if Instant::now() >= next_warning_time {

@@ -6,6 +6,7 @@ mod dial_limiter;
 mod dialer;
 mod open_link;
 mod schedule;
+mod socket_opener;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -56,6 +57,7 @@ impl From<PeerId> for LinkKey {
 
 /// A link on its way from the task that performed its handshake, or links that a worker returns.
 enum NewLink {
+    Connected { peer: PeerId, task_id: tokio::task::Id, was_unreachable: bool },
     Inbound { peer: Identity, link: Link },
     Outbound { peer: PeerId, task_id: tokio::task::Id, link: Link },
     Returned(Vec<LentLink>),
@@ -362,6 +364,11 @@ impl Network {
                     self.closing_links.spawn(link.close(status));
                 }
             },
+            NewLink::Connected { peer, task_id, was_unreachable } => {
+                if self.dialers.get(&peer).is_some_and(|dialer| dialer.is_current_task(task_id)) {
+                    self.events.push_back(Event::OutboundConnected { peer, was_unreachable });
+                }
+            }
             NewLink::Outbound { peer, task_id, link } => {
                 if let Some(dialer) = self.dialers.get_mut(&peer)
                     && dialer.finish_dialing(task_id)

@@ -18,6 +18,8 @@ pub(crate) struct ScriptedMachine {
     pub actions: Vec<Action<Self>>,
     /// `actions` are held until this time.
     pub timeout: Option<Instant>,
+    /// Whether the test gets [`Event::OutboundConnected`] too.
+    pub reports_connections: bool,
     pub is_ready: bool,
     pub is_idle: bool,
     pub shutdown_actions: Vec<Action<Self>>,
@@ -27,7 +29,9 @@ impl StateMachine for ScriptedMachine {
     type Effect = Box<dyn FnOnce() + Send>;
 
     fn handle_event(&mut self, _: Instant, event: Event) {
-        let _ = self.events.send(event);
+        if self.reports_connections || !matches!(event, Event::OutboundConnected { .. }) {
+            let _ = self.events.send(event);
+        }
     }
 
     fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
@@ -86,6 +90,7 @@ impl TestNode {
             events: sender,
             actions: Vec::new(),
             timeout: None,
+            reports_connections: false,
             is_ready: false,
             is_idle: true,
             shutdown_actions: Vec::new(),

@@ -286,3 +286,17 @@ async fn dialer_keeps_a_short_backoff_after_a_reset_and_while_the_link_is_needed
         tokio::time::timeout(Duration::from_secs(15), accept_dials).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn connection_tells_whether_an_earlier_one_has_failed() {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut parent = TestNode::start(&TestAuthority::generate(), "parent");
+    parent.handle.apply_update(Box::new(|machine, _| machine.reports_connections = true));
+    parent.dial_child(&socket.local_addr().unwrap().to_string());
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let listener = socket.listen(1).unwrap();
+    assert_next_event!(parent, Event::OutboundConnected { peer: PEER, was_unreachable: true });
+    drop(listener.accept().await);
+    assert_next_event!(parent, Event::OutboundConnected { peer: PEER, was_unreachable: false });
+}

@@ -111,6 +111,9 @@ pub(super) struct TrafficHistory {
 
 impl Simulation {
     pub(crate) fn observe_input(&mut self, id: ProcessId, input: &Input) {
+        if self.processes[id].role.is_child() {
+            self.checkers.parent_views.record_requests(input);
+        }
         let traffic = &mut self.checkers.traffic;
         match input {
             Input::Submit(index, ..) => _ = traffic.acceptance_times.insert(*index, self.now),

@@ -18,6 +18,7 @@ use nestsig_node::coordinator::call::{Answer, CallError};
 use nestsig_node::machine::LinkId;
 
 pub(crate) use self::nonces::IssuedNonces;
+pub use self::uniformity::RecordShape;
 use crate::process::ProcessId;
 use crate::{CallIndex, Simulation};
 
@@ -32,6 +33,7 @@ pub(crate) struct Checkers {
     pub faults: history::FaultHistory,
     pub store_faults: history::ConditionHistory,
     pub capacity_limits: history::ConditionHistory,
+    pub parent_views: uniformity::ParentViews,
     traffic: history::TrafficHistory,
     nonces: nonces::NonceHistory,
     sessions: durability::SessionHistory,
@@ -44,6 +46,7 @@ impl Simulation {
         let may_forward_padding = (self.checkers.dishonest_nodes.iter())
             .any(|node| self.cluster.is_ancestor(&process.name, node));
         uniformity::check_record_sizes(&process.address, frame, may_forward_padding);
+        self.check_record_shapes(id, link, frame);
         self.check_nonce_use(id, link, frame);
     }
 

@@ -1,4 +1,18 @@
-//! Promise 5: a parent sees the same record types and sizes from a group as from a signer.
+//! Promise 5: a parent sees the same record types, sizes and flags from a group as from a signer.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use bytes::Bytes;
+use nestsig_node::machine::{Event, LinkId};
+use nestsig_node::parents::POOLED_NONCE_LIFETIME;
+use nestsig_node::report::is_blank_report;
+use nestsig_node::wire::{ChildRecord, Epoch, NonceState, NoticeKind, ParentRecord, decode_frame};
+
+use crate::Simulation;
+use crate::cluster::Role;
+use crate::driver::Input;
+use crate::process::ProcessId;
 
 /// The encoded size of the child record types 1 to 9, stated independently of the encoder.
 const RECORD_SIZES: [usize; 9] = [50, 185, 41, 10, 922, 18, 25, 113, 921];
@@ -38,5 +52,101 @@ pub(super) fn check_record_sizes(address: &str, mut frame: &[u8], may_forward_pa
             "promise 5: {address} sent visible padding in record type {record_type}"
         );
         frame = remainder;
+    }
+}
+
+/// What a parent can read from one record besides random bytes: the request that it answers, and its type and flags.
+pub type RecordShape = (&'static str, &'static str);
+
+/// What the parents have seen on their links.
+#[derive(Default)]
+pub(crate) struct ParentViews {
+    /// The time of each link's hello, and its latest epoch.
+    links: HashMap<LinkId, (Duration, Epoch)>,
+    request_types: HashMap<(LinkId, u64), &'static str>,
+    pub signer_shapes: BTreeSet<RecordShape>,
+    pub group_shapes: BTreeSet<RecordShape>,
+}
+
+impl ParentViews {
+    pub(super) fn record_requests(&mut self, input: &Input) {
+        let Input::Event(Event::InboundFrame { link, frame }) = input else { return };
+        for record in decode_frame(frame.clone()).flatten() {
+            let (request_id, request_type) = match record {
+                ParentRecord::Commit { header, is_reserved: false } => {
+                    (header.request_id, "commit")
+                }
+                ParentRecord::Commit { header, .. } => (header.request_id, "reservation"),
+                ParentRecord::Sign(request) => (request.header.request_id, "sign"),
+                ParentRecord::Check { header, .. } => (header.request_id, "check"),
+                ParentRecord::CheckSigning(request) => (request.header.request_id, "signing check"),
+                ParentRecord::Query { request_id, .. } => (request_id, "query"),
+                _ => continue,
+            };
+            self.request_types.insert((*link, request_id), request_type);
+        }
+    }
+}
+
+impl Simulation {
+    /// Collects the shapes of the records in `frame`, and checks its notices against the link's history.
+    pub(super) fn check_record_shapes(&mut self, id: ProcessId, link: LinkId, frame: &Bytes) {
+        let (process, views) = (&self.processes[id], &mut self.checkers.parent_views);
+        for record in decode_frame(frame.clone()).flatten() {
+            let (request_id, record_type) = match record {
+                ChildRecord::Hello { epoch, .. } => {
+                    views.links.insert(link, (self.now, epoch));
+                    (None, "hello")
+                }
+                ChildRecord::Notice { epoch, kind } => {
+                    let (opened_at, known) = views.links.entry(link).or_insert((self.now, epoch));
+                    let has_new_epoch = std::mem::replace(known, epoch) != epoch;
+                    assert!(
+                        kind != NoticeKind::Stale
+                            || !has_new_epoch && *opened_at + POOLED_NONCE_LIFETIME <= self.now,
+                        "promise 5: {} sent a stale notice that no expiry explains",
+                        process.address
+                    );
+                    (None, describe_notice(kind, has_new_epoch))
+                }
+                ChildRecord::Nonce { request_id, .. } => (Some(request_id), "nonce"),
+                ChildRecord::PartialSignature { request_id, .. } => (Some(request_id), "signature"),
+                ChildRecord::NonceState { request_id, state } => (
+                    Some(request_id),
+                    match state {
+                        NonceState::Live => "live",
+                        NonceState::Unknown => "unknown",
+                        NonceState::Lost => "lost",
+                    },
+                ),
+                ChildRecord::Failure { request_id, failure } => (
+                    Some(request_id),
+                    match (is_blank_report(&failure.report), failure.is_retryable) {
+                        (true, _) => "blank failure",
+                        (false, true) => "retryable failure",
+                        (false, false) => "final failure",
+                    },
+                ),
+                ChildRecord::Loss { request_id, .. } => (Some(request_id), "loss"),
+                ChildRecord::Announcement(_) => (None, "announcement"),
+                ChildRecord::Bookmark(_) => (None, "bookmark"),
+            };
+            let request_type = request_id.and_then(|id| views.request_types.get(&(link, id)));
+            let shapes = match process.role {
+                Role::Group => &mut views.group_shapes,
+                _ => &mut views.signer_shapes,
+            };
+            shapes.insert((request_type.copied().unwrap_or("none"), record_type));
+        }
+    }
+}
+
+fn describe_notice(kind: NoticeKind, has_new_epoch: bool) -> &'static str {
+    match (kind, has_new_epoch) {
+        (NoticeKind::Stale, _) => "stale notice",
+        (NoticeKind::Lost, false) => "lost notice",
+        (NoticeKind::Lost, true) => "lost notice with a new epoch",
+        (NoticeKind::Draining, false) => "draining notice",
+        (NoticeKind::Draining, true) => "draining notice with a new epoch",
     }
 }

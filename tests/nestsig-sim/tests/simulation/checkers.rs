@@ -51,6 +51,11 @@ fn variable_size_report_violates_promise_5() {
 }
 
 #[test]
+fn stale_notice_of_a_group_violates_promise_5() {
+    assert_detected(PlantedBug::StaleNoticeOfGroup, "promise 5", "a stale notice");
+}
+
+#[test]
 fn expired_timeout_is_a_busy_loop() {
     assert_detected(PlantedBug::ExpiredTimeout, "scheduling", "after advancing");
 }

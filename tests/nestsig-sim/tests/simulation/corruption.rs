@@ -59,3 +59,31 @@ fn two_corrupt_replicas_are_recorded_after_few_attempts() {
         }
     }
 }
+
+#[test]
+fn corrupt_replica_is_recorded_while_its_sibling_is_paused() {
+    for case @ (round_trip_ms, has_own_auditor) in
+        [(0, false), (50, true), (200, false), (450, true)]
+    {
+        let spec = create_distant_spec(round_trip_ms, has_own_auditor).with_replicas("team-1", 2);
+        let simulation = &mut start_simulation(spec);
+        let calls = run_sessions(simulation, "custody", 20, 3000);
+        simulation.wait_for_calls(calls);
+        simulation.inject_fault("team-1", 0, CORRUPTION);
+        simulation.inject_fault("team-1", 1, Fault::Pause);
+        // The sibling's link stays open for 4 s.
+        let calls = run_sessions_with_timeout(
+            simulation,
+            "custody",
+            20,
+            1000,
+            Duration::from_millis(2000 + 2 * round_trip_ms),
+        );
+        let expected = if has_own_auditor {
+            "failed desk/region:undisclosed".into()
+        } else {
+            format!("failed {LEAF_PATH}:invalid_partial_signature")
+        };
+        assert_answers(&simulation.wait_for_calls(calls), &[&expected], case);
+    }
+}

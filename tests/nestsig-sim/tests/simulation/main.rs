@@ -17,5 +17,6 @@ mod replicas;
 mod reservations;
 mod seeds;
 mod shares;
+mod silence;
 mod spare_capacity;
 mod support;

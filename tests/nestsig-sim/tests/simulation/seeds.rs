@@ -1,6 +1,20 @@
 //! The fixed set of randomized runs.
 
-use nestsig_sim::{Options, run_seed, run_seeds};
+use nestsig_sim::{Options, RecordShape, run_seed, run_seeds};
+
+/// A signer sends these only in states that the seeds rarely reach. Its own tests show each, such as
+/// `signer_can_fail_commits_in_every_way_that_a_group_does`.
+const RARE_SIGNER_SHAPES: [RecordShape; 9] = [
+    ("check", "unknown"),
+    ("commit", "blank failure"),
+    ("commit", "final failure"),
+    ("commit", "retryable failure"),
+    ("query", "unknown"),
+    ("reservation", "final failure"),
+    ("reservation", "retryable failure"),
+    ("signing check", "final failure"),
+    ("signing check", "retryable failure"),
+];
 
 #[test]
 fn fixed_seeds_pass_and_reach_every_kind_of_answer() {
@@ -13,6 +27,11 @@ fn fixed_seeds_pass_and_reach_every_kind_of_answer() {
     {
         assert!(summary.counts.get(&name) > Some(&0), "no {name} in {summary:?}");
     }
+    let only_groups = Vec::from_iter(summary.group_shapes.difference(&summary.signer_shapes));
+    assert!(
+        only_groups.iter().all(|shape| RARE_SIGNER_SHAPES.contains(shape)),
+        "promise 5: only groups sent {only_groups:?}"
+    );
 }
 
 #[test]
