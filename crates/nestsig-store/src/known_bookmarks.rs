@@ -103,10 +103,6 @@ impl KnownBookmarks {
         self.checked_issuers.iter().map(|issuer| self.latest_by_issuer[issuer]).collect()
     }
 
-    pub(crate) fn list_latest(&self) -> impl Iterator<Item = &Bookmark> {
-        self.latest_by_issuer.values()
-    }
-
     pub(crate) fn get_latest(&self, issuer: u64) -> Option<Bookmark> {
         self.latest_by_issuer.get(&issuer).copied()
     }

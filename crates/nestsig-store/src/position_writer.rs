@@ -14,7 +14,6 @@ pub(crate) struct PositionWriter<'a> {
     store: &'a Arc<dyn RecordStore>,
     key: &'a BookmarkKey,
     issuer: u64,
-    /// Retention starts at the time of the last position, so that must not follow a jump either.
     clock: RetentionClock,
     last_time_ms: u64,
     /// The last generation of the store that received `key`, with its identity.
@@ -23,7 +22,7 @@ pub(crate) struct PositionWriter<'a> {
 
 impl<'a> PositionWriter<'a> {
     pub(crate) fn new(store: &'a Arc<dyn RecordStore>, key: &'a BookmarkKey, issuer: u64) -> Self {
-        let clock = RetentionClock::new(None);
+        let clock = RetentionClock::default();
         Self { store, key, issuer, clock, last_time_ms: 0, registration: None }
     }
 
@@ -38,7 +37,7 @@ impl<'a> PositionWriter<'a> {
             }
         };
         self.registration = Some((generation, identity));
-        let time_ms = self.clock.read_time_ms(Instant::now(), get_unix_time_ms(), 0);
+        let time_ms = self.clock.read_time_ms(Instant::now(), 0);
         // A failed insert may have reached another copy of the store, so no time is used twice.
         self.last_time_ms = time_ms.max(self.last_time_ms + 1);
         let position = Position { time_ms: self.last_time_ms, issuer: self.issuer };
@@ -46,14 +45,13 @@ impl<'a> PositionWriter<'a> {
         Ok(Bookmark { identity, position, is_legacy: false, later_position: None })
     }
 
-    /// Advances the clock to the store's retention clock. Otherwise a start with an early system time
-    /// would keep every position below the horizon, also after a correction.
+    /// Advances the clock to the store's retention clock, whatever the system time is. The horizon of an
+    /// older copy then covers no new position, so that none can pass as deleted.
     async fn advance_clock(&mut self) -> Result<(), StoreError> {
         let horizon = Horizon::decode(self.store.read_value(HORIZON_KEY).await?.as_deref());
-        let system_time_ms = get_unix_time_ms();
-        let start_time_ms = if self.last_time_ms == 0 { system_time_ms } else { 0 };
+        let start_time_ms = if self.last_time_ms == 0 { get_unix_time_ms() } else { 0 };
         let min_time_ms = start_time_ms.max(horizon.clock_ms).max(horizon.time_ms);
-        self.clock.read_time_ms(Instant::now(), system_time_ms, min_time_ms);
+        self.clock.read_time_ms(Instant::now(), min_time_ms);
         Ok(())
     }
 

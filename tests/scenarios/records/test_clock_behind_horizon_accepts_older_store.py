@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from records.test_corrected_clock_accepts_older_store import SOURCE
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
 from support.concurrency import wait_until
@@ -26,7 +26,6 @@ from support.processes import (
 )
 
 
-@known_issue
 @pytest.mark.skipif("NESTSIG_RELEASED_DIR" not in os.environ, reason="needs an earlier release")
 def test_clock_behind_horizon_accepts_older_store():
     cluster = create_two_signer_cluster("--retention-s", 60)

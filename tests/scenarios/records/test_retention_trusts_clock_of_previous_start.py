@@ -10,14 +10,13 @@ from pathlib import Path
 
 from records.test_retention_starts_with_clock_ahead import SOURCE
 from support.api import create_uuid7, describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import set_store_options
 from support.processes import restart_with
 
 
-@known_issue
 def test_retention_trusts_clock_of_previous_start():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

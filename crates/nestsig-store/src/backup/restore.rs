@@ -88,11 +88,6 @@ pub fn verify_backups(backup_files: &[impl AsRef<Path>]) -> Result<u64, BackupEr
     Ok(record_count)
 }
 
-/// Resets the retention clock, which would otherwise lag by the age of the backup.
-fn decode_horizon(value: Option<&[u8]>) -> Horizon {
-    Horizon { clock_ms: 0, ..Horizon::decode(value) }
-}
-
 fn load_records(backup_files: &[&Path], directory: &Path) -> Result<(), BackupError> {
     let database = Database::open_or_create(&RocksConfig::new(directory), &[])?;
     let mut batch = database.create_batch();
@@ -101,7 +96,7 @@ fn load_records(backup_files: &[&Path], directory: &Path) -> Result<(), BackupEr
         let mut reader = BackupReader::open(path).map_err(convert_error)?;
         while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
             match value {
-                _ if key == HORIZON_KEY => batch.expire(decode_horizon(value.as_deref()), &[])?,
+                _ if key == HORIZON_KEY => batch.expire(Horizon::decode(value.as_deref()), &[])?,
                 Some(value) => batch.overwrite(key, value)?,
                 None => batch.delete(&[key])?,
             }
@@ -186,7 +181,7 @@ async fn visit_batches(
     let (mut entries, mut horizon) = (Vec::new(), None);
     while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
         if key == HORIZON_KEY {
-            horizon = Some(decode_horizon(value.as_deref()));
+            horizon = Some(Horizon::decode(value.as_deref()));
         } else if let Some(value) = value {
             entries.push(Entry { key, value });
         }

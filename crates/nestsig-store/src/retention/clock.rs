@@ -1,62 +1,123 @@
-//! A clock that a jump of the system time cannot advance.
+//! The clocks from which the horizon follows. No wrong system time advances them.
+//!
+//! A horizon is irreversible, so the system time only ever holds it back. Retention therefore starts
+//! with a *waiting period* of running time, which the horizon itself counts from Unix time 0. The
+//! retention clock starts at the store's first position, and during the first half of that wait it
+//! catches up to the times on which a client's ID and the system time agree. From then on it only
+//! advances with running time.
+
+use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Continues the stored reading at the rate of the monotonic clock, and never passes the system
-/// time. It therefore stops while no coordinator runs.
+use crate::Horizon;
+
+/// Continues the latest known reading at the rate of the monotonic clock.
+#[derive(Default)]
 pub(crate) struct RetentionClock {
-    max_start_time_ms: u64,
     /// An earlier reading, and its instant.
     base: Option<(u64, Instant)>,
 }
 
 impl RetentionClock {
-    /// Without a stored reading, the clock starts at the system time or at `max_start_time_ms`,
-    /// whichever is earlier.
-    pub(crate) fn new(max_start_time_ms: Option<u64>) -> Self {
-        Self { max_start_time_ms: max_start_time_ms.unwrap_or(u64::MAX), base: None }
+    /// Advances the clock to at least `min_time_ms`, and returns its reading.
+    pub(crate) fn read_time_ms(&mut self, now: Instant, min_time_ms: u64) -> u64 {
+        let own_time_ms = (self.base)
+            .map(|(time_ms, instant)| time_ms.saturating_add((now - instant).as_millis() as u64));
+        (own_time_ms.filter(|time_ms| *time_ms >= min_time_ms))
+            .unwrap_or_else(|| self.base.insert((min_time_ms, now)).0)
+    }
+}
+
+/// Derives each horizon of one coordinator from the stored one.
+pub(super) struct HorizonSchedule {
+    period_ms: u64,
+    waiting_clock: RetentionClock,
+    retention_clock: RetentionClock,
+}
+
+impl HorizonSchedule {
+    pub(super) fn new(period: Duration) -> Self {
+        let (waiting_clock, retention_clock) = Default::default();
+        Self { period_ms: period.as_millis() as u64, waiting_clock, retention_clock }
     }
 
-    /// `stored_time_ms` is the last reading that any coordinator stored before `now`, or 0.
-    pub(crate) fn read_time_ms(
+    /// `stored` was read before `now`. `evidence_ms` is a time that the first position or a client's ID
+    /// states, or 0.
+    pub(super) fn compute_horizon(
         &mut self,
         now: Instant,
         system_time_ms: u64,
-        stored_time_ms: u64,
-    ) -> u64 {
-        let own_time_ms =
-            self.base.map(|(time_ms, instant)| time_ms + (now - instant).as_millis() as u64);
-        let time_ms = match (own_time_ms, stored_time_ms) {
-            (Some(own_time_ms), _) if own_time_ms >= stored_time_ms => own_time_ms,
-            (_, 0) => self.base.insert((system_time_ms.min(self.max_start_time_ms), now)).0,
-            _ => self.base.insert((stored_time_ms, now)).0,
-        };
-        time_ms.min(system_time_ms)
+        stored: Horizon,
+        evidence_ms: u64,
+    ) -> Horizon {
+        let waited_ms = self.waiting_clock.read_time_ms(now, stored.time_ms);
+        let mut min_time_ms = stored.clock_ms.max(stored.time_ms);
+        if waited_ms <= self.period_ms / 2 {
+            min_time_ms = min_time_ms.max(evidence_ms.min(system_time_ms));
+        }
+        let clock_ms = self.retention_clock.read_time_ms(now, min_time_ms).min(system_time_ms);
+        let max_time_ms = if waited_ms < self.period_ms { waited_ms } else { u64::MAX };
+        Horizon { time_ms: clock_ms.saturating_sub(self.period_ms).min(max_time_ms), clock_ms }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
-    const FUTURE_MS: u64 = 1 << 50;
+    const START_MS: u64 = 1 << 40;
+    const PERIOD_S: u64 = 100;
+    const ERROR_MS: u64 = 1 << 30;
+
+    /// Runs for four periods with a restart every 7 s, and returns the last horizon. `read_times` maps the
+    /// elapsed seconds and the true time to the system time and the evidence.
+    fn run_schedule(read_times: impl Fn(u64, u64) -> (u64, u64)) -> Horizon {
+        let create_schedule = || HorizonSchedule::new(Duration::from_secs(PERIOD_S));
+        let (start, mut stored, mut schedule) =
+            (Instant::now(), Horizon::default(), create_schedule());
+        for elapsed_s in 0..=4 * PERIOD_S {
+            let time_ms = START_MS + elapsed_s * 1000;
+            let (system_time_ms, evidence_ms) = read_times(elapsed_s, time_ms);
+            let now = start + Duration::from_secs(elapsed_s);
+            for is_restart in [false, elapsed_s % 7 == 0] {
+                if is_restart {
+                    schedule = create_schedule();
+                }
+                stored =
+                    stored.merge(schedule.compute_horizon(now, system_time_ms, stored, evidence_ms));
+            }
+            assert!(stored.time_ms <= time_ms - PERIOD_S * 1000, "{stored:?} at {elapsed_s} s");
+        }
+        stored
+    }
+
+    fn assert_on_time(horizon: Horizon) {
+        assert_eq!(horizon.time_ms, START_MS + 3 * PERIOD_S * 1000);
+    }
 
     #[test]
-    fn jump_of_the_system_time_never_advances_it() {
-        let (mut clock, start) = (RetentionClock::new(None), Instant::now());
-        for (elapsed_ms, system_time_ms, expected) in
-            [(0, 1000, 1000), (10, FUTURE_MS, 1010), (20, 5, 5), (30, 1030, 1030)]
-        {
-            let now = start + Duration::from_millis(elapsed_ms);
-            assert_eq!(clock.read_time_ms(now, system_time_ms, 0), expected);
+    fn wrong_system_time_or_wrong_evidence_alone_never_advances_the_horizon() {
+        assert_on_time(run_schedule(|_, time_ms| (time_ms + ERROR_MS, time_ms)));
+        assert_on_time(run_schedule(|_, time_ms| (time_ms, time_ms + ERROR_MS)));
+    }
+
+    #[test]
+    fn error_of_both_for_under_half_a_period_never_advances_it() {
+        for first_s in (0..2 * PERIOD_S).step_by(10) {
+            assert_on_time(run_schedule(|elapsed_s, time_ms| {
+                let is_wrong = (first_s..first_s + PERIOD_S / 2).contains(&elapsed_s);
+                [time_ms + u64::from(is_wrong) * ERROR_MS; 2].into()
+            }));
         }
     }
 
     #[test]
-    fn restart_with_a_wrong_system_time_continues_from_earlier_evidence() {
-        assert_eq!(RetentionClock::new(None).read_time_ms(Instant::now(), FUTURE_MS, 1000), 1000);
-        assert_eq!(RetentionClock::new(Some(900)).read_time_ms(Instant::now(), FUTURE_MS, 0), 900);
+    fn clock_catches_up_from_an_old_position_to_the_time_of_a_client() {
+        assert_on_time(run_schedule(|elapsed_s, time_ms| match elapsed_s {
+            0 => (time_ms, time_ms - ERROR_MS),
+            10 => (time_ms, time_ms),
+            _ => (time_ms, 0),
+        }));
     }
 }

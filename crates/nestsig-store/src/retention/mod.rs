@@ -5,17 +5,18 @@ mod sweep;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use self::clock::RetentionClock;
+use self::clock::HorizonSchedule;
 pub use self::sweep::{SelectExpiredKeys, sweep_store};
 use crate::bookmark_check::RecordReader;
 use crate::horizon::get_expiry_time_ms;
-use crate::reserved::get_unix_time_ms;
+use crate::reserved::{Position, get_unix_time_ms};
 use crate::{Consistency, HORIZON_KEY, Horizon, RecordStore, StoreError, StoreGate};
 
 const HORIZON_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,12 +28,14 @@ pub struct Retention {
     store: Arc<dyn RecordStore>,
     /// A generation of the store, and a horizon that it has reached.
     known_horizon: Mutex<(u64, Horizon)>,
+    /// The latest time in an ID that a client has used since the last advance of the horizon.
+    client_time_ms: AtomicU64,
 }
 
 impl Retention {
     /// Creates a view that knows of no horizon yet.
     pub fn new(store: Arc<dyn RecordStore>) -> Self {
-        Self { store, known_horizon: Mutex::default() }
+        Self { store, known_horizon: Mutex::default(), client_time_ms: AtomicU64::new(0) }
     }
 
     /// Returns the latest horizon that was read from the store's current generation.
@@ -56,9 +59,10 @@ impl Retention {
         keys: &[Bytes],
         consistency: Consistency,
     ) -> Result<(Vec<Option<Bytes>>, Horizon), StoreError> {
+        let latest_time_ms = keys.iter().filter_map(|key| get_expiry_time_ms(key)).max();
+        self.client_time_ms.fetch_max(latest_time_ms.unwrap_or(0), Ordering::Relaxed);
         // The horizon shares the round trip of the keys, and is looked up after them.
-        let needs_horizon = consistency == Consistency::Linearizable
-            && keys.iter().any(|key| get_expiry_time_ms(key).is_some());
+        let needs_horizon = consistency == Consistency::Linearizable && latest_time_ms.is_some();
         let horizon_key = needs_horizon.then(|| Bytes::from_static(HORIZON_KEY));
         let mut values =
             self.store.get(keys.iter().cloned().chain(horizon_key).collect(), consistency).await?;
@@ -80,11 +84,10 @@ impl Retention {
         select_keys: SelectExpiredKeys,
     ) -> Infallible {
         let advance_horizon = async {
-            gate.wait_until_open().await;
-            let mut clock = RetentionClock::new(gate.get_last_bookmark_time_ms());
+            let mut schedule = HorizonSchedule::new(period);
             loop {
                 gate.wait_until_open().await;
-                if let Err(error) = self.advance_horizon(&mut clock, period).await {
+                if let Err(error) = self.advance_horizon(&mut schedule).await {
                     tracing::warn!(%error, "cannot advance the retention horizon");
                 }
                 sleep(HORIZON_INTERVAL).await;
@@ -106,15 +109,19 @@ impl Retention {
         }
     }
 
-    async fn advance_horizon(
-        &self,
-        clock: &mut RetentionClock,
-        period: Duration,
-    ) -> Result<(), StoreError> {
-        let stored_clock_ms = self.read_horizon().await?.clock_ms;
-        let clock_ms = clock.read_time_ms(Instant::now(), get_unix_time_ms(), stored_clock_ms);
+    async fn advance_horizon(&self, schedule: &mut HorizonSchedule) -> Result<(), StoreError> {
+        let stored = self.read_horizon().await?;
+        let mut evidence_ms = self.client_time_ms.swap(0, Ordering::Relaxed);
+        if stored.clock_ms == 0 {
+            let keys = self.store.scan_keys(Position::KEY_PREFIX.into()).await?;
+            // The open gate has written one, which a scan may not show yet.
+            let Some(first) = keys.iter().find_map(|key| Position::from_key(key)) else {
+                return Ok(());
+            };
+            evidence_ms = evidence_ms.max(first.time_ms);
+        }
         let horizon =
-            Horizon { time_ms: clock_ms.saturating_sub(period.as_millis() as u64), clock_ms };
+            schedule.compute_horizon(Instant::now(), get_unix_time_ms(), stored, evidence_ms);
         self.store.expire(horizon, Vec::new()).await?;
         self.read_horizon().await.map(drop)
     }
