@@ -7,12 +7,11 @@ second coordinator's route follows the promotion. With `--control`, it keeps its
 import time
 
 from support.api import count_signatures, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.postgres import execute_sql, start_cluster, start_on_new_store, start_server
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_cascading_standby_is_second_primary():
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         primary_port, _ = start_server(

@@ -39,12 +39,14 @@ pub enum ConnectError {
     )]
     TwoPrimaries,
     #[error(
-        "the PostgreSQL server was promoted, and its former primary can still commit because it did \
-         not wait for every standby; stop that server, then run `nestsig store recover \
+        "the PostgreSQL server was promoted, but is not recorded as a standby that every commit waited \
+         for, so its former primary can still commit; stop that server, then run `nestsig store recover \
          --accept-data-loss` or set store.failover_is_fenced = true"
     )]
     UnfencedPromotion,
-    #[error("PostgreSQL table nestsig_records or its server was replaced")]
+    #[error(
+        "PostgreSQL table nestsig_records or its server was replaced, or synchronous_standby_names changed"
+    )]
     TableReplaced,
     #[error(
         "the PostgreSQL database holds an unfinished restore, which lacks records of its backup; \

@@ -105,6 +105,8 @@ pub(super) struct ConnectionSlot {
     /// Lets one of the connections that reach a new server together survey it for all.
     pub(super) survey_lock: Arc<tokio::sync::Mutex<()>>,
     pub(super) generations: Arc<GenerationCounter>,
+    /// Whether the log has named a standby whose promotion would be refused.
+    pub(super) has_reported_standby: Arc<AtomicBool>,
 }
 
 pub(super) struct Connection {
@@ -148,7 +150,7 @@ impl Connection {
         connection.check_other_servers().await?;
         // A restore serves no client, and must not accept a promotion.
         if schema_mode != SchemaMode::Restore {
-            apply_timeout(check_promotion(&connection.client, slot.is_failover_fenced)).await?;
+            check_promotion(&connection.client, slot).await?;
         }
         Ok(connection)
     }
@@ -164,7 +166,7 @@ impl Connection {
         let select_settings = client.prepare(SELECT_SETTINGS).await?;
         let settings = client.query_one(&select_settings, &[]).await?;
         let connection = Self {
-            table: get_table_identity(&settings)?,
+            table: get_table_identity(&settings, slot.is_failover_fenced)?,
             backend_process_id: settings.try_get("pg_backend_pid")?,
             select_settings,
             select_records: client.prepare(SELECT_RECORDS).await?,
@@ -222,8 +224,10 @@ impl Connection {
     /// and prepared statements follow a table's name to its replacement.
     pub(super) async fn check_durability(&self) -> Result<CommitScope, ConnectError> {
         let row = self.client.query_one(&self.select_settings, &[]).await?;
-        self.slot.generations.confirm_table(self.slot.index, get_table_identity(&row)?)?;
-        self.apply_settings(&row)
+        let scope = self.apply_settings(&row)?;
+        let table = get_table_identity(&row, self.slot.is_failover_fenced)?;
+        self.slot.generations.confirm_table(self.slot.index, table)?;
+        Ok(scope)
     }
 
     fn apply_settings(&self, row: &Row) -> Result<CommitScope, ConnectError> {

@@ -1,5 +1,7 @@
 //! The server settings under which a commit is durable.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use tokio_postgres::Row;
 
 use super::ConnectError;
@@ -21,11 +23,16 @@ pub(super) enum CommitScope {
 }
 
 /// Returns the table that a result of [`SELECT_SETTINGS`] describes.
-pub(super) fn get_table_identity(row: &Row) -> Result<TableIdentity, ConnectError> {
+pub(super) fn get_table_identity(
+    row: &Row,
+    is_failover_fenced: bool,
+) -> Result<TableIdentity, ConnectError> {
+    let standby_names: &str = if is_failover_fenced { "" } else { row.try_get(2)? };
     Ok(TableIdentity {
         server_start_time: row.try_get(5)?,
         database_oid: row.try_get(6)?,
         file_node: row.try_get(7)?,
+        standby_names_hash: BuildHasherDefault::<DefaultHasher>::new().hash_one(standby_names),
     })
 }
 

@@ -16,15 +16,29 @@ const SELECT_STANDBYS: &str = "
         SELECT lower(sender.application_name)
         FROM pg_stat_replication AS sender JOIN pg_stat_activity USING (pid)
         WHERE datid IS NULL AND sender.application_name NOT IN ('pg_basebackup', 'pg_receivewal'))";
+/// The replication clients that share their name with no other, since each can acknowledge for it.
+const SELECT_UNIQUE_SENDERS: &str = "
+    SELECT current_setting('synchronous_standby_names'), lower(application_name), min(pid)::bigint
+    FROM pg_stat_replication GROUP BY 2 HAVING count(*) = 1 ORDER BY 2";
 const SELECT_SERVER_STATE: &str = "
     SELECT pg_postmaster_start_time(), NOT pg_is_in_recovery(),
-        EXISTS (SELECT FROM pg_stat_wal_receiver)";
+        EXISTS (SELECT FROM pg_stat_wal_receiver),
+        coalesce((SELECT lower(conninfo) FROM pg_stat_wal_receiver WHERE status = 'streaming'), '')";
 
 pub(super) struct ServerState {
     /// Tells the server from other servers.
     pub(super) start_time: SystemTime,
     pub(super) is_primary: bool,
     is_streaming: bool,
+    /// The connection string with which a standby streams, in lower case and without its password. It is
+    /// empty unless the role has `pg_read_all_stats`.
+    receiver_options: String,
+}
+
+/// A connected standby that every commit waits for.
+pub(super) struct AwaitedStandby {
+    pub(super) name: String,
+    pub(super) sender_process_id: i64,
 }
 
 /// The servers behind all addresses of a connection string.
@@ -46,6 +60,15 @@ impl Survey {
         self.servers.sort_by_key(|server| server.start_time);
         self.servers.dedup_by_key(|server| server.start_time);
     }
+
+    /// Returns the start time of the only server that streams under the `application_name` `name`. A
+    /// default name does not count, because a cascading standby would have it too.
+    pub(super) fn find_standby(&self, name: &str) -> Option<SystemTime> {
+        let option = format!(" application_name={name} ");
+        let mut servers = (self.servers.iter())
+            .filter(|server| format!(" {} ", server.receiver_options).contains(&option));
+        servers.next().filter(|_| servers.next().is_none()).map(|server| server.start_time)
+    }
 }
 
 pub(super) async fn read_server_state(client: &Client) -> Result<ServerState, ConnectError> {
@@ -54,6 +77,7 @@ pub(super) async fn read_server_state(client: &Client) -> Result<ServerState, Co
         start_time: row.try_get(0)?,
         is_primary: row.try_get(1)?,
         is_streaming: row.try_get(2)?,
+        receiver_options: row.try_get(3)?,
     })
 }
 
@@ -82,14 +106,18 @@ pub(super) async fn check_standbys(primary: &Client, survey: &Survey) -> Result<
     Err(ConnectError::UnfencedFailover { setting: setting.into(), cause })
 }
 
-/// Returns whether promoting any connected standby of `primary` would stop its commits.
-pub(super) async fn is_promotion_safe(primary: &Client) -> Result<bool, ConnectError> {
-    let row = primary.query_one("SHOW synchronous_standby_names", &[]).await?;
-    match check_standbys(primary, &Survey::default()).await {
-        Ok(()) => Ok(!row.try_get::<_, &str>(0)?.is_empty()),
-        Err(ConnectError::UnfencedFailover { .. }) => Ok(false),
-        Err(error) => Err(error),
+/// Returns the connected standbys whose promotion would stop the commits of `primary`.
+pub(super) async fn list_awaited_standbys(
+    primary: &Client,
+) -> Result<Vec<AwaitedStandby>, ConnectError> {
+    let mut standbys = Vec::new();
+    for row in primary.query(SELECT_UNIQUE_SENDERS, &[]).await? {
+        let standby = AwaitedStandby { name: row.try_get(1)?, sender_process_id: row.try_get(2)? };
+        if parse_awaited_names(row.try_get(0)?)?.contains(&standby.name) {
+            standbys.push(standby);
+        }
     }
+    Ok(standbys)
 }
 
 /// Returns the names in the `synchronous_standby_names` value `setting`, in lower case. Fails unless
@@ -158,7 +186,12 @@ mod tests {
         ] {
             let create_state = |&number: &u64| {
                 let start_time = SystemTime::UNIX_EPOCH + Duration::from_secs(number);
-                let state = ServerState { start_time, is_primary: false, is_streaming: true };
+                let state = ServerState {
+                    start_time,
+                    is_primary: false,
+                    is_streaming: true,
+                    receiver_options: String::new(),
+                };
                 (number > 0).then_some(state)
             };
             let states = families.iter().map(|family| family.iter().map(create_state).collect());

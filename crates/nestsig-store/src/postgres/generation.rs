@@ -14,6 +14,8 @@ pub(super) struct TableIdentity {
     pub(super) server_start_time: SystemTime,
     pub(super) database_oid: u32,
     pub(super) file_node: u32,
+    /// A former primary commits again once it no longer waits for its promoted standby.
+    pub(super) standby_names_hash: u64,
 }
 
 #[derive(Default)]

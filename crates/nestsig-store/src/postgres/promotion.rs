@@ -1,52 +1,140 @@
-//! Refuses a promoted standby unless its promotion has stopped the former primary.
+//! Refuses a promoted server unless its promotion is known to have stopped the former primary.
 //!
-//! A client cannot fence a server. But while a promotion would leave the primary able to commit, its
-//! table names its timeline. A standby copies that row, and gets a later timeline when it is promoted.
+//! A client cannot fence a server. But the table names its primary's timeline and its *successors*: the
+//! standbys that every commit was seen to wait for. Any standby copies that row, and gets a later timeline
+//! when it is promoted. A successor is identified by its start time, which no copy of its files inherits.
+
+use std::sync::atomic::Ordering;
+use std::time::SystemTime;
 
 use tokio_postgres::Client;
 
 use super::ConnectError;
-use super::failover::is_promotion_safe;
+use super::connection::ConnectionSlot;
+use super::failover::{AwaitedStandby, list_awaited_standbys};
+use super::pool::apply_timeout;
 
-/// Holds a system identifier and a timeline, both big-endian, or nothing if a promotion is safe.
 const PRIMARY_KEY: &[u8] = b"\0primary";
-const SYSTEM_IDENTIFIER_BYTES: usize = 8;
 
-const SELECT_RECORD: &str =
-    "SELECT coalesce((SELECT value FROM nestsig_records WHERE key = $1), '')";
 /// The name of a log file starts with its timeline.
-const SELECT_TIMELINE: &str = "
-    SELECT int8send(system_identifier) || decode(left(pg_walfile_name(pg_current_wal_lsn()), 8), 'hex')
+const SELECT_PRIMARY: &str = "
+    SELECT coalesce((SELECT value FROM nestsig_records WHERE key = $1), ''), system_identifier,
+        ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
+        pg_postmaster_start_time(), pg_has_role('pg_read_all_stats', 'USAGE')
     FROM pg_control_system()";
+
+/// The value of [`PRIMARY_KEY`], with all fields as big-endian 8-byte integers.
+#[derive(Default, PartialEq, Eq)]
+struct PrimaryRecord {
+    system_identifier: i64,
+    timeline: i64,
+    successors: Vec<Successor>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Successor {
+    /// The primary's process that sends the log to this standby. The evidence ends with it.
+    sender_process_id: i64,
+    start_time_us: i64,
+}
+
+impl PrimaryRecord {
+    fn decode(value: &[u8]) -> Self {
+        let pairs = value.as_chunks().0.as_chunks::<2>().0.iter();
+        let mut pairs = pairs.map(|pair| pair.map(i64::from_be_bytes));
+        let [system_identifier, timeline] = pairs.next().unwrap_or_default();
+        let successors = pairs.map(|[sender_process_id, start_time_us]| Successor {
+            sender_process_id,
+            start_time_us,
+        });
+        Self { system_identifier, timeline, successors: successors.collect() }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let successors = (self.successors.iter())
+            .flat_map(|successor| [successor.sender_process_id, successor.start_time_us]);
+        let fields = [self.system_identifier, self.timeline].into_iter().chain(successors);
+        fields.flat_map(i64::to_be_bytes).collect()
+    }
+}
 
 /// Fails if the server of `client` may be a second primary, and otherwise updates the record.
 pub(super) async fn check_promotion(
     client: &Client,
-    is_failover_fenced: bool,
+    slot: &ConnectionSlot,
 ) -> Result<(), ConnectError> {
-    let stored_value: Vec<u8> =
-        client.query_one(SELECT_RECORD, &[&PRIMARY_KEY]).await?.try_get(0)?;
-    let mut value = Vec::new();
-    if !is_failover_fenced {
-        let timeline: Vec<u8> = client.query_one(SELECT_TIMELINE, &[]).await?.try_get(0)?;
-        if timeline.get(..SYSTEM_IDENTIFIER_BYTES) == stored_value.get(..SYSTEM_IDENTIFIER_BYTES)
-            && timeline > stored_value
-        {
+    let row = apply_timeout(async { Ok(client.query_one(SELECT_PRIMARY, &[&PRIMARY_KEY]).await?) })
+        .await?;
+    let stored = PrimaryRecord::decode(row.try_get(0)?);
+    let (system_identifier, timeline) = (row.try_get(1)?, row.try_get(2)?);
+    let (start_time_us, can_identify_standbys) = (convert_time(row.try_get(3)?), row.try_get(4)?);
+    let is_same_system = system_identifier == stored.system_identifier;
+    let is_same_timeline = is_same_system && timeline == stored.timeline;
+    let mut record = PrimaryRecord { system_identifier, timeline, successors: Vec::new() };
+    if !slot.is_failover_fenced {
+        let is_successor =
+            stored.successors.iter().any(|known| known.start_time_us == start_time_us);
+        if is_same_system && !is_same_timeline && !is_successor {
             return Err(ConnectError::UnfencedPromotion);
         }
-        if !is_promotion_safe(client).await? {
-            value = timeline;
+        let known = if is_same_timeline { &stored.successors[..] } else { &[] };
+        record.successors = find_successors(client, slot, known, can_identify_standbys).await?;
+    } else if is_same_timeline {
+        return Ok(());
+    }
+    if record == stored {
+        return Ok(());
+    }
+    // It need not wait for a standby, which receives it before any later record.
+    let [key, value] = [PRIMARY_KEY, &record.encode()].map(hex::encode);
+    let statements = format!(
+        "SET LOCAL synchronous_commit = local;
+         INSERT INTO nestsig_records VALUES (decode('{key}', 'hex'), decode('{value}', 'hex'))
+         ON CONFLICT (key) DO UPDATE SET value = excluded.value"
+    );
+    match apply_timeout(async { Ok(client.batch_execute(&statements).await?) }).await {
+        // A server that rejects writes, as on a full disk, still serves its records.
+        Err(error @ ConnectError::Statement(_)) if is_same_timeline => {
+            tracing::warn!(%error, "cannot record which PostgreSQL standbys may be promoted");
+            Ok(())
         }
+        result => result,
     }
-    if value != stored_value {
-        // It need not wait for a standby, which receives it before any later record.
-        let [key, value] = [PRIMARY_KEY, &value].map(hex::encode);
-        let statements = format!(
-            "BEGIN; SET LOCAL synchronous_commit = local;
-             INSERT INTO nestsig_records VALUES (decode('{key}', 'hex'), decode('{value}', 'hex'))
-             ON CONFLICT (key) DO UPDATE SET value = excluded.value; COMMIT"
-        );
-        client.batch_execute(&statements).await?;
+}
+
+/// Returns those of `known` that commits still wait for, and the other such standbys in the URL.
+async fn find_successors(
+    primary: &Client,
+    slot: &ConnectionSlot,
+    known: &[Successor],
+    can_identify_standbys: bool,
+) -> Result<Vec<Successor>, ConnectError> {
+    let standbys = apply_timeout(list_awaited_standbys(primary)).await?;
+    let find_known = |standby: &AwaitedStandby| {
+        known.iter().copied().find(|known| known.sender_process_id == standby.sender_process_id)
+    };
+    let mut survey = None;
+    if can_identify_standbys && standbys.iter().any(|standby| find_known(standby).is_none()) {
+        survey = Some(slot.parameters.survey_servers().await);
     }
-    Ok(())
+    let find_successor = |standby: &AwaitedStandby| {
+        let successor = find_known(standby).or_else(|| {
+            let start_time_us = convert_time(survey.as_ref()?.find_standby(&standby.name)?);
+            Some(Successor { sender_process_id: standby.sender_process_id, start_time_us })
+        });
+        if successor.is_none() && !slot.has_reported_standby.swap(true, Ordering::Relaxed) {
+            tracing::warn!(
+                "a promotion of synchronous standby {:?} would be refused; list it in the URL, set \
+                 that application_name in its primary_conninfo, and grant pg_read_all_stats to the \
+                 store's role",
+                standby.name
+            );
+        }
+        successor
+    };
+    Ok(standbys.iter().filter_map(find_successor).collect())
+}
+
+fn convert_time(time: SystemTime) -> i64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i64
 }

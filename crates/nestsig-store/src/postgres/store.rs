@@ -118,7 +118,8 @@ impl PostgresStore {
         self.first_slot.parameters.reload_tls_files()
     }
 
-    /// Measures the table and its index, on a connection of its own.
+    /// Measures the table and its index, on a connection of its own. Like any new one, that also records
+    /// which standbys may be promoted.
     pub async fn measure_disk_usage(&self) -> Result<DiskUsage, ConnectError> {
         let connection = Connection::connect(&self.first_slot, SchemaMode::RequireExisting).await?;
         let size_bytes = apply_timeout(connection.measure_table_size()).await?;
@@ -135,6 +136,7 @@ fn create_slot(config: &PostgresConfig) -> Result<ConnectionSlot, ConnectError> 
         server_start_times: Arc::default(),
         survey_lock: Arc::default(),
         generations: Arc::default(),
+        has_reported_standby: Arc::default(),
     })
 }
 

@@ -84,8 +84,12 @@ mod tests {
                 if is_restart {
                     schedule = create_schedule();
                 }
-                stored =
-                    stored.merge(schedule.compute_horizon(now, system_time_ms, stored, evidence_ms));
+                stored = stored.merge(schedule.compute_horizon(
+                    now,
+                    system_time_ms,
+                    stored,
+                    evidence_ms,
+                ));
             }
             assert!(stored.time_ms <= time_ms - PERIOD_S * 1000, "{stored:?} at {elapsed_s} s");
         }

@@ -10,6 +10,7 @@ mod io_faults;
 mod live_damage;
 mod postgres;
 mod postgres_health;
+mod postgres_promotion;
 mod recovery;
 mod retention;
 mod rocks;

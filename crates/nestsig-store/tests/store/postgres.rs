@@ -29,12 +29,12 @@ pub(crate) async fn connect_store(server: &PostgresServer) -> Arc<PostgresStore>
     Arc::new(PostgresStore::connect(server.get_config()).await.unwrap())
 }
 
-async fn assert_connect_fails(config: PostgresConfig, expected_message: &str) {
+pub(crate) async fn assert_connect_fails(config: PostgresConfig, expected_message: &str) {
     let message = PostgresStore::connect(config).await.err().unwrap().to_string();
     assert!(message.contains(expected_message), "{message}");
 }
 
-async fn change_setting(server: &PostgresServer, name: &str, value: &str) {
+pub(crate) async fn change_setting(server: &PostgresServer, name: &str, value: &str) {
     server.append_setting(&format!("{name} = '{value}'"));
     server.execute_sql("SELECT pg_reload_conf()");
     wait_until("the setting is loaded", async || {
@@ -51,6 +51,21 @@ pub(crate) async fn start_synchronous_standby(primary: &PostgresServer) -> Postg
     wait_until("the standby is synchronous", async || primary.execute_sql(state_query) == "sync")
         .await;
     standby
+}
+
+/// Returns the settings of a store whose URL has all of `servers`.
+pub(crate) fn list_servers(servers: &[&PostgresServer]) -> PostgresConfig {
+    let mut config = servers[0].get_config();
+    for server in &servers[1..] {
+        config.url += &format!(" host={}", server.get_socket_directory().display());
+    }
+    config
+}
+
+pub(crate) async fn wait_for_replay(primary: &PostgresServer, standby: &PostgresServer) {
+    let position = primary.execute_sql("SELECT pg_current_wal_flush_lsn()");
+    let query = format!("SELECT pg_last_wal_replay_lsn() >= '{position}'");
+    wait_until("the standby is current", async || standby.execute_sql(&query) == "t").await;
 }
 
 /// With one connection per pool, `is_ready` after an outage implies that no stale one remains.
@@ -254,6 +269,8 @@ async fn former_primary_does_not_report_a_recorded_key_as_absent() {
     let stale_store = connect_minimal_store(primary.get_config()).await;
     let get_record = || stale_store.get(vec![generate_entry(0).key], Consistency::Linearizable);
     assert_eq!(get_record().await, Ok(vec![None]));
+    connect_minimal_store(list_servers(&[&primary, &standby])).await;
+    wait_for_replay(&primary, &standby).await;
 
     standby.execute_sql("SELECT pg_promote()");
     insert_records(&connect_minimal_store(standby.get_config()).await, 0..1).await;
