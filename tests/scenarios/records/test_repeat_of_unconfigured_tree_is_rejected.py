@@ -6,7 +6,7 @@ signer". With `--control`, the reload keeps the tree.
 
 import re
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path
 from support.processes import (
@@ -14,7 +14,6 @@ from support.processes import (
 )
 
 
-@known_issue
 def test_repeat_of_unconfigured_tree_is_rejected():
     topology = write_topology(["a", "b", "c"], {}, {"old": ["a", "b", "c"], "t": ["a", "b"]})
     with Cluster(topology) as cluster:

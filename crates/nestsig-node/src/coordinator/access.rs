@@ -3,11 +3,12 @@
 use super::call::{CallError, Caller, ErrorCode};
 use super::records::{ReservationRecord, SessionRecord};
 use super::store_queue::StoreReply;
-use super::trees::check_tree_access;
+use super::trees::Trees;
 
 /// Returns the record of `session_id`, if it exists and `caller` may read it.
 pub(super) fn authorize_session(
     caller: &Caller,
+    trees: &Trees,
     session_id: &str,
     reply: StoreReply,
 ) -> Result<SessionRecord, CallError> {
@@ -15,7 +16,7 @@ pub(super) fn authorize_session(
         CallError::new(ErrorCode::NotFound, format!("session {session_id:?} has no record"))
     })?;
     check_read_access(caller, &record.owner, session_id)?;
-    check_tree_access(caller, &record.tree)?;
+    trees.check_record_access(caller, &record.tree, &record.owner)?;
     Ok(record)
 }
 

@@ -182,7 +182,7 @@ impl ReservationCall {
                     commands.push(TreeCommand::CancelFamily { tree: None, owner, nonce_id }.into());
                 }
             })?;
-        let tree = self.trees.find_tree_by_key(caller, &record.tree_key, &record.tree)?;
+        let tree = self.trees.find_tree_by_key(caller, &record)?;
         let record = Arc::new(record);
         if self.intent == Intent::Release {
             check_owner(caller, &record.owner, &self.nonce_id)?;

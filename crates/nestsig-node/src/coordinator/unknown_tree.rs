@@ -1,0 +1,108 @@
+//! Calls that name a tree which is not configured.
+//!
+//! A record outlives its tree. Such a call starts nothing, but is rejected only after a linearizable read
+//! has found no record that it repeats.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use super::attempt::compute_request_digest;
+use super::call::{Answer, CallError, Caller, SignCall};
+use super::lookup::RecordReader;
+use super::records::{ReservationRecord, SessionOutcome, SessionRecord};
+use super::reservation::{report_conflict, restore_reservation};
+use super::store_queue::{StoreReply, StoreRequest};
+use super::task::{Commands, Event, Step, Task};
+use super::trees::Trees;
+
+pub(super) struct UnknownTreeSession {
+    caller: Arc<Caller>,
+    trees: Arc<Trees>,
+    call: SignCall,
+    /// The answer if the ID has no record that `caller` may use.
+    rejection: CallError,
+    reader: Option<RecordReader>,
+}
+
+impl UnknownTreeSession {
+    pub(super) fn new(
+        caller: Arc<Caller>,
+        trees: Arc<Trees>,
+        call: SignCall,
+        rejection: CallError,
+    ) -> Self {
+        Self { caller, trees, call, rejection, reader: None }
+    }
+
+    fn match_record(&self, reply: StoreReply) -> Result<RecordReader, CallError> {
+        let Self { caller, trees, call, .. } = self;
+        let may_use = |record: &SessionRecord| {
+            ([&*call.tree, &*record.tree].iter())
+                .all(|name| trees.check_record_access(caller, name, &record.owner).is_ok())
+        };
+        let record = reply.decode_read()?.filter(may_use).ok_or_else(|| self.rejection.clone())?;
+        let digest = match (call.expected_public_key, trees.get_removed_tree(&call.tree)) {
+            (Some(key), _) => Some(compute_request_digest(call, &key)),
+            (None, Some(tree)) => {
+                let key = tree.key.derive_key(&call.selector)?;
+                Some(compute_request_digest(call, &key.to_x_only_bytes()))
+            }
+            // Without the tree's key, the call's selector cannot be compared with the record.
+            (None, None) if *record.tree != *call.tree => None,
+            (None, None) if record.outcome == SessionOutcome::Erased => Some(record.request_digest),
+            (None, None) => Some(compute_request_digest(call, &record.public_key)),
+        };
+        RecordReader::for_repeat(record, caller, call, digest)
+    }
+}
+
+impl Task for UnknownTreeSession {
+    fn handle_event(&mut self, _: Instant, event: Event, commands: &mut Commands) -> Step<Answer> {
+        let session_id = &self.call.session_id;
+        match (&mut self.reader, event) {
+            (None, Event::Started { .. }) => {
+                commands.push(StoreRequest::read_record::<SessionRecord>(session_id).into());
+                Ok(None)
+            }
+            (None, Event::Stored(reply)) => {
+                let reader = self.match_record(reply)?;
+                self.reader.insert(reader).start(session_id, commands)
+            }
+            (Some(reader), Event::Stored(reply)) => {
+                reader.handle_reply(session_id, reply, commands)
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+pub(super) struct UnknownTreeReservation {
+    pub(super) caller: Arc<Caller>,
+    pub(super) trees: Arc<Trees>,
+    pub(super) nonce_id: String,
+    pub(super) tree_name: String,
+    pub(super) channel: u32,
+    /// The answer if the ID has no record of `caller`.
+    pub(super) rejection: CallError,
+}
+
+impl Task for UnknownTreeReservation {
+    fn handle_event(&mut self, _: Instant, event: Event, commands: &mut Commands) -> Step<Answer> {
+        let Self { caller, trees, nonce_id, tree_name, channel, rejection } = self;
+        let Event::Stored(reply) = event else {
+            commands.push(StoreRequest::read_record::<ReservationRecord>(nonce_id).into());
+            return Ok(None);
+        };
+        let record = reply.decode_read::<ReservationRecord>()?;
+        let record = record.filter(|record| record.owner == caller.name);
+        let record = record.ok_or_else(|| rejection.clone())?;
+        if *record.tree != **tree_name || record.channel != *channel || record.is_unreserved() {
+            return Err(report_conflict(nonce_id, &record));
+        }
+        let renamed_tree = trees.find_tree_by_key(caller, &record)?;
+        let removed_tree =
+            trees.get_removed_tree(tree_name).filter(|tree| tree.key_bytes == record.tree_key);
+        let reservation = restore_reservation(renamed_tree.as_deref().or(removed_tree), &record)?;
+        Ok(Some(Answer::Reservation(reservation)))
+    }
+}
