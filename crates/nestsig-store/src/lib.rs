@@ -30,7 +30,7 @@ pub use peer_status::{MAX_STATUS_BYTES, PeerStatus, PeerView, STATUS_LIFETIME, S
 pub use postgres::{ConnectError, PostgresConfig, PostgresStore};
 pub use record_store::{
     Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordStore,
-    SCAN_PAGE_KEYS, validate_entries, validate_keys,
+    SCAN_PAGE_KEYS, UNREADABLE_VALUE, validate_entries, validate_keys,
 };
 pub use reserved::{FIRST_CLIENT_KEY, HORIZON_KEY, VoidedPositions, is_reserved_key};
 pub use rocks::{OpenError, RocksConfig, RocksStore};

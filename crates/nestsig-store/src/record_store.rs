@@ -14,6 +14,9 @@ pub const MAX_BATCH_ENTRIES: usize = 65_536;
 /// Maximum number of keys that one scan returns.
 pub const SCAN_PAGE_KEYS: usize = 512;
 
+/// Stands for a value that cannot be read. No record has this encoding.
+pub const UNREADABLE_VALUE: &[u8] = &[0xff];
+
 /// A key with its value.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Entry {

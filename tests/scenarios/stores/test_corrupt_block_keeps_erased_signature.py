@@ -5,7 +5,7 @@ One byte of another session's block changes before the erasure. With `--control`
 
 import contextlib
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -21,7 +21,6 @@ from support.processes import (
 MIN_SESSION_COUNT = 36_000
 
 
-@known_issue
 def test_corrupt_block_keeps_erased_signature():
     with create_two_signer_cluster("--erasure-purge-delay-s", 1) as cluster:
         [coordinator] = cluster.find_processes("coordinator")

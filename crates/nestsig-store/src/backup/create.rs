@@ -11,19 +11,23 @@ use super::{BUFFER_BYTES, BackupError, BackupSource, get_parent_directory};
 use crate::rocks::change_log::Change;
 use crate::rocks::checkpoint::StoreView;
 use crate::rocks::directory::sync_path;
-use crate::{Entry, HORIZON_KEY, is_reserved_key};
+use crate::{Entry, HORIZON_KEY, StoreError, UNREADABLE_VALUE, is_reserved_key};
 
 /// Changed keys are sorted and deduplicated in runs of this many, which bounds the memory.
 const MAX_RUN_KEYS: usize = 1 << 20;
 
-/// Passes each client record that is durable in `source` to `visit_record`, in key order.
+/// Passes each client record that is durable in `source` to `visit_record`, in key order. An unreadable
+/// value is [`UNREADABLE_VALUE`].
 pub fn visit_records<E: From<BackupError>>(
     source: impl Into<BackupSource>,
     mut visit_record: impl FnMut(Entry) -> Result<(), E>,
 ) -> Result<(), E> {
     let view = source.into().open_checked_view(StoreView::open)?;
     for entry in view.iterate_records().map_err(BackupError::from)? {
-        let entry = entry.map_err(BackupError::from)?;
+        let entry = match entry {
+            Err(StoreError::UnreadableKey { key, .. }) => Entry::new(key, UNREADABLE_VALUE),
+            result => result.map_err(BackupError::from)?,
+        };
         if !is_reserved_key(&entry.key) {
             visit_record(entry)?;
         }
@@ -33,14 +37,18 @@ pub fn visit_records<E: From<BackupError>>(
 
 /// Writes every record that is durable in `source` to the new file `output_file`, with
 /// mode 0600, and returns the record count.
+///
+/// If values are unreadable, it fails with [`BackupError::UnreadableValues`], and writes another file in
+/// which their keys have [`UNREADABLE_VALUE`].
 pub fn create_backup(
     source: impl Into<BackupSource>,
     output_file: &Path,
 ) -> Result<u64, BackupError> {
     write_backup(source, output_file, None, |view, write_record| {
-        view.iterate_records()?.try_for_each(|entry| {
-            let Entry { key, value } = entry?;
-            write_record(key, Some(value))
+        view.iterate_records()?.try_for_each(|entry| match entry {
+            Ok(Entry { key, value }) => write_record(key, Ok(Some(value))),
+            Err(StoreError::UnreadableKey { key, cause }) => write_record(key, Err(cause)),
+            Err(error) => Err(error.into()),
         })
     })
 }
@@ -63,8 +71,9 @@ pub fn create_incremental_backup(
     })
 }
 
-/// Takes a key and its value, or `None` for a deleted record.
-type WriteRecord<'a> = dyn FnMut(Bytes, Option<Bytes>) -> Result<(), BackupError> + 'a;
+/// Takes a key and its value, `None` for a deleted record, or the reason why it is unreadable.
+type WriteRecord<'a> =
+    dyn FnMut(Bytes, Result<Option<Bytes>, String>) -> Result<(), BackupError> + 'a;
 
 /// Returns whether the change log leads from `base` to the state of `view`.
 fn write_changes(
@@ -73,7 +82,9 @@ fn write_changes(
     write_record: &mut WriteRecord,
 ) -> Result<bool, BackupError> {
     let mut write_run = |keys: BTreeSet<Bytes>| {
-        keys.into_iter().try_for_each(|key| write_record(key.clone(), view.get_record(&key)?))
+        keys.into_iter().try_for_each(|key| {
+            write_record(key.clone(), view.get_record(&key).map_err(|error| error.to_string()))
+        })
     };
     let (mut number, mut keys) = (base.number, BTreeSet::new());
     for entry in view.iterate_changes(base.number) {
@@ -112,19 +123,37 @@ fn write_backup(
     let output = BufWriter::with_capacity(BUFFER_BYTES, temporary_file.as_file());
     let header = BackupHeader { base, last_change: Some(view.read_last_change()?) };
     let mut writer = BackupWriter::new(output, header).map_err(convert_error)?;
-    let mut record_count = 0;
+    let (mut record_count, mut unreadable_count, mut first_cause) = (0, 0, None);
     write_records(&view, &mut |key, value| {
         // A restore creates another store, which needs only the horizon of this one.
         if is_reserved_key(&key) && key != HORIZON_KEY {
             return Ok(());
         }
         record_count += u64::from(key != HORIZON_KEY);
+        let value = match value {
+            Ok(value) => value,
+            Err(cause) if key == HORIZON_KEY => {
+                return Err(StoreError::UnreadableKey { key, cause }.into());
+            }
+            Err(cause) => {
+                unreadable_count += 1;
+                first_cause.get_or_insert(cause);
+                Some(Bytes::from_static(UNREADABLE_VALUE))
+            }
+        };
         writer.write_record(&key, value.as_deref()).map_err(convert_error)
     })?;
 
     writer.write_trailer().map_err(convert_error)?;
     temporary_file.as_file().sync_all().map_err(convert_error)?;
-    temporary_file.persist_noclobber(output_file).map_err(|error| convert_error(error.error))?;
+    let path = match first_cause {
+        Some(_) => output_file.with_added_extension("partial"),
+        None => output_file.into(),
+    };
+    (temporary_file.persist_noclobber(&path))
+        .map_err(|error| BackupError::from_io(&path)(error.error))?;
     sync_path(output_directory).map_err(convert_error)?;
-    Ok(record_count)
+    first_cause.map_or(Ok(record_count), |cause| {
+        Err(BackupError::UnreadableValues { path, unreadable_count, cause })
+    })
 }

@@ -45,6 +45,11 @@ pub enum BackupError {
         CHANGE_LOG_PERIOD.as_secs() / 3600
     )]
     UnusableBase { path: PathBuf },
+    #[error(
+        "{unreadable_count} records are unreadable, the first because {cause}; wrote the others to \
+         {path}, after whose restore the calls with those IDs still fail; keep the earlier backups"
+    )]
+    UnreadableValues { path: PathBuf, unreadable_count: u64, cause: String },
     #[error("{path} is an incremental backup, expected a full one")]
     MissingBase { path: PathBuf },
     #[error("{path} is not an incremental backup whose base is the previous input")]

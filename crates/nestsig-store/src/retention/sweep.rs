@@ -9,7 +9,10 @@ use uuid::Uuid;
 
 use crate::horizon::split_timed_key;
 use crate::reserved::{FIRST_CLIENT_KEY, Position};
-use crate::{Consistency, Horizon, RecordStore, SCAN_PAGE_KEYS, StoreError, is_reserved_key};
+use crate::{
+    Consistency, Horizon, RecordStore, SCAN_PAGE_KEYS, StoreError, UNREADABLE_VALUE,
+    is_reserved_key,
+};
 
 /// Bounds the time for which a deletion delays the inserts behind it.
 const MAX_KEYS_PER_DELETION: usize = 128;
@@ -17,7 +20,7 @@ const MAX_KEYS_PER_DELETION: usize = 128;
 /// Returns the keys to delete atomically on account of a key that the horizon covers.
 ///
 /// The second parameter returns a key's value, or `None` if that has yet to be read. The function
-/// then returns `None` as well, and is called again.
+/// then returns `None` as well, and is called again. A damaged value is [`UNREADABLE_VALUE`].
 pub type SelectExpiredKeys =
     fn(&[u8], &mut dyn FnMut(&Bytes) -> Option<Option<Bytes>>) -> Option<Vec<Bytes>>;
 
@@ -108,7 +111,11 @@ async fn select_groups(
             return Ok(groups);
         }
         let keys = Vec::from_iter(unread_keys);
-        let read_values = store.get(keys.clone(), Consistency::Linearizable).await?;
-        values.extend(keys.into_iter().zip(read_values));
+        match store.get(keys.clone(), Consistency::Linearizable).await {
+            Err(StoreError::UnreadableKey { key, .. }) if keys.contains(&key) => {
+                values.insert(key, Some(Bytes::from_static(UNREADABLE_VALUE)));
+            }
+            result => values.extend(keys.into_iter().zip(result?)),
+        }
     }
 }

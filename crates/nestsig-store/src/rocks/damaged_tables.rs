@@ -1,17 +1,26 @@
 //! Table files that a compaction could not read.
 //!
 //! RocksDB refuses all writes after such a compaction, and would repeat it after each reopen. An
-//! empty file `NUMBER.damaged` therefore marks the table file. While it exists, purges and the
-//! compactions of its column family are suspended, and only reads of the damaged block fail.
+//! empty file `NUMBER.damaged` therefore marks the table file. After each open, the compactions of its
+//! column family are suspended until it has been read without an error, and only reads of the damaged block
+//! fail. A purge of values cannot wait, so it [replaces](super::corrupt_block) their corrupt blocks.
 
-use std::fs::{self, File};
+use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
 use rocksdb::{DB, LiveFile, ReadOptions};
 
 use super::Engine;
+use super::corrupt_block::{CorruptBlock, evict_cached_pages, list_saved_blocks};
+use super::layout::VALUES_COLUMN_FAMILY;
+use super::purge::is_purge_due;
 use crate::StoreError;
+
+const MARKER_EXTENSION: &str = "damaged";
+/// More corrupt blocks than this suggest a fault of the device, which may return the right bytes later.
+const MAX_SAVED_BLOCK_COUNT: usize = 64;
 
 /// Returns the marked table files of `rocksdb`.
 pub(super) fn list_damaged_tables(
@@ -35,37 +44,64 @@ pub(super) fn mark_damaged_table(engine: &Engine, write_error: &StoreError) {
     }
 }
 
-/// Reads the marked files again. Logs those that still fail, and otherwise resumes compactions.
-pub(super) fn verify_damaged_tables(engine: &Engine) -> Result<(), StoreError> {
-    let mut files = engine.damaged_tables.lock().clone();
-    let mut is_damaged = false;
+/// Reads the marked files again, and resumes compactions if all are readable. Returns what is still damaged.
+pub(super) fn verify_damaged_tables(engine: &Engine) -> Result<Vec<String>, StoreError> {
+    let (mut files, mut problems) = (engine.damaged_tables.lock().clone(), Vec::new());
     for file in &mut files {
-        match read_table_range(engine, file) {
+        match repair_table(engine, file) {
             Ok(()) => {}
-            Err(StoreError::ShutDown) => return Ok(()),
-            Err(error) => {
-                is_damaged = true;
-                tracing::error!(
-                    %error,
-                    "a table file of the record store is damaged; calls that need the block fail, \
-                     and erased values stay on disk until the store is restored or the member emptied"
-                );
-            }
+            Err(StoreError::ShutDown) => return Ok(Vec::new()),
+            Err(error) => problems.push(format!(
+                "compactions and purges of column family {:?} are suspended: {error}",
+                file.column_family_name
+            )),
         }
     }
-    if !is_damaged {
+    if problems.is_empty() {
         for file in files.drain(..) {
             let column_family = engine.get_column_family(&file.column_family_name)?;
             engine
                 .as_raw()
                 .set_options_cf(column_family, &[("disable_auto_compactions", "false")])?;
-            // A marker that stays only repeats this verification after the next start.
-            let _ = fs::remove_file(get_marker_path(&engine.directory, &file));
             tracing::info!(name = file.name, "a table file of the record store is readable again");
         }
     }
     *engine.damaged_tables.lock() = files;
-    Ok(())
+    let saved_paths = list_saved_blocks(&engine.directory).map_err(convert_io_error)?;
+    problems.extend(
+        (saved_paths.iter()).map(|path| format!("a corrupt block was moved to {}", path.display())),
+    );
+    Ok(problems)
+}
+
+/// Reads the key range of `file`, and replaces the corrupt blocks that keep a due purge from starting.
+fn repair_table(engine: &Engine, file: &mut LiveFile) -> Result<(), StoreError> {
+    let directory = &engine.directory;
+    let mut result = read_table_range(engine, file);
+    // A block takes two steps.
+    for _ in 0..2 * MAX_SAVED_BLOCK_COUNT {
+        let Some(block) = result.as_ref().err().and_then(CorruptBlock::parse_error) else { break };
+        if file.column_family_name != VALUES_COLUMN_FAMILY
+            || !is_purge_due(engine)?
+            || list_saved_blocks(directory).map_err(convert_io_error)?.len() > MAX_SAVED_BLOCK_COUNT
+        {
+            break;
+        }
+        evict_cached_pages(&block.table_path).map_err(convert_io_error)?;
+        if read_table_range(engine, file) == result {
+            // The range of one file also covers others.
+            File::create(block.table_path.with_extension(MARKER_EXTENSION))
+                .map_err(convert_io_error)?;
+            engine.retire_addresses()?;
+            block.replace_with_empty_block(directory).map_err(convert_io_error)?;
+        }
+        result = read_table_range(engine, file);
+    }
+    result
+}
+
+fn convert_io_error(error: io::Error) -> StoreError {
+    StoreError::Unavailable(format!("cannot replace a corrupt block: {error}"))
 }
 
 /// Reads the key range of `file`, and advances its `start_key`, so a repeat starts at the damage.
@@ -91,5 +127,5 @@ fn read_table_range(engine: &Engine, file: &mut LiveFile) -> Result<(), StoreErr
 }
 
 fn get_marker_path(directory: &Path, file: &LiveFile) -> PathBuf {
-    directory.join(file.name.trim_start_matches('/')).with_extension("damaged")
+    directory.join(file.name.trim_start_matches('/')).with_extension(MARKER_EXTENSION)
 }

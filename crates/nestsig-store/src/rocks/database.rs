@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 
 use super::change_log::trim_change_log;
 use super::checkpoint::{CheckpointServer, REQUEST_POLL_INTERVAL};
+use super::corrupt_block::list_saved_blocks;
 use super::damaged_tables::verify_damaged_tables;
 use super::engine::OpenMode;
 use super::maintenance::PeriodicTask;
@@ -21,7 +22,9 @@ use crate::StoreError;
 const WATERMARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const CHANGE_LOG_TRIM_INTERVAL: Duration = Duration::from_mins(10);
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const DAMAGE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// Also the least time for which a read error must last before its block is replaced.
+const DAMAGE_CHECK_INTERVAL: Duration = Duration::from_millis(2500);
+const DAMAGE_CHECKS_PER_REPORT: u64 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Larger reads would occupy an async worker thread for more than about 0.3 ms in a large store.
 const MAX_INLINE_READ_KEYS: usize = 16;
@@ -133,9 +136,21 @@ fn spawn_tasks(engine: &Arc<Engine>, config: &RocksConfig) -> io::Result<Vec<Per
             }
         })?,
     ];
-    if !engine.damaged_tables.lock().is_empty() {
-        let engine = Arc::clone(engine);
-        let verify_tables = move || verify_damaged_tables(&engine);
+    if !engine.damaged_tables.lock().is_empty() || !list_saved_blocks(&config.directory)?.is_empty()
+    {
+        let (engine, mut check_count) = (Arc::clone(engine), 0);
+        let verify_tables = move || {
+            let problems = verify_damaged_tables(&engine)?.join("; ");
+            if !problems.is_empty() && check_count % DAMAGE_CHECKS_PER_REPORT == 0 {
+                tracing::error!(
+                    problems,
+                    "a table file of the record store is damaged; calls that need the block fail until \
+                     the store is restored or the member emptied"
+                );
+            }
+            check_count += 1;
+            Ok::<_, StoreError>(())
+        };
         tasks.push(PeriodicTask::spawn("store-damage", DAMAGE_CHECK_INTERVAL, verify_tables)?);
     }
     Ok(tasks)

@@ -323,6 +323,15 @@ impl Engine {
         self.sync()
     }
 
+    /// Keeps every address so far from being used again, even if its value is lost while a key points to it.
+    pub(super) fn retire_addresses(&self) -> Result<(), StoreError> {
+        // An open continues after the last value, and no key points to this one, so nothing deletes it.
+        let address = self.next_address.fetch_add(1, Ordering::Relaxed);
+        let mut batch = WriteBatch::default();
+        batch.put_cf(self.get_column_family(VALUES_COLUMN_FAMILY)?, address.to_be_bytes(), [0]);
+        self.write(batch, Durability::Synced)
+    }
+
     /// Makes all earlier [`Durability::Buffered`] writes durable.
     pub fn sync(&self) -> Result<(), StoreError> {
         self.write(WriteBatch::default(), Durability::Synced)
@@ -365,6 +374,9 @@ fn open_rocksdb(
         }
         let damaged_tables = list_damaged_tables(&read_only, directory)
             .map_err(|error| OpenError::from_rocksdb(directory, error))?;
+        if !damaged_tables.is_empty() {
+            options.allow_missing_entries();
+        }
         options.uncompacted_names =
             damaged_tables.into_iter().map(|file| file.column_family_name).collect();
         truncate_invalid_tails(directory).map_err(convert_io_error)?;
@@ -377,8 +389,16 @@ fn open_rocksdb(
         .map_err(|error| OpenError::from_rocksdb(directory, error))
 }
 
+/// It also exceeds every deleted address that a table file still has. Otherwise the loss of a new value's
+/// block could reveal an old value in its place.
 fn read_next_address(rocksdb: &DB) -> Result<u64, rocksdb::Error> {
     let values = rocksdb.cf_handle(VALUES_COLUMN_FAMILY);
     let last_item = values.and_then(|values| rocksdb.iterator_cf(values, IteratorMode::End).next());
-    Ok(last_item.transpose()?.map_or(0, |(key, value)| decode_integer(&key) + value.len() as u64))
+    let end_address =
+        last_item.transpose()?.map_or(0, |(key, value)| decode_integer(&key) + value.len() as u64);
+    let files = rocksdb.live_files()?.into_iter();
+    let last_keys = files
+        .filter(|file| file.column_family_name == VALUES_COLUMN_FAMILY)
+        .filter_map(|file| file.end_key);
+    Ok(last_keys.map(|key| decode_integer(&key) + 1).fold(end_address, u64::max))
 }

@@ -72,7 +72,7 @@ pub(super) fn resolve_value(
     }
 }
 
-/// Yields records in key order.
+/// Yields records in key order. It continues after [`StoreError::UnreadableKey`].
 pub(crate) struct RecordIterator<'db> {
     rocksdb: &'db DB,
     cursor: DBRawIterator<'db>,
@@ -102,11 +102,15 @@ impl<'db> RecordIterator<'db> {
 
     fn read_record(&mut self) -> Result<Option<Entry>, StoreError> {
         while let Some((key, content)) = self.cursor.item() {
-            let entry = resolve_value(self.rocksdb, key, content)?
-                .map(|located| Entry::new(Bytes::copy_from_slice(key), located.value));
+            let key = Bytes::copy_from_slice(key);
+            let result = resolve_value(self.rocksdb, &key, content);
             self.cursor.next();
-            if entry.is_some() {
-                return Ok(entry);
+            match result {
+                Ok(Some(located)) => return Ok(Some(Entry::new(key, located.value))),
+                Ok(None) => {}
+                Err(error) => {
+                    return Err(StoreError::UnreadableKey { key, cause: error.to_string() });
+                }
             }
         }
         self.cursor.status()?;

@@ -7,6 +7,7 @@ mod absent_keys;
 mod batch;
 pub(crate) mod change_log;
 pub(crate) mod checkpoint;
+mod corrupt_block;
 mod damaged_tables;
 mod database;
 mod deleted_files;

@@ -111,15 +111,19 @@ pub(super) fn is_purge_pending(rocksdb: &DB) -> Result<bool, rocksdb::Error> {
 
 impl Engine {
     /// Rewrites the table files that hold erased values, and the extra column families. An open
-    /// iterator or snapshot keeps the values that it can see on disk.
+    /// iterator or snapshot keeps the values that it can see on disk. Damage outside the column family of
+    /// the values postpones only its own part to the next purge.
     pub fn purge(&self) -> Result<(), StoreError> {
         let end_index = read_queue_end(self.as_raw())?;
         self.flush()?;
-        let mut segments = BTreeSet::new();
+        let (mut segments, mut postponed_targets) = (BTreeSet::new(), BTreeSet::new());
         for item in iterate_queue(self.as_raw(), IteratorMode::Start) {
             match item? {
                 (index, _) if index >= end_index => break,
                 (_, PurgeTarget::Segment(index)) => _ = segments.insert(index),
+                (_, target) if self.has_damaged_table(RECORDS_COLUMN_FAMILY) => {
+                    postponed_targets.insert(target);
+                }
                 (_, PurgeTarget::InlineValue(key)) => {
                     self.compact_range(RECORDS_COLUMN_FAMILY, Some((&key, &key)))?;
                 }
@@ -138,20 +142,29 @@ impl Engine {
         self.merge_split_keys()?;
         let mut batch = WriteBatch::default();
         batch.delete_range(build_queue_key(0), build_queue_key(end_index));
-        self.write(batch, Durability::Synced)?;
-        (self.column_family_names.iter())
+        self.purge_queue.push_targets(&mut batch, &postponed_targets);
+        let (postponed_names, names): (Vec<_>, Vec<_>) = (self.column_family_names.iter())
             .filter(|name| {
                 ![RECORDS_COLUMN_FAMILY, VALUES_COLUMN_FAMILY, CHANGES_COLUMN_FAMILY]
                     .contains(&name.as_str())
             })
-            .try_for_each(|name| self.compact_range(name, None))
+            .partition(|name| self.has_damaged_table(name));
+        if !postponed_names.is_empty() {
+            batch.put(PURGE_REQUEST_KEY, []);
+        }
+        self.write(batch, Durability::Synced)?;
+        names.into_iter().try_for_each(|name| self.compact_range(name, None))
+    }
+
+    fn has_damaged_table(&self, column_family_name: &str) -> bool {
+        self.damaged_tables.lock().iter().any(|file| file.column_family_name == column_family_name)
     }
 
     /// RocksDB moves two files to the last level unmerged if one ends with a key's newer version and
     /// the other starts with its older one.
     fn merge_split_keys(&self) -> Result<(), StoreError> {
         let mut files = self.as_raw().live_files()?;
-        files.retain(|file| file.level > 0);
+        files.retain(|file| file.level > 0 && !self.has_damaged_table(&file.column_family_name));
         files.sort_by_cached_key(|file| {
             (
                 file.column_family_name.clone(),
@@ -184,12 +197,7 @@ impl Engine {
         bounds: Option<(&[u8], &[u8])>,
         rewrites_last_level: bool,
     ) -> Result<(), StoreError> {
-        if self
-            .damaged_tables
-            .lock()
-            .iter()
-            .any(|file| file.column_family_name == column_family_name)
-        {
+        if self.has_damaged_table(column_family_name) {
             let message = format!("column family {column_family_name:?} has a damaged table file");
             return Err(StoreError::Unavailable(message));
         }
@@ -221,7 +229,7 @@ pub(super) fn run_due_purge(engine: &Engine, delay: Duration) -> Result<(), Stor
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let latest_start = now.saturating_add(delay);
     match read_start_time(engine)? {
-        Some(start) if start <= now && engine.damaged_tables.lock().is_empty() => {
+        Some(start) if start <= now && !engine.has_damaged_table(VALUES_COLUMN_FAMILY) => {
             // An erasure that commits after this deletion requests the next purge.
             delete_metadata(engine, PURGE_REQUEST_KEY)?;
             engine.purge()?;
@@ -235,6 +243,12 @@ pub(super) fn run_due_purge(engine: &Engine, delay: Duration) -> Result<(), Stor
         }
         _ => Ok(()),
     }
+}
+
+/// Returns whether the start time of a purge has passed.
+pub(super) fn is_purge_due(engine: &Engine) -> Result<bool, StoreError> {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Ok(read_start_time(engine)?.is_some_and(|start| start <= now))
 }
 
 fn read_start_time(engine: &Engine) -> Result<Option<Duration>, StoreError> {

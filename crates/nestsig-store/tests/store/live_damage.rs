@@ -4,15 +4,20 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
-use nestsig_store::backup::create_backup;
-use nestsig_store::rocks::{Database, Durability};
+use nestsig_store::backup::{BackupError, create_backup, restore_backup};
+use nestsig_store::retention::sweep_store;
+use nestsig_store::rocks::{Database, Durability, RECORDS_COLUMN_FAMILY};
 use nestsig_store::testing::{copy_directory, generate_entry};
-use nestsig_store::{Consistency, Entry, RecordStore, RocksConfig, RocksStore, StoreError};
+use nestsig_store::{
+    Consistency, Entry, Horizon, RecordStore, RocksConfig, RocksStore, StoreError, UNREADABLE_VALUE,
+};
 use tempfile::tempdir;
 
 use crate::support::{
-    assert_records_present, erase_record, insert_records, is_value_on_disk, open_store, wait_until,
+    assert_records_present, build_timed_key, erase_record, insert_records, is_value_on_disk,
+    open_store, wait_until,
 };
 
 /// Their values exceed the 4 MiB that start-up verifies.
@@ -29,6 +34,10 @@ fn list_paths(directory: &Path, pattern: &str) -> Vec<PathBuf> {
 async fn create_damaged_store(directory: &Path) -> (PathBuf, Vec<u8>) {
     insert_records(&open_store(directory), 0..RECORD_COUNT).await;
     erase_record(&open_store(directory), 0).await;
+    damage_table(directory)
+}
+
+fn damage_table(directory: &Path) -> (PathBuf, Vec<u8>) {
     let paths = list_paths(directory, ".sst").into_iter();
     let path = paths.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
     let (intact_table, value) = (fs::read(&path).unwrap(), generate_entry(DAMAGED_INDEX).value);
@@ -36,6 +45,109 @@ async fn create_damaged_store(directory: &Path) -> (PathBuf, Vec<u8>) {
     table[intact_table.windows(value.len()).rposition(|window| window == value).unwrap()] ^= 1;
     fs::write(&path, table).unwrap();
     (path, intact_table)
+}
+
+fn open_purging_store(directory: &Path) -> RocksStore {
+    RocksStore::open(RocksConfig {
+        erasure_purge_delay: Duration::ZERO,
+        ..RocksConfig::new(directory)
+    })
+    .unwrap()
+}
+
+/// Returns the indexes of the records whose reads fail, and asserts that the others are intact.
+async fn list_unreadable_indexes(store: &RocksStore) -> Vec<u64> {
+    let mut indexes = Vec::new();
+    for index in 1..RECORD_COUNT {
+        let Entry { key, value } = generate_entry(index);
+        match store.get(vec![key], Consistency::Local).await {
+            Ok(values) if values != [Some(UNREADABLE_VALUE.into())] => {
+                assert_eq!(values, [Some(value)])
+            }
+            _ => indexes.push(index),
+        }
+    }
+    indexes
+}
+
+#[tokio::test]
+async fn purge_rewrites_a_table_with_a_corrupt_block_and_loses_no_key_or_other_value() {
+    let directory = tempdir().unwrap();
+    let (table_path, _) = create_damaged_store(directory.path()).await;
+    let damaged_table = fs::read(&table_path).unwrap();
+    let unreadable_indexes = list_unreadable_indexes(&open_store(directory.path())).await;
+    assert!(unreadable_indexes.contains(&DAMAGED_INDEX) && unreadable_indexes.len() < 200);
+
+    let store = open_purging_store(directory.path());
+    wait_until("the table file is compacted", async || !table_path.exists()).await;
+    assert!(!is_value_on_disk(directory.path(), 0));
+    let [block_path] = &list_paths(directory.path(), ".block")[..] else { panic!("no block") };
+    let block = fs::read(block_path).unwrap();
+    assert!(damaged_table.windows(block.len()).any(|window| window == block));
+    assert_eq!(list_unreadable_indexes(&store).await, unreadable_indexes);
+
+    // Without the later values, new ones would get the addresses to which the damaged keys point.
+    let later_indexes = unreadable_indexes.last().unwrap() + 1..RECORD_COUNT;
+    let later_keys = later_indexes.map(|index| generate_entry(index).key).collect();
+    store.expire(Horizon::default(), later_keys).await.unwrap();
+    drop(store);
+    let store = open_store(directory.path());
+    insert_records(&store, RECORD_COUNT..RECORD_COUNT + 200).await;
+    store.insert_if_absent(vec![generate_entry(DAMAGED_INDEX)]).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn damaged_keys_do_not_postpone_the_purge_of_values() {
+    let directory = tempdir().unwrap();
+    insert_records(&open_store(directory.path()), 0..10).await;
+    erase_record(&open_store(directory.path()), 0).await;
+    let config = RocksConfig::new(directory.path());
+    for file in Database::open(&config, &[]).unwrap().as_raw().live_files().unwrap() {
+        if file.column_family_name == RECORDS_COLUMN_FAMILY {
+            fs::write(directory.path().join(&file.name[1..]).with_extension("damaged"), "")
+                .unwrap();
+        }
+    }
+    Database::open(&config, &[]).unwrap().purge().unwrap();
+    assert!(!is_value_on_disk(directory.path(), 0));
+}
+
+#[tokio::test]
+async fn backup_of_a_damaged_store_fails_but_saves_every_key_and_readable_value() {
+    let parent = tempdir().unwrap();
+    let [directory, restored, file] =
+        ["store", "restored", "backup"].map(|name| parent.path().join(name));
+    create_damaged_store(&directory).await;
+    let Err(BackupError::UnreadableValues { path, unreadable_count, .. }) =
+        create_backup(&directory, &file)
+    else {
+        panic!("the backup reports no unreadable value")
+    };
+    assert!(!file.exists());
+    restore_backup(&[path], &restored).unwrap();
+    let expected = list_unreadable_indexes(&open_store(&directory)).await;
+    assert_eq!(unreadable_count, expected.len() as u64);
+    assert_eq!(list_unreadable_indexes(&open_store(&restored)).await, expected);
+}
+
+#[tokio::test]
+async fn sweep_continues_past_an_unreadable_value() {
+    let directory = tempdir().unwrap();
+    let entries = (0..RECORD_COUNT)
+        .map(|index| Entry::new(build_timed_key("s", index), generate_entry(index).value));
+    open_store(directory.path()).insert_if_absent(entries.collect()).await.unwrap();
+    drop(open_store(directory.path()));
+    damage_table(directory.path());
+    let (store, horizon) =
+        (open_store(directory.path()), Horizon { time_ms: RECORD_COUNT, clock_ms: RECORD_COUNT });
+    sweep_store(&store, horizon, |key, get_value| {
+        let key = Bytes::copy_from_slice(key);
+        Some(if get_value(&key)?.unwrap() == UNREADABLE_VALUE { vec![] } else { vec![key] })
+    })
+    .await
+    .unwrap();
+    let keys = store.scan_keys("s".into()).await.unwrap();
+    assert!(keys.contains(&build_timed_key("s", DAMAGED_INDEX)) && keys.len() < 200);
 }
 
 #[tokio::test]
@@ -61,13 +173,14 @@ async fn damaged_table_is_not_compacted_again_until_it_is_readable() {
         assert_eq!(database.sync().is_ok(), is_damage_known);
     }
 
-    let store =
-        RocksStore::open(RocksConfig { erasure_purge_delay: Duration::ZERO, ..config }).unwrap();
+    let store = RocksStore::open(config).unwrap();
     insert_records(&store, RECORD_COUNT..RECORD_COUNT + 1).await;
     assert_records_present(&store, 1..1000).await;
     store.get(vec![generate_entry(DAMAGED_INDEX).key], Consistency::Local).await.unwrap_err();
 
     fs::write(&table_path, intact_table).unwrap();
+    drop(store);
+    let store = open_purging_store(directory.path());
     wait_until("the table file is compacted", async || !table_path.exists()).await;
     assert!(!is_value_on_disk(directory.path(), 0));
     assert_records_present(&store, DAMAGED_INDEX..RECORD_COUNT + 1).await;

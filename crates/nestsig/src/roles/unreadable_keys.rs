@@ -4,6 +4,10 @@ use bytes::Bytes;
 use nestsig_node::coordinator::{StoreOperation, UNREADABLE_VALUE};
 use nestsig_store::StoreError;
 
+// A restored backup may hold the store's placeholder, which the coordinator must recognize.
+const _: () =
+    assert!(matches!((UNREADABLE_VALUE, nestsig_store::UNREADABLE_VALUE), ([a], [b]) if *a == *b));
+
 /// The indexes at which keys were removed from an operation, in the order of their removal.
 #[derive(Default)]
 pub(super) struct UnreadableKeys(Vec<usize>);

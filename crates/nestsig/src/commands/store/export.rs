@@ -2,7 +2,7 @@
 
 use std::io::{self, BufWriter, Write};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use nestsig_node::coordinator::call::Culprit;
 use nestsig_node::coordinator::records::{
@@ -12,6 +12,7 @@ use nestsig_node::coordinator::records::{
 use nestsig_store::backup::{BackupSource, visit_records};
 use nestsig_store::{
     Consistency, Entry, FIRST_CLIENT_KEY, PostgresConfig, PostgresStore, RecordStore,
+    UNREADABLE_VALUE,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -28,30 +29,58 @@ struct Line<'a> {
 }
 
 pub(super) fn export_directory(source: BackupSource) -> Result<()> {
-    let mut output = BufWriter::new(io::stdout().lock());
-    visit_records(source, |entry| write_line(&mut output, entry))?;
-    Ok(output.flush()?)
+    let mut output = LineWriter::new();
+    visit_records(source, |entry| output.write_line(entry))?;
+    output.finish_export()
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn export_postgres(config: PostgresConfig) -> Result<()> {
     let store = PostgresStore::connect(config).await?;
-    let mut output = BufWriter::new(io::stdout().lock());
+    let mut output = LineWriter::new();
     let mut start_key = Bytes::from_static(FIRST_CLIENT_KEY);
     loop {
         let keys = store.scan_keys(start_key).await?;
-        let Some(last_key) = keys.last() else { return Ok(output.flush()?) };
+        let Some(last_key) = keys.last() else { return output.finish_export() };
         start_key = [&last_key[..], &[0]].concat().into();
         let values = store.get(keys.clone(), Consistency::Linearizable).await?;
         (keys.into_iter().zip(values))
             .filter_map(|(key, value)| Some(Entry { key, value: value? }))
-            .try_for_each(|entry| write_line(&mut output, entry))?;
+            .try_for_each(|entry| output.write_line(entry))?;
     }
 }
 
-fn write_line(output: &mut impl Write, Entry { key, value }: Entry) -> Result<()> {
-    let line = build_line(&key, value).with_context(|| format!("cannot decode record {key:?}"))?;
-    Ok(writeln!(output, "{}", serde_json::to_string(&line)?)?)
+/// Prints every readable record, and fails afterwards if there was another.
+struct LineWriter {
+    output: BufWriter<io::StdoutLock<'static>>,
+    unreadable_count: u64,
+}
+
+impl LineWriter {
+    fn new() -> Self {
+        Self { output: BufWriter::new(io::stdout().lock()), unreadable_count: 0 }
+    }
+
+    fn write_line(&mut self, Entry { key, value }: Entry) -> Result<()> {
+        if value == UNREADABLE_VALUE {
+            self.unreadable_count += 1;
+            eprintln!("record {key:?} is unreadable");
+            return Ok(());
+        }
+        let line =
+            build_line(&key, value).with_context(|| format!("cannot decode record {key:?}"))?;
+        Ok(writeln!(self.output, "{}", serde_json::to_string(&line)?)?)
+    }
+
+    fn finish_export(mut self) -> Result<()> {
+        self.output.flush()?;
+        ensure!(
+            self.unreadable_count == 0,
+            "the export lacks {} unreadable records",
+            self.unreadable_count
+        );
+        Ok(())
+    }
 }
 
 fn build_line(key: &[u8], value: Bytes) -> Result<Line<'_>> {

@@ -1,0 +1,91 @@
+//! Moves a corrupt block of values out of its table file, so that the file can be compacted again.
+//!
+//! RocksDB can neither skip such a block nor drop a file of level 0. The block's bytes are therefore saved
+//! as `NUMBER-OFFSET.block`, and an empty block takes their place. No key is lost: the keys are in another
+//! column family, where each still points to its value, so its calls keep failing.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use tempfile::NamedTempFile;
+
+use super::directory::{list_files, sync_path};
+use crate::StoreError;
+
+const SAVED_BLOCK_EXTENSION: &str = "block";
+/// A block is followed by one byte for its compression type, and then by its checksum.
+const CHECKSUM_BYTES: usize = 4;
+
+/// A data block whose checksum is wrong.
+pub(super) struct CorruptBlock {
+    pub(super) table_path: PathBuf,
+    offset: u64,
+    /// Includes the compression type.
+    length: usize,
+    /// What must be added to the stored checksum to make it match the block.
+    checksum_difference: u32,
+}
+
+impl CorruptBlock {
+    /// Parses the error of a read. RocksDB's C API reports a block's position in no other form.
+    pub(super) fn parse_error(error: &StoreError) -> Option<Self> {
+        let message = error.to_string();
+        let (_, text) = message.split_once("block checksum mismatch: stored")?;
+        let (_, text) = text.split_once(" = ")?;
+        let (stored, text) = text.split_once(", computed = ")?;
+        // Type 4 is XXH3, whose values the message shows unmasked.
+        let (computed, text) = text.split_once(", type = 4  in ")?;
+        let (text, length) = text.strip_suffix(", block_type = Data")?.rsplit_once(" size ")?;
+        let (table_path, offset) = text.rsplit_once(" offset ")?;
+        Some(Self {
+            table_path: table_path.into(),
+            offset: offset.parse().ok()?,
+            length: length.parse::<usize>().ok()? + 1,
+            checksum_difference: computed.parse::<u32>().ok()?.wrapping_sub(stored.parse().ok()?),
+        })
+    }
+
+    /// Saves the block and fills it with zeros, which is an uncompressed block without entries. If it is
+    /// already empty, corrects its checksum, which only the error of that later read reveals.
+    pub(super) fn replace_with_empty_block(&self, directory: &Path) -> io::Result<()> {
+        let table = File::options().read(true).write(true).open(&self.table_path)?;
+        let mut content = vec![0; self.length + CHECKSUM_BYTES];
+        table.read_exact_at(&mut content, self.offset)?;
+        self.save_content(directory, &content)?;
+        let (block, checksum) =
+            content.split_last_chunk_mut::<CHECKSUM_BYTES>().ok_or(io::ErrorKind::InvalidData)?;
+        if block.iter().all(|byte| *byte == 0) {
+            *checksum =
+                u32::from_le_bytes(*checksum).wrapping_add(self.checksum_difference).to_le_bytes();
+        }
+        block.fill(0);
+        table.write_all_at(&content, self.offset)?;
+        table.sync_data()
+    }
+
+    /// Keeps the content that an earlier call has saved.
+    fn save_content(&self, directory: &Path, content: &[u8]) -> io::Result<()> {
+        let number = self.table_path.file_stem().unwrap_or_default().to_string_lossy();
+        let path = directory.join(format!("{number}-{}.{SAVED_BLOCK_EXTENSION}", self.offset));
+        if !path.try_exists()? {
+            let mut file = NamedTempFile::new_in(directory)?;
+            file.write_all(content)?;
+            file.as_file().sync_all()?;
+            file.persist(path)?;
+        }
+        sync_path(directory)
+    }
+}
+
+/// Returns the files that hold the bytes of replaced blocks.
+pub(super) fn list_saved_blocks(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    list_files(directory, SAVED_BLOCK_EXTENSION)
+}
+
+/// Makes the next read of `path` reach the disk, since only the copy in memory may be corrupt.
+pub(super) fn evict_cached_pages(path: &Path) -> io::Result<()> {
+    Ok(posix_fadvise(&File::open(path)?, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?)
+}
