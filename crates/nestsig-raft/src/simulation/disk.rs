@@ -218,6 +218,7 @@ impl RecordDatabase for MemoryDisk {
                 // The simulation has no coordinator, and so no bookmarks or recovery.
                 Change::DeleteReservedRecords
                 | Change::AcceptLoss(_)
+                | Change::StoreRequiredHorizon
                 | Change::RequireHorizon(_) => {}
             }
         }

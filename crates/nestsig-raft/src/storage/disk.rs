@@ -69,6 +69,8 @@ pub(crate) enum Change<'a> {
     Delete(&'a Bytes),
     /// Precedes deletions that the stored horizon does not cover yet.
     RequireHorizon(Horizon),
+    /// Stores the horizon of the last [`Self::RequireHorizon`].
+    StoreRequiredHorizon,
     /// Removes the identity of the empty embedded store that a new member may start with.
     DeleteReservedRecords,
     AcceptLoss(&'a VoidedPositions),

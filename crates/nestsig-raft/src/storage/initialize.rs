@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use nestsig_store::rocks::Database;
+use nestsig_store::rocks::{Database, Durability};
 use nestsig_store::{OpenError, VoidedPositions};
 use openraft::BasicNode;
 
@@ -59,6 +59,11 @@ pub fn recover_store(config: &ReplicationConfig, positions: &VoidedPositions) ->
         return Err(no_data_error);
     }
     let storage = Storage { log: config.database.open_log()?, state_machine };
+    // Otherwise the log could insert another value for a key that a partial snapshot has deleted.
+    storage
+        .state_machine
+        .database
+        .write_changes(&[Change::StoreRequiredHorizon], Durability::Synced)?;
     // Any entry in the log may have been acknowledged, even if this member never learned that.
     storage.apply_log(u64::MAX)?;
     write_initial_state(config, &storage, membership, Some(Change::AcceptLoss(positions)))

@@ -4,12 +4,16 @@ use bytes::Bytes;
 use nestsig_store::backup::create_backup;
 use nestsig_store::testing::{check_expiry, is_on_disk, wait_for_value, wait_until};
 use nestsig_store::{Entry, HORIZON_KEY, Horizon, RecordStore, VoidedPositions};
+use openraft::EntryPayload;
 
 use super::cluster::Cluster;
 use crate::history::History;
 use crate::recover_store;
 use crate::simulation::workload::{encode_key, is_tombstone_of};
+use crate::storage::Storage;
+use crate::storage::disk::Mutation;
 use crate::storage::snapshot::SnapshotMerge;
+use crate::types::{Command, LogEntry, Records};
 
 const HORIZON: Horizon = Horizon { time_ms: 100, clock_ms: 100 };
 
@@ -93,4 +97,31 @@ async fn interrupted_snapshot_prevents_a_backup_and_gives_a_recovery_its_horizon
     let insert = async || cluster.get_store(0).insert_if_absent(vec![entry.clone()]).await.ok();
     assert_eq!(wait_for_value("an insert", insert).await, [None]);
     cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn recovery_replays_no_insert_of_a_key_that_an_interrupted_snapshot_has_deleted() {
+    let cluster = Cluster::create_running(1).await;
+    let (key, store) = (encode_key(2), cluster.get_store(0));
+    let insert = async || store.insert_if_absent(vec![Entry::new(key.clone(), "first")]).await.ok();
+    wait_for_value("an insert", insert).await;
+    cluster.crash_all().await;
+
+    let Storage { log, state_machine } = cluster.open_storage(0);
+    let mut applied = state_machine.get_applied();
+    let mut log_id = log.read_summary().unwrap().last.unwrap();
+    log_id.index += 1;
+    let payload =
+        EntryPayload::Normal(Command::Insert(Records([Entry::new(key.clone(), "second")].into())));
+    log.write_mutations(&[Mutation::Append(LogEntry { log_id, payload })]).unwrap();
+    applied.log_id.as_mut().unwrap().index += 10;
+    let page = [Entry::new(HORIZON_KEY, HORIZON.encode()), Entry::new(encode_key(3), "value")];
+    SnapshotMerge::new(state_machine, is_tombstone_of, applied, History::default())
+        .merge_page(&page)
+        .unwrap();
+    drop(log);
+
+    recover_store(&cluster.get_config(0), &VoidedPositions::default()).unwrap();
+    let values = cluster.open_storage(0).state_machine.database.read_records(vec![key]).await;
+    assert_eq!(values.unwrap(), [None]);
 }

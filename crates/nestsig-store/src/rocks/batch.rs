@@ -129,6 +129,11 @@ impl<'engine> RecordBatch<'engine> {
         self.write_batch.put(REQUIRED_HORIZON_KEY, horizon.encode());
     }
 
+    /// Stages an advance to the horizon of the last committed [`Self::require_horizon`].
+    pub fn store_required_horizon(&mut self) -> Result<(), StoreError> {
+        self.expire(read_required_horizon(self.engine.as_raw())?, &[])
+    }
+
     /// Stages the deletion of the identity and the positions, for a store that joins another one.
     pub fn delete_reserved_records(&mut self) -> Result<(), StoreError> {
         let entries = self.engine.scan_records(&[], Some(FIRST_CLIENT_KEY), usize::MAX)?;
@@ -137,7 +142,7 @@ impl<'engine> RecordBatch<'engine> {
 
     /// Stages a new branch that accepts the loss of `positions`. Only for an operator's command.
     pub fn accept_loss(&mut self, positions: &VoidedPositions) -> Result<(), StoreError> {
-        self.expire(read_required_horizon(self.engine.as_raw())?, &[])?;
+        self.store_required_horizon()?;
         let values = self.engine.get_records(&[IDENTITY_KEY.into(), VOIDED_KEY.into()])?;
         let entries = positions.build_branch_entries(values[0].as_deref(), values[1].as_deref())?;
         entries.into_iter().try_for_each(|entry| self.put_record(entry, true))
