@@ -16,6 +16,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rocksdb::DB;
 use rocksdb::checkpoint::Checkpoint;
 
@@ -25,7 +26,7 @@ use super::directory::{
     create_directory, has_space_for_recovery, list_files, lock_directory, sync_path,
 };
 use super::layout::{RecordIterator, read_value};
-use super::options::{DatabaseOptions, get_open_file_limit};
+use super::options::DatabaseOptions;
 use super::recovery::{list_logs, open_read_only, read_manifest_name};
 use super::watermark::{StoredWatermark, read_watermark};
 use super::{Engine, OpenError};
@@ -38,6 +39,8 @@ const READY_EXTENSION: &str = "ready";
 pub(super) const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 const RESPONSE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The descriptors that a reader needs besides those of the table files.
+const OTHER_FILE_COUNT: u64 = 24;
 const VIEW_CACHE_BYTES: usize = 32 << 20;
 
 /// The owner's side of the protocol.
@@ -198,8 +201,8 @@ fn open_live_directory(
     watermark: StoredWatermark,
 ) -> Result<DB, OpenError> {
     // A table file that is open stays readable after a compaction has deleted it.
-    if list_files(directory, "sst").is_ok_and(|paths| paths.len() < get_open_file_limit() as usize)
-    {
+    let file_limit = raise_file_limit().saturating_sub(OTHER_FILE_COUNT);
+    if list_files(directory, "sst").is_ok_and(|paths| paths.len() as u64 <= file_limit) {
         options.shared.set_max_open_files(-1);
     }
     let read_version = || {
@@ -221,6 +224,13 @@ fn open_live_directory(
          it open cannot create a checkpoint; free space on its disk"
     );
     Err(OpenError::from_io(directory, io::Error::new(io::ErrorKind::TimedOut, message)))
+}
+
+/// Raises the soft `RLIMIT_NOFILE` to the hard one, and returns it, or 0 after an error.
+fn raise_file_limit() -> u64 {
+    (getrlimit(Resource::RLIMIT_NOFILE))
+        .and_then(|(_, limit)| setrlimit(Resource::RLIMIT_NOFILE, limit, limit).map(|()| limit))
+        .unwrap_or(0)
 }
 
 fn has_checkpoint_server(store_directory: &Path) -> bool {
