@@ -11,7 +11,22 @@ same.
 **Cause** The primary lists only its direct standbys, which the store checks every 10 s. It therefore records that a promotion is
 safe.
 
-**Fix** Open. The recorded timeline covers only standbys that a check has seen. An ordinary role cannot learn which standby a
-promoted server was.
+**Fix** The rule is inverted: the table always names the primary's timeline, and a later timeline is refused unless the row lists that
+server as a successor. A successor is a standby in the URL that streams under an explicit `application_name` which commits wait for, and which
+only one of the primary's senders has. It is identified by its postmaster's start time, and stays listed while that sender lives.
+A change of `synchronous_standby_names` also starts a generation, since it lets a former primary commit again.
 
-**Tests** `tests/scenarios/records/test_cascading_standby_is_second_primary.py` is expected to fail.
+| Rejected evidence | Why |
+|---|---|
+| `cluster_name` | `pg_basebackup` copies it to a cascading standby, and Debian gives every server the same. |
+| `primary_conninfo` after the promotion | It needs `pg_read_all_settings`, which reveals the replication password. It also accepts a twin that was just attached. |
+| Every coordinator has left the former primary | A coordinator that is lost with the primary would block the failover. |
+| None: refuse every promotion | Users would set `failover_is_fenced` only to keep automatic failover. |
+
+Three cases remain, and the manual excludes them: the URL lists a cascading standby that has the name of an unlisted synchronous one; two
+synchronous standbys are both promoted, and no coordinator reaches both; a copy starts as a primary without a new timeline.
+
+**Cost** Automatic failover needs the standby in the URL, an explicit `application_name` and `pg_read_all_stats`. Behind a single virtual address it needs
+`failover_is_fenced`. A standby that is promoted within 10 s of its restart or attachment needs `store recover`.
+
+**Tests** `postgres_promotion.rs` of the store, and the script's scenario.

@@ -9,7 +9,11 @@ copy is then accepted, and signs the ID again.
 
 **Cause** Its positions precede all stored ones, so they pass as positions that a sweep of 972cbe9 has deleted.
 
-**Fix** Open. That rule keeps a slow upgrade from refusing an intact store. Positions now catch up once the system time is
-corrected, but never pass it.
+**Fix** A process's positions start at the store's retention clock or later, and no longer stop at the system time. No older copy's horizon covers them.
+The cap existed only because retention started from the last position, which it [no longer does](bug-retention-trusts-clock-of-previous-start.md).
 
-**Tests** `tests/scenarios/records/test_clock_behind_horizon_accepts_older_store.py` is expected to fail.
+Recording the last time that a sweep of 972cbe9 can have reached was rejected: its coordinators keep sweeping during a slow upgrade.
+
+**Cost** None. A bookmark that an earlier release issued with such a clock is still excused.
+
+**Tests** `system_time_behind_the_horizon_excuses_no_older_copy_that_972cbe9_has_swept`, and the script's scenario.

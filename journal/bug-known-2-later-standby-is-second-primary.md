@@ -11,8 +11,8 @@ messages.
 
 **Fix** While commits do not wait for every standby, the table names the primary's timeline. A standby copies that row, and is
 refused once its timeline is later, until `store recover` or `failover_is_fenced`. Remembering the timeline in the process was
-rejected, because a restarted coordinator would accept the standby. Beside a synchronous standby, a cascading one or one promoted
-within 10 s of its attachment still escapes: an ordinary role cannot learn which standby a server was.
+rejected, because a restarted coordinator would accept the standby. Beside a synchronous standby, a cascading one
+[still escaped](bug-cascading-standby-is-second-primary.md).
 
 **Cost** Three more queries per connection. A point-in-time recovery needs `store recover` even if it lost nothing.
 

@@ -9,7 +9,16 @@ is deleted, and new IDs answer `expired` even after the clock is corrected.
 
 **Cause** The retention clock starts at the last position's time, and a process takes that time from the system at its start.
 
-**Fix** Open. Nothing distinguishes this from two days of downtime. Continuing from the previous process's time was rejected,
-since every idle period would delay retention for good.
+**Fix** The system time now only holds the clock back. The clock starts at the store's *first* position, and catches up only to times on which a
+client's UUIDv7 and the system time agree. Because both may share one wrong source, nothing expires for one period of running time, and only the first
+half of that wait accepts evidence. The horizon counts the wait from Unix time 0, so no format changes. A restore trusted the system time too, and now keeps the
+stored clock.
 
-**Tests** `tests/scenarios/records/test_retention_trusts_clock_of_previous_start.py` is expected to fail.
+Waiting alone was not enough: a clock that stays wrong for a whole period would still refuse all new IDs. Requiring a client's ID in every case was rejected,
+because a store without such IDs would never answer `expired`. So a store whose very first start is wrong for a whole period, without a
+correct client in its first half, still gets a wrong horizon. No evidence exists there.
+
+**Cost** Enabling retention frees nothing for `retention_s`. If no client uses a UUIDv7 in the first half of that, expiry lags by the store's age at that time.
+After a restore it lags by the backup's age.
+
+**Tests** Those of `retention/clock.rs`, the script's scenario, and `wrong_clock_outlasts_retention_period`.

@@ -129,11 +129,12 @@ async fn acceptance_voids_only_the_given_bookmarks_and_their_predecessors() {
 async fn bookmarks_below_the_horizon_still_tell_the_current_store_from_an_older_copy() {
     let [current, older] = [(); 2].map(|()| tempdir().unwrap());
     issue_bookmarks::<1>(current.path()).await;
-    // The system clock is far behind this horizon.
-    let horizon = Horizon { time_ms: 1 << 47, clock_ms: 1 << 47 };
-    open_store(current.path()).expire(horizon, vec![]).await.unwrap();
     copy_directory(current.path(), older.path());
     let bookmarks: [_; 3] = issue_bookmarks(current.path()).await;
+    let horizon = Horizon { time_ms: 1 << 47, clock_ms: 1 << 47 };
+    for directory in [&current, &older] {
+        open_store(directory.path()).expire(horizon, vec![]).await.unwrap();
+    }
 
     let store = open_store(current.path());
     sweep_store(&store, horizon, |_, _| Some(vec![])).await.unwrap();
@@ -257,10 +258,10 @@ async fn sweep_of_972cbe9_refuses_no_intact_store_and_excuses_no_older_copy() {
     let store = open_store(current.path());
     let owner = Entry::new([&b"\0owner"[..], &[0; 8]].concat(), "fingerprint");
     store.insert_if_absent(vec![owner]).await.unwrap();
-    store.expire(horizon, vec![]).await.unwrap();
     drop(store);
     copy_directory(current.path(), older.path());
     let [bookmark] = issue_bookmarks(current.path()).await;
+    open_store(older.path()).expire(horizon, vec![]).await.unwrap();
 
     let store = open_store(current.path());
     let mut keys = store.scan_keys(Default::default()).await.unwrap();
@@ -271,6 +272,22 @@ async fn sweep_of_972cbe9_refuses_no_intact_store_and_excuses_no_older_copy() {
     for _ in 0..2 {
         run_gate(current.path(), SECRET, &[bookmark]).await.unwrap();
     }
+    assert_refused(older.path(), bookmark, "older copy").await;
+}
+
+#[tokio::test]
+async fn system_time_behind_the_horizon_excuses_no_older_copy_that_972cbe9_has_swept() {
+    let [current, older] = [(); 2].map(|()| tempdir().unwrap());
+    issue_bookmarks::<1>(current.path()).await;
+    let store = open_store(current.path());
+    let owner = Entry::new([&b"\0owner"[..], &[0; 8]].concat(), "fingerprint");
+    store.insert_if_absent(vec![owner]).await.unwrap();
+    let mut keys = store.scan_keys(Default::default()).await.unwrap();
+    keys.retain(|key| key.starts_with(b"\0p"));
+    store.expire(Horizon { time_ms: 1 << 47, clock_ms: 1 << 47 }, keys).await.unwrap();
+    drop(store);
+    copy_directory(current.path(), older.path());
+    let [bookmark] = issue_bookmarks(current.path()).await;
     assert_refused(older.path(), bookmark, "older copy").await;
 }
 
