@@ -94,7 +94,7 @@ pub(super) async fn check_promotion(
     );
     match apply_timeout(async { Ok(client.batch_execute(&statements).await?) }).await {
         // A server that rejects writes, as on a full disk, still serves its records.
-        Err(error @ ConnectError::Statement(_)) if is_same_timeline => {
+        Err(error @ ConnectError::Statement(_)) if is_same_timeline || slot.is_failover_fenced => {
             tracing::warn!(%error, "cannot record which PostgreSQL standbys may be promoted");
             Ok(())
         }
