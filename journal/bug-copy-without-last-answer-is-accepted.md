@@ -10,7 +10,8 @@ a second signature, for another message.
 **Cause** On an embedded or replicated store an answer does not wait for its bookmark, which follows within 100 ms. Only the
 embedded store was run.
 
-**Fix** Open. With `failover_is_fenced`, answers on PostgreSQL wait for their bookmark. That costs a second commit per answer, and
-was not extended to the other stores.
+**Fix** On every store, an answer [waits for its bookmark](store-answer-after-bookmark.md).
 
-**Tests** `tests/scenarios/records/test_copy_without_last_answer_is_accepted.py` is expected to fail.
+**Cost** See that entry.
+
+**Tests** `result_is_withheld_until_a_child_holds_its_bookmark`, and the script's scenario.

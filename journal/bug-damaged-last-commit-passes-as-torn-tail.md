@@ -9,7 +9,9 @@ and signs its ID again.
 
 **Cause** The synced watermark can be 1 s old, and no later commit or bookmark shows that the commit was complete.
 
-**Fix** Open. Damage is detected once an intact commit follows it. The last commit would need a second durable write before its
-answer, which was not tried.
+**Fix** An answer [waits for its bookmark](store-answer-after-bookmark.md). The position is a later commit, so an answered record is
+never in the last one, and the bookmark refuses a log that lacks both.
 
-**Tests** `tests/scenarios/records/test_damaged_last_commit_passes_as_torn_tail.py` is expected to fail.
+**Cost** See that entry.
+
+**Tests** The script's scenario.

@@ -10,7 +10,11 @@ confirmed ID for another message.
 
 **Cause** An answer waits for a confirmation only after a replica has announced to this process that it keeps bookmarks.
 
-**Fix** Open. It remains of [the wait for a bookmark](bug-answer-precedes-failover-bookmark.md). Always waiting would stop a deployment
-that has only such devices.
+**Fix** With `failover_is_fenced`, the store records whether any child keeps bookmarks. A coordinator that has heard only devices
+serves nothing while that record says so. It is cleared once every configured replica has announced otherwise, so a deployment of
+devices alone keeps signing. The other stores lose no record without a second fault, and rely on `bookmark_file` meanwhile.
 
-**Tests** `tests/scenarios/records/test_devices_alone_confirm_failover_answer.py` is expected to fail.
+**Cost** Such a coordinator does not start while all children with bookmarks are down. After the last one is replaced by a device,
+every replica must connect once.
+
+**Tests** The script's scenario, and `devices_without_bookmarks_block_store`.

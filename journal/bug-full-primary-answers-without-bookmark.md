@@ -2,14 +2,29 @@
 
 **Found by** a model, while fixing the related bug (area records).
 
-**Scripts** `full_primary_answers_without_bookmark`.
+**Scripts** `full_primary_answers_without_bookmark`, `repeat_on_full_primary_has_no_bookmark`.
 
 **Symptom** With `failover_is_fenced`, the primary stores a record and then rejects positions, as a full disk does. A lagging standby
 that lacks only that record is accepted, and signs the ID for another message.
 
 **Cause** After a failed position write, the gate returns a result if the server still reads, so that lookups work on a full disk.
 
-**Fix** Open. It remains of [the wait for a bookmark](bug-answer-precedes-failover-bookmark.md). Failing those operations would fail
-every lookup on a full disk. The scenario raises `disk_full` from an SQL trigger; a real full disk was not tried.
+**Fix** A write whose position fails is no longer answered. The gate remembers the entries that it has written and not covered, and
+withholds only those from reads, so lookups of other records keep working. A store that is still ready gets two more positions
+first, so one reset connection neither fails an answer nor releases it.
 
-**Tests** `tests/scenarios/records/test_full_primary_answers_without_bookmark.py` is expected to fail.
+The memory ends with the process. Another coordinator, or a restarted one, cannot tell such a record from a covered one, and returns it
+while the store rejects writes. That is open (`repeat_on_full_primary_has_no_bookmark`). Withholding all records would keep channels
+from closing. These designs were worked out, and none was built:
+
+| Option | Obstacle |
+|---|---|
+| The position in the record's own commit | It implies the earlier answers only if a coordinator has one write in flight. Erasures are separate calls, and a reader would have to find and publish every issuer's last position. |
+| A bookmark that names the record | A key has up to 512 bytes, a payload 64. The record may later be erased or expire, and then refuse an intact store. |
+| A list of the written keys in each commit | About 8 bytes per record for good, and a reader must find the lists after every issuer's last position. |
+| The server's log position | A promoted standby reaches it again through its own checkpoints. |
+
+**Cost** The calls whose records were committed as the disk filled answer `outcome_unknown` until there is space.
+
+**Tests** `full_store_withholds_only_the_record_whose_position_it_rejected`, `blocked_file_or_one_failed_position_only_delays_a_result`,
+and both scenarios. They raise `disk_full` from an SQL trigger. The variant with a restart is expected to fail.

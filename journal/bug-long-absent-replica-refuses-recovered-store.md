@@ -10,7 +10,10 @@ recovered store.
 **Cause** A recovery voids an unknown bookmark only if its replica also holds a later, voided one. The other replicas keep the
 bookmarks of 16 processes, so they no longer share any with it.
 
-**Fix** Open. The order of a replica's bookmarks covers shorter absences. Nothing was attempted for longer ones, which need
-another `store recover`.
+**Fix** A bookmark carries a Lamport time in a spare field, and `store recover` stores the latest one that it has collected. A bookmark of
+an issuer that the command did not see is void if both its Lamport time and its system time are earlier. Either alone would void
+the later bookmarks of a live store during a drill: those of a concurrent coordinator, or of one whose clock is behind.
 
-**Tests** `tests/scenarios/records/test_long_absent_replica_refuses_recovered_store.py` is expected to fail.
+**Cost** One more reserved record. If the clocks disagree, the store is refused as before.
+
+**Tests** `acceptance_voids_a_forgotten_issuer_only_if_the_collected_one_had_seen_it`, and the script's scenario.

@@ -9,7 +9,13 @@ lost. The copy is accepted, and signs a confirmed ID for another message.
 
 **Cause** A store with an identity ignores the children's bookmarks under a key that neither it nor the coordinator knows.
 
-**Fix** Open. It remains of [the fix for restored backups](bug-new-audit-key-accepts-restored-backup.md), which rejected counting
-unknown keys on every store: one child could then stop all trees.
+**Fix** A collection fails if, of the replicas that returned bookmarks, most have a latest one of an unknown key that the store lacks.
+[Counting every unknown key](bug-new-audit-key-accepts-restored-backup.md) would let one child stop all trees. `store recover` now voids
+bookmarks of any key. Sealing with a branch's first key was considered, but a spare store on another branch would then not know
+the live store's key.
 
-**Tests** `tests/scenarios/records/test_unknown_audit_key_admits_old_store.py` is expected to fail.
+**Cost** A party that controls most of the replicas that answer can get the store refused when a coordinator starts or changes
+its server. `store recover` with a new key must reach the children.
+
+**Tests** `bookmarks_of_an_unknown_key_count_only_if_most_replicas_received_them_last`, and the script's scenario. Two tests that
+accepted a loss without any bookmark now pass the children's, as the command does.

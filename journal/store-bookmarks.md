@@ -1,6 +1,7 @@
 # Evidence that a store is complete and current
 
-The rule that a later branch voids bookmarks was replaced by [store-accepting-loss](store-accepting-loss.md).
+The rule that a later branch voids bookmarks was replaced by [store-accepting-loss](store-accepting-loss.md), and the interval of 100 ms by
+[store-answer-after-bookmark](store-answer-after-bookmark.md).
 
 ## Problem
 

@@ -1,7 +1,7 @@
 //! The file that keeps the bookmarks of a node's parents across its restart.
 //!
-//! Each line is a JSON array of a parent's name, an issuer and a payload. The file is written in place
-//! and without a sync: an older bookmark is still valid, and a coordinator ignores a damaged one.
+//! Each line is a JSON array of a parent's name, an issuer and a payload. The file is written in place:
+//! an older bookmark is still valid, and a coordinator ignores a damaged one.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -60,7 +60,20 @@ fn write_entries(path: &Path, entries: Entries) -> io::Result<()> {
         serde_json::to_writer(&mut content, &line)?;
         content.push(b'\n');
     }
+    overwrite_file(path, &content)
+}
+
+/// Writes `content` durably and in place, which needs no free space once the file has its length.
+pub fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
-    file.write_all(&content)?;
-    file.set_len(content.len() as u64)
+    let previous_length = file.metadata()?.len();
+    file.write_all(content)?;
+    if previous_length > content.len() as u64 {
+        file.set_len(content.len() as u64)?;
+    }
+    file.sync_data()?;
+    if previous_length == 0 {
+        File::open(path.with_file_name("."))?.sync_all()?;
+    }
+    Ok(())
 }

@@ -18,7 +18,10 @@ use nestsig_node::wire::{
 };
 use nestsig_node::{ChildConfig, DEFAULT_HEARTBEAT_TIMEOUT};
 
+/// Its issuer names the replica ID that every link announces.
 const BOOKMARK: Bookmark = Bookmark { issuer: [1; 16], payload: [2; 96] };
+/// An earlier process of the replica has received it.
+const RESTORED_BOOKMARK: Bookmark = Bookmark { issuer: [9; 16], ..BOOKMARK };
 
 /// A dialed link, with the name of its child.
 type Link = (PeerId, u8);
@@ -38,10 +41,14 @@ fn get_child_key(name: u8) -> PublicKey {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_addresses(&["near", "far"])
+    }
+
+    fn with_addresses(hosts: &[&str]) -> Self {
         let children = [1, 2].map(|name| ChildConfig {
             name: name.to_string(),
             key: get_child_key(name),
-            addresses: vec![format!("near:{name}"), format!("far:{name}")],
+            addresses: hosts.iter().map(|host| format!("{host}:{name}")).collect(),
             heartbeat_timeout: DEFAULT_HEARTBEAT_TIMEOUT,
         });
         let config = CoordinatorConfig {
@@ -94,16 +101,16 @@ impl Fixture {
         bookmark: Option<Bookmark>,
     ) -> Option<(u64, CollectionProgress)> {
         let (peer, name) = self.links[index];
-        let announcement =
-            Announcement { capabilities: Capabilities::SUPPORTED, replica_id: [index as u8; 16] };
+        let mut replica_id = [1; 16];
+        replica_id[15] = index as u8;
+        let announcement = Announcement { capabilities: Capabilities::SUPPORTED, replica_id };
         let hello = ChildRecord::Hello { key: get_child_key(name).to_bytes(), epoch: [0; 16] };
         let records = [ChildRecord::Announcement(announcement)].into_iter();
         let frame = encode_frame(records.chain(bookmark.map(ChildRecord::Bookmark)).chain([hello]));
         self.deliver_events([Event::OutboundOpened { peer }, Event::OutboundFrame { peer, frame }]);
         let events = Vec::from_iter(self.events.try_iter());
-        assert!(
-            bookmark.is_none_or(|bookmark| events[0] == BookmarkEvent::Returned(vec![bookmark]))
-        );
+        let expected = Vec::from_iter(bookmark);
+        assert!(matches!(&events[0], BookmarkEvent::Returned(_, actual) if *actual == expected));
         match events.last() {
             Some(&BookmarkEvent::Collected(index, progress)) => Some((index, progress)),
             _ => None,
@@ -113,8 +120,7 @@ impl Fixture {
     /// Publishes a bookmark with `index`, and returns the ID of the query that follows it.
     fn request_confirmation(&mut self, index: u64) -> Option<u64> {
         self.sent_records.clear();
-        self.coordinator.get_bookmark_relay().publish_bookmark(BOOKMARK);
-        self.coordinator.get_bookmark_relay().request_confirmation(index);
+        self.coordinator.get_bookmark_relay().publish_bookmark(index, BOOKMARK);
         self.deliver_events([]);
         self.sent_records.windows(2).find_map(|records| match records {
             [ParentRecord::Bookmark(_), ParentRecord::Query { request_id, .. }] => {
@@ -122,6 +128,22 @@ impl Fixture {
             }
             _ => None,
         })
+    }
+
+    /// Advances the time in steps of 10 ms, and returns the events.
+    fn advance_time(&mut self, duration_ms: u64) -> Vec<BookmarkEvent> {
+        for _ in 0..duration_ms / 10 {
+            self.now += Duration::from_millis(10);
+            self.deliver_events([]);
+        }
+        self.events.try_iter().collect()
+    }
+
+    fn count_sent_bookmarks(&self) -> usize {
+        self.sent_records
+            .iter()
+            .filter(|record| matches!(record, ParentRecord::Bookmark(_)))
+            .count()
     }
 
     fn collect_again(&mut self, collection_index: u64) {
@@ -147,9 +169,10 @@ fn each_collection_waits_for_every_replica_and_closes_no_link_in_use() {
 fn disconnected_replica_is_awaited_unless_another_still_holds_the_last_bookmark() {
     let mut fixture = Fixture::new();
     fixture.open_link(0, None);
-    fixture.coordinator.get_bookmark_relay().publish_bookmark(BOOKMARK);
+    fixture.coordinator.get_bookmark_relay().publish_bookmark(1, BOOKMARK);
     fixture.collect_again(1);
-    assert_eq!(fixture.open_link(4, None), Some((1, Partial)));
+    let earlier = Bookmark { payload: [3; 96], ..BOOKMARK };
+    assert_eq!(fixture.open_link(4, Some(earlier)), Some((1, Partial)));
     fixture.collect_again(2);
     assert_eq!(fixture.open_link(5, Some(BOOKMARK)), Some((2, Complete)));
 }
@@ -170,4 +193,38 @@ fn only_the_reply_to_its_query_confirms_a_bookmark() {
     fixture.deliver_events([Event::OutboundClosed { peer }]);
     assert_eq!(fixture.request_confirmation(2), None);
     assert_eq!(fixture.events.try_recv().ok(), None);
+}
+
+#[test]
+fn restarted_replicas_suffice_only_as_a_majority_or_as_a_whole_child() {
+    for (indexes, is_sufficient) in [(&[0, 2][..], false), (&[0, 1], true), (&[0, 2, 3], true)] {
+        let mut fixture = Fixture::new();
+        let progress =
+            indexes.iter().map(|index| fixture.open_link(*index, Some(RESTORED_BOOKMARK)));
+        assert_eq!(progress.flatten().count(), usize::from(is_sufficient), "{indexes:?}");
+    }
+    let mut fixture = Fixture::with_addresses(&["a", "b", "c"]);
+    let progress = [0, 1, 3, 4].map(|index| fixture.open_link(index, Some(RESTORED_BOOKMARK)));
+    assert_eq!(progress, [None, None, None, Some((0, Partial))]);
+}
+
+#[test]
+fn bookmark_goes_to_eight_replicas_at_once_and_to_the_others_later() {
+    let mut fixture = Fixture::with_addresses(&["a", "b", "c", "d", "e", "f"]);
+    (0..11).for_each(|index| _ = fixture.open_link(index, None));
+    fixture.request_confirmation(1).unwrap();
+    assert_eq!(fixture.count_sent_bookmarks(), 8);
+    fixture.open_link(11, None);
+    fixture.advance_time(200);
+    assert_eq!(fixture.count_sent_bookmarks(), 11, "a new link must wait for the next bookmark");
+}
+
+#[test]
+fn idle_replicas_that_confirm_nothing_are_found_silent() {
+    let mut fixture = Fixture::new();
+    (0..4).for_each(|index| _ = fixture.open_link(index, None));
+    fixture.request_confirmation(1).unwrap();
+    assert_eq!(fixture.advance_time(400), []);
+    let expected = BookmarkEvent::HoldersChanged { has_holders: Some(true), is_reachable: false };
+    assert_eq!(fixture.advance_time(400), [expected]);
 }

@@ -1,8 +1,9 @@
 //! Evidence of a store's position that can be kept on other machines.
 //!
 //! A payload has eight big-endian 8-byte fields: the format version, the store ID, the branch, the
-//! position's time and issuer, 1 (0 from release 972cbe9), and two zeros.
-//! An HMAC-SHA256 tag of them follows.
+//! position's time and issuer, 1 (0 from release 972cbe9), the logical time, and a checksum.
+//! Releases up to 8f30687 have zeros in the last two. An HMAC-SHA256 tag of all eight follows. The
+//! checksum needs no key, so it tells a damaged payload from one of an unknown key.
 
 use std::path::PathBuf;
 
@@ -11,11 +12,12 @@ use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
 use crate::bookmark_check::{RecordReader, check_bookmark};
-use crate::reserved::{Identity, Position, VoidedPositions};
+use crate::reserved::{EventTime, Identity, Position, VoidedPositions};
 use crate::{Entry, RecordStore, StoreError};
 
 const FORMAT_VERSION: u64 = 1;
 const FIELD_BYTES: usize = 64;
+const CHECKSUM_OFFSET: usize = 56;
 
 /// An authenticated bookmark.
 pub type BookmarkPayload = [u8; FIELD_BYTES + 32];
@@ -27,22 +29,33 @@ pub(crate) struct Bookmark {
     pub(crate) position: Position,
     /// Whether release 972cbe9 issued it, whose rules may already have voided it.
     pub(crate) is_legacy: bool,
+    /// See [`EventTime::logical_time`].
+    pub(crate) logical_time: u64,
     /// A later position of `identity` that the same child received afterwards. If that is void, this
     /// bookmark also precedes the accepted loss. It is not part of the payload.
     pub(crate) later_position: Option<Position>,
 }
 
 impl Bookmark {
-    /// Parses `payload` without authenticating it. Returns `None` for another format version.
+    pub(crate) fn new(identity: Identity, position: Position) -> Self {
+        Self { identity, position, is_legacy: false, logical_time: 0, later_position: None }
+    }
+
+    /// Parses `payload` without authenticating it. Returns `None` if it is damaged, or has another
+    /// format version.
     pub(crate) fn decode(payload: &BookmarkPayload) -> Option<Self> {
-        let [version, store_id, branch, time_ms, issuer, revision] =
+        let [version, store_id, branch, time_ms, issuer, revision, logical_time, checksum] =
             payload.as_chunks().0.first_chunk()?.map(u64::from_be_bytes);
-        (version == FORMAT_VERSION).then_some(Self {
-            identity: Identity { store_id, branch },
-            position: Position { time_ms, issuer },
+        let is_intact = (logical_time, checksum) == (0, 0) || checksum == compute_checksum(payload);
+        (version == FORMAT_VERSION && is_intact).then_some(Self {
             is_legacy: revision == 0,
-            later_position: None,
+            logical_time,
+            ..Self::new(Identity { store_id, branch }, Position { time_ms, issuer })
         })
+    }
+
+    pub(crate) fn get_time(self) -> EventTime {
+        EventTime { logical_time: self.logical_time, time_ms: self.position.time_ms }
     }
 
     /// Parses the `payloads` of one link, least recently received first, without authenticating them.
@@ -61,6 +74,37 @@ impl Bookmark {
     }
 }
 
+fn compute_checksum(payload: &BookmarkPayload) -> u64 {
+    crc32c::crc32c(&payload[..CHECKSUM_OFFSET]).into()
+}
+
+/// Checks the bookmarks of unknown keys, if most of the replicas that returned `payload_lists` received
+/// such a one last. A copy of the store does not know the keys that came after it.
+pub(crate) async fn check_foreign_bookmarks(
+    store: &dyn RecordReader,
+    key: &BookmarkKey,
+    payload_lists: &[Vec<BookmarkPayload>],
+) -> Result<(), StoreError> {
+    let mut latest =
+        Vec::from_iter(payload_lists.iter().filter_map(|list| Bookmark::decode_list(list).last()));
+    let majority = latest.len() / 2 + 1;
+    latest.retain(|(payload, _)| !key.is_authentic(payload));
+    if latest.len() < majority {
+        return Ok(());
+    }
+    let (keyring, mut refusals) = (Keyring::read_keys(store).await?, Vec::new());
+    latest.retain(|(payload, _)| !keyring.accepts_payload(payload));
+    for (_, bookmark) in latest {
+        match check_bookmark(store, key, bookmark).await {
+            Err(StoreError::Refused(cause)) => refusals.push(cause),
+            result => result?,
+        }
+    }
+    refusals.get(majority - 1).map_or(Ok(()), |cause| {
+        Err(StoreError::Refused(format!("{cause}; that bookmark has an unknown audit_secret_key")))
+    })
+}
+
 /// The content of a coordinator's own file. It counts under any key, since no child can forge it.
 pub struct FileBookmark {
     /// The file's path, for errors.
@@ -70,8 +114,8 @@ pub struct FileBookmark {
 }
 
 impl FileBookmark {
-    /// Performs [`check_bookmark`]. A payload that no key authenticates proves no loss, so its
-    /// refusal names the file instead.
+    /// Performs [`check_bookmark`]. A payload of 8f30687 has no checksum. If no key authenticates
+    /// it, it proves no loss, so its refusal names the file instead.
     pub(crate) async fn check_store(
         &self,
         store: &dyn RecordReader,
@@ -80,6 +124,7 @@ impl FileBookmark {
         let Some(bookmark) = Bookmark::decode(&self.payload) else { return Ok(()) };
         let result = check_bookmark(store, key, bookmark).await;
         if matches!(result, Err(StoreError::Refused(_)))
+            && bookmark.logical_time == 0
             && !key.is_authentic(&self.payload)
             && !Keyring::read_keys(store).await?.accepts_payload(&self.payload)
         {
@@ -131,13 +176,17 @@ pub struct CollectedBookmarks {
 }
 
 impl CollectedBookmarks {
-    /// Returns the positions that a new branch must void. It starts without the former keys.
+    /// Returns the positions that a new branch must void, under any key.
     pub fn collect_positions(&self) -> VoidedPositions {
         let mut positions = VoidedPositions::default();
         let own = self.file_bookmark.as_ref().and_then(|file| Bookmark::decode(&file.payload));
-        self.open_bookmarks(&Keyring::Known(Vec::new()))
-            .chain(own)
-            .for_each(|bookmark| positions.insert(bookmark.position));
+        for bookmark in self.open_bookmarks(&Keyring::Unknown).chain(own) {
+            positions.insert(bookmark.position);
+        }
+        // A forged time would void future bookmarks.
+        for bookmark in self.open_bookmarks(&Keyring::Known(Vec::new())).chain(own) {
+            positions.insert_time(bookmark.get_time());
+        }
         positions
     }
 
@@ -149,7 +198,7 @@ impl CollectedBookmarks {
         if let Some(file) = &self.file_bookmark {
             file.check_store(store, &self.key).await?;
         }
-        Ok(())
+        check_foreign_bookmarks(store, &self.key, &self.payload_lists).await
     }
 
     fn open_bookmarks(&self, keyring: &Keyring) -> impl Iterator<Item = Bookmark> {
@@ -196,7 +245,7 @@ impl BookmarkKey {
 
     pub(crate) fn seal_bookmark(
         &self,
-        Bookmark { identity, position, is_legacy, .. }: Bookmark,
+        Bookmark { identity, position, is_legacy, logical_time, .. }: Bookmark,
     ) -> BookmarkPayload {
         let fields = [
             FORMAT_VERSION,
@@ -205,12 +254,13 @@ impl BookmarkKey {
             position.time_ms,
             position.issuer,
             u64::from(!is_legacy),
-            0,
-            0,
+            logical_time,
         ];
         let mut payload = [0; size_of::<BookmarkPayload>()];
+        payload[..CHECKSUM_OFFSET].copy_from_slice(fields.map(u64::to_be_bytes).as_flattened());
+        let checksum = compute_checksum(&payload).to_be_bytes();
+        payload[CHECKSUM_OFFSET..FIELD_BYTES].copy_from_slice(&checksum);
         let (field_bytes, tag) = payload.split_at_mut(FIELD_BYTES);
-        field_bytes.copy_from_slice(fields.map(u64::to_be_bytes).as_flattened());
         tag.copy_from_slice(&self.compute_tag(field_bytes));
         payload
     }

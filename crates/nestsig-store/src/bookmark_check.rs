@@ -6,7 +6,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 use crate::bookmark::Bookmark;
-use crate::reserved::{IDENTITY_KEY, Identity, Position, VOIDED_KEY, VoidedPositions};
+use crate::reserved::{
+    EventTime, IDENTITY_KEY, Identity, Position, VOIDED_BEFORE_KEY, VOIDED_KEY, VoidedPositions,
+};
 use crate::{BookmarkKey, Consistency, HORIZON_KEY, Horizon, RecordStore, StoreError};
 
 /// The reads that a check needs. A running store and the view of a backup both provide them.
@@ -40,15 +42,15 @@ impl RecordReader for Arc<dyn RecordStore> {
 pub(crate) async fn check_bookmark(
     store: &dyn RecordReader,
     key: &BookmarkKey,
-    Bookmark { identity: expected, position, is_legacy, later_position }: Bookmark,
+    bookmark: Bookmark,
 ) -> Result<(), StoreError> {
-    if store.read_value(&position.to_key()).await?.is_some() {
+    let Bookmark { identity: expected, position, is_legacy, .. } = bookmark;
+    // The operator can also accept a position whose block is damaged.
+    let value = store.read_value(&position.to_key()).await;
+    if matches!(value, Ok(Some(_))) || is_voided(store, bookmark).await? {
         return Ok(());
     }
-    let voided = VoidedPositions::decode(store.read_value(VOIDED_KEY).await?.as_deref())?;
-    if voided.contains(position) || later_position.is_some_and(|later| voided.contains(later)) {
-        return Ok(());
-    }
+    value?;
     let cause = match store.read_identity().await? {
         Some(actual) if actual == expected => {
             if is_expired(store, position).await?
@@ -76,6 +78,22 @@ pub(crate) async fn check_bookmark(
          this store lacks: {cause}",
         position.time_ms
     )))
+}
+
+/// Returns whether `bookmark` precedes an accepted loss.
+async fn is_voided(store: &dyn RecordReader, bookmark: Bookmark) -> Result<bool, StoreError> {
+    let voided = VoidedPositions::decode(store.read_value(VOIDED_KEY).await?.as_deref())?;
+    let Bookmark { position, later_position, .. } = bookmark;
+    if voided.contains(position) || later_position.is_some_and(|later| voided.contains(later)) {
+        return Ok(true);
+    }
+    if voided.contains_issuer(position.issuer) {
+        return Ok(false);
+    }
+    // The replicas that the command reached may have forgotten this issuer.
+    let latest_time = store.read_value(VOIDED_BEFORE_KEY).await?;
+    let latest_time = latest_time.as_deref().and_then(EventTime::decode);
+    Ok(latest_time.is_some_and(|latest_time| bookmark.get_time().precedes(latest_time)))
 }
 
 async fn is_expired(store: &dyn RecordReader, position: Position) -> Result<bool, StoreError> {

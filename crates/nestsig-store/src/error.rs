@@ -25,8 +25,8 @@ pub enum StoreError {
     /// An I/O error, a lost connection or a missing quorum.
     #[error("record store is unavailable: {0}")]
     Unavailable(String),
-    /// The block that holds or would hold `key` is damaged. Nothing was written, and a call
-    /// without that key can succeed.
+    /// The block that holds or would hold `key` is damaged, or its record lacks a bookmark. Nothing
+    /// was written, and a call without that key can succeed.
     #[error("record store cannot read key {key:?}: {cause}")]
     UnreadableKey {
         /// The first such key of the call.

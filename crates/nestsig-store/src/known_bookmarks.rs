@@ -20,6 +20,12 @@ pub(crate) struct KnownBookmarks {
     stored_keys: Option<Keyring>,
     unopened_payloads: HashMap<BookmarkPayload, Bookmark>,
     has_ignored_payload: bool,
+    /// What each replica returned last.
+    payloads_by_replica: HashMap<u32, Vec<BookmarkPayload>>,
+    own_issuer: Option<u64>,
+    /// Returned bookmarks of this process that precede its latest one. That does not imply them if the
+    /// process has resumed from a memory snapshot.
+    unchecked_predecessors: Vec<Bookmark>,
 }
 
 impl KnownBookmarks {
@@ -30,7 +36,30 @@ impl KnownBookmarks {
         if known.is_none_or(|known| known.position.time_ms < bookmark.position.time_ms) {
             self.latest_by_issuer.insert(issuer, bookmark);
             self.require_check(issuer);
+        } else if self.own_issuer == Some(issuer)
+            && known.is_some_and(|known| known.position != bookmark.position)
+            && !self.unchecked_predecessors.contains(&bookmark)
+        {
+            self.unchecked_predecessors.push(bookmark);
         }
+    }
+
+    pub(crate) fn set_replica_payloads(
+        &mut self,
+        replica_index: u32,
+        payloads: &[BookmarkPayload],
+    ) {
+        self.payloads_by_replica.insert(replica_index, payloads.into());
+    }
+
+    pub(crate) fn list_replica_payloads(&self) -> Vec<Vec<BookmarkPayload>> {
+        self.payloads_by_replica.values().cloned().collect()
+    }
+
+    /// Returns the logical time of this process's next bookmark.
+    pub(crate) fn get_next_logical_time(&self) -> u64 {
+        let others = self.latest_by_issuer.iter().filter(|(id, _)| self.own_issuer != Some(**id));
+        others.map(|(_, other)| other.logical_time).max().unwrap_or(0).saturating_add(1)
     }
 
     /// Inserts `bookmark` if the store's keyring accepts its `payload`.
@@ -67,6 +96,7 @@ impl KnownBookmarks {
     /// Inserts a bookmark that this process issued on a store that passed all of `implied`.
     pub(crate) fn insert_own_bookmark(&mut self, bookmark: Bookmark, implied: &[Bookmark]) {
         self.checked_issuers.retain(|issuer| !implied.contains(&self.latest_by_issuer[issuer]));
+        self.own_issuer = Some(bookmark.position.issuer);
         self.checked_issuers.insert(bookmark.position.issuer);
         self.latest_by_issuer.insert(bookmark.position.issuer, bookmark);
     }
@@ -86,17 +116,21 @@ impl KnownBookmarks {
     /// Records that the current store has passed `bookmark`.
     pub(crate) fn mark_checked(&mut self, bookmark: Bookmark) {
         let issuer = bookmark.position.issuer;
+        self.unchecked_predecessors.retain(|other| *other != bookmark);
         if self.get_latest(issuer) == Some(bookmark) && self.unchecked_issuers.remove(&issuer) {
             self.checked_issuers.insert(issuer);
         }
     }
 
     pub(crate) fn are_all_checked(&self) -> bool {
-        self.unchecked_issuers.is_empty() && !self.needs_stored_keys()
+        self.unchecked_issuers.is_empty()
+            && self.unchecked_predecessors.is_empty()
+            && !self.needs_stored_keys()
     }
 
     pub(crate) fn list_unchecked(&self) -> Vec<Bookmark> {
-        self.unchecked_issuers.iter().map(|issuer| self.latest_by_issuer[issuer]).collect()
+        let latest = self.unchecked_issuers.iter().map(|issuer| &self.latest_by_issuer[issuer]);
+        latest.chain(&self.unchecked_predecessors).copied().collect()
     }
 
     pub(crate) fn list_checked(&self) -> Vec<Bookmark> {

@@ -5,6 +5,8 @@
 pub mod backup;
 mod bookmark;
 mod bookmark_check;
+mod bookmark_holders;
+mod coverage;
 mod error;
 mod gate;
 mod horizon;
@@ -20,8 +22,10 @@ pub mod retention;
 pub mod rocks;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod unconfirmed_writes;
 
 pub use bookmark::{BookmarkKey, BookmarkPayload, CollectedBookmarks, FileBookmark};
+pub use bookmark_holders::HolderStatus;
 pub use error::StoreError;
 pub use gate::StoreGate;
 pub use horizon::{HORIZON_EXEMPT_KEY_PREFIX, Horizon};

@@ -102,8 +102,8 @@ pub trait RecordStore: Send + Sync + 'static {
         true
     }
 
-    /// Returns whether a correct failover can lose the last acknowledged writes. An answer then waits
-    /// for its bookmark.
+    /// Returns whether a correct failover can lose the last acknowledged writes. Only a child can
+    /// then confirm a bookmark.
     fn has_lossy_failover(&self) -> bool {
         false
     }

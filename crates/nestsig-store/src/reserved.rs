@@ -12,6 +12,8 @@ use crate::{Entry, StoreError};
 pub(crate) const IDENTITY_KEY: &[u8] = b"\0identity";
 /// Holds the [`VoidedPositions`], once a loss has been accepted.
 pub(crate) const VOIDED_KEY: &[u8] = b"\0voided";
+/// Holds the [`EventTime`] of the latest bookmark that was collected when a loss was accepted.
+pub(crate) const VOIDED_BEFORE_KEY: &[u8] = b"\0voided-before";
 /// Holds the [`Horizon`](crate::Horizon), once retention has started.
 pub const HORIZON_KEY: &[u8] = b"\0horizon";
 /// Is above every reserved key.
@@ -20,6 +22,11 @@ pub const FIRST_CLIENT_KEY: &[u8] = &[1];
 /// Returns whether `key` belongs to the store itself.
 pub fn is_reserved_key(key: &[u8]) -> bool {
     key.first() == Some(&0)
+}
+
+/// Returns the key of an empty record that marks change `index` of whether any child keeps bookmarks.
+pub(crate) fn encode_holder_key(index: u64) -> Bytes {
+    [b"\0holders", &index.to_be_bytes()[..]].concat().into()
 }
 
 /// Tells one store from another, and a store from what it was before an accepted loss.
@@ -74,23 +81,62 @@ impl fmt::Display for Identity {
     }
 }
 
+/// When a bookmark was issued. The stored value has both fields, big-endian.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct EventTime {
+    /// A Lamport time: it exceeds that of every other issuer's bookmark that its issuer had seen.
+    pub(crate) logical_time: u64,
+    pub(crate) time_ms: u64,
+}
+
+impl EventTime {
+    /// Returns whether both clocks agree on the order. An issuer may not have seen the other
+    /// bookmark, or its system time may be wrong.
+    pub(crate) fn precedes(self, other: Self) -> bool {
+        self.logical_time < other.logical_time && self.time_ms < other.time_ms
+    }
+
+    pub(crate) fn decode(value: &[u8]) -> Option<Self> {
+        let [logical_time, time_ms] = value.as_chunks().0.first_chunk()?.map(u64::from_be_bytes);
+        Some(Self { logical_time, time_ms })
+    }
+
+    fn encode(self) -> Vec<u8> {
+        [self.logical_time, self.time_ms].map(u64::to_be_bytes).concat()
+    }
+}
+
 /// The last position of each issuer whose bookmarks an operator has voided.
 ///
 /// The stored value is the format version, followed by big-endian pairs of issuer and time.
 #[derive(Clone, Debug, Default)]
-pub struct VoidedPositions(BTreeMap<u64, u64>);
+pub struct VoidedPositions {
+    last_time_by_issuer: BTreeMap<u64, u64>,
+    /// The new value of [`VOIDED_BEFORE_KEY`].
+    latest_time: Option<EventTime>,
+}
 
 impl VoidedPositions {
     const FORMAT_VERSION: u8 = 1;
 
     /// Voids `position` and the earlier ones of its issuer.
     pub(crate) fn insert(&mut self, Position { time_ms, issuer }: Position) {
-        let last_time_ms = self.0.entry(issuer).or_default();
+        let last_time_ms = self.last_time_by_issuer.entry(issuer).or_default();
         *last_time_ms = time_ms.max(*last_time_ms);
     }
 
+    /// Also voids the bookmarks of unlisted issuers that precede `time`.
+    pub(crate) fn insert_time(&mut self, time: EventTime) {
+        self.latest_time = self.latest_time.max(Some(time));
+    }
+
     pub(crate) fn contains(&self, position: Position) -> bool {
-        self.0.get(&position.issuer).is_some_and(|time_ms| position.time_ms <= *time_ms)
+        let last_time_ms = self.last_time_by_issuer.get(&position.issuer);
+        last_time_ms.is_some_and(|time_ms| position.time_ms <= *time_ms)
+    }
+
+    pub(crate) fn contains_issuer(&self, issuer: u64) -> bool {
+        self.last_time_by_issuer.contains_key(&issuer)
     }
 
     pub(crate) fn decode(value: Option<&[u8]>) -> Result<Self, StoreError> {
@@ -103,7 +149,8 @@ impl VoidedPositions {
             ))
         })?;
         let pairs = fields.as_chunks().0.as_chunks::<2>().0.iter();
-        Ok(Self(pairs.map(|pair| pair.map(u64::from_be_bytes).into()).collect()))
+        let last_time_by_issuer = pairs.map(|pair| pair.map(u64::from_be_bytes).into()).collect();
+        Ok(Self { last_time_by_issuer, latest_time: None })
     }
 
     /// Returns the records that start a branch without these positions, given the stored values of
@@ -112,14 +159,20 @@ impl VoidedPositions {
         &self,
         identity_value: Option<&[u8]>,
         voided_value: Option<&[u8]>,
-    ) -> Result<[Entry; 2], StoreError> {
+    ) -> Result<Vec<Entry>, StoreError> {
         let mut identity = identity_value.map_or(Ok(Identity::generate()), Identity::decode)?;
         identity.branch += 1;
         let mut voided = Self::decode(voided_value)?;
-        self.0.iter().for_each(|(&issuer, &time_ms)| voided.insert(Position { time_ms, issuer }));
-        let fields = voided.0.into_iter().flat_map(<[u64; 2]>::from).flat_map(u64::to_be_bytes);
+        for (&issuer, &time_ms) in &self.last_time_by_issuer {
+            voided.insert(Position { time_ms, issuer });
+        }
+        let pairs = voided.last_time_by_issuer.into_iter();
+        let fields = pairs.flat_map(<[u64; 2]>::from).flat_map(u64::to_be_bytes);
         let voided_value = Vec::from_iter([Self::FORMAT_VERSION].into_iter().chain(fields));
-        Ok([Entry::new(IDENTITY_KEY, identity.encode()), Entry::new(VOIDED_KEY, voided_value)])
+        let mut entries =
+            vec![Entry::new(IDENTITY_KEY, identity.encode()), Entry::new(VOIDED_KEY, voided_value)];
+        entries.extend(self.latest_time.map(|time| Entry::new(VOIDED_BEFORE_KEY, time.encode())));
+        Ok(entries)
     }
 }
 

@@ -11,7 +11,7 @@ import signal
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import (
@@ -27,7 +27,6 @@ from support.processes import (
 ATTEMPT_COUNT = 2 if IS_CONTROL else 15
 
 
-@known_issue
 def test_copy_without_last_answer_is_accepted():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -1,7 +1,6 @@
 """One flipped bit makes the bookmark file name a position that never existed.
 
-Expected: the coordinator serves the intact store, or its error names the damaged file. With
-`--control`, no bit is flipped.
+Expected: the coordinator serves the intact store. With `--control`, no bit is flipped.
 """
 
 import time
@@ -30,6 +29,6 @@ def test_damaged_bookmark_file_refuses_intact_store():
         answer, log = cluster.sign("payment", "t", b"first"), read_log_tail(coordinator, 100)
     errors = [line for line in log.splitlines() if "error" in line.lower()]
     check_promise(
-        answer.get("signature") == expected or any("store.bookmark" in line for line in errors),
+        answer.get("signature") == expected,
         f"the intact store answers {get_error_code(answer)}: {errors[:1]}",
     )

@@ -7,7 +7,7 @@ no commit follows the session's. With `--control`, no byte changes.
 
 import re
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
@@ -17,7 +17,6 @@ from support.processes import is_ready
 ATTEMPT_COUNT = 20
 
 
-@known_issue
 def test_damaged_last_commit_passes_as_torn_tail():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

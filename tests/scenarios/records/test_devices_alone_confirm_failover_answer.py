@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 from support import devices
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.concurrency import wait_until
 from support.config import replace_text
@@ -22,7 +22,6 @@ from support.processes import get_process, is_ready, restart_with_log
 from support.tcp_proxy import TcpProxy
 
 
-@known_issue
 def test_devices_alone_confirm_failover_answer() -> None:
     topology = write_topology(["a", "b", "c"], {}, {"t": ["a", "b"], "u": ["a", "c"]})
     with (

@@ -7,7 +7,7 @@ primary accepts positions.
 """
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.postgres import (
     execute_sql,
@@ -33,7 +33,6 @@ CREATE_TRIGGER = """
 """
 
 
-@known_issue
 def test_full_primary_answers_without_bookmark() -> None:
     with start_cluster() as (cluster, root, stack):
         primary_port, primary = start_server(cluster, stack, root / "primary")

@@ -8,7 +8,7 @@ import shutil
 import time
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path, get_store_directory, replace_text
@@ -22,7 +22,6 @@ from support.processes import (
 from support.tcp_proxy import insert_proxies
 
 
-@known_issue
 def test_long_absent_replica_refuses_recovered_store():
     with create_two_signer_cluster("--signer-replicas", 2) as cluster:
         [coordinator] = cluster.find_processes("coordinator")

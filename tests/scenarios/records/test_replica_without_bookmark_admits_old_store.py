@@ -11,13 +11,12 @@ import signal
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import get_process, is_ready, restart_with_log, stop_process
 
 
-@known_issue
 def test_replica_without_bookmark_admits_old_store():
     with create_two_signer_cluster("--signer-replicas", 2) as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -10,13 +10,12 @@ import time
 from pathlib import Path
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, get_store_directory
 from support.processes import restart_with_log, stop_process
 
 
-@known_issue
 def test_unknown_audit_key_admits_old_store() -> None:
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -1,34 +1,49 @@
 //! Carries bookmarks between the children and the driver, which checks the store against them.
 
-use std::collections::BTreeSet;
-use std::time::Instant;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use crate::fanout::{BookmarkCollection, Fanout};
+use super::trees::Trees;
+use crate::fanout::{
+    BookmarkCollection, Fanout, ReplicaSet, find_confirmed_index, is_replica_reachable,
+};
 use crate::machine::{Action, Event, PeerId, StateMachine};
 use crate::wire::Bookmark;
+
+/// This many replicas get each bookmark at once, which bounds the frames that an answer costs.
+const IMMEDIATE_RECIPIENT_COUNT: usize = 8;
+/// The others get the latest one after at most this delay.
+const BROADCAST_DELAY: Duration = Duration::from_millis(100);
 
 /// What the driver learns from the children.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum BookmarkEvent {
-    /// A link returned these bookmarks. They precede every store operation that depends on it.
-    Returned(Vec<Bookmark>),
+    /// A link to this replica returned these bookmarks. They precede every store operation that depends on it.
+    Returned(PeerId, Vec<Bookmark>),
+    /// The state of the replicas that keep bookmarks has changed.
+    HoldersChanged {
+        /// Whether there are any, or `None` if only one that has never answered might be one.
+        has_holders: Option<bool>,
+        /// Whether one of them can be expected to confirm a bookmark.
+        is_reachable: bool,
+    },
     /// A link has opened. It gets no bookmark before the next one is published, because those that
     /// it returned may yet refuse the store.
     Connected,
     /// The collection with this index has progressed. The one at start-up has index 0.
     Collected(u64, CollectionProgress),
-    /// A replica holds the bookmark that [`BookmarkRelay::request_confirmation`] gave this index, or
-    /// no replica is known to keep bookmarks.
+    /// A replica holds the bookmark that was published with this index.
     Confirmed(u64),
 }
 
 /// Which replicas have returned their bookmarks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CollectionProgress {
-    /// None.
+    /// None, or only ones that may have been down while the others received later bookmarks.
     #[default]
-    Empty,
-    /// At least one.
+    Insufficient,
+    /// One that has received a bookmark since it started, a majority, or all replicas of a child of
+    /// each tree. Replicas without bookmarks suffice only if no other has answered.
     Partial,
     /// Every replica of every child. Disconnected ones are excepted if another still held the last
     /// published bookmark, and so has forgotten no later one.
@@ -39,18 +54,22 @@ pub enum CollectionProgress {
 #[derive(Default)]
 pub struct BookmarkRelay {
     listener: Option<Box<dyn FnMut(BookmarkEvent) + Send>>,
-    unsent_bookmark: Option<Bookmark>,
-    last_sent_bookmark: Option<Bookmark>,
+    /// The last published bookmark, with its index.
+    latest: Option<(u64, Bookmark)>,
+    is_latest_unsent: bool,
+    broadcast_at: Option<Instant>,
+    /// The index of the last broadcast bookmark.
+    broadcast_index: u64,
+    confirmed_index: u64,
     collection: BookmarkCollection,
     collection_index: u64,
-    /// Whether the current collection has returned `last_sent_bookmark`.
+    /// Whether the current collection has returned `latest`.
     has_current_replica: bool,
     reported_progress: CollectionProgress,
-    /// The index under which `unsent_bookmark` must be confirmed.
-    unsent_index: Option<u64>,
-    confirmed_index: u64,
-    /// The replicas whose latest link, open or closed, announced that they keep bookmarks.
-    capable_peers: BTreeSet<PeerId>,
+    /// Whether each replica's latest link, open or closed, announced that it keeps bookmarks.
+    keeps_bookmarks: BTreeMap<PeerId, bool>,
+    /// The fields of the last [`BookmarkEvent::HoldersChanged`].
+    reported_holders: (Option<bool>, bool),
 }
 
 impl BookmarkRelay {
@@ -59,22 +78,17 @@ impl BookmarkRelay {
         self.listener = Some(Box::new(listener));
     }
 
-    /// Gives `bookmark` to the connected children.
-    pub fn publish_bookmark(&mut self, bookmark: Bookmark) {
-        self.unsent_bookmark = Some(bookmark);
-    }
-
-    /// Requests [`BookmarkEvent::Confirmed`] for the bookmark that was just published. `index` must be
-    /// positive and grow. If that bookmark is lost, only a later one is confirmed.
-    pub fn request_confirmation(&mut self, index: u64) {
-        self.unsent_index = Some(index);
+    /// Gives `bookmark` to the connected children. `index` must be positive and grow. The first half
+    /// of its issuer is overwritten.
+    pub fn publish_bookmark(&mut self, index: u64, bookmark: Bookmark) {
+        (self.latest, self.is_latest_unsent) = (Some((index, bookmark)), true);
     }
 
     /// Asks every replica for the other coordinators' latest bookmarks. No link in use is closed.
     pub fn collect_again(&mut self, collection_index: u64) {
         self.collection.restart_collection();
         self.collection_index = collection_index;
-        (self.has_current_replica, self.reported_progress) = (false, CollectionProgress::Empty);
+        (self.has_current_replica, self.reported_progress) = Default::default();
     }
 
     /// Consumes the event of a link that only collects bookmarks, and returns any other.
@@ -82,59 +96,91 @@ impl BookmarkRelay {
         self.collection.intercept_event(event)
     }
 
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
+        self.broadcast_at
+    }
+
+    /// Returns whether a confirmation is late, so that idle replicas need heartbeats.
+    pub(super) fn is_overdue(&self) -> bool {
+        let (_, is_reachable) = self.reported_holders;
+        is_reachable && self.confirmed_index < self.broadcast_index
+    }
+
     pub(super) fn exchange_bookmarks<T, M: StateMachine>(
         &mut self,
         now: Instant,
         fanout: &mut Fanout<T>,
+        trees: &Trees,
         actions: &mut Vec<Action<M>>,
     ) {
-        let Some(listener) = &mut self.listener else { return };
-        let new_links = Vec::from_iter(fanout.take_bookmarks());
-        let (replicas, has_new_link) = (fanout.replicas(), !new_links.is_empty());
-        for (peer, bookmarks) in new_links {
-            listener(BookmarkEvent::Returned(bookmarks));
+        let Some(mut listener) = self.listener.take() else { return };
+        let mut has_new_link = false;
+        for answer in fanout.take_bookmarks(self.latest.map_or(0, |(index, _)| index)) {
+            has_new_link = true;
+            self.collection.record_new_link(&answer);
+            self.keeps_bookmarks.insert(answer.peer, answer.keeps_bookmarks);
+            listener(BookmarkEvent::Returned(answer.peer, answer.bookmarks));
+        }
+        self.send_bookmark(now, fanout);
+        let replicas = fanout.replicas();
+        for answer in self.collection.advance_links(replicas, actions) {
+            self.has_current_replica |= self.latest.is_some_and(|(_, latest)| {
+                answer.bookmarks.iter().any(|bookmark| bookmark.payload == latest.payload)
+            });
+            listener(BookmarkEvent::Returned(answer.peer, answer.bookmarks));
+        }
+        let holders @ (has_holders, is_reachable) = self.survey_holders(replicas);
+        if std::mem::replace(&mut self.reported_holders, holders) != holders {
+            listener(BookmarkEvent::HoldersChanged { has_holders, is_reachable });
+        }
+        if has_new_link {
             listener(BookmarkEvent::Connected);
-            self.collection.record_new_link(peer);
-            if fanout.supports_bookmarks(peer) {
-                self.capable_peers.insert(peer);
-            } else {
-                self.capable_peers.remove(&peer);
-            }
         }
-        for bookmarks in self.collection.advance_links(replicas, actions) {
-            self.has_current_replica |=
-                self.last_sent_bookmark.is_some_and(|sent| bookmarks.contains(&sent));
-            listener(BookmarkEvent::Returned(bookmarks));
+        let progress = self.measure_progress(replicas, trees);
+        if std::mem::replace(&mut self.reported_progress, progress) != progress {
+            listener(BookmarkEvent::Collected(self.collection_index, progress));
         }
-        if self.reported_progress < CollectionProgress::Complete {
-            let progress = if self.collection.have_all_answered(replicas, self.has_current_replica)
-            {
-                CollectionProgress::Complete
-            } else if self.collection.has_answer() {
-                CollectionProgress::Partial
-            } else {
-                CollectionProgress::Empty
-            };
-            if std::mem::replace(&mut self.reported_progress, progress) != progress {
-                listener(BookmarkEvent::Collected(self.collection_index, progress));
-            }
-        }
-        let has_capable_peer =
-            replicas.list_configured_peers().any(|peer| self.capable_peers.contains(&peer));
-        let mut confirmed_index = fanout.get_confirmed_bookmark_index();
-        let unsent_index = self.unsent_index.take();
-        if let Some(bookmark) = self.unsent_bookmark.take().filter(|_| !has_new_link) {
-            self.last_sent_bookmark = Some(bookmark);
-            fanout.send_bookmark(now, bookmark);
-            match unsent_index {
-                Some(index) if has_capable_peer => fanout.request_bookmark_confirmation(now, index),
-                Some(index) => confirmed_index = index,
-                None => {}
-            }
-        }
+        let confirmed_index = find_confirmed_index(replicas);
         if confirmed_index > self.confirmed_index {
             self.confirmed_index = confirmed_index;
             listener(BookmarkEvent::Confirmed(confirmed_index));
+        }
+        self.listener = Some(listener);
+    }
+
+    fn send_bookmark<T>(&mut self, now: Instant, fanout: &mut Fanout<T>) {
+        let Some(latest @ (index, _)) = self.latest else { return };
+        if std::mem::take(&mut self.is_latest_unsent) {
+            fanout.send_bookmark(now, latest, IMMEDIATE_RECIPIENT_COUNT);
+            self.broadcast_at.get_or_insert(now + BROADCAST_DELAY);
+        }
+        if self.broadcast_at.take_if(|due_at| *due_at <= now).is_some() {
+            fanout.send_bookmark(now, latest, usize::MAX);
+            self.broadcast_index = index;
+        }
+    }
+
+    fn survey_holders(&self, replicas: &ReplicaSet) -> (Option<bool>, bool) {
+        let (mut has_holders, mut has_unknown_replica) = (false, false);
+        for peer in replicas.list_configured_peers() {
+            match self.keeps_bookmarks.get(&peer) {
+                Some(true) if is_replica_reachable(replicas, peer) => return (Some(true), true),
+                Some(keeps_bookmarks) => has_holders |= keeps_bookmarks,
+                None => has_unknown_replica = true,
+            }
+        }
+        ((has_holders || !has_unknown_replica).then_some(has_holders), false)
+    }
+
+    fn measure_progress(&self, replicas: &ReplicaSet, trees: &Trees) -> CollectionProgress {
+        if self.reported_progress == CollectionProgress::Complete
+            || self.collection.have_all_answered(replicas, self.has_current_replica)
+        {
+            CollectionProgress::Complete
+        } else if self.collection.has_sufficient_answers(replicas, trees.list_children()) {
+            CollectionProgress::Partial
+        } else {
+            CollectionProgress::Insufficient
         }
     }
 }

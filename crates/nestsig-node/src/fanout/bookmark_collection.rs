@@ -3,17 +3,52 @@
 //! A child returns bookmarks only when a link opens, and closing a link destroys the reserved nonces
 //! in use. Each connected replica therefore gets a second link, which ends at its hello.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::ReplicaSet;
+use super::bookmark_confirmation::has_received_bookmark;
 use super::handshake::Handshake;
+use crate::control::ChildId;
 use crate::machine::{Action, Event, PeerId, StateMachine};
 use crate::wire::{
-    ANNOUNCEMENT_REQUEST_KEY, Bookmark, ChildRecord, ParentRecord, decode_frame, encode_frame,
+    ANNOUNCEMENT_REQUEST_KEY, Bookmark, Capabilities, ChildRecord, ParentRecord, decode_frame,
+    encode_frame,
 };
 
 /// Set in the [`PeerId`] of a second link. The other bits are those of its replica.
 const SECOND_LINK_FLAG: u32 = 1 << 31;
+
+/// What a replica's answer is worth as evidence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Evidence {
+    /// It has no bookmarks: it is new, or does not keep them.
+    Empty,
+    /// It has received none since it started.
+    Stale,
+    Current,
+}
+
+/// The bookmarks that one link has returned.
+pub(crate) struct BookmarkAnswer {
+    pub(crate) peer: PeerId,
+    pub(crate) bookmarks: Vec<Bookmark>,
+    pub(crate) keeps_bookmarks: bool,
+    evidence: Evidence,
+}
+
+impl BookmarkAnswer {
+    /// Returns the answer of a completed `handshake` once.
+    pub(super) fn take_from(peer: PeerId, handshake: &mut Handshake) -> Option<Self> {
+        let bookmarks = handshake.take_bookmarks()?;
+        let evidence = match handshake.announcement() {
+            _ if bookmarks.is_empty() => Evidence::Empty,
+            Some(announced) if has_received_bookmark(announced, &bookmarks) => Evidence::Current,
+            _ => Evidence::Stale,
+        };
+        let keeps_bookmarks = handshake.supports(Capabilities::BOOKMARKS);
+        Some(Self { peer, bookmarks, keeps_bookmarks, evidence })
+    }
+}
 
 /// One request for the bookmarks of all replicas. The default is the one at start-up, which the
 /// replicas' own links answer.
@@ -25,7 +60,7 @@ pub(crate) struct BookmarkCollection {
     /// The replicas whose second links belong to an earlier collection.
     stale_peers: Vec<PeerId>,
     events: Vec<(PeerId, Event)>,
-    answered_peers: BTreeSet<PeerId>,
+    answered_peers: BTreeMap<PeerId, Evidence>,
 }
 
 impl BookmarkCollection {
@@ -52,11 +87,11 @@ impl BookmarkCollection {
         }
     }
 
-    /// Records that the own link of `peer` has opened and returned its bookmarks.
-    pub(crate) fn record_new_link(&mut self, peer: PeerId) {
+    /// Records the `answer` of a replica's own link.
+    pub(crate) fn record_new_link(&mut self, answer: &BookmarkAnswer) {
         // Its bookmarks may have been sent before a restart of the collection.
         if !self.uses_second_links {
-            self.answered_peers.insert(peer);
+            self.answered_peers.insert(answer.peer, answer.evidence);
         }
     }
 
@@ -65,7 +100,7 @@ impl BookmarkCollection {
         &mut self,
         replicas: &ReplicaSet,
         actions: &mut Vec<Action<M>>,
-    ) -> Vec<Vec<Bookmark>> {
+    ) -> Vec<BookmarkAnswer> {
         let mut bookmarks = Vec::new();
         if !self.uses_second_links {
             return bookmarks;
@@ -78,8 +113,9 @@ impl BookmarkCollection {
                 }
             }
         }
-        let needs_link =
-            |peer: &PeerId| replicas[*peer].is_connected() && !self.answered_peers.contains(peer);
+        let needs_link = |peer: &PeerId| {
+            replicas[*peer].is_connected() && !self.answered_peers.contains_key(peer)
+        };
         let finished = self.handshakes.extract_if(.., |peer, _| !needs_link(peer));
         let closed_peers = self.stale_peers.drain(..).chain(finished.map(|(peer, _)| peer));
         actions.extend(closed_peers.map(|peer| Action::Disconnect { peer: get_link_id(peer) }));
@@ -103,7 +139,7 @@ impl BookmarkCollection {
         peer: PeerId,
         event: Event,
         actions: &mut Vec<Action<M>>,
-    ) -> Result<Option<Vec<Bookmark>>, String> {
+    ) -> Result<Option<BookmarkAnswer>, String> {
         let Some(handshake) = self.handshakes.get_mut(&peer) else { return Ok(None) };
         match event {
             Event::OutboundOpened { .. } => {
@@ -117,8 +153,9 @@ impl BookmarkCollection {
                 for record in decode_frame(frame) {
                     match record.map_err(|error| error.to_string())? {
                         ChildRecord::Hello { .. } => {
-                            self.answered_peers.insert(peer);
-                            return Ok(handshake.take_bookmarks());
+                            let answer = BookmarkAnswer::take_from(peer, handshake);
+                            self.answered_peers.extend(answer.iter().map(|it| (peer, it.evidence)));
+                            return Ok(answer);
                         }
                         record => handshake.receive_record(record)?,
                     }
@@ -129,16 +166,42 @@ impl BookmarkCollection {
         Ok(None)
     }
 
-    /// Returns whether any replica has answered.
-    pub(crate) fn has_answer(&self) -> bool {
-        !self.answered_peers.is_empty()
+    /// Returns whether the replicas that have answered can stand in for the others, given the children
+    /// of all `trees`.
+    pub(crate) fn has_sufficient_answers<'a>(
+        &self,
+        replicas: &ReplicaSet,
+        mut trees: impl Iterator<Item = &'a [ChildId]>,
+    ) -> bool {
+        let get_evidence = |peer: &PeerId| self.answered_peers.get(peer).copied();
+        let count_peers = |expected| {
+            replicas.list_configured_peers().filter(|peer| get_evidence(peer) == expected).count()
+        };
+        if count_peers(Some(Evidence::Current)) > 0 {
+            return true;
+        }
+        let stale_count = count_peers(Some(Evidence::Stale));
+        if stale_count == 0 {
+            return count_peers(Some(Evidence::Empty)) > 0;
+        }
+        let list_evidence = |child: &ChildId| replicas.get_peers(*child).iter().map(get_evidence);
+        let has_answered = |child: &ChildId| list_evidence(child).all(|actual| actual.is_some());
+        let has_all_bookmarks = |child: &ChildId| {
+            has_answered(child)
+                && list_evidence(child).any(|actual| actual == Some(Evidence::Stale))
+        };
+        // A signature's bookmark goes to a replica of each child of its tree.
+        stale_count > count_peers(None)
+            || trees.all(|children| {
+                children.iter().any(has_all_bookmarks) || children.iter().all(has_answered)
+            })
     }
 
     /// Returns whether every replica has answered, or with `is_link_required` every connected one.
     pub(crate) fn have_all_answered(&self, replicas: &ReplicaSet, is_link_required: bool) -> bool {
         (replicas.list_configured_peers())
             .filter(|peer| !is_link_required || replicas[*peer].is_connected())
-            .all(|peer| self.answered_peers.contains(&peer))
+            .all(|peer| self.answered_peers.contains_key(&peer))
     }
 }
 

@@ -1,25 +1,45 @@
-//! Learns which bookmarks a replica has received.
+//! Gives bookmarks to the replicas, and learns which ones they have received.
 //!
-//! A bookmark has no reply, but a link is ordered: the reply to a later query confirms it.
+//! A bookmark has no reply, but a link is ordered: the reply to a later query confirms it. Bookmarks
+//! have indexes that start at 1 and grow.
 
-use crate::control::liveness::HEARTBEAT_INTERVAL;
-use crate::wire::ParentRecord;
+use std::time::{Duration, Instant};
+
+use super::ReplicaSet;
+use super::replica::Replica;
+use crate::control::liveness::{HEARTBEAT_INTERVAL, SILENT_TICK_COUNT};
+use crate::machine::PeerId;
 use crate::wire::progress::{PROGRESS_QUERY_FLAG, encode_progress_query};
+use crate::wire::{Announcement, Bookmark, Capabilities, ParentRecord};
 
 /// The request ID of index 0. It exceeds those of all other queries.
 pub(super) const FIRST_REQUEST_ID: u64 = PROGRESS_QUERY_FLAG | 1 << 62;
+/// A sent bookmark's issuer starts with this many bytes of its recipient's replica ID. Releases up to
+/// 8f30687 send zeros.
+const RECIPIENT_BYTES: usize = 8;
 
-/// The confirmations on one link. Indexes start at 1 and grow.
+/// The confirmations on one link.
 #[derive(Debug, Default)]
 pub(super) struct BookmarkConfirmation {
+    /// The bookmarks up to this index are sent, or precede the link.
+    handled_index: u64,
     requested_index: u64,
     confirmed_index: u64,
+    /// The index and send time of the query that is being timed.
+    timed_query: Option<(u64, Instant)>,
+    latency: Duration,
 }
 
 impl BookmarkConfirmation {
+    /// Withholds the bookmarks up to `index` from this link.
+    pub(super) fn skip_bookmarks(&mut self, index: u64) {
+        self.handled_index = index;
+    }
+
     /// Returns a heartbeat whose reply confirms `index`.
-    pub(super) fn create_query(&mut self, index: u64) -> ParentRecord {
-        self.requested_index = index;
+    fn create_query(&mut self, now: Instant, index: u64) -> ParentRecord {
+        (self.handled_index, self.requested_index) = (index, index);
+        self.timed_query.get_or_insert((index, now));
         ParentRecord::Query {
             request_id: FIRST_REQUEST_ID + index,
             timeout: HEARTBEAT_INTERVAL,
@@ -28,14 +48,62 @@ impl BookmarkConfirmation {
     }
 
     /// Ignores a `request_id` beyond the last query, which would confirm future bookmarks.
-    pub(super) fn record_reply(&mut self, request_id: u64) {
+    pub(super) fn record_reply(&mut self, now: Instant, request_id: u64) {
         let index = request_id - FIRST_REQUEST_ID;
         if (self.confirmed_index..=self.requested_index).contains(&index) {
             self.confirmed_index = index;
+            if let Some((_, sent_at)) = self.timed_query.take_if(|(timed, _)| *timed <= index) {
+                self.latency = now - sent_at;
+            }
         }
     }
 
-    pub(super) fn get_confirmed_index(&self) -> u64 {
-        self.confirmed_index
+    fn estimate_latency(&self, now: Instant) -> Duration {
+        self.timed_query.map_or(self.latency, |(_, sent_at)| self.latency.max(now - sent_at))
     }
+}
+
+/// Sends `bookmark` to at most `max_count` of the replicas that lack it, the fastest first.
+pub(super) fn send_bookmark(
+    now: Instant,
+    replicas: &mut ReplicaSet,
+    (index, mut bookmark): (u64, Bookmark),
+    max_count: usize,
+) {
+    let needs_bookmark = |replica: &Replica| {
+        replica.is_connected()
+            && replica.supports(Capabilities::BOOKMARKS)
+            && replica.link.bookmark_confirmation.handled_index < index
+    };
+    let mut peers =
+        Vec::from_iter(replicas.list_peers().filter(|peer| needs_bookmark(&replicas[*peer])));
+    peers.sort_by_key(|peer| replicas[*peer].link.bookmark_confirmation.estimate_latency(now));
+    for peer in peers.into_iter().take(max_count) {
+        let link = &mut replicas[peer].link;
+        let replica_id = link.handshake.announcement().map_or([0; _], |known| known.replica_id);
+        bookmark.issuer[..RECIPIENT_BYTES].copy_from_slice(&replica_id[..RECIPIENT_BYTES]);
+        link.outbox.push(now, &ParentRecord::Bookmark(bookmark));
+        link.outbox.push(now, &link.bookmark_confirmation.create_query(now, index));
+    }
+}
+
+/// Returns whether the process that made `announcement` has itself received one of its `bookmarks`.
+/// One that has only read them from its disk may have missed later ones while it was down.
+pub(super) fn has_received_bookmark(announcement: Announcement, bookmarks: &[Bookmark]) -> bool {
+    let recipient = &announcement.replica_id[..RECIPIENT_BYTES];
+    bookmarks.iter().any(|bookmark| bookmark.issuer.starts_with(recipient))
+        || bookmarks.last().is_some_and(|last| last.issuer.starts_with(&[0; RECIPIENT_BYTES]))
+}
+
+/// Returns the greatest index that a connected replica has confirmed, or 0.
+pub(crate) fn find_confirmed_index(replicas: &ReplicaSet) -> u64 {
+    let links = replicas.list_peers().map(|peer| &replicas[peer].link);
+    links.map(|link| link.bookmark_confirmation.confirmed_index).max().unwrap_or(0)
+}
+
+/// Returns whether `peer` can still be expected to reply. Peer coordinators have no say in this.
+pub(crate) fn is_replica_reachable(replicas: &ReplicaSet, peer: PeerId) -> bool {
+    let (replica, tick_limit) = (&replicas[peer], replicas[peer].tick_limit);
+    let limit = if replica.is_connected() { tick_limit } else { tick_limit.min(SILENT_TICK_COUNT) };
+    replica.liveness.get_missed_tick_count() < limit
 }

@@ -24,9 +24,18 @@ async fn run_gate(
     secret: &[u8],
     bookmarks: &[BookmarkPayload],
 ) -> Result<BookmarkPayload, StoreError> {
+    run_gate_with_replicas(directory, secret, &[bookmarks]).await
+}
+
+/// Like [`run_gate`], with the bookmarks of each replica.
+async fn run_gate_with_replicas(
+    directory: &Path,
+    secret: &[u8],
+    bookmark_lists: &[&[BookmarkPayload]],
+) -> Result<BookmarkPayload, StoreError> {
     let store = Arc::new(RocksStore::open_for_inspection(RocksConfig::new(directory)).unwrap());
     let gate = StoreGate::new(store.clone(), BookmarkKey::derive(secret));
-    gate.submit_bookmarks(bookmarks);
+    (0..).zip(bookmark_lists).for_each(|(index, list)| gate.submit_bookmarks(index, list));
     let mut issued = None;
     let result = tokio::select! {
         never = gate.run_tasks(async || (), |payload, _| issued = Some(payload)) => match never {},
@@ -37,7 +46,7 @@ async fn run_gate(
 }
 
 async fn pass_gate(gate: &StoreGate) -> Result<(), StoreError> {
-    gate.run_operation(async || Ok(vec![None::<()>])).await.map(drop)
+    gate.run_read(&[], async || Ok(Default::default())).await.map(drop)
 }
 
 fn collect_bookmarks(payloads: &[BookmarkPayload]) -> CollectedBookmarks {
@@ -46,7 +55,12 @@ fn collect_bookmarks(payloads: &[BookmarkPayload]) -> CollectedBookmarks {
 }
 
 fn accept_loss(directory: &Path, bookmarks: &[BookmarkPayload]) {
-    let positions = collect_bookmarks(bookmarks).collect_positions();
+    accept_loss_with_secret(directory, SECRET, bookmarks);
+}
+
+fn accept_loss_with_secret(directory: &Path, secret: &[u8], bookmarks: &[BookmarkPayload]) {
+    let key = BookmarkKey::derive(secret);
+    let positions = CollectedBookmarks { key, ..collect_bookmarks(bookmarks) }.collect_positions();
     RocksStore::accept_loss(directory, &positions).unwrap();
 }
 
@@ -189,12 +203,12 @@ async fn late_bookmark_withholds_the_result_of_an_operation_in_progress() {
 
     let gate = StoreGate::new(Arc::new(open_store(older.path())), BookmarkKey::derive(SECRET));
     let operation = || async {
-        gate.submit_bookmarks(&[bookmark]);
-        Ok(vec![Some(())])
+        gate.submit_bookmarks(0, &[bookmark]);
+        Ok(vec![Some("value".into())])
     };
     tokio::select! {
         never = gate.run_tasks(async || (), |_, _| ()) => match never {},
-        result = gate.run_operation(operation) => assert!(matches!(result, Err(StoreError::Refused(_)))),
+        result = gate.run_write(&[], operation) => assert!(matches!(result, Err(StoreError::Refused(_)))),
     }
 }
 
@@ -208,7 +222,7 @@ async fn new_secret_voids_no_bookmark_until_a_loss_is_accepted() {
     let result = run_gate(older.path(), b"new", &bookmarks).await;
     assert!(matches!(result, Err(StoreError::Refused(_))), "{result:?}");
 
-    accept_loss(older.path(), &[]);
+    accept_loss_with_secret(older.path(), b"new", &bookmarks);
     run_gate(older.path(), b"new", &bookmarks).await.unwrap();
 }
 
@@ -232,14 +246,61 @@ async fn store_without_identity_must_pass_bookmarks_of_any_key_until_the_loss_is
     let result = run_gate(new.path(), b"new", &bookmarks).await;
     assert!(matches!(result, Err(StoreError::Refused(_))), "{result:?}");
 
-    accept_loss(new.path(), &[]);
+    accept_loss_with_secret(new.path(), b"new", &bookmarks);
     run_gate(new.path(), b"new", &bookmarks).await.unwrap();
 }
 
 #[tokio::test]
-async fn damaged_file_is_named_and_proves_no_older_copy() {
+async fn no_damage_to_the_file_refuses_an_intact_store() {
+    let directory = tempdir().unwrap();
+    let [intact] = issue_bookmarks(directory.path()).await;
+    let store = Arc::new(open_store(directory.path()));
+    for index in 0..intact.len() {
+        let (gate, mut payload) =
+            (StoreGate::new(store.clone(), BookmarkKey::derive(SECRET)), intact);
+        payload[index] ^= 1;
+        gate.submit_trusted_bookmark(FileBookmark { path: "own.bookmark".into(), payload });
+        tokio::select! {
+            never = gate.run_tasks(async || (), |_, _| ()) => match never {},
+            result = pass_gate(&gate) => result.unwrap(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn bookmarks_of_an_unknown_key_count_only_if_most_replicas_received_them_last() {
+    let [current, older] = [(); 2].map(|()| tempdir().unwrap());
+    let [known] = issue_bookmarks(current.path()).await;
+    copy_directory(current.path(), older.path());
+    let unknown = run_gate(current.path(), b"new", &[known]).await.unwrap();
+    let (present, absent): (&[_], &[_]) = (&[known, unknown], &[known]);
+    let result = run_gate_with_replicas(older.path(), SECRET, &[present, absent, present]).await;
+    assert!(matches!(result, Err(StoreError::Refused(_))), "{result:?}");
+    run_gate_with_replicas(older.path(), SECRET, &[&[unknown; 16], absent]).await.unwrap();
+}
+
+#[tokio::test]
+async fn acceptance_voids_a_forgotten_issuer_only_if_the_collected_one_had_seen_it() {
+    let [lost, restored] = [(); 2].map(|()| tempdir().unwrap());
+    let [forgotten, _] = issue_bookmarks(lost.path()).await;
+    let [concurrent, _] = issue_bookmarks(lost.path()).await;
+    let collected = run_gate(lost.path(), SECRET, &[forgotten]).await.unwrap();
+    let unseen = run_gate(lost.path(), SECRET, &[concurrent]).await.unwrap();
+    let successor = run_gate(lost.path(), SECRET, &[collected]).await.unwrap();
+    let [without_children] = issue_bookmarks(lost.path()).await;
+    RocksStore::create(restored.path()).unwrap();
+    accept_loss(restored.path(), &[collected]);
+    for bookmark in [unseen, successor, without_children] {
+        assert_refused(restored.path(), bookmark, "it is store").await;
+    }
+    run_gate(restored.path(), SECRET, &[forgotten]).await.unwrap();
+}
+
+#[tokio::test]
+async fn damaged_file_of_8f30687_is_named_and_proves_no_older_copy() {
     let directory = tempdir().unwrap();
     let [mut payload] = issue_bookmarks(directory.path()).await;
+    payload[48..64].fill(0);
     payload[39] ^= 1;
     let gate = StoreGate::new(Arc::new(open_store(directory.path())), BookmarkKey::derive(SECRET));
     gate.submit_trusted_bookmark(FileBookmark { path: "own.bookmark".into(), payload });

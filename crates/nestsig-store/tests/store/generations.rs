@@ -8,18 +8,28 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use nestsig_store::{
-    BookmarkKey, BookmarkPayload, Consistency, Entry, Horizon, RecordStore, StoreError, StoreGate,
-    StoreMetrics,
+    BookmarkKey, BookmarkPayload, Consistency, Entry, HolderStatus, Horizon, RecordStore,
+    StoreError, StoreGate, StoreMetrics,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// Exceeds every interval of the gate.
 const IDLE_DURATION: Duration = Duration::from_secs(5);
 
 type Records = BTreeMap<Bytes, Bytes>;
 type Values = Result<Vec<Option<Bytes>>, StoreError>;
+
+const REACHABLE: HolderStatus = HolderStatus { has_holders: Some(true), is_reachable: true };
+const SILENT: HolderStatus = HolderStatus { is_reachable: false, ..REACHABLE };
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    Reset,
+    Hang,
+    FillDisk,
+}
 
 /// A store in memory, together with the bookmarks that its coordinators' children hold.
 #[derive(Default)]
@@ -30,6 +40,10 @@ struct Deployment {
     has_lossy_failover: bool,
     child_bookmarks: Mutex<Vec<BookmarkPayload>>,
     are_children_unreachable: AtomicBool,
+    is_file_blocked: AtomicBool,
+    is_full: AtomicBool,
+    /// What happens to the next inserts of positions, last first.
+    position_faults: Mutex<Vec<Fault>>,
 }
 
 #[async_trait]
@@ -39,6 +53,15 @@ impl RecordStore for Deployment {
     }
 
     async fn insert_if_absent(&self, entries: Vec<Entry>) -> Values {
+        let is_position = entries[0].key.starts_with(b"\0p");
+        let fault = self.position_faults.lock().pop_if(|_| is_position);
+        if fault == Some(Fault::Hang) {
+            return std::future::pending().await;
+        }
+        self.is_full.fetch_or(fault == Some(Fault::FillDisk), Ordering::SeqCst);
+        if fault.is_some() || !self.is_ready() {
+            return Err(StoreError::Unavailable("the insert has failed".into()));
+        }
         let mut records = self.records.lock();
         let insert_entry = |Entry { key, value }| Some(records.entry(key).or_insert(value).clone());
         Ok(entries.into_iter().map(insert_entry).collect())
@@ -57,6 +80,10 @@ impl RecordStore for Deployment {
     }
 
     fn is_ready(&self) -> bool {
+        !self.is_full.load(Ordering::SeqCst)
+    }
+
+    fn is_readable(&self) -> bool {
         true
     }
 
@@ -82,16 +109,20 @@ impl RecordStore for Deployment {
 impl Deployment {
     async fn start_gate(self: &Arc<Self>) -> Arc<StoreGate> {
         let gate = Arc::new(StoreGate::new(self.clone(), BookmarkKey::derive(b"secret")));
+        gate.set_holder_status(REACHABLE);
         let (deployment, running_gate) = (self.clone(), gate.clone());
         tokio::spawn(async move {
             let payloads = &deployment.child_bookmarks;
             let collect_bookmarks = || async {
-                running_gate.submit_bookmarks(&payloads.lock());
+                running_gate.submit_bookmarks(0, &payloads.lock());
             };
-            let publish_bookmark = |payload, index: Option<u64>| {
+            let publish_bookmark = |payload, index| {
+                if !deployment.is_file_blocked.load(Ordering::SeqCst) {
+                    running_gate.record_file_write(Some(index));
+                }
                 if !deployment.are_children_unreachable.load(Ordering::SeqCst) {
                     payloads.lock().push(payload);
-                    index.into_iter().for_each(|index| running_gate.confirm_bookmark(index));
+                    running_gate.confirm_bookmark(index);
                 }
             };
             running_gate.run_tasks(collect_bookmarks, publish_bookmark).await
@@ -118,8 +149,24 @@ impl Deployment {
         self.get(vec!["payment".into()], Consistency::Linearizable).await
     }
 
+    async fn insert_through(&self, gate: &StoreGate) -> Values {
+        gate.run_write(&[("payment".into(), "signature".into())], || self.insert_payment()).await
+    }
+
+    async fn read_through(&self, gate: &StoreGate) -> Values {
+        self.read_key_through(gate, "payment").await
+    }
+
+    async fn read_key_through(&self, gate: &StoreGate, key: &'static str) -> Values {
+        let keys = [key.into()];
+        let start_read = || async {
+            Ok((self.get(keys.to_vec(), Consistency::Linearizable).await?, Horizon::default()))
+        };
+        Ok(gate.run_read(&keys, start_read).await?.0)
+    }
+
     async fn assert_refused(&self, gate: &StoreGate) {
-        let result = gate.run_operation(|| self.read_payment()).await;
+        let result = self.read_through(gate).await;
         assert!(matches!(result, Err(StoreError::Refused(_))), "{result:?}");
     }
 }
@@ -129,7 +176,7 @@ async fn every_generation_must_pass_the_bookmarks_that_the_children_have_forgott
     for is_shared in [false, true] {
         let store = Arc::new(Deployment { is_shared, ..Deployment::default() });
         let (writer, older) = (store.start_gate().await, store.copy_records());
-        let expected = writer.run_operation(|| store.insert_payment()).await;
+        let expected = store.insert_through(&writer).await;
         sleep(IDLE_DURATION).await;
         let successor = store.start_gate().await;
         store.child_bookmarks.lock().clear();
@@ -144,7 +191,7 @@ async fn every_generation_must_pass_the_bookmarks_that_the_children_have_forgott
 
         store.replace_records(current);
         sleep(IDLE_DURATION).await;
-        assert_eq!(successor.run_operation(|| store.read_payment()).await, expected);
+        assert_eq!(store.read_through(&successor).await, expected);
     }
 }
 
@@ -154,7 +201,7 @@ async fn record_that_only_a_read_has_returned_gets_a_bookmark_that_an_idle_peer_
     let (reader, peer) = (store.start_gate().await, store.start_gate().await);
     let older = store.copy_records();
     store.insert_payment().await.unwrap();
-    reader.run_operation(|| store.read_payment()).await.unwrap();
+    store.read_through(&reader).await.unwrap();
     sleep(IDLE_DURATION).await;
     store.replace_records(older);
     store.assert_refused(&peer).await;
@@ -172,17 +219,18 @@ async fn result_of_an_unchecked_generation_is_discarded() {
             if let Some(current) = current {
                 store.replace_records(current);
             }
-            result
+            Ok((result?, Horizon::default()))
         }
     };
-    assert_eq!(gate.run_operation(read_during_replacement).await, expected);
+    let result = gate.run_read(&["payment".into()], read_during_replacement).await;
+    assert_eq!(result.map(|(values, _)| values), expected);
 }
 
 #[tokio::test(start_paused = true)]
 async fn loss_within_a_generation_does_not_replace_the_last_bookmark() {
     let store = Arc::new(Deployment::default());
     let (gate, older) = (store.start_gate().await, store.copy_records());
-    gate.run_operation(|| store.insert_payment()).await.unwrap();
+    store.insert_through(&gate).await.unwrap();
     sleep(IDLE_DURATION).await;
     let expected = store.child_bookmarks.lock().clone();
 
@@ -201,30 +249,26 @@ async fn failover_directly_after_an_answer_stops_the_peer() {
     writer.request_bookmark();
     sleep(Duration::from_millis(1)).await;
     let older = store.copy_records();
-    writer.run_operation(|| store.insert_payment()).await.unwrap();
+    store.insert_through(&writer).await.unwrap();
     store.replace_records(older);
     store.assert_refused(&peer).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn result_that_a_failover_could_lose_is_withheld_until_a_child_holds_its_bookmark() {
+async fn result_is_withheld_until_a_child_holds_its_bookmark() {
     for has_lossy_failover in [false, true] {
         let store = Arc::new(Deployment { has_lossy_failover, ..Deployment::default() });
         let gate = store.start_gate().await;
         store.are_children_unreachable.store(true, Ordering::SeqCst);
-        assert_eq!(
-            gate.run_operation(|| store.insert_payment()).await.is_err(),
-            has_lossy_failover
-        );
-        assert_eq!(gate.run_operation(|| store.read_payment()).await.is_err(), has_lossy_failover);
+        store.insert_through(&gate).await.unwrap_err();
+        store.read_through(&gate).await.unwrap_err();
 
         let reconnect_child = async {
             sleep(Duration::from_millis(500)).await;
             store.are_children_unreachable.store(false, Ordering::SeqCst);
             gate.request_bookmark();
         };
-        let (result, ()) =
-            tokio::join!(gate.run_operation(|| store.read_payment()), reconnect_child);
+        let (result, ()) = tokio::join!(store.read_through(&gate), reconnect_child);
         assert_eq!(result, Ok(vec![Some("signature".into())]));
     }
 }
@@ -234,14 +278,92 @@ async fn operations_fail_until_the_collection_has_finished() {
     let (store, answer) = (Arc::new(Deployment::default()), Notify::new());
     let gate = StoreGate::new(store.clone(), BookmarkKey::derive(b"secret"));
     let read_twice = async {
-        let error = gate.run_operation(|| store.read_payment()).await.unwrap_err();
+        let error = store.read_through(&gate).await.unwrap_err();
         assert!(error.to_string().contains("no child has returned"), "{error}");
         answer.notify_one();
         sleep(IDLE_DURATION).await;
-        gate.run_operation(|| store.read_payment()).await
+        store.read_through(&gate).await
     };
     tokio::select! {
         never = gate.run_tasks(|| answer.notified(), |_, _| ()) => match never {},
         result = read_twice => assert_eq!(result, Ok(vec![None])),
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_replaces_silent_children_unless_a_failover_is_lossy() {
+    for (has_lossy_failover, is_file_blocked) in [(false, false), (false, true), (true, false)] {
+        let store = Arc::new(Deployment { has_lossy_failover, ..Deployment::default() });
+        let gate = store.start_gate().await;
+        store.are_children_unreachable.store(true, Ordering::SeqCst);
+        store.is_file_blocked.store(is_file_blocked, Ordering::SeqCst);
+        let find_silence = async {
+            sleep(Duration::from_millis(500)).await;
+            gate.set_holder_status(SILENT);
+        };
+        let (result, ()) = tokio::join!(store.insert_through(&gate), find_silence);
+        assert_eq!(result.is_ok(), !has_lossy_failover && !is_file_blocked, "{result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocked_file_or_one_failed_position_only_delays_a_result() {
+    for fault in [None, Some(Fault::Reset), Some(Fault::Hang)] {
+        let store = Arc::new(Deployment::default());
+        let (gate, start_time) = (store.start_gate().await, Instant::now());
+        let bookmark_count = store.child_bookmarks.lock().len();
+        store.is_file_blocked.store(fault.is_none(), Ordering::SeqCst);
+        store.position_faults.lock().extend(fault);
+        store.insert_through(&gate).await.unwrap();
+        assert_eq!(store.child_bookmarks.lock().len(), bookmark_count + 1);
+        assert!(start_time.elapsed() < Duration::from_millis(300));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_store_withholds_only_the_record_whose_position_it_rejected() {
+    for is_shared in [false, true] {
+        let store = Arc::new(Deployment { is_shared, ..Deployment::default() });
+        store.records.lock().insert("earlier".into(), "commitment".into());
+        let gate = store.start_gate().await;
+        store.position_faults.lock().push(Fault::FillDisk);
+        store.insert_through(&gate).await.unwrap_err();
+        let error = store.read_through(&gate).await.unwrap_err();
+        assert!(matches!(&error, StoreError::UnreadableKey { key, .. } if key == "payment"));
+        let earlier = store.read_key_through(&gate, "earlier").await;
+        assert_eq!(earlier, Ok(vec![Some("commitment".into())]));
+
+        store.is_full.store(false, Ordering::SeqCst);
+        assert_eq!(store.read_through(&gate).await, Ok(vec![Some("signature".into())]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn covered_record_of_an_unshared_store_is_read_without_a_child_or_a_write() {
+    let store = Arc::new(Deployment::default());
+    let gate = store.start_gate().await;
+    let expected = store.insert_through(&gate).await;
+    store.are_children_unreachable.store(true, Ordering::SeqCst);
+    let records = store.copy_records();
+    assert_eq!(store.read_through(&gate).await, expected);
+    sleep(IDLE_DURATION).await;
+    assert_eq!(store.copy_records(), records);
+}
+
+#[tokio::test(start_paused = true)]
+async fn own_bookmark_that_a_resumed_process_has_overtaken_refuses_its_store() {
+    let store = Arc::new(Deployment::default());
+    let gate = store.start_gate().await;
+    let older = store.copy_records();
+    store.insert_through(&gate).await.unwrap();
+    let (lost_bookmarks, lost_records) =
+        (store.child_bookmarks.lock().clone(), store.copy_records());
+    store.insert_through(&gate).await.unwrap();
+    // As after a memory snapshot, the store has only the positions that the process remembers.
+    store
+        .records
+        .lock()
+        .retain(|key, _| older.contains_key(key) || !lost_records.contains_key(key));
+    gate.submit_bookmarks(0, &lost_bookmarks);
+    store.assert_refused(&gate).await;
 }

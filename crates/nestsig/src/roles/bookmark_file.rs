@@ -2,8 +2,7 @@
 
 use std::convert::Infallible;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use nestsig_config::CoordinatorConfig;
+use nestsig_host::parent_bookmarks::overwrite_file;
 use nestsig_node::machine::Metric;
 use nestsig_runtime::Dependency;
 use nestsig_store::{BookmarkPayload, FileBookmark};
@@ -21,7 +21,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct BookmarkFile {
     path: PathBuf,
-    latest_payload: watch::Sender<Option<BookmarkPayload>>,
+    /// The latest payload, with its index.
+    latest_payload: watch::Sender<Option<(u64, BookmarkPayload)>>,
     has_write_failed: AtomicBool,
 }
 
@@ -56,7 +57,7 @@ impl BookmarkFile {
     pub(super) fn check_writable(&self) -> Result<()> {
         let is_disk_full =
             |kind| [ErrorKind::StorageFull, ErrorKind::QuotaExceeded].contains(&kind);
-        match self.open_file() {
+        match File::options().append(true).create(true).open(&self.path) {
             Err(error) if !is_disk_full(error.kind()) => Err(error).with_context(|| {
                 let path = self.path.display();
                 format!("cannot write {path}; set bookmark_file to a path on a writable volume")
@@ -65,20 +66,24 @@ impl BookmarkFile {
         }
     }
 
-    pub(super) fn set_payload(&self, payload: BookmarkPayload) {
-        self.latest_payload.send_replace(Some(payload));
+    pub(super) fn set_payload(&self, index: u64, payload: BookmarkPayload) {
+        self.latest_payload.send_replace(Some((index, payload)));
     }
 
-    /// Writes the latest payload in place and without a sync, since an older one is still valid.
-    pub(super) async fn write_payloads(self: Arc<Self>) -> Infallible {
+    /// Writes the latest payload, and passes its index to `report_write`, or `None` on an error.
+    pub(super) async fn write_payloads(
+        self: Arc<Self>,
+        report_write: impl Fn(Option<u64>),
+    ) -> Infallible {
         let mut payloads = self.latest_payload.subscribe();
         loop {
             let payload = *payloads.borrow_and_update();
-            if let Some(payload) = payload {
+            if let Some((index, payload)) = payload {
                 let file = self.clone();
-                let write_file = move || file.open_file()?.write_all_at(&payload, 0);
+                let write_file = move || overwrite_file(&file.path, &payload);
                 let result = tokio::task::spawn_blocking(write_file).await;
                 let result = result.unwrap_or_else(|error| Err(error.into()));
+                report_write(result.is_ok().then_some(index));
                 let had_failed = self.has_write_failed.swap(result.is_err(), Ordering::Relaxed);
                 if let Err(error) = result {
                     if !had_failed {
@@ -91,10 +96,6 @@ impl BookmarkFile {
             // It cannot fail, because `self` holds the sender.
             let _ = payloads.changed().await;
         }
-    }
-
-    fn open_file(&self) -> io::Result<File> {
-        File::options().write(true).create(true).truncate(false).open(&self.path)
     }
 }
 

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use nestsig_host::process::Arguments;
 
 pub(crate) use coordinator::check_coordinator;
-pub(crate) use store_bookmarks::{COLLECTION_TIMEOUT, collect_bookmarks, read_own_bookmark};
+pub(crate) use store_bookmarks::{collect_available_bookmarks, collect_bookmarks};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

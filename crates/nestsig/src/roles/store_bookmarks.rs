@@ -1,5 +1,6 @@
 //! Connects the store's gate to the children and the file that keep its bookmarks.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use nestsig_config::CoordinatorConfig;
 use nestsig_node::coordinator::{BookmarkEvent, CollectionProgress, Coordinator};
 use nestsig_node::wire::Bookmark;
 use nestsig_runtime::{Handle, IoThread};
-use nestsig_store::{BookmarkKey, BookmarkPayload, CollectedBookmarks, StoreGate};
+use nestsig_store::{BookmarkKey, BookmarkPayload, CollectedBookmarks, HolderStatus, StoreGate};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
@@ -18,7 +19,7 @@ use super::bookmark_file::BookmarkFile;
 use super::coordinator::{build_node_options, create_machine};
 
 /// How long a collection waits for a replica that does not answer. It cannot sign before it does.
-pub(crate) const COLLECTION_TIMEOUT: Duration = Duration::from_secs(1);
+const COLLECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct BookmarkExchange {
     gate: Arc<StoreGate>,
@@ -41,8 +42,11 @@ impl BookmarkExchange {
         let ((sender, progress), listener_gate) =
             (watch::channel(Default::default()), gate.clone());
         coordinator.get_bookmark_relay().set_listener(move |event| match event {
-            BookmarkEvent::Returned(bookmarks) => {
-                listener_gate.submit_bookmarks(&list_payloads(&bookmarks))
+            BookmarkEvent::Returned(peer, bookmarks) => {
+                listener_gate.submit_bookmarks(peer.0, &list_payloads(&bookmarks))
+            }
+            BookmarkEvent::HoldersChanged { has_holders, is_reachable } => {
+                listener_gate.set_holder_status(HolderStatus { has_holders, is_reachable })
             }
             BookmarkEvent::Connected => listener_gate.request_bookmark(),
             BookmarkEvent::Confirmed(index) => listener_gate.confirm_bookmark(index),
@@ -55,14 +59,11 @@ impl BookmarkExchange {
     pub(super) async fn run_tasks(self, handle: Handle<Coordinator>) -> Infallible {
         let Self { gate, file, progress } = self;
         let issuer = u128::from(gate.get_issuer()).to_be_bytes();
-        let publish_bookmark = |payload, confirmation_index| {
-            file.set_payload(payload);
+        let publish_bookmark = |payload, index| {
+            file.set_payload(index, payload);
             handle.apply_update(Box::new(move |coordinator, _| {
-                let relay = coordinator.get_bookmark_relay();
-                relay.publish_bookmark(Bookmark { issuer, payload });
-                if let Some(index) = confirmation_index {
-                    relay.request_confirmation(index);
-                }
+                let bookmark = Bookmark { issuer, payload };
+                coordinator.get_bookmark_relay().publish_bookmark(index, bookmark);
             }));
         };
         let mut collection_count = 0;
@@ -79,7 +80,7 @@ impl BookmarkExchange {
         tokio::select! {
             biased;
             never = gate.run_tasks(collect_bookmarks, publish_bookmark) => never,
-            never = file.clone().write_payloads() => never,
+            never = file.clone().write_payloads(|index| gate.record_file_write(index)) => never,
         }
     }
 }
@@ -88,7 +89,7 @@ fn list_payloads(bookmarks: &[Bookmark]) -> Vec<BookmarkPayload> {
     bookmarks.iter().map(|bookmark| bookmark.payload).collect()
 }
 
-/// Waits until collection `index` is complete, or after [`COLLECTION_TIMEOUT`] has any answer.
+/// Waits until collection `index` is complete, or after [`COLLECTION_TIMEOUT`] has sufficient answers.
 async fn wait_for_collection(mut progress: watch::Receiver<(u64, CollectionProgress)>, index: u64) {
     let is_complete = |actual: &_| *actual == (index, CollectionProgress::Complete);
     let _ = timeout(COLLECTION_TIMEOUT, progress.wait_for(is_complete)).await;
@@ -105,20 +106,56 @@ pub(crate) async fn collect_bookmarks(
     config_path: &Path,
     collection_timeout: Duration,
 ) -> Result<CollectedBookmarks> {
+    Ok(CollectedBookmarks {
+        payload_lists: collect_payloads(config, collection_timeout).await?,
+        key: BookmarkKey::derive(&*config.read_audit_secret_key()?),
+        file_bookmark: BookmarkFile::new(config, config_path).read_bookmark()?,
+    })
+}
+
+/// Like [`collect_bookmarks`], but only warns about a source that fails. An expired certificate or a
+/// damaged file must not prevent a backup.
+pub(crate) async fn collect_available_bookmarks(
+    config: &CoordinatorConfig,
+    config_path: &Path,
+) -> CollectedBookmarks {
+    fn unwrap_or_warn<T: Default>(source: &str, result: Result<T>) -> T {
+        result.unwrap_or_else(|error| {
+            eprintln!("warning: continuing without {source}: {error:#}");
+            T::default()
+        })
+    }
+    let payload_lists = collect_payloads(config, COLLECTION_TIMEOUT).await;
+    let file_bookmark = BookmarkFile::new(config, config_path).read_bookmark();
+    CollectedBookmarks {
+        // The children cannot be asked without the key, and the file counts under any key.
+        key: config
+            .read_audit_secret_key()
+            .map_or_else(|_| BookmarkKey::derive(&[]), |secret| BookmarkKey::derive(&*secret)),
+        payload_lists: unwrap_or_warn("the children's bookmarks", payload_lists),
+        file_bookmark: unwrap_or_warn("the coordinator's own bookmark", file_bookmark),
+    }
+}
+
+/// Returns what each replica returns within `collection_timeout`.
+async fn collect_payloads(
+    config: &CoordinatorConfig,
+    collection_timeout: Duration,
+) -> Result<Vec<Vec<BookmarkPayload>>> {
     let (mut coordinator, (sender, mut events)) =
         (create_machine(config)?, mpsc::unbounded_channel());
     coordinator.get_bookmark_relay().set_listener(move |event| _ = sender.send(event));
     let (thread, options) = (IoThread::start()?, build_node_options(config)?);
     let _handle = thread.spawn_node(coordinator, options, |_, _| {})?;
-    let mut payload_lists = Vec::new();
+    let mut payloads_by_peer = BTreeMap::new();
     let receive_payloads = async {
         while let Some(event) = events.recv().await {
             match event {
-                BookmarkEvent::Returned(bookmarks) => payload_lists.push(list_payloads(&bookmarks)),
+                BookmarkEvent::Returned(peer, bookmarks) => {
+                    payloads_by_peer.insert(peer, list_payloads(&bookmarks));
+                }
                 BookmarkEvent::Collected(_, CollectionProgress::Complete) => break,
-                BookmarkEvent::Collected(..)
-                | BookmarkEvent::Connected
-                | BookmarkEvent::Confirmed(_) => {}
+                _ => {}
             }
         }
     };
@@ -128,17 +165,5 @@ pub(crate) async fn collect_bookmarks(
              addresses; this command continues without the bookmarks of that replica"
         );
     }
-    Ok(CollectedBookmarks { payload_lists, ..read_own_bookmark(config, config_path)? })
-}
-
-/// Returns only the bookmark that the coordinator's file holds.
-pub(crate) fn read_own_bookmark(
-    config: &CoordinatorConfig,
-    config_path: &Path,
-) -> Result<CollectedBookmarks> {
-    Ok(CollectedBookmarks {
-        key: BookmarkKey::derive(&*config.read_audit_secret_key()?),
-        file_bookmark: BookmarkFile::new(config, config_path).read_bookmark()?,
-        payload_lists: Vec::new(),
-    })
+    Ok(payloads_by_peer.into_values().collect())
 }

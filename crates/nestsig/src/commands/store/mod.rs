@@ -17,7 +17,7 @@ use nestsig_store::backup::{
 
 pub(crate) use self::lifecycle::create_embedded_store;
 use crate::commands::print_line;
-use crate::roles::{COLLECTION_TIMEOUT, collect_bookmarks, read_own_bookmark};
+use crate::roles::collect_available_bookmarks;
 use crate::store_settings::{build_postgres_config, create_admin_client};
 
 #[derive(clap::Subcommand)]
@@ -165,13 +165,7 @@ async fn wait_for_current_directory(config_path: &Path) -> Result<BackupSource> 
             bail!("store.kind is \"postgres\": use PostgreSQL's backup tools")
         }
     };
-    // An expired certificate makes the children unreachable, which must not prevent a backup.
-    let bookmarks = Some(
-        collect_bookmarks(config, config_path, COLLECTION_TIMEOUT).await.or_else(|error| {
-            eprintln!("warning: continuing without the children's bookmarks: {error:#}");
-            read_own_bookmark(config, config_path)
-        })?,
-    );
+    let bookmarks = Some(collect_available_bookmarks(config, config_path).await);
     if let Some(member_id) = member_id {
         create_admin_client(config)?.wait_until_current(member_id).await?;
     }

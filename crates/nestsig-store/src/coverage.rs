@@ -1,0 +1,229 @@
+//! Makes results wait until a [confirmed](crate::bookmark_holders) bookmark covers them.
+//!
+//! A bookmark covers the operations that completed before its attempt started. While none can be issued or
+//! held, reads still return all but this process's unconfirmed writes, so that channels can close.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+use crate::bookmark_check::RecordReader;
+use crate::bookmark_holders::{BookmarkHolders, MissingHolder};
+use crate::unconfirmed_writes::UnconfirmedWrites;
+use crate::{HolderStatus, Horizon, RecordStore, StoreError};
+
+/// How often a result waits for another position, if a store that is ready has rejected one.
+const POSITION_RETRY_COUNT: u64 = 2;
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Exceeds the time after which a silent link closes.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a bookmark that a child holds waits for the file, whose volume may hang.
+const FILE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Whether a confirmed bookmark covers a result.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Coverage {
+    Confirmed,
+    /// Another process has written it, and probably has confirmed a bookmark.
+    Unknown,
+    /// This process has written it. A read names the key, so that its other keys can be read without it.
+    Missing(Option<Bytes>),
+}
+
+/// Attempts to issue a bookmark are numbered from 1.
+#[derive(Default)]
+struct Progress {
+    /// The first attempt in the store's current generation.
+    first_attempt: u64,
+    published_attempt: u64,
+    /// The last attempt that has failed, with its error.
+    failure: Option<(u64, StoreError)>,
+    holders: BookmarkHolders,
+}
+
+pub(crate) struct CoverageTracker {
+    store: Arc<dyn RecordStore>,
+    progress: watch::Sender<Progress>,
+    bookmark_request: Notify,
+    started_attempt: AtomicU64,
+    unconfirmed_writes: Mutex<UnconfirmedWrites>,
+}
+
+impl CoverageTracker {
+    pub(crate) fn new(store: Arc<dyn RecordStore>) -> Self {
+        let holders = BookmarkHolders::new(store.has_lossy_failover());
+        let progress = watch::Sender::new(Progress { holders, ..Progress::default() });
+        let (bookmark_request, started_attempt, unconfirmed_writes) = Default::default();
+        Self { store, progress, bookmark_request, started_attempt, unconfirmed_writes }
+    }
+
+    /// Runs `write`, which inserts or erases `entries`, unless no bookmark could be confirmed for it.
+    pub(crate) async fn track_write<T>(
+        &self,
+        entries: &[(Bytes, Bytes)],
+        write: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        let missing_holder = self.progress.borrow().holders.find_missing_holder();
+        missing_holder.map_or(Ok(()), Err)?;
+        let hashes = self.lock_unconfirmed_writes().start_write(entries);
+        let result = write.await;
+        self.unconfirmed_writes.lock().finish_write(&hashes, self.get_next_attempt());
+        result
+    }
+
+    /// Returns the least coverage among the `values` that were read for `keys` under `horizon`.
+    pub(crate) fn find_coverage(
+        &self,
+        keys: &[Bytes],
+        values: &[Option<Bytes>],
+        horizon: Horizon,
+    ) -> Coverage {
+        let knows_all_writes = !self.store.is_shared() && {
+            let progress = self.progress.borrow();
+            progress.holders.get_confirmed_attempt() >= progress.first_attempt
+        };
+        let writes = self.lock_unconfirmed_writes();
+        let coverages = keys.iter().zip(values).map(|(key, value)| match value {
+            Some(value) if writes.contains_entry(key, value) => {
+                Coverage::Missing(Some(key.clone()))
+            }
+            Some(_) if !knows_all_writes => Coverage::Unknown,
+            // Retention advances the horizon without the gate.
+            None if horizon.refuses_key(key) => Coverage::Unknown,
+            _ => Coverage::Confirmed,
+        });
+        coverages.max().unwrap_or(Coverage::Confirmed)
+    }
+
+    /// Waits until the result of an operation that has completed with `coverage` may be returned.
+    pub(crate) async fn cover_result(&self, coverage: Coverage) -> Result<(), StoreError> {
+        match coverage {
+            Coverage::Confirmed => Ok(()),
+            Coverage::Unknown => self.wait_for_bookmark(true).await,
+            Coverage::Missing(None) => self.wait_for_bookmark(false).await,
+            Coverage::Missing(Some(key)) => (self.wait_for_bookmark(false).await)
+                .map_err(|error| StoreError::UnreadableKey { key, cause: error.to_string() }),
+        }
+    }
+
+    pub(crate) fn request_bookmark(&self) {
+        self.bookmark_request.notify_one();
+    }
+
+    pub(crate) async fn wait_for_request(&self) {
+        self.bookmark_request.notified().await;
+    }
+
+    /// Forgets what was confirmed, because the store may have records that this process has not written.
+    pub(crate) fn start_generation(&self) {
+        self.progress.send_modify(|progress| progress.first_attempt = self.get_next_attempt());
+    }
+
+    /// Returns the number of a new attempt to issue a bookmark.
+    pub(crate) fn start_attempt(&self) -> u64 {
+        self.started_attempt.fetch_add(1, Ordering::SeqCst) + 1
+    }
+
+    pub(crate) fn finish_attempt(&self, attempt: u64, result: Result<(), StoreError>) {
+        self.progress.send_modify(|progress| match result {
+            Ok(()) => progress.published_attempt = attempt,
+            Err(error) => progress.failure = Some((attempt, error)),
+        });
+    }
+
+    pub(crate) fn get_holder_status(&self) -> HolderStatus {
+        self.progress.borrow().holders.get_status()
+    }
+
+    pub(crate) fn update_holders(&self, update: impl FnOnce(&mut BookmarkHolders)) {
+        self.progress.send_modify(|progress| update(&mut progress.holders));
+    }
+
+    fn get_next_attempt(&self) -> u64 {
+        self.started_attempt.load(Ordering::SeqCst) + 1
+    }
+
+    fn lock_unconfirmed_writes(&self) -> MutexGuard<'_, UnconfirmedWrites> {
+        let confirmed_attempt = self.progress.borrow().holders.get_confirmed_attempt();
+        let mut writes = self.unconfirmed_writes.lock();
+        writes.remove_confirmed(confirmed_attempt);
+        writes
+    }
+
+    /// Waits until a new bookmark is confirmed, or with `is_optional` until none can be written.
+    async fn wait_for_bookmark(&self, is_optional: bool) -> Result<(), StoreError> {
+        let attempt = self.get_next_attempt();
+        self.request_bookmark();
+        match self.wait_for_position(attempt).await {
+            // A server with a full disk keeps serving its records, but one that has failed does not.
+            Err(_) if is_optional && !self.store.is_ready() => {
+                return self.store.read_identity().await.map(drop);
+            }
+            result => result?,
+        }
+        let holder = wait_for_output(&self.progress, |Progress { holders, .. }| {
+            if holders.has_holder(attempt) {
+                Some(Ok(()))
+            } else {
+                holders.find_missing_holder().map(Err)
+            }
+        });
+        match timeout(CONFIRMATION_TIMEOUT, holder).await {
+            Ok(Err(MissingHolder::ChildAndFile)) if is_optional => return Ok(()),
+            Ok(result) => result?,
+            Err(_) => {
+                let message = format!("no bookmark was confirmed within {CONFIRMATION_TIMEOUT:?}");
+                return Err(StoreError::Unavailable(message));
+            }
+        }
+        let confirmation = wait_for_output(&self.progress, |Progress { holders, .. }| {
+            (holders.get_confirmed_attempt() >= attempt).then_some(())
+        });
+        if timeout(FILE_TIMEOUT, confirmation).await.is_err() {
+            self.update_holders(BookmarkHolders::skip_file);
+        }
+        Ok(())
+    }
+
+    /// Waits until the bookmark of `attempt` or a later one is published.
+    async fn wait_for_position(&self, attempt: u64) -> Result<(), StoreError> {
+        while self.store.is_ready() {
+            let outcome = wait_for_output(&self.progress, |progress| {
+                if progress.published_attempt >= attempt {
+                    return Some(Ok(()));
+                }
+                let (failed_attempt, error) = progress.failure.as_ref()?;
+                let retry_count = if self.store.is_ready() { POSITION_RETRY_COUNT } else { 0 };
+                (*failed_attempt >= attempt + retry_count).then(|| Err(error.clone()))
+            });
+            if let Ok(result) = timeout(READINESS_POLL_INTERVAL, outcome).await {
+                return result;
+            }
+        }
+        Err(create_read_only_error())
+    }
+}
+
+pub(crate) fn create_read_only_error() -> StoreError {
+    StoreError::Unavailable("it accepts no writes, so no bookmark can cover the result".into())
+}
+
+/// Waits until `read_state` returns an output for the value of `sender`.
+pub(crate) async fn wait_for_output<State, T>(
+    sender: &watch::Sender<State>,
+    mut read_state: impl FnMut(&State) -> Option<T>,
+) -> T {
+    let mut receiver = sender.subscribe();
+    loop {
+        if let Some(output) = read_state(&receiver.borrow_and_update()) {
+            return output;
+        }
+        // It cannot fail, because the sender is borrowed.
+        let _ = receiver.changed().await;
+    }
+}

@@ -1,0 +1,37 @@
+# An answer waits for its bookmark
+
+## Problem
+
+Only with `failover_is_fenced` did an answer wait until evidence of it existed outside the store, and that had exceptions. Elsewhere
+[a copy without the last 100 ms](bug-copy-without-last-answer-is-accepted.md) or [a damaged last commit](bug-damaged-last-commit-passes-as-torn-tail.md)
+let a confirmed ID be signed again.
+
+## Design
+
+The gate now returns a record only after a later position's bookmark is synced to `bookmark_file` and confirmed by one child. The options
+were compared by reasoning, and only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the position is written | In a second commit, which concurrent calls share. It also shows that the record's commit is no torn tail. | In the record's commit, which saves a sync. A position then implies earlier answers only with one write in flight, so one dead PostgreSQL connection would stall all writes. Erasures are separate calls. |
+| Who holds it | The file and the fastest child, concurrently. The file survives a power loss of all nodes, and the child a snapshot of the coordinator. | A majority of the replicas: a distant site would slow every answer. A sync on the child before its reply: released children and devices cannot promise it. |
+| No child is reachable | The file suffices once all are silent, so such a session still records `failed`. With `failover_is_fenced` it does not, as before. | Failing always: the loss of one process that hosts all top-level groups would turn every failure into `outcome_unknown`, and stop lookups on a shared store. |
+| Reads | An embedded store knows all its writes, and returns a covered record at once. A shared one writes a position, because the record's writer may have stopped before its own. | Trusting the writer: a repeat after `outcome_unknown` is the usual case. |
+| Many children | The eight fastest replicas get each bookmark, and the others the latest after 100 ms. | All of them: 500 frames a second on each of 250 links. |
+
+A position that is overdue by 250 ms gets a concurrent successor, since every answer now depends on it. Children sync their file in the
+background. The first draft treated a write that began while a child was reachable more strictly. That would have made `failed` depend on
+the order in which the children are found silent.
+
+## Cost
+
+Two alternating 6 s runs at 4,000 sessions/s on `custody.toml` signed every session in time. They used debug builds on a machine with a
+load average of 80, so they show only that the design is viable.
+
+| Store | p50 before, ms | p50 after | Maximum before | Maximum after |
+|---|---|---|---|---|
+| Embedded | 80, 60 | 133, 98 | 222, 198 | 405, 258 |
+| Replicated | 161, 150 | 274, 313 | 487, 468 | 710, 628 |
+
+Each write, and on a shared store each read that finds a record, takes a further commit and a round trip to the nearest child. A session with a
+reserved nonce has up to three such steps. A coordinator writes up to 500 positions a second instead of 10, on a shared store also for lookups.

@@ -1,0 +1,83 @@
+"""With `failover_is_fenced = true`, a record is the last insert that the primary accepts. The
+client repeats its call, and a failover follows. An SQL trigger returns `disk_full`, because a real
+disk does not become full at a chosen write.
+
+Expected: earlier records are still returned. The repeat is withheld, or the promoted lagging
+standby is refused. With `--control`, the primary accepts all inserts.
+"""
+
+import time
+
+from support.api import can_sign
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.concurrency import wait_until
+from support.postgres import (
+    execute_sql,
+    start_cluster,
+    start_on_new_store,
+    start_server,
+    stop_postgres,
+)
+from support.processes import restart_with_log
+from support.tcp_proxy import TcpProxy
+
+# The port disables the replicated trigger on the standby.
+CREATE_TRIGGER = """
+    CREATE FUNCTION reject_insert() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        IF EXISTS (SELECT FROM nestsig_records WHERE key LIKE '%payment%') THEN
+            RAISE disk_full;
+        END IF;
+        RETURN NEW;
+    END $$;
+    CREATE TRIGGER reject_insert BEFORE INSERT ON nestsig_records FOR EACH ROW
+        WHEN (inet_server_port() = {port}) EXECUTE FUNCTION reject_insert()
+"""
+
+
+def check_repeat(restarts_coordinator: bool) -> None:
+    with start_cluster() as (cluster, root, stack):
+        primary_port, primary = start_server(cluster, stack, root / "primary")
+        replication = TcpProxy(primary_port)
+        standby_port, _ = start_server(cluster, stack, root / "standby", replication.port)
+        [coordinator] = start_on_new_store(
+            cluster, [[primary_port, standby_port]], "failover_is_fenced = true"
+        )
+        cluster.wait_until_signing("t")
+        require("signature" in cluster.sign("earlier", "t", b"commitment"), "no signature")
+        if not IS_CONTROL:
+            output = execute_sql(primary_port, CREATE_TRIGGER.format(port=primary_port))
+            require(output.endswith("CREATE TRIGGER"), f"CREATE TRIGGER failed: {output=}")
+        position = execute_sql(primary_port, "SELECT pg_current_wal_flush_lsn()")
+        query = f"SELECT pg_last_wal_replay_lsn() >= '{position}'"
+        require(wait_until(lambda: execute_sql(standby_port, query) == "t", 10), "the standby lags")
+        replication.is_forwarding.clear()
+        answers = [cluster.sign("payment", "t", b"pay alice")]
+        if restarts_coordinator:
+            cluster.kill_process(coordinator)
+            restart_with_log(cluster, coordinator)
+        time.sleep(2)
+        require(
+            wait_until(lambda: "signature" in cluster.sign("earlier", "t", b"commitment"), 10),
+            "the earlier record is not returned",
+        )
+        answers.append(cluster.sign("payment", "t", b"pay alice"))
+        cluster.kill_process(coordinator)
+        stop_postgres(primary)
+        replication.close_connections()
+        require(execute_sql(standby_port, "SELECT pg_promote()") == "t", "pg_promote failed")
+        restart_with_log(cluster, coordinator)
+        can_sign(cluster, 8)
+        second = cluster.sign("payment", "t", b"pay bob")
+    check_promise(
+        not (any("signature" in answer for answer in answers) and "signature" in second),
+        "the lagging standby signed the confirmed ID for another message",
+    )
+
+
+def test_repeat_on_full_primary_has_no_bookmark() -> None:
+    check_repeat(restarts_coordinator=False)
+
+
+@known_issue
+def test_repeat_on_full_primary_after_restart_has_no_bookmark() -> None:
+    check_repeat(restarts_coordinator=True)
