@@ -9,7 +9,9 @@ and names the healthy top-level group.
 
 **Cause** The coordinator probes an unavailable child only if that supplies no pooled nonces, and the other replica supplies them.
 
-**Fix** Open. It remains of [the fix for a dead leaf](bug-dead-leaf-below-old-group-is-not-named.md), which rejected sending the
-attempt after `unknown`: that loses a nonce for each closed link.
+**Fix** None is possible without losing reservations. A group of 8f30687 reports on a child only for a Commit or a Sign. It sends a Commit to a replica of its own
+choice, which works. A Sign reaches the holder, but removes the group's part first, so it would [lose a nonce for each closed link](bug-dead-leaf-below-old-group-is-not-named.md).
+A Query consumes nothing, and its `unknown` is the same for a dead holder and a closed link. The answer therefore stays unrecorded, names the subtree that contains the holder,
+and becomes exact when the group is upgraded.
 
 **Tests** `tests/scenarios/reservations/test_replica_hides_dead_holder_below_old_group.py` is expected to fail.

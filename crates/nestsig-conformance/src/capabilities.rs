@@ -182,13 +182,14 @@ async fn check_reservation_checks(device: &Device) -> Result<()> {
     let (mut link, tree) = (ChildLink::open(device).await?, &device.trees.counterparty);
     let nonce = link.commit_nonce(tree, true).await?;
     let prepared = link.prepare_request(tree, nonce, add_counterparty(TREE_KEY)?)?;
-    let [header, signing_header] = [(); 2].map(|()| link.create_header(tree));
+    let [header, signing_header, trace_header] = [(); 3].map(|()| link.create_header(tree));
     let mut check = SignRequest { header: signing_header, ..prepared.request.clone() };
     check.context.nonce_path.clear();
     (check.context.final_nonce_hint, check.context.root_point) = (None, None);
     for (header, record) in [
         (header, ParentRecord::Check { header, nonce_id: nonce.id }),
         (signing_header, ParentRecord::CheckSigning(check)),
+        (trace_header, ParentRecord::Trace { header: trace_header }),
     ] {
         link.send_records([record]);
         let reply = link.receive_record(Some(header.request_id)).await?;

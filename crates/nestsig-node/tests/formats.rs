@@ -130,6 +130,7 @@ fn parent_records_match_their_snapshots() {
             &format!("0d {header_hex} bb*16 {selector_hex} 00000001 11 00000002 22*2 00000000"),
         );
     }
+    assert_link_record(ParentRecord::Trace { header }, &format!("0e {header_hex}"));
     assert_link_record(ParentRecord::Check { header, nonce_id }, &format!("0c {header_hex} bb*16"));
 }
 

@@ -1,4 +1,4 @@
-//! Queries and checks of reserved nonces, while they wait for their turn on the children's links.
+//! Queries, checks and traces of reserved nonces, while they wait for their turn on the children's links.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,30 +23,29 @@ pub(super) struct Query {
     pub(super) record: Arc<ReservationRecord>,
     pub(super) queued_at: Instant,
     pub(super) deadline: Instant,
-    /// For a check, the ID that binds its reports.
-    pub(super) check_id: Option<AttemptId>,
-    /// For the check of a session, its request.
-    pub(super) request: Option<Arc<SessionRequest>>,
+    pub(super) kind: QueryKind,
+}
+
+/// Each attempt ID binds the reports.
+pub(super) enum QueryKind {
+    State,
+    /// The check of a session, or without a request the diagnosis of a loss.
+    Check(AttemptId, Option<Arc<SessionRequest>>),
+    /// Asks which node delays this attempt.
+    Trace(AttemptId),
 }
 
 impl Query {
-    pub(super) fn new(
-        now: Instant,
-        id: TaskId,
-        tree: Arc<Tree>,
-        record: Arc<ReservationRecord>,
-        deadline: Instant,
-    ) -> Self {
-        Self { id, tree, record, queued_at: now, deadline, check_id: None, request: None }
-    }
-
     /// Returns its result if it is never sent, after waiting for the child `blocker_name`.
     pub(super) fn create_unanswered_event(&self, blocker_name: Option<&str>) -> Event {
-        if self.check_id.is_none() {
-            return Event::Queried(NonceState::Unknown, None);
-        }
         let culprit = blocker_name.map(|name| Culprit::new(vec![name.into()], CulpritReason::Late));
-        Event::Checked(CheckResult::Unavailable(Blame::Awaited(culprit)))
+        match self.kind {
+            QueryKind::State => Event::Queried(NonceState::Unknown, None),
+            QueryKind::Check(..) => {
+                Event::Checked(CheckResult::Unavailable(Blame::Awaited(culprit)))
+            }
+            QueryKind::Trace(_) => Event::Traced(None),
+        }
     }
 }
 
@@ -55,7 +54,7 @@ impl Waiter for Query {
         FlowKey {
             client: self.record.owner.clone(),
             tree_id: self.tree.id,
-            kind: FLOW_KIND + u8::from(self.request.is_some()),
+            kind: FLOW_KIND + u8::from(matches!(self.kind, QueryKind::Check(_, Some(_)))),
         }
     }
 

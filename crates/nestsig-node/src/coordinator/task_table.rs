@@ -197,6 +197,17 @@ impl TaskTable {
         }
     }
 
+    /// Like [`Self::set_culprits`], also for the followers of the task `id`.
+    pub(super) fn share_culprit(&mut self, id: TaskId, culprit: Culprit) {
+        let followers = match self.entries.get_mut(id).map(|entry| entry.role) {
+            Some(Role::Leader(hash)) => self.followers.get(&hash).cloned(),
+            _ => None,
+        };
+        for id in followers.into_iter().flatten().chain([id]) {
+            self.set_culprits(id, vec![culprit.clone()]);
+        }
+    }
+
     pub(super) fn record_attempt(&mut self, id: TaskId, attempt_id: AttemptId) {
         self.entries.get_mut(id).into_iter().for_each(|entry| entry.attempt_ids.push(attempt_id));
     }

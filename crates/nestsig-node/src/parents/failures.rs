@@ -129,7 +129,7 @@ impl<T> Parents<T> {
 
     /// Answers that the nonce of `query` cannot sign now or, if it `is_loss`, ever. A check also gets a
     /// report of `finding`, followed by the child's report `inner`. One without a request gets it only for
-    /// a loss, since a signer has no other finding then (promise 5).
+    /// a loss, since a signer has no other finding then (promise 5). A trace always gets it.
     pub(crate) fn fail_query(
         &mut self,
         now: Instant,
@@ -140,7 +140,8 @@ impl<T> Parents<T> {
         inner: Option<Report>,
     ) {
         let Query { header, link, deadline, .. } = query;
-        let Some(header) = header.filter(|_| is_loss || query.request.is_some()) else {
+        let Some(header) = header.filter(|_| is_loss || query.request.is_some() || query.is_trace)
+        else {
             let state = if is_loss { NonceState::Lost } else { NonceState::Unknown };
             return self.send_nonce_state(now, query, state);
         };
@@ -284,11 +285,10 @@ impl<T> Parents<T> {
         self.send_reply(now, link, deadline, &reply);
     }
 
-    /// Returns the nonce quota that `request` holds.
     fn release_request(&mut self, request: Request) -> FailedRequest {
         self.pending_reservations.remove(&request);
+        self.end_request(&request);
         let Request { link, header, deadline, enrollment, account, .. } = request;
-        self.quotas.release(account);
         let (enrollment, may_be_reserved) = (Some(enrollment), account.is_reserved);
         FailedRequest { link, header, deadline, enrollment, may_be_reserved }
     }

@@ -40,8 +40,7 @@ impl Capabilities {
     pub const ROOT_POINTS: Self = Self(1 << 34);
     /// The ID of each reserved nonce [names the replica](super::reservation_id::has_replica_tag).
     pub const REPLICA_TAGS: Self = Self(1 << 33);
-    /// [`ParentRecord::Check`](super::ParentRecord::Check) and
-    /// [`ParentRecord::CheckSigning`](super::ParentRecord::CheckSigning).
+    /// [`ParentRecord::Check`](super::ParentRecord::Check), `CheckSigning` and `Trace`.
     pub const CHECKS: Self = Self(1 << 35);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
     pub const CORDONED: Self = Self(1 << 32);

@@ -114,7 +114,8 @@ impl NodeState {
                 9 => 112,
                 12 => 77,
                 13 => read_sign_request(&mut frame).map(|_| 0)?,
-                _ => bail!("parent record type: expected 1 to 13, got {record_type}"),
+                14 => 61,
+                _ => bail!("parent record type: expected 1 to 14, got {record_type}"),
             };
             take_bytes(&mut frame, remaining_size)?;
         }

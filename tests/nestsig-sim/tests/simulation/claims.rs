@@ -111,11 +111,32 @@ fn attempt_outlives_its_call() {
     assert_culprit(
         &simulation.execute_call(call.clone()),
         ErrorCode::OutcomeUnknown,
-        "desk",
+        LEAF_PATH,
         "late",
     );
     simulation.run_for(LONG_FAULT_DURATION);
     simulation.execute_call(call).unwrap();
+}
+
+#[test]
+fn stalled_attempt_and_its_repeats_on_any_coordinator_name_the_leaf() {
+    for fault in [Fault::Pause, Fault::SerialSigning(Duration::from_secs(7))] {
+        let simulation = &mut start_simulation(create_distant_spec(2));
+        let call = create_reserved_session(simulation, "n");
+        let index = run_until_checked(simulation, &call);
+        simulation.inject_fault("team-1", 0, fault);
+        let repeats = [0, 1, 1].map(|replica| {
+            simulation.run_for(Duration::from_millis(100));
+            simulation.submit_to_replica(replica, call.clone())
+        });
+        for index in repeats.into_iter().chain([index]) {
+            let result = simulation.wait_for_result(index);
+            assert_culprit(&result, ErrorCode::OutcomeUnknown, LEAF_PATH, "late");
+        }
+        simulation.clear_faults("team-1", 0);
+        simulation.run_for(LONG_FAULT_DURATION);
+        simulation.execute_call(call).unwrap();
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The round that checks whether a reserved nonce can sign now.
+//! The round that checks whether a reserved nonce can sign now, or traces its stalled attempt.
 //!
 //! It consumes nothing. It ends as [`Outcome::Queried`] if every holder is ready, as [`Outcome::Lost`] if
 //! one lacks its part, and otherwise as [`Outcome::Failed`]. No other replica can replace a holder, so the
@@ -50,6 +50,41 @@ impl<T> RoundTable<T> {
                 ParentRecord::Query { request_id, timeout: header.timeout, nonce_id: nonce.id }
             };
             replicas[peer].link.outbox.push(now, &record);
+        }
+    }
+
+    /// Asks each of `peers` which node delays the attempt of `header`. The round ends as a check does, and a
+    /// replica that cannot be asked counts as one without a delay, unless its link is closed.
+    pub(in crate::fanout) fn start_trace(
+        &mut self,
+        now: Instant,
+        children: &mut Children,
+        header: RoundHeader,
+        peers: impl Iterator<Item = PeerId>,
+        state: T,
+    ) {
+        let replicas = &mut children.replicas;
+        let replies = peers
+            .filter(|peer| {
+                !replicas[*peer].is_connected() || replicas[*peer].supports(Capabilities::CHECKS)
+            })
+            .map(|peer| (peer, Reply::Pending));
+        let (request_id, round) = self.insert_round(
+            now,
+            replicas,
+            header.deadline,
+            replies.collect(),
+            RoundKind::Check,
+            state,
+        );
+        let header = create_request_header(request_id, round.child_timeout, header);
+        for &(peer, _) in &round.replies {
+            if replicas[peer].is_connected() {
+                replicas[peer].link.outbox.push(now, &ParentRecord::Trace { header });
+            }
+        }
+        if round.missing_count == 0 {
+            self.finish_round(now, children, request_id, None);
         }
     }
 
