@@ -19,4 +19,5 @@ refused nonce to its table, since the siblings have signed by then.
 counterparty's part is invalid. A refused session leaves its reservation live, so the client must release it, as after a silent holder. A decision that outlasts
 its call needs a repeat within 60 s. The test write of an audit log finds a full disk only where the file system supports `fallocate`.
 
-**Tests.** `slow_signer_with_an_approver_loses_no_reservation`, `refusal_or_stalled_approver_consumes_no_reserved_nonce`, and the signer's `checks` tests.
+**Tests.** `slow_signer_with_an_approver_loses_no_reservation`, `refusal_or_stalled_approver_consumes_no_reserved_nonce`, the signer's `checks` tests, and the scenarios
+approver_outage_loses_reserved_nonces and full_audit_disk_loses_reserved_nonce, which both failed without the fix.
