@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use nestsig_config::{Address, FormatVersion, KeyProtection, SecretBytes, SignerConfig, files};
 use nestsig_host::owner::OwnerRequest::{Cordon, Freeze};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,8 @@ pub struct RestoreOptions {
     pub listen: Option<SocketAddr>,
     /// Is added to the descriptor.
     pub address: Option<Address>,
+    /// Are removed from the descriptor.
+    pub lost_addresses: Vec<Address>,
     /// Replaces `node.metrics_listen`.
     pub metrics_listen: Option<SocketAddr>,
     /// Replaces `witnesses`, unless it is empty.
@@ -105,9 +107,12 @@ impl NodeDirectory {
                 }
             }
             if let Some(address) = &options.address {
-                directory.publish_address(address)?;
-                if !options.is_replica {
-                    warnings.push("remove any lost address from descriptor.toml, or `freeze` reports it as unconfirmed".into());
+                let other_addresses = directory.publish_address(address, &options.lost_addresses)?;
+                if !options.is_replica && options.lost_addresses.is_empty() {
+                    warnings.extend(other_addresses.iter().map(|other| format!(
+                        "descriptor.toml still lists {other}, so `freeze` fails unless a replica confirms \
+                         there; if that one is lost, remove it or restore with --lost-address"
+                    )));
                 }
             }
             // The original may have kept these files outside its directory.
@@ -155,13 +160,27 @@ impl NodeDirectory {
         })
     }
 
-    /// Removes no address: a backup cannot tell which replica is lost, and `freeze` must reach the others.
-    fn publish_address(&self, address: &Address) -> Result<()> {
+    /// Returns the descriptor's other addresses. Only the owner knows which replica is lost: one that is
+    /// stopped looks the same, and `freeze` must not succeed without it.
+    fn publish_address(
+        &self,
+        address: &Address,
+        lost_addresses: &[Address],
+    ) -> Result<Vec<Address>> {
         let path = self.join(file_names::DESCRIPTOR);
         let mut descriptor: Descriptor = files::read_toml(&path)?;
-        if !descriptor.addresses.contains(address) {
-            descriptor.addresses.push(address.clone());
+        let addresses = &mut descriptor.addresses;
+        if let Some(unknown) = lost_addresses.iter().find(|lost| !addresses.contains(lost)) {
+            let expected = Vec::from_iter(addresses.iter().map(Address::as_str)).join(", ");
+            bail!(
+                "--lost-address: expected one of the backup's addresses ({expected}), got {unknown}"
+            );
         }
-        Ok(files::replace_public_file(&path, files::encode_toml(&descriptor)?)?)
+        addresses.retain(|other| !lost_addresses.contains(other));
+        if !addresses.contains(address) {
+            addresses.push(address.clone());
+        }
+        files::replace_public_file(&path, files::encode_toml(&descriptor)?)?;
+        Ok(descriptor.addresses.into_iter().filter(|other| other != address).collect())
     }
 }

@@ -222,7 +222,11 @@ fn replica_from_a_backup_stays_frozen_and_is_in_its_descriptor() {
         test -e a2/frozen; test ! -e a2/cordoned
         grep '127.0.0.1:7101.*host-2:7111' a2/descriptor.toml
         nestsig backup restore --dir moved $options --identity-file a.identity --address host-3:7101
-        grep '127.0.0.1:7101.*host-3:7101' moved/descriptor.toml";
+        grep '127.0.0.1:7101.*host-3:7101' moved/descriptor.toml
+        options=\"$options --dir replaced --identity-file a.identity --address host-3:7101\"
+        if nestsig backup restore $options --lost-address unknown:7101; then exit 1; fi
+        nestsig backup restore $options --lost-address 127.0.0.1:7101
+        grep -F '[\"host-3:7101\"]' replaced/descriptor.toml";
     prepare_workspace().run_script(".", script).unwrap();
 }
 

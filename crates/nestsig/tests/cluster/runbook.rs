@@ -115,6 +115,19 @@ async fn operator_replaces_a_lost_store() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn second_move_of_a_store_does_not_link_the_first_copy() {
+    let (mut deployment, _) = start_deployment().await;
+    deployment.run_blocks(RUNBOOK, "What to back up");
+    deployment.run_blocks(RUNBOOK, "A full disk");
+    deployment.run_blocks(RUNBOOK, "A lost store");
+    assert_repeat_keeps_records(&mut deployment, "A full disk").await;
+
+    deployment.workspace.run_script("operator", "rm coordinator/store").unwrap();
+    deployment.repeat_blocks(RUNBOOK, "A full disk");
+    assert!(!deployment.workspace.join("operator/coordinator/store").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn store_is_not_moved_while_a_process_uses_it() {
     let (mut deployment, client) = start_deployment().await;
     deployment.workspace.run_script("operator", "rm coordinator.pid").unwrap();

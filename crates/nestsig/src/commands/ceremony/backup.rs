@@ -33,6 +33,9 @@ pub(crate) struct RestoreArguments {
     /// The address that parents and `freeze` connect to, which is added to descriptor.toml.
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<Address>,
+    /// The address of a replica that is gone for good, which is removed from descriptor.toml. Repeatable.
+    #[arg(long = "lost-address", value_name = "HOST:PORT", requires = "address")]
+    lost_addresses: Vec<Address>,
     /// Replace the metrics address.
     #[arg(long, value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,
@@ -62,8 +65,15 @@ pub(crate) fn run(command: Command) -> Result<()> {
             backup.directory.create_backup(&backup.file, &passphrase)
         }
         Command::Restore(arguments) | Command::Replicate(arguments) => {
-            let RestoreArguments { backup, protection, listen, address, metrics_listen, witnesses } =
-                arguments;
+            let RestoreArguments {
+                backup,
+                protection,
+                listen,
+                address,
+                lost_addresses,
+                metrics_listen,
+                witnesses,
+            } = arguments;
             if listen.is_some() && witnesses.is_empty() {
                 print_warning(
                     "keeping the original's witnesses; add a replica with `backup replicate`",
@@ -76,6 +86,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 is_replica,
                 listen,
                 address,
+                lost_addresses,
                 metrics_listen,
             };
             let warnings = backup.directory.restore_backup(&backup.file, &passphrase, &options)?;
