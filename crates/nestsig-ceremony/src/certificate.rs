@@ -13,6 +13,7 @@ use rcgen::{
     CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, KeyUsagePurpose,
 };
 use x509_parser::extensions::GeneralName;
+use zeroize::Zeroizing;
 
 use crate::file_names::{DESCRIPTOR, TLS_KEY, TLS_REQUEST};
 use crate::tls_key::TlsKey;
@@ -43,7 +44,8 @@ pub struct InstallationReport {
 impl NodeDirectory {
     /// Returns a certificate signing request for `tls.key`, which is generated if absent.
     pub fn request_certificate(&self, name: &Name, hosts: &[String]) -> Result<String> {
-        build_request(&self.join(TLS_KEY), name, hosts)
+        let key_path = self.join(TLS_KEY);
+        build_request(&key_path, || TlsKey::read(&key_path), name, hosts)
     }
 
     /// Returns the value by which signers pin this new witness.
@@ -64,7 +66,7 @@ impl NodeDirectory {
         if hosts.is_empty() && tls.certificate.exists() {
             hosts = read_hosts(&tls.certificate)?;
         }
-        let key_path = if use_new_key { get_next_key_path(&tls) } else { tls.key };
+        let key_path = if use_new_key { get_next_key_path(&tls) } else { tls.key.clone() };
         // A pending key may have been copied or stolen with the directory.
         ensure!(
             !use_new_key || !key_path.exists(),
@@ -72,7 +74,7 @@ impl NodeDirectory {
              and revoke any certificate for it",
             key_path.display()
         );
-        let request = build_request(&key_path, &name, &hosts)?;
+        let request = build_request(&key_path, || TlsKey::read_installed(&tls), &name, &hosts)?;
         Ok(files::replace_public_file(&self.join(TLS_REQUEST), request)?)
     }
 
@@ -121,14 +123,16 @@ impl NodeDirectory {
             ensure!(!has_key, "cannot replace {}: it also contains a private key", path.display());
         }
         outputs.extend(self.encode_witness_descriptor(HexBytes(identity.pin))?);
+        let staged_files = files::stage_public_files(&outputs)?;
         let mut superseded_pin = None;
         if uses_next_key && installed.key.exists() {
             superseded_pin = Some(TlsKey::read(&installed.key)?.compute_pin());
+            append_key(&installed.key, &candidate.key)?;
             files::copy_owner_and_mode(&installed.key, &fs::File::open(&candidate.key)?)
                 .with_context(|| candidate.key.display().to_string())?;
         }
-        // The key comes last, since renaming it needs no space. A repeat finishes after a crash.
-        files::replace_public_files(&outputs)?;
+        // The key file has both keys until the last step, so the node can start after each one.
+        staged_files.commit_files()?;
         if uses_next_key {
             replace_key(&files::resolve_file(&installed.key)?, &candidate.key)?;
         }
@@ -181,6 +185,15 @@ fn get_next_key_path(tls: &TlsFiles) -> PathBuf {
     files::resolve_file(&tls.key).as_ref().unwrap_or(&tls.key).with_extension("next.key")
 }
 
+fn append_key(key_path: &Path, next_key_path: &Path) -> Result<()> {
+    let (current, next) =
+        (files::read_secret_text(key_path)?, files::read_secret_text(next_key_path)?);
+    if !current.contains(&*next) {
+        files::replace_secret_file(key_path, &*Zeroizing::new([&current, "\n", &next].concat()))?;
+    }
+    Ok(())
+}
+
 fn replace_key(key_path: &Path, next_key_path: &Path) -> Result<()> {
     fs::rename(next_key_path, key_path)
         .with_context(|| format!("cannot replace {}", key_path.display()))?;
@@ -194,9 +207,15 @@ fn encode_certificates(path: &Path) -> Result<String> {
     Ok(pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF)))
 }
 
-fn build_request(key_path: &Path, name: &Name, hosts: &[String]) -> Result<String> {
+/// Uses `read_key` if `key_path` exists, and otherwise generates that file.
+fn build_request(
+    key_path: &Path,
+    read_key: impl FnOnce() -> Result<TlsKey>,
+    name: &Name,
+    hosts: &[String],
+) -> Result<String> {
     let parameters = build_node_parameters(name, hosts)?;
-    let key = if key_path.exists() { TlsKey::read(key_path) } else { TlsKey::generate(key_path) }?;
+    let key = if key_path.exists() { read_key() } else { TlsKey::generate(key_path) }?;
     Ok(parameters.serialize_request(&key)?.pem()?)
 }
 

@@ -3,9 +3,10 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use nestsig_config::{HexBytes, files};
+use nestsig_config::{HexBytes, TlsFiles, files};
 use rcgen::{KeyPair, PublicKeyData, SignatureAlgorithm, SubjectPublicKeyInfo};
 use rustls::SignatureScheme;
+use rustls::pki_types::CertificateDer;
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
@@ -33,8 +34,18 @@ impl TlsKey {
 
     /// Reads the key at `path`, which must be private.
     pub(crate) fn read(path: &Path) -> Result<Self> {
+        Self::read_selected(path, None)
+    }
+
+    /// Reads the key that a node with `tls` uses. Its file has two after an interrupted rotation.
+    pub(crate) fn read_installed(tls: &TlsFiles) -> Result<Self> {
+        let chain = nestsig_tls::read_certificates(&tls.certificate).unwrap_or_default();
+        Self::read_selected(&tls.key, chain.first())
+    }
+
+    fn read_selected(path: &Path, certificate: Option<&CertificateDer<'_>>) -> Result<Self> {
         files::check_secret_mode(path)?;
-        let key = nestsig_tls::read_signing_key(path)?;
+        let key = nestsig_tls::read_signing_key(path, certificate)?;
         let (signer, public_key) = (key.choose_scheme(&SIGNATURE_SCHEMES).zip(key.public_key()))
             .with_context(|| {
                 format!("{}: cannot sign with {:?}", path.display(), key.algorithm())

@@ -6,6 +6,7 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::error::{FileContext, Result, invalid};
 use crate::{FormatVersion, HexBytes, Name, files};
@@ -47,6 +48,47 @@ pub fn read_enrollments(path: &Path) -> Result<Vec<Enrollment>> {
         return Err(format!("tree `{}` is enrolled twice", duplicate.tree)).in_file(path);
     }
     Ok(enrollments)
+}
+
+/// The fields of an [`Enrollment`] that grant access. Each is `None` if it is invalid.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EnrollmentFields {
+    /// The tree's name.
+    pub tree: Option<Name>,
+    /// The parent, which is also `None` if absent.
+    pub parent: Option<Name>,
+    /// The sorted child keys of each ancestor.
+    pub key_path: Option<Vec<Vec<HexBytes<33>>>>,
+    /// Whether a signer takes part in sessions with a counterparty.
+    pub allow_counterparty: Option<bool>,
+}
+
+/// Reads each JSON value of an enrollment file that may be invalid, and skips the other lines. Fails for
+/// text in which no object even starts, which is a file of another kind.
+pub fn read_enrollment_fields(path: &Path) -> Result<Vec<EnrollmentFields>> {
+    let (text, mut entries) = (files::read_lossy_text(path)?, Vec::new());
+    let mut remainder = text.trim_start();
+    if !remainder.is_empty() && !remainder.contains('{') {
+        return Err("expected JSON objects").in_file(path);
+    }
+    while !remainder.is_empty() {
+        let mut values = serde_json::Deserializer::from_str(remainder).into_iter::<Value>();
+        remainder = match values.next() {
+            Some(Ok(entry)) => {
+                let allow_counterparty = entry.get("allow_counterparty");
+                entries.push(EnrollmentFields {
+                    tree: Deserialize::deserialize(&entry["tree"]).ok(),
+                    parent: Deserialize::deserialize(&entry["parent"]).ok(),
+                    key_path: Deserialize::deserialize(&entry["key_path"]).ok(),
+                    allow_counterparty: allow_counterparty.map_or(Some(false), Value::as_bool),
+                });
+                &remainder[values.byte_offset()..]
+            }
+            _ => remainder.split_once('\n').unwrap_or_default().1,
+        }
+        .trim_start();
+    }
+    Ok(entries)
 }
 
 /// Returns the contents of an enrollment file.

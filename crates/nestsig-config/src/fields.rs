@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use serde::de::DeserializeOwned;
 
 use crate::error::Result;
+use crate::statements::parse_valid_statements;
 use crate::{TlsFiles, files};
 
 /// The settings of a configuration file, each of which is validated only when it is read.
@@ -18,6 +19,18 @@ impl ConfigFields {
     pub fn read(path: &Path) -> Result<Self> {
         let directory = files::get_parent_directory(path).to_owned();
         Ok(Self { directory, document: files::read_toml(path)? })
+    }
+
+    /// Like [`read`](Self::read), but a syntax error invalidates only its own statement, provided that
+    /// `node.name` still identifies the file as a node's configuration.
+    pub fn read_valid_statements(path: &Path) -> Result<Self> {
+        Self::read(path).or_else(|error| {
+            let directory = files::get_parent_directory(path).to_owned();
+            let document =
+                files::read_lossy_text(path).ok().and_then(|text| parse_valid_statements(&text));
+            let fields = document.map(|document| Self { directory, document });
+            fields.filter(|fields| fields.get::<String>("node.name").is_some()).ok_or(error)
+        })
     }
 
     /// Returns the setting with the dotted `name`, or `None` if it is absent or invalid.

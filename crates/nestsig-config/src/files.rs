@@ -35,6 +35,12 @@ pub fn read_text(path: &Path) -> Result<String> {
     Ok(text)
 }
 
+/// Like [`read_text`], but replaces each invalid byte sequence.
+pub(crate) fn read_lossy_text(path: &Path) -> Result<String> {
+    let bytes = fs::read(path).in_file(path)?;
+    Ok(String::from_utf8_lossy(&bytes).trim_start_matches(BYTE_ORDER_MARK).into())
+}
+
 /// Reads a UTF-8 file that holds a secret, and refuses one that every user can access.
 pub fn read_secret_text(path: &Path) -> Result<Zeroizing<String>> {
     check_secret_mode(path)?;
@@ -94,6 +100,12 @@ pub fn create_secret_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()>
     write_atomically(path, contents.as_ref(), PRIVATE_FILE_MODE, false).in_file(path)
 }
 
+/// Replaces the regular file that `path` leads to, and keeps its mode and owner. `contents` must include
+/// each secret that is still needed.
+pub fn replace_secret_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    write_atomically(&resolve_file(path)?, contents.as_ref(), PRIVATE_FILE_MODE, true).in_file(path)
+}
+
 /// Creates a file with mode 0644. Fails if `path` exists.
 pub fn create_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     write_public_file(path, contents.as_ref(), false).in_file(path)
@@ -119,6 +131,24 @@ pub fn replace_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()
 /// Like [`replace_public_file`] for several regular files, none of which changes unless there is
 /// space for all.
 pub fn replace_public_files(outputs: &[(PathBuf, String)]) -> Result<()> {
+    stage_public_files(outputs)?.commit_files()
+}
+
+/// New contents under temporary names, which are deleted when this is dropped.
+#[must_use]
+pub struct StagedFiles(Vec<(NamedTempFile, PathBuf)>);
+
+impl StagedFiles {
+    /// Renames each file into place.
+    pub fn commit_files(self) -> Result<()> {
+        self.0
+            .into_iter()
+            .try_for_each(|(file, path)| commit_file(file, &path, true).in_file(&path))
+    }
+}
+
+/// Performs the part of [`replace_public_files`] that changes no file.
+pub fn stage_public_files(outputs: &[(PathBuf, String)]) -> Result<StagedFiles> {
     let mut staged_files = Vec::new();
     for (path, contents) in outputs {
         if !has_contents(path, contents.as_bytes()) {
@@ -127,8 +157,7 @@ pub fn replace_public_files(outputs: &[(PathBuf, String)]) -> Result<()> {
             staged_files.push((file.in_file(&path)?, path));
         }
     }
-    (staged_files.into_iter())
-        .try_for_each(|(file, path)| commit_file(file, &path, true).in_file(&path))
+    Ok(StagedFiles(staged_files))
 }
 
 /// Excludes other commands from the same files until it is dropped.

@@ -9,10 +9,13 @@ mod fields;
 pub mod files;
 mod key_file;
 mod roles;
+mod statements;
 mod topology;
 mod values;
 
-pub use enrollment::{Enrollment, encode_enrollments, read_enrollments};
+pub use enrollment::{
+    Enrollment, EnrollmentFields, encode_enrollments, read_enrollment_fields, read_enrollments,
+};
 pub use error::{Error, Result};
 pub use fields::ConfigFields;
 pub use key_file::{KeyFile, KeyProtection, SecretBytes};

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use nestsig_config::{Enrollment, HexBytes, Name, ValidSettings, read_enrollments};
+use nestsig_config::{Enrollment, HexBytes, Name, read_enrollments};
 use nestsig_musig::{GroupKey, KeyPath, PublicKey};
 use nestsig_node::enrollment::{self, Enrollments};
 use nestsig_node::report::AuditPublicKey;
@@ -15,19 +15,6 @@ use crate::settings::parse_key;
 pub fn load_enrollments(path: &Path, own_key: PublicKey, parents: &[Name]) -> Result<Enrollments> {
     verify_enrollments(&read_enrollments(path)?, own_key, parents)
         .with_context(|| path.display().to_string())
-}
-
-/// Like [`load_enrollments`], after a failed reload. Unless `settings` name a valid file, it reads the
-/// one at `running_path`.
-pub fn load_valid_enrollments(
-    settings: &mut ValidSettings,
-    running_path: &Path,
-    own_key: PublicKey,
-    parents: &[Name],
-) -> Option<Enrollments> {
-    let mut paths = settings.get_path("enrollments").into_iter().chain([running_path.into()]);
-    let enrollments = paths.find_map(|path| load_enrollments(&path, own_key, parents).ok());
-    settings.require_value("enrollments", enrollments)
 }
 
 /// Verifies that each path leads from `own_key` to a tree key, and that no two conflict. An
@@ -58,7 +45,7 @@ pub fn verify_enrollments(
 
 /// Trees over one fleet repeat the same keys and lower levels, so each is computed once.
 #[derive(Default)]
-struct KeyCache<'a> {
+pub(crate) struct KeyCache<'a> {
     keys: HashMap<&'a HexBytes<33>, PublicKey>,
     groups: HashMap<&'a [HexBytes<33>], GroupKey>,
 }
@@ -70,15 +57,23 @@ impl<'a> KeyCache<'a> {
         own_key: PublicKey,
         parent_name: &Name,
     ) -> Result<enrollment::Enrollment> {
-        let groups = stored.key_path.iter().map(|level| self.aggregate_level(level));
-        let groups = groups.collect::<Result<Vec<_>>>()?;
         Ok(enrollment::Enrollment {
             tree_name: stored.tree.to_string(),
-            key_path: KeyPath::from_groups(&Vec::from_iter(&groups), own_key)?,
+            key_path: self.build_key_path(&stored.key_path, own_key)?,
             parent_name: parent_name.as_str().into(),
             audit_key: AuditPublicKey::from_bytes(&stored.audit_public_key.0)?,
             allow_counterparty: stored.allow_counterparty,
         })
+    }
+
+    pub(crate) fn build_key_path(
+        &mut self,
+        levels: &'a [Vec<HexBytes<33>>],
+        own_key: PublicKey,
+    ) -> Result<KeyPath> {
+        let groups = levels.iter().map(|level| self.aggregate_level(level));
+        let groups = groups.collect::<Result<Vec<_>>>()?;
+        Ok(KeyPath::from_groups(&Vec::from_iter(&groups), own_key)?)
     }
 
     fn aggregate_level(&mut self, level: &'a [HexBytes<33>]) -> Result<GroupKey> {

@@ -1,6 +1,7 @@
 //! The wiring that all roles share, between their configuration files and the runtime.
 
 pub mod audit_log;
+mod enrollment_file;
 mod key_paths;
 pub mod owner;
 pub mod parent_bookmarks;
@@ -8,7 +9,8 @@ pub mod process;
 pub mod reload;
 pub mod settings;
 
-pub use key_paths::{load_enrollments, load_valid_enrollments, verify_enrollments};
+pub use enrollment_file::EnrollmentFile;
+pub use key_paths::{load_enrollments, verify_enrollments};
 
 /// The version with the commit, target, profile and features of this build.
 pub const VERSION: &str = env!("NESTSIG_VERSION");

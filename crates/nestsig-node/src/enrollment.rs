@@ -121,6 +121,12 @@ impl Enrollments {
         aliases.any(|alias| *alias.parent_name == *parent_name)
     }
 
+    /// Returns the enrollment that has `tree_name`.
+    pub fn get_by_name(&self, tree_name: &str) -> Option<&Arc<Enrollment>> {
+        let aliases = self.0.by_tree_key.get(&self.find_tree_key(tree_name)?)?;
+        aliases.iter().find(|alias| alias.tree_name == tree_name)
+    }
+
     pub(crate) fn find_tree_key(&self, tree_name: &str) -> Option<KeyBytes> {
         self.0.tree_keys_by_name.get(tree_name).copied()
     }

@@ -103,7 +103,7 @@ struct Replica {
 
 impl Replica {
     fn read(config_path: &Path, request: OwnerRequest) -> Result<Self> {
-        let fields = ConfigFields::read(config_path)?;
+        let fields = ConfigFields::read_valid_statements(config_path)?;
         let (role_field, roles) = match request {
             OwnerRequest::Freeze => ("key", "a signer"),
             _ => ("enrollments", "a signer or a group"),

@@ -16,7 +16,7 @@ use nestsig_host::reload::{
 use nestsig_host::settings::{
     build_access_policy, describe_installation, generate_seed, load_credentials,
 };
-use nestsig_host::{load_enrollments, load_valid_enrollments};
+use nestsig_host::{EnrollmentFile, load_enrollments};
 use nestsig_musig::PublicKey;
 use nestsig_node::enrollment::Enrollments;
 use nestsig_node::parents::ParentLimits;
@@ -40,6 +40,7 @@ struct SignerHost {
     initial: SignerConfig,
     key_files: [FixedFile; 2],
     public_key: PublicKey,
+    enrollment_file: EnrollmentFile,
     reserved_quota: usize,
     approver: Arc<Approver>,
     audit_log: Option<Arc<AuditLog<AuditLine>>>,
@@ -58,6 +59,7 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     let enrollments = load_enrollments(&config.enrollments, key.public_key(), &config.parents)?;
     let host = Arc::new(SignerHost {
         public_key: key.public_key(),
+        enrollment_file: EnrollmentFile::new(key.public_key(), enrollments.clone()),
         reserved_quota: get_reserved_quota(&config, &enrollments),
         approver: Approver::new(credentials.clone()),
         audit_log: config.audit_log.as_ref().map(AuditLog::open).transpose()?,
@@ -204,6 +206,7 @@ impl NodeHost for SignerHost {
             tracing::warn!(reserved_quota, "the larger quota of reserved nonces needs a restart");
         }
         Ok(Box::new(move |signer| {
+            self.enrollment_file.set_enrollments(enrollments.clone());
             signer.set_enrollments(enrollments, config.parents.len());
             self.apply_policy(signer, &config.policy);
             signer.set_witnesses(convert_witnesses(&config));
@@ -219,7 +222,7 @@ impl NodeHost for SignerHost {
         settings: &mut ValidSettings,
     ) -> Restriction<Signer> {
         let enrollments =
-            load_valid_enrollments(settings, &config.enrollments, self.public_key, &config.parents);
+            self.enrollment_file.read_restrictions(settings, &config.enrollments, &config.parents);
         let new_policy = settings.get_policy();
         Box::new(move |signer| {
             enrollments.as_ref().inspect(|enrollments| signer.restrict_enrollments(enrollments));

@@ -15,7 +15,7 @@ use rustls::{ClientConfig, ServerConfig};
 use tokio::sync::watch;
 
 use crate::error::blame_file;
-use crate::pem::{read_certificates, read_private_key};
+use crate::pem::{read_certificates, read_intact_roots, read_private_key};
 use crate::trust::Trust;
 use crate::{Error, Expiry, Identity, PeerExpiries, PublicKeyPin, Result, Side};
 
@@ -74,7 +74,7 @@ impl Credentials {
         let file_versions = files.read_versions();
         let chain = read_certificates(&files.certificate)?;
         let identity = Identity::from_chain(&chain).map_err(blame_file(&files.certificate))?;
-        let key = read_private_key(&files.key)?;
+        let key = read_private_key(&files.key, chain.first())?;
         let ca_certificates = read_certificates(&files.ca)?;
         let trust = Trust::new(&ca_certificates).map_err(blame_file(&files.ca))?;
         let (roots, provider) = (Arc::new(trust.roots.clone()), Arc::new(create_provider()));
@@ -186,11 +186,11 @@ impl Credentials {
         self.state.send_modify(|state| Arc::make_mut(state).trust.revoked_keys.extend(pins));
     }
 
-    /// Rejects every peer whose CA is not in the file `ca_path`, without trusting any further CA.
+    /// Rejects every peer whose CA is not intact in the file `ca_path`, without trusting any further CA.
     /// If that is their own CA file, this lasts until the files next load, and otherwise until
     /// [`replace`](Self::replace).
     pub fn restrict_authorities(&self, ca_path: &Path) -> Result<()> {
-        let other = Trust::new(&read_certificates(ca_path)?).map_err(blame_file(ca_path))?;
+        let other = Trust::new(&read_intact_roots(ca_path)?).map_err(blame_file(ca_path))?;
         self.state.send_modify(|state| {
             let state = Arc::make_mut(state);
             let has_changed = state.trust.intersect_roots(&other);
@@ -267,9 +267,12 @@ pub fn read_identity(path: &Path) -> Result<Identity> {
     Identity::from_chain(&read_certificates(path)?).map_err(blame_file(path))
 }
 
-/// Reads a private key of any format and algorithm that [`Credentials::load`] accepts.
-pub fn read_signing_key(path: &Path) -> Result<Arc<dyn SigningKey>> {
-    let key = read_private_key(path)?;
+/// Like [`read_private_key`], for any algorithm that [`Credentials::load`] accepts.
+pub fn read_signing_key(
+    path: &Path,
+    certificate: Option<&CertificateDer<'_>>,
+) -> Result<Arc<dyn SigningKey>> {
+    let key = read_private_key(path, certificate)?;
     create_provider().key_provider.load_private_key(key).map_err(blame_file(path))
 }
 

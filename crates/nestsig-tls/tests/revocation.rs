@@ -148,3 +148,18 @@ fn no_certificate_of_a_bundle_is_skipped_silently() {
         assert_eq!(count, expected_count, "{bundle}");
     }
 }
+
+#[tokio::test]
+async fn damaged_ca_does_not_block_the_removal_of_another() {
+    let authority = TestAuthority::generate();
+    let (server, files) = (authority.issue_credentials("server"), authority.issue_files("a"));
+    let other_authority = TestAuthority::generate();
+    let other_ca = other_authority.issue_files("a").ca;
+    let [own, other] = [&files.ca, &other_ca].map(|path| std::fs::read_to_string(path).unwrap());
+    let client = Credentials::load(&files).unwrap();
+    for (intact, is_trusted) in [(&own, true), (&other, false)] {
+        std::fs::write(&files.ca, format!("{}\n{intact}", &other[..100])).unwrap();
+        client.restrict_authorities(&files.ca).unwrap();
+        assert_eq!(open_connection(&client, &server).await.is_ok(), is_trusted);
+    }
+}

@@ -13,13 +13,20 @@ pub(crate) fn watch_credentials(directory: PathBuf) -> Result<Credentials> {
         ["ca.crt", "tls.crt", "tls.key", "revoked-keys.txt"].map(|name| directory.join(name));
     let files = CredentialFiles { ca, certificate, key };
     let revoke_keys = move |credentials: Credentials| {
+        let mut result = anyhow::Ok(());
         if revoked_keys_path.exists() {
-            for pin in std::fs::read_to_string(&revoked_keys_path)?.split_whitespace() {
+            // An invalid entry does not block the later ones.
+            for pin in
+                String::from_utf8_lossy(&std::fs::read(&revoked_keys_path)?).split_whitespace()
+            {
                 let describe_pin = || format!("{}: {pin:?}", revoked_keys_path.display());
-                credentials.revoke_keys([PublicKeyPin::from_hex(pin).with_context(describe_pin)?]);
+                match PublicKeyPin::from_hex(pin).with_context(describe_pin) {
+                    Ok(pin) => credentials.revoke_keys([pin]),
+                    Err(error) => result = Err(error),
+                }
             }
         }
-        anyhow::Ok(credentials)
+        result.map(|()| credentials)
     };
     let credentials = revoke_keys(Credentials::load(&files)?)?;
     let (current, mut hangups) = (credentials.clone(), signal(SignalKind::hangup())?);

@@ -7,7 +7,7 @@ line. With `--control`, the other line stays valid.
 import json
 
 from support.api import is_signed
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path
 from support.processes import (
@@ -16,7 +16,6 @@ from support.processes import (
 )
 
 
-@known_issue
 def test_invalid_enrollment_blocks_removal_of_another():
     topology = write_topology(["a", "b", "c"], {}, {"removed": ["a", "b"], "kept": ["a", "c"]})
     with Cluster(topology) as cluster:
@@ -30,3 +29,4 @@ def test_invalid_enrollment_blocks_removal_of_another():
         path.write_text(json.dumps(enrollment) + "\n")
         require(reload_process(signer) == IS_CONTROL, "expected only the invalid file to fail")
         check_promise(not is_signed(cluster, "removed"), "the signer signs for the removed tree")
+        check_promise(is_signed(cluster, "kept"), "the signer refuses the kept tree")

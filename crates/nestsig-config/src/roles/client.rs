@@ -6,7 +6,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 
 use super::ChannelRange;
-use super::restrictions::intersect_trees;
+use super::restrictions::{intersect_trees, parse_entries, parse_field};
 use crate::Name;
 use crate::error::{Result, ensure, invalid};
 
@@ -92,6 +92,23 @@ impl ClientConfig {
         client
     }
 
+    /// Withdraws each permission that a valid field of `entry` does not grant.
+    pub(super) fn restrict_access(&mut self, entry: &toml::Value) {
+        let read_records_of = match entry.get("read_records_of") {
+            Some(_) => parse_entries(entry, "read_records_of"),
+            None => Some(Vec::new()),
+        };
+        *self = self.intersect(&Self {
+            name: self.name.clone(),
+            trees: parse_entries(entry, "trees"),
+            calls: parse_entries(entry, "calls").unwrap_or_else(|| self.calls.clone()),
+            channels: parse_entries(entry, "channels"),
+            id_prefix: parse_field(entry, "id_prefix")
+                .filter(|prefix: &String| is_valid_id_prefix(prefix)),
+            read_records_of: read_records_of.unwrap_or_else(|| self.read_records_of.clone()),
+        });
+    }
+
     pub(super) fn validate(&self, aliases: &TreeAliases) -> Result<()> {
         let name = &self.name;
         let allowed_trees: HashSet<_> = self.trees.iter().flatten().collect();
@@ -109,14 +126,17 @@ impl ClientConfig {
         }
         ChannelRange::validate_all(format_args!("client `{name}`: channels"), &self.channels)?;
         if let Some(prefix) = &self.id_prefix {
-            let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte);
             ensure!(
-                (1..=MAX_ID_PREFIX_LENGTH).contains(&prefix.len())
-                    && prefix.bytes().all(is_allowed),
+                is_valid_id_prefix(prefix),
                 "client `{name}`: id_prefix: expected 1 to {MAX_ID_PREFIX_LENGTH} characters of \
                  A-Z a-z 0-9 . _ : -, got {prefix:?}"
             );
         }
         Ok(())
     }
+}
+
+fn is_valid_id_prefix(prefix: &str) -> bool {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte);
+    (1..=MAX_ID_PREFIX_LENGTH).contains(&prefix.len()) && prefix.bytes().all(is_allowed)
 }

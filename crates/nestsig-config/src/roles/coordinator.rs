@@ -1,6 +1,6 @@
 //! The configuration of `nestsig coordinator`.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -12,10 +12,10 @@ use super::client::{ClientConfig, TreeAliases};
 use super::common::{
     ChildConfig, NodeConfig, TlsFiles, ensure_unique, resolve_paths, validate_children,
 };
-use super::restrictions::{RoleConfig, ValidSettings, intersect_trees};
+use super::restrictions::{RoleConfig, ValidSettings, parse_field, parse_value};
 use super::store::StoreConfig;
 use crate::error::{FileContext, Result, ensure, invalid};
-use crate::{FormatVersion, Name, SecretBytes, files};
+use crate::{FormatVersion, HexBytes, Name, SecretBytes, files};
 
 /// A coordinator's configuration file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,59 +112,50 @@ impl RoleConfig for CoordinatorConfig {
     }
 
     fn restrict_access(&mut self, settings: &mut ValidSettings) {
-        let running_aliases = validate_trees(&self.children, &self.trees).unwrap_or_default();
-        let trees = settings.get_or_default("trees");
-        let children: Vec<_> = settings.get_or_default("children").unwrap_or_default();
-        let new_aliases = trees.and_then(|trees| {
-            [&children, &self.children]
-                .into_iter()
-                .find_map(|children| validate_trees(children, &trees).ok())
-        });
-        let new_aliases = settings.require_value("trees", new_aliases);
-        restrict_clients(&mut self.clients, settings, |client| {
-            new_aliases
-                .iter()
-                .chain([&running_aliases])
-                .any(|aliases| client.validate(aliases).is_ok())
-        });
-        // A removed tree keeps its links and reservations. Only the clients' access to its key ends.
-        let Some(new_aliases) = new_aliases else { return };
-        let is_kept = |tree: &&Name| {
-            running_aliases
-                .get(*tree)
-                .is_some_and(|aliases| aliases.iter().any(|alias| new_aliases.contains_key(alias)))
-        };
-        if !self.trees.keys().all(|tree| is_kept(&tree)) {
-            let kept_trees = Some(self.trees.keys().filter(is_kept).cloned().collect());
-            for client in &mut self.clients {
-                client.trees = intersect_trees(&client.trees, &kept_trees);
-            }
-        }
+        self.restrict_trees(settings);
+        self.restrict_clients(settings);
     }
 }
 
-/// An invalid entry leaves its own client as it is, and does not affect the others.
-fn restrict_clients(
-    clients: &mut Vec<ClientConfig>,
-    settings: &mut ValidSettings,
-    is_valid: impl Fn(&ClientConfig) -> bool,
-) {
-    let Some(entries) = settings.get_or_default::<Vec<toml::Value>>("clients") else { return };
-    let mut entries_by_name: HashMap<Option<Name>, Vec<_>> = HashMap::new();
-    for entry in entries {
-        let name = entry.get("name").and_then(|name| name.as_str()?.parse().ok());
-        let client = settings.require_value("clients", entry.try_into().ok().filter(&is_valid));
-        entries_by_name.entry(name).or_default().push(client);
+impl CoordinatorConfig {
+    /// Removes each tree whose key no entry of `[trees]` has. An invalid entry keeps the key that its
+    /// name has now.
+    fn restrict_trees(&mut self, settings: &mut ValidSettings) {
+        let Some(entries) = settings.get_or_default::<toml::Table>("trees") else { return };
+        let new_children: Vec<_> = settings.get_or_default("children").unwrap_or_default();
+        let keys: HashMap<Name, HexBytes<33>> = (new_children.iter())
+            .filter_map(|child| parse_field(child, "name").zip(parse_field(child, "key")))
+            .chain(self.children.iter().map(|child| (child.name.clone(), child.key)))
+            .collect();
+        let find_child_keys = |children: &Vec<Name>| {
+            let found: BTreeSet<_> = children.iter().filter_map(|child| keys.get(child)).collect();
+            (found.len() == children.len().max(2)).then_some(found)
+        };
+        let kept_child_keys: BTreeSet<_> = (entries.iter())
+            .filter_map(|(name, children)| {
+                let child_keys = parse_value(children).as_ref().and_then(find_child_keys);
+                (settings.require_value("trees", child_keys))
+                    .or_else(|| find_child_keys(self.trees.get(&name.parse::<Name>().ok()?)?))
+            })
+            .collect();
+        self.trees.retain(|_, children| {
+            find_child_keys(children).is_some_and(|found| kept_child_keys.contains(&found))
+        });
     }
-    clients.retain_mut(|client| {
-        // An entry without a valid name grants nothing to anyone.
-        let Some(entries) = entries_by_name.get(&Some(client.name.clone())) else { return false };
-        let entry = entries[0].as_ref().filter(|_| entries.len() == 1);
-        if let Some(entry) = settings.require_value("clients", entry) {
-            *client = client.intersect(entry);
+
+    fn restrict_clients(&mut self, settings: &mut ValidSettings) {
+        let Some(entries) = settings.get_or_default::<Vec<toml::Value>>("clients") else { return };
+        let mut entries_by_name: HashMap<Option<Name>, Vec<_>> = HashMap::new();
+        for entry in &entries {
+            settings.require_value("clients", parse_value::<ClientConfig>(entry));
+            entries_by_name.entry(parse_field(entry, "name")).or_default().push(entry);
         }
-        true
-    });
+        self.clients.retain_mut(|client| {
+            let entries = entries_by_name.get(&Some(client.name.clone()));
+            entries.into_iter().flatten().for_each(|entry| client.restrict_access(entry));
+            entries.is_some()
+        });
+    }
 }
 
 fn validate_trees(

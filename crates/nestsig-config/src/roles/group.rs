@@ -70,8 +70,7 @@ impl RoleConfig for GroupConfig {
     }
 
     fn restrict_access(&mut self, settings: &mut ValidSettings) {
-        settings
-            .restrict_names("parents", &mut self.parents, |names| ensure_unique("parents", names));
+        settings.restrict_names("parents", &mut self.parents);
         self.cordoned |= settings.is_set("cordoned");
     }
 }

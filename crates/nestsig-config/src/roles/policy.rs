@@ -2,16 +2,18 @@
 
 use std::collections::HashSet;
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::common::ensure_in_range;
-use super::restrictions::intersect_rules;
+use super::restrictions::{intersect_rules, parse_entries, parse_field};
 use crate::error::{Result, ensure};
 use crate::{Address, Name};
 
 const DEFAULT_APPROVER_TIMEOUT_MS: u64 = 500;
+const APPROVER_TIMEOUT_RANGE_MS: RangeInclusive<u64> = 1..=60_000;
 
 /// What a signer agrees to sign. A request must satisfy every rule that is present.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +109,22 @@ impl PolicyConfig {
         }
     }
 
+    /// Returns the rules in the valid fields of `table`, whatever its `kind`.
+    pub(super) fn from_valid_fields(table: &toml::Value) -> Self {
+        let (name, address) = parse_field(table, "name").zip(parse_field(table, "address")).unzip();
+        Self {
+            kind: if name.is_some() { PolicyKind::Approver } else { PolicyKind::Rules },
+            frozen: parse_field(table, "frozen") == Some(true),
+            trees: parse_entries(table, "trees"),
+            channels: parse_entries(table, "channels"),
+            max_signatures_per_second: parse_field(table, "max_signatures_per_second"),
+            name,
+            address,
+            timeout_ms: parse_field(table, "timeout_ms")
+                .filter(|timeout_ms| APPROVER_TIMEOUT_RANGE_MS.contains(timeout_ms)),
+        }
+    }
+
     /// Returns the approver's identity and address, if there is one.
     pub fn get_approver(&self) -> Option<(&Name, &Address)> {
         self.name.as_ref().zip(self.address.as_ref())
@@ -155,6 +173,6 @@ impl PolicyConfig {
             "policy: expected the `name` and `address` of the approver"
         );
         ChannelRange::validate_all("policy.channels", &self.channels)?;
-        ensure_in_range("policy.timeout_ms", self.timeout_ms, 1..=60_000)
+        ensure_in_range("policy.timeout_ms", self.timeout_ms, APPROVER_TIMEOUT_RANGE_MS)
     }
 }

@@ -1,7 +1,11 @@
 //! What a running node takes from a configuration that it cannot apply as a whole.
 //!
-//! A setting that is valid by itself is intersected with the running one. An absent setting has its
-//! default, if there is one. Any other setting, and all of another node's file, is ignored.
+//! The unit of validity is a single field or list entry, so no invalid part blocks another's restriction:
+//!
+//! - A valid field is intersected with the running one, and an invalid one is ignored.
+//! - A list grants only what its entries name. An entry that names nothing valid grants nothing.
+//! - An absent setting has its default, if there is one.
+//! - Another node's file is ignored.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -38,7 +42,7 @@ impl ValidSettings {
         let is_own_file = |fields: &ConfigFields| {
             fields.get::<String>("node.name").is_none_or(|name| name == node_name.as_str())
         };
-        let fields = ConfigFields::read(path).ok().filter(is_own_file);
+        let fields = ConfigFields::read_valid_statements(path).ok().filter(is_own_file);
         Self { fields, ignored_names: BTreeSet::new() }
     }
 
@@ -63,40 +67,33 @@ impl ValidSettings {
         self.get_or_default(name) == Some(true)
     }
 
-    /// Returns a signer's `[policy]`.
+    /// Returns the valid rules of a signer's `[policy]`.
     pub fn get_policy(&mut self) -> Option<PolicyConfig> {
-        self.get_validated("policy", PolicyConfig::validate)
+        let table: toml::Value = self.get_required("policy")?;
+        let is_valid = parse_value(&table).is_some_and(|all: PolicyConfig| all.validate().is_ok());
+        self.require_value("policy", is_valid.then_some(()));
+        Some(PolicyConfig::from_valid_fields(&table))
     }
 
     /// Returns the valid entries of `tls.revoked_keys`.
     pub fn list_revoked_keys(&mut self) -> Vec<HexBytes<32>> {
         let name = "tls.revoked_keys";
         let entries: Vec<toml::Value> = self.get_or_default(name).unwrap_or_default();
-        entries
-            .into_iter()
-            .filter_map(|pin| self.require_value(name, pin.try_into().ok()))
-            .collect()
+        entries.iter().filter_map(|pin| self.require_value(name, parse_value(pin))).collect()
     }
 
     /// Removes the `names` that the list `setting` lacks.
-    pub(super) fn restrict_names(
-        &mut self,
-        setting: &'static str,
-        names: &mut Vec<Name>,
-        validate: impl FnOnce(&Vec<Name>) -> Result<()>,
-    ) {
-        if let Some(allowed_names) = self.get_validated(setting, validate) {
-            names.retain(|name| allowed_names.contains(name));
-        }
+    pub(super) fn restrict_names(&mut self, setting: &'static str, names: &mut Vec<Name>) {
+        let Some(entries) = self.get_required::<Vec<toml::Value>>(setting) else { return };
+        let allowed_names: BTreeSet<Name> = (entries.iter())
+            .filter_map(|entry| self.require_value(setting, parse_value(entry)))
+            .collect();
+        names.retain(|name| allowed_names.contains(name));
     }
 
-    pub(super) fn get_validated<T: DeserializeOwned>(
-        &mut self,
-        name: &'static str,
-        validate: impl FnOnce(&T) -> Result<()>,
-    ) -> Option<T> {
+    pub(super) fn get_required<T: DeserializeOwned>(&mut self, name: &'static str) -> Option<T> {
         let value = self.fields.as_ref().and_then(|fields| fields.get(name));
-        self.require_value(name, value.filter(|value| validate(value).is_ok()))
+        self.require_value(name, value)
     }
 
     pub(super) fn get_or_default<T: DeserializeOwned + Default>(
@@ -106,8 +103,25 @@ impl ValidSettings {
         if self.fields.as_ref().is_some_and(|fields| fields.find_value(name).is_none()) {
             return Some(T::default());
         }
-        self.get_validated(name, |_| Ok(()))
+        self.get_required(name)
     }
+}
+
+pub(super) fn parse_value<T: DeserializeOwned>(value: &toml::Value) -> Option<T> {
+    value.clone().try_into().ok()
+}
+
+/// Returns the field `name` of `table`, if it is present and valid.
+pub(super) fn parse_field<T: DeserializeOwned>(table: &toml::Value, name: &str) -> Option<T> {
+    parse_value(table.get(name)?)
+}
+
+/// Returns the valid entries of the field `name` of `table`, if it is a list.
+pub(super) fn parse_entries<T: DeserializeOwned>(
+    table: &toml::Value,
+    name: &str,
+) -> Option<Vec<T>> {
+    Some(table.get(name)?.as_array()?.iter().filter_map(parse_value).collect())
 }
 
 /// Combines two rules, of which an absent one allows everything.

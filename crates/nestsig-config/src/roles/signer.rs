@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use super::common::{NodeConfig, TlsFiles, ensure_in_range, ensure_unique, resolve_paths};
-use super::restrictions::{RoleConfig, ValidSettings};
+use super::restrictions::{RoleConfig, ValidSettings, parse_field};
 use crate::error::{FileContext, Result, ensure};
 use crate::{Address, AuditLogConfig, FormatVersion, HexBytes, KeyFile, Name, PolicyConfig, files};
 
@@ -131,18 +131,20 @@ impl RoleConfig for SignerConfig {
     }
 
     fn restrict_access(&mut self, settings: &mut ValidSettings) {
-        settings.restrict_names("parents", &mut self.parents, |names| {
-            validate_parents(names, &self.node.name)
-        });
-        let witnesses =
-            settings.get_validated("witnesses", |list: &Vec<_>| validate_witnesses(list));
-        if let Some(witnesses) = witnesses {
-            self.witnesses.retain(|running| witnesses.iter().any(|new| new.pin == running.pin));
+        settings.restrict_names("parents", &mut self.parents);
+        if let Some(entries) = settings.get_required::<Vec<toml::Value>>("witnesses") {
+            self.witnesses.retain(|running| {
+                entries.iter().any(|entry| {
+                    match settings.require_value("witnesses", parse_field(entry, "pin")) {
+                        Some(pin) => running.pin == pin,
+                        None => parse_field(entry, "name").as_ref() == Some(&running.name),
+                    }
+                })
+            });
         }
         if let Some(policy) = settings.get_policy() {
             self.policy = self.policy.intersect(&policy);
         }
-        self.policy.frozen |= settings.is_set("policy.frozen");
         self.cordoned |= settings.is_set("cordoned");
     }
 }

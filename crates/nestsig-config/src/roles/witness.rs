@@ -57,7 +57,6 @@ impl RoleConfig for WitnessConfig {
     }
 
     fn restrict_access(&mut self, settings: &mut ValidSettings) {
-        settings
-            .restrict_names("signers", &mut self.signers, |names| ensure_unique("signers", names));
+        settings.restrict_names("signers", &mut self.signers);
     }
 }

@@ -96,7 +96,7 @@ impl TlsSettings {
                 nestsig_config::files::check_secret_mode(&key_path)?;
                 let chain = nestsig_tls::read_certificates(&certificate_path)?;
                 expiries.push(("sslcert", Expiry::find_earliest(&chain)));
-                let key = nestsig_tls::read_private_key(&key_path)?;
+                let key = nestsig_tls::read_private_key(&key_path, chain.first())?;
                 builder.with_client_auth_cert(chain, key).map_err(blame_file(&key_path))?
             }
             _ => return Err("expected both sslcert and sslkey, or neither".into()),

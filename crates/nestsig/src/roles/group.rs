@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use nestsig_config::{GroupConfig, ValidSettings};
-use nestsig_host::{load_enrollments, load_valid_enrollments};
+use nestsig_host::{EnrollmentFile, load_enrollments};
 use nestsig_musig::{GroupKey, PublicKey};
 use nestsig_node::group::{self, Group};
 use nestsig_node::parents::ParentLimits;
@@ -67,14 +67,15 @@ fn start_group(
         access_policy: GroupHost::build_access_policy(&initial),
         workers: workers.clone(),
     };
-    let mut group = build_machine_config(&initial)
-        .and_then(|machine_config| Ok(Group::new(machine_config, *generate_seed()?)?))
-        .with_context(|| config_path.display().to_string())?;
+    let describe_file = || config_path.display().to_string();
+    let machine_config = build_machine_config(&initial).with_context(describe_file)?;
+    let enrollment_file =
+        EnrollmentFile::new(compute_key(&initial)?, machine_config.enrollments.clone());
+    let mut group = Group::new(machine_config, *generate_seed()?).with_context(describe_file)?;
     group.set_installation(&describe_installation(&config_path, initial.listen));
     let cordon = Arc::new(Cordon::new(&config_path, initial.cordoned));
     group.set_cordoned(Instant::now(), cordon.is_set());
     persist_bookmarks(group.get_parent_bookmarks(), &config_path);
-    let key = compute_key(&initial)?;
     let handle = thread.spawn_node(group, options, |effect, _| match effect {})?;
     let owner_cordon = cordon.clone();
     handle.serve_owner(move |group, now, frame| {
@@ -82,14 +83,14 @@ fn start_group(
         group.set_cordoned(now, owner_cordon.is_set());
         result
     });
-    let host = Arc::new(GroupHost { initial: initial.clone(), key, cordon });
+    let host = Arc::new(GroupHost { initial: initial.clone(), enrollment_file, cordon });
     Ok(RunningNode::new(handle, host, config_path, initial))
 }
 
 /// What a running group has outside its state machine.
 struct GroupHost {
     initial: GroupConfig,
-    key: PublicKey,
+    enrollment_file: EnrollmentFile,
     cordon: Arc<Cordon>,
 }
 
@@ -105,7 +106,9 @@ impl NodeHost for GroupHost {
         warn_about_fixed_fields!(self.initial, config, [listen]);
         let machine_config = build_machine_config(&config)?;
         Ok(Box::new(move |group| {
+            let enrollments = machine_config.enrollments.clone();
             group.reconfigure(machine_config)?;
+            self.enrollment_file.set_enrollments(enrollments);
             group.set_cordoned(Instant::now(), self.cordon.reconfigure(config.cordoned));
             Ok(())
         }))
@@ -117,7 +120,7 @@ impl NodeHost for GroupHost {
         settings: &mut ValidSettings,
     ) -> Restriction<Group> {
         let enrollments =
-            load_valid_enrollments(settings, &config.enrollments, self.key, &config.parents);
+            self.enrollment_file.read_restrictions(settings, &config.enrollments, &config.parents);
         Box::new(move |group| {
             enrollments.inspect(|enrollments| group.restrict_enrollments(enrollments));
             if self.cordon.reconfigure(config.cordoned) {

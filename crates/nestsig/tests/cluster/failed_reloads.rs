@@ -145,6 +145,7 @@ async fn no_failed_reload_widens_a_coordinator() {
         ("[[clients]]", "[[clients]]\ntrees = ['other']"),
         ("[[clients]]", "[[clients]]\nchannels = [{ first = 8, last = 9 }]"),
         ("[[clients]]", "[[clients]]\nid_prefix = 'pay:'"),
+        ("main = ", "# "),
     ] {
         let edit = ("config.toml", old_text, restriction);
         assert_restriction_lasts(&cluster, "coordinator", edit, async || {
@@ -202,6 +203,77 @@ async fn enrollments_are_read_with_the_running_settings_if_the_new_ones_are_unus
             "{invalid_config}"
         );
     }
+}
+
+/// Returns a line of an enrollment file with a mistake, and whether it still names its tree.
+fn corrupt_enrollment(line: &str, seed: u64) -> (String, bool) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let offsets = Vec::from_iter(line.match_indices("\":").map(|(offset, _)| offset));
+    let (head, tail) = line.split_at(offsets[rng.random_range(0..offsets.len())]);
+    match seed % 5 {
+        0 => (line[..rng.random_range(1..line.len())].into(), false),
+        1 => (format!("{head}s{tail}"), true),
+        2 => (format!("{line}\n{line}"), true),
+        3 => (line.replace("[[\"0", "[[\"f"), true),
+        _ => (format!("# a comment\n{line}"), true),
+    }
+}
+
+#[tokio::test]
+async fn invalid_enrollment_neither_adds_another_nor_blocks_its_removal() {
+    let topology = TOPOLOGY.replace(r#"["alice", "bob"]"#, r#"["dave", "pair"]"#);
+    let cluster = start_cluster(&topology.replacen('[', "['dave', ", 1), &[]).await;
+    let client = cluster.connect_client().await.unwrap();
+    for (name, other_node) in [("carol", "pair"), ("pair", "carol")] {
+        let path = get_path(&cluster, name, "enrollments.jsonl");
+        let original = fs::read_to_string(&path).unwrap();
+        let [main, other] = ["main", "other"]
+            .map(|tree| original.lines().find(|line| line.contains(tree)).unwrap());
+        for seed in 0..CASE_COUNT {
+            let (corrupted, names_tree) = corrupt_enrollment(main, seed);
+            fs::write(&path, &original).unwrap();
+            assert!(reload_process(&cluster, name, 0).await);
+            for text in [corrupted.clone(), format!("{corrupted}\n{other}")] {
+                fs::write(&path, &text).unwrap();
+                assert!(!reload_process(&cluster, name, 0).await, "{name}: {text}");
+                assert!(!can_sign(&client, "other").await, "{name}: {text}");
+                assert_eq!(can_sign(&client, "main").await, names_tree, "{name}: {text}");
+            }
+        }
+        fs::write(&path, &original).unwrap();
+        assert!(reload_process(&cluster, name, 0).await);
+        fs::copy(get_path(&cluster, other_node, "enrollments.jsonl"), &path).unwrap();
+        assert!(!reload_process(&cluster, name, 0).await);
+        assert!(can_sign(&client, "other").await, "{name} applied another node's file");
+        fs::write(&path, &original).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn one_of_two_names_of_a_tree_forbids_counterparties() {
+    let topology = SMALL_TOPOLOGY.replace("main =", r#"test = ["pair", "alice"], main ="#);
+    let cluster = start_cluster(&topology, &["--allow-counterparty"]).await;
+    let client = cluster.connect_client().await.unwrap();
+    let reserve_nonce = async |nonce_id| client.reserve_nonce(nonce_id, "main", 1).await;
+    reserve_nonce("before").await.unwrap();
+    let path = get_path(&cluster, "alice", "enrollments.jsonl");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replacen("true", "false", 1)).unwrap();
+    assert!(!reload_process(&cluster, "alice", 0).await);
+    assert_culprit(&reserve_nonce("after").await.unwrap_err(), "alice", "refused");
+    assert!(can_sign(&client, "main").await);
+}
+
+#[tokio::test]
+async fn records_of_a_tree_stay_readable_after_a_failed_reload_removes_it() {
+    let cluster = start_cluster(TOPOLOGY, &[]).await;
+    let (client, request) = (cluster.connect_client().await.unwrap(), build_request("other"));
+    let session = client.sign(request.clone()).await.unwrap();
+    let path = get_path(&cluster, "coordinator", "config.toml");
+    replace_text(&path, "[node]", "[node]\nunknown = 1");
+    replace_text(&path, "other = ", "# ");
+    assert!(!reload_process(&cluster, "coordinator", 0).await);
+    assert!(!can_sign(&client, "other").await);
+    assert_eq!(client.get_session(&request.session_id).await.unwrap(), session);
 }
 
 #[tokio::test]
