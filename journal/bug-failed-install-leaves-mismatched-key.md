@@ -11,6 +11,6 @@
 **Fix** All public files are written under temporary names first, and the key is renamed last. `enroll` and `certificate revoke`
 stage their files in the same way.
 
-**Cost** A crash between the last two renames still leaves a mismatch, which repeating the command repairs.
+**Cost** None. [A crash between the last two renames](bug-interrupted-install-leaves-mismatched-key.md) was a separate bug.
 
 **Tests** The scenario, and `certificates::rotation_neither_reuses_a_pending_key_nor_keeps_the_previous_one`.

@@ -12,7 +12,7 @@ had been applied.
 **Fix** An absent list is empty, the running path is used if the new one is not usable, and the log names what it ignored; see
 [the design of failed reloads](bug-invalid-clients-list-widens-access.md).
 
-**Cost** The enrollments file is still judged as a whole. If one line is invalid, the log lists `enrollments` as ignored.
+**Cost** None. [Invalid lines](bug-invalid-enrollment-blocks-removal-of-another.md) were a separate bug.
 
 **Tests** `failed_reloads::enrollments_are_read_with_the_running_settings_if_the_new_ones_are_unusable`,
 `failed_reloads::failed_reload_removes_a_tree_and_the_last_client_but_adds_none`.

@@ -9,7 +9,10 @@ tls.crt.
 
 **Cause** The certificate and the key are two files, which no single rename replaces.
 
-**Fix** Open. The key is renamed last, so a full disk leaves no mismatch, and repeating the command completes it. An atomic
-replacement was not attempted.
+**Fix** The command first adds the new key to the key file, then replaces the certificate, and then drops the old key. A node uses
+the key that matches its certificate. Rejected: letting the node fall back to `tls.next.key`, which a backup omits and the runbook
+tells an owner to delete.
 
-**Tests** `tests/scenarios/access/test_interrupted_install_leaves_mismatched_key.py` is expected to fail.
+**Cost** Until the command is repeated, another program that reads the key file takes the old key.
+
+**Tests** The scenario, which now kills the command at each of its syncs and at its last rename.

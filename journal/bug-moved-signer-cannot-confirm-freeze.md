@@ -8,9 +8,11 @@
 
 **Cause** `backup restore --address` appended to the descriptor.
 
-**Fix** None; it is open. Replacing a single address [hid a running replica from `freeze`](bug-restore-hides-running-replica-from-freeze.md),
-which is worse, and was undone. Only the owner knows which address is lost, so the command and the runbook ask them to remove it.
+**Fix** `backup restore --lost-address` removes an address, and the runbook uses it. Without it, the command names each address that
+remains. No rule can infer it: a lost replica and a stopped one give `restore` and `freeze` the same inputs, and `freeze` must fail
+for the stopped one, which would return unfrozen. Guessing [hid a running replica](bug-restore-hides-running-replica-from-freeze.md).
 
-**Cost** Until then, `freeze` stops the replica but exits with 1.
+**Cost** The owner must name the lost address.
 
-**Tests** The scenario, which is expected to fail.
+**Tests** The scenario. It expected exit status 0 without that knowledge, which no correct system can give. It now expects 0 for a
+lost replica and 1 for a stopped one. `ceremony::replica_from_a_backup_stays_frozen_and_is_in_its_descriptor`.

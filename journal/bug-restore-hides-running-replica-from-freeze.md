@@ -12,7 +12,7 @@ replica that it replaces.
 **Fix** That change is undone: a restore removes no address. Probing the old address was rejected, because a replica that is
 stopped or cut off would return unfrozen.
 
-**Cost** [The lesser bug](bug-moved-signer-cannot-confirm-freeze.md) is open again.
+**Cost** The owner must [name the lost address](bug-moved-signer-cannot-confirm-freeze.md).
 
 **Tests** `ceremony::replica_from_a_backup_stays_frozen_and_is_in_its_descriptor`, and the scenario, which unlike the script
 accepts no warning as a fix.
