@@ -13,9 +13,8 @@ store: it is not ready, rejects new sessions and reservations before they use a 
 lines stay queued and are retried each second, which also detects the recovery. A timeout alone was rejected: the coordinator
 would go on signing without a log. Shutdown waits 1 s at most for the log.
 
-**Cost** A failing log stops that coordinator's signing. When the disk first blocks, an answer can be about 1 s late, whatever its
-timeout. A crash or restart before the log recovers loses the queued lines, including those of sessions that were in progress at
-the failure, whose signatures a repeat or lookup may have returned.
+**Cost** A failing log stops that coordinator's signing. Late answers and lines that a restart lost were
+[fixed later](bug-restart-loses-queued-audit-lines.md).
 
 **Tests** The scenario, which also checks readiness and the metric, and
 `client_access::signing_call_is_answered_only_after_its_audit_line`.

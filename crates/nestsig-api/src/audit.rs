@@ -8,15 +8,23 @@ use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::{Culprit, Error, ErrorCode};
 use nestsig_tls::{Identity, PublicKeyPin};
 use serde::{Serialize, Serializer};
+use tokio::time::Instant;
 
 use crate::convert::copy_bytes;
 
 /// Above the longest valid name and ID. A rejected call's longer text is truncated.
 const MAX_TEXT_BYTES: usize = 192;
 
-/// Receives the audit log's entries, each with a function to call with whether it was written. It must
-/// not block.
-pub type AuditSink = Box<dyn Fn(AuditEntry, Box<dyn FnOnce(bool) + Send>) + Send + Sync>;
+/// Receives the audit log's entries, each with the result that waits for it, if any. It must not block.
+pub type AuditSink = Box<dyn Fn(&AuditEntry, Option<HeldResult>) + Send + Sync>;
+
+/// A session's result that waits for its entry to become durable.
+pub struct HeldResult {
+    /// The end of the call's timeout.
+    pub deadline: Instant,
+    /// Answers the call. With `false`, the result is withheld.
+    pub finish_call: Box<dyn FnOnce(bool) + Send>,
+}
 
 /// Who asked for what, and how the call ended. It has no field that could hold a signature.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -50,6 +58,16 @@ pub struct AuditEntry {
 struct Hex<T: AsRef<[u8]>>(#[serde(with = "hex")] T);
 
 impl AuditEntry {
+    /// Returns the call's session ID.
+    pub fn get_session_id(&self) -> Option<&str> {
+        self.session_id.as_deref()
+    }
+
+    /// Returns whether the call has started an attempt, unlike a lookup or a repeat.
+    pub fn has_attempts(&self) -> bool {
+        !self.attempt_ids.is_empty()
+    }
+
     pub(crate) fn for_call(identity: &Identity, request: &Request) -> Self {
         let (call, message) = match request {
             Request::GetKey(_) => ("get_key", None),

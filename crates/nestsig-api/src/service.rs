@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::audit::{AuditEntry, AuditSink};
+use crate::audit::{AuditEntry, AuditSink, HeldResult};
 use crate::clients::{Client, ClientTable};
 use crate::convert::{
     convert_funding_key, convert_result, copy_bytes, create_invalid_request_error, parse_request,
@@ -170,33 +170,39 @@ impl Api {
 
     fn audit_call(&self, entry: AuditEntry, error: Option<&Error>, attempt_ids: &[AttemptId]) {
         if let Some(audit_sink) = &self.0.audit_sink {
-            audit_sink(entry.with_outcome(error, attempt_ids), Box::new(drop));
+            audit_sink(&entry.with_outcome(error, attempt_ids), None);
         }
     }
 
     /// Logs `entry` and responds. A session's result waits for its line, so that no crash leaves a
-    /// client with a signature that the log lacks. While the log fails, lookups and repeats, which
-    /// start no attempt and which a channel needs to close, succeed before their lines are written.
+    /// client with a signature that the log lacks. If it is then withheld, a second line says so.
     fn audit_answer(
         &self,
-        entry: AuditEntry,
+        (client, entry, deadline): (Arc<Client>, Box<AuditEntry>, Instant),
         response: Response,
         attempt_ids: &[AttemptId],
         respond: impl FnOnce(Response) + Send + 'static,
     ) {
+        let response = client.filter_response(response);
         let (Some(audit_sink), Response::Session(_)) = (&self.0.audit_sink, &response) else {
-            self.audit_call(entry, find_error(&response), attempt_ids);
+            self.audit_call(*entry, find_error(&response), attempt_ids);
             return respond(response);
         };
-        let has_signed = !attempt_ids.is_empty();
-        let finish_call = move |is_written: bool| {
-            if has_signed && !is_written {
+        let entry = Arc::new(entry.with_outcome(None, attempt_ids));
+        let (api, logged_entry, attempt_ids) = (self.clone(), entry.clone(), attempt_ids.to_vec());
+        let finish_call = Box::new(move |is_logged| {
+            let response = if is_logged {
+                client.filter_response(response)
+            } else {
                 let message = "the coordinator cannot write its audit log";
-                return respond(Response::Error(Error::new(ErrorCode::OutcomeUnknown, message)));
+                Response::Error(Error::new(ErrorCode::OutcomeUnknown, message))
+            };
+            if let Some(error) = find_error(&response) {
+                api.audit_call(Arc::unwrap_or_clone(logged_entry), Some(error), &attempt_ids);
             }
             respond(response);
-        };
-        audit_sink(entry.with_outcome(None, attempt_ids), Box::new(finish_call));
+        });
+        audit_sink(&entry, Some(HeldResult { deadline, finish_call }));
     }
 
     /// Passes an authorized query to the coordinator.
@@ -271,17 +277,18 @@ impl Batch<'_> {
         };
         if !is_query(&request) {
             let call = ParsedCall::parse(request)?;
-            let audit = audit_entry.take().map(|entry| (self.api.clone(), client.clone(), entry));
+            let audit = (audit_entry.take()).map(|entry| {
+                (self.api.clone(), (client.clone(), entry, Instant::now() + call.timeout))
+            });
             self.requests.push(call.into_request(
                 client,
                 connection_id,
                 |response, attempt_ids| match audit {
-                    Some((api, client, entry)) => api.audit_answer(
-                        *entry,
-                        client.filter_response(response),
-                        attempt_ids,
-                        |response| respond(response, lease),
-                    ),
+                    Some((api, audited_call)) => {
+                        api.audit_answer(audited_call, response, attempt_ids, |response| {
+                            respond(response, lease)
+                        })
+                    }
                     None => respond(response, lease),
                 },
             ));

@@ -27,15 +27,18 @@ const LINE_PREFIX: &[u8] = br#"{"version":1,"time":"#;
 /// While this many entries wait for the disk, further ones fail.
 pub const MAX_QUEUED_ENTRIES: usize = 131_072;
 
-/// A handle to the log's thread. `E` serializes as a JSON object.
-pub struct AuditLog<E> {
-    batches: mpsc::Sender<Batch<E>>,
+/// A handle to the log's thread.
+pub struct AuditLog {
+    batches: mpsc::Sender<Batch>,
     status: Arc<Status>,
 }
 
-struct Batch<E> {
-    time: UtcDateTime,
-    entries: Vec<E>,
+/// Appends a batch's lines to a buffer.
+type Encoder = Box<dyn Fn(&mut Vec<u8>) -> io::Result<()> + Send>;
+
+struct Batch {
+    entry_count: usize,
+    encode_lines: Encoder,
     report_result: Box<dyn FnOnce(bool) + Send>,
 }
 
@@ -56,16 +59,15 @@ struct Status {
 }
 
 impl Status {
-    fn finish_batch<E>(&self, batch: Batch<E>, is_written: bool) {
-        self.queued_count.fetch_sub(batch.entries.len(), Relaxed);
-        self.finished_counts[usize::from(is_written)]
-            .fetch_add(batch.entries.len() as u64, Relaxed);
+    fn finish_batch(&self, batch: Batch, is_written: bool) {
+        self.queued_count.fetch_sub(batch.entry_count, Relaxed);
+        self.finished_counts[usize::from(is_written)].fetch_add(batch.entry_count as u64, Relaxed);
         self.has_last_failed.store(!is_written, Relaxed);
         (batch.report_result)(is_written);
     }
 }
 
-impl<E: Serialize + Send + 'static> AuditLog<E> {
+impl AuditLog {
     /// Opens or creates the file, and starts the thread.
     pub fn open(config: &AuditLogConfig) -> Result<Arc<Self>> {
         let mut writer = Writer { config: config.clone(), file: None };
@@ -81,17 +83,37 @@ impl<E: Serialize + Send + 'static> AuditLog<E> {
         Ok(Arc::new(log))
     }
 
-    /// Queues one line per entry, with the current time. `report_result` receives whether all of
-    /// them were written, and must not block.
-    pub fn append_entries(
+    /// Queues one line per entry, with the current time. `E` serializes as a JSON object. `report_result`
+    /// receives whether all of them were written, and must not block.
+    pub fn append_entries<E: Serialize + Send + 'static>(
         &self,
         entries: Vec<E>,
         report_result: impl FnOnce(bool) + Send + 'static,
     ) {
+        let time = UtcDateTime::now();
+        self.queue_batch(Batch {
+            entry_count: entries.len(),
+            encode_lines: Box::new(move |lines| encode_lines(time, &entries, lines)),
+            report_result: Box::new(report_result),
+        });
+    }
+
+    /// Queues results of [`encode_line`]. The future returns whether all of them were written.
+    pub fn append_lines(&self, lines: Vec<Arc<[u8]>>) -> impl Future<Output = bool> + use<> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.queue_batch(Batch {
+            entry_count: lines.len(),
+            encode_lines: Box::new(move |text| {
+                lines.iter().try_for_each(|line| text.write_all(line))
+            }),
+            report_result: Box::new(|is_written| _ = sender.send(is_written)),
+        });
+        async { receiver.await == Ok(true) }
+    }
+
+    fn queue_batch(&self, batch: Batch) {
         let is_full =
-            self.status.queued_count.fetch_add(entries.len(), Relaxed) >= MAX_QUEUED_ENTRIES;
-        let batch =
-            Batch { time: UtcDateTime::now(), entries, report_result: Box::new(report_result) };
+            self.status.queued_count.fetch_add(batch.entry_count, Relaxed) >= MAX_QUEUED_ENTRIES;
         let result = if is_full { Err(mpsc::SendError(batch)) } else { self.batches.send(batch) };
         if let Err(mpsc::SendError(batch)) = result {
             self.status.finish_batch(batch, false);
@@ -103,16 +125,9 @@ impl<E: Serialize + Send + 'static> AuditLog<E> {
         self.status.finished_counts[0].fetch_add(dropped_count as u64, Relaxed);
         self.status.has_last_failed.store(true, Relaxed);
     }
-
-    /// Waits until all earlier entries are written or have failed.
-    pub async fn flush(&self) {
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.append_entries(Vec::new(), |is_written| _ = sender.send(is_written));
-        let _ = receiver.await;
-    }
 }
 
-impl<E: Send + 'static> Dependency for AuditLog<E> {
+impl Dependency for AuditLog {
     fn get_name(&self) -> &str {
         "audit log"
     }
@@ -153,12 +168,13 @@ struct Writer {
 
 impl Writer {
     /// All batches that arrive during one write share the next.
-    fn write_batches<E: Serialize>(mut self, receiver: &mpsc::Receiver<Batch<E>>, status: &Status) {
-        let (mut batches, mut lines) = (Vec::new(), Vec::new());
+    fn write_batches(mut self, receiver: &mpsc::Receiver<Batch>, status: &Status) {
+        let (mut batches, mut lines) = (Vec::<Batch>::new(), Vec::new());
         for first in receiver {
             batches.extend(std::iter::once(first).chain(receiver.try_iter()));
             lines.clear();
-            let result = encode_lines(&batches, &mut lines).and_then(|()| self.write_lines(&lines));
+            let result = (batches.iter().try_for_each(|batch| (batch.encode_lines)(&mut lines)))
+                .and_then(|()| self.write_lines(&lines));
             if let Err(error) = &result {
                 let file = self.config.file.display();
                 tracing::error!(%file, %error, "cannot write the audit log");
@@ -215,13 +231,21 @@ fn append_lines(mut file: &File, lines: &[u8], needs_sync: bool) -> io::Result<(
     result.inspect_err(|_| _ = file.set_len(length))
 }
 
-fn encode_lines<E: Serialize>(batches: &[Batch<E>], lines: &mut Vec<u8>) -> io::Result<()> {
-    for batch in batches {
-        let time = &batch.time.format(&Iso8601::DEFAULT).map_err(io::Error::other)?;
-        for entry in &batch.entries {
-            serde_json::to_writer(&mut *lines, &Line { version: FORMAT_VERSION, time, entry })?;
-            lines.push(b'\n');
-        }
+/// Returns the line of `entry`, with the current time.
+pub fn encode_line(entry: &impl Serialize) -> io::Result<Arc<[u8]>> {
+    let mut line = Vec::new();
+    encode_lines(UtcDateTime::now(), &[entry], &mut line).map(|()| line.into())
+}
+
+fn encode_lines(
+    time: UtcDateTime,
+    entries: &[impl Serialize],
+    lines: &mut Vec<u8>,
+) -> io::Result<()> {
+    let time = &time.format(&Iso8601::DEFAULT).map_err(io::Error::other)?;
+    for entry in entries {
+        serde_json::to_writer(&mut *lines, &Line { version: FORMAT_VERSION, time, entry })?;
+        lines.push(b'\n');
     }
     Ok(())
 }
@@ -234,7 +258,7 @@ mod tests {
 
     use super::*;
 
-    fn append_number(log: &AuditLog<Value>, number: u64) -> bool {
+    fn append_number(log: &AuditLog, number: u64) -> bool {
         let (sender, receiver) = mpsc::channel();
         let entries = vec![json!({ "number": number, "text": "a\nb" })];
         log.append_entries(entries, move |is_written| sender.send(is_written).unwrap());
@@ -252,7 +276,7 @@ mod tests {
         for text in ["age-encryption.org/v1\n", r#"{"version":1,"tree":"main"}"#] {
             fs::write(&file, text).unwrap();
             let config = AuditLogConfig { file: file.path().into(), sync: true };
-            assert!(AuditLog::<Value>::open(&config).is_err());
+            assert!(AuditLog::open(&config).is_err());
             assert_eq!(fs::read_to_string(&file).unwrap(), text);
         }
     }

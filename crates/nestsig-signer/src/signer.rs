@@ -43,7 +43,7 @@ struct SignerHost {
     enrollment_file: EnrollmentFile,
     reserved_quota: usize,
     approver: Arc<Approver>,
-    audit_log: Option<Arc<AuditLog<AuditLine>>>,
+    audit_log: Option<Arc<AuditLog>>,
     freeze_file: MarkerFile,
     cordon: Cordon,
 }

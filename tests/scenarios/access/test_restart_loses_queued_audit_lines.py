@@ -1,20 +1,23 @@
 """While its audit log's directory is missing, a coordinator returns a signature to a lookup. It is
-stopped with SIGTERM, and started after the directory is created again.
+stopped by a signal, and started after the directory is created again.
 
 Expected: the log has a line for that lookup. With `--control`, the log recovers before the stop.
 """
 
+import signal
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+import pytest
+
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import append_text, get_config_path
 from support.processes import is_ready, restart_and_wait, restart_with_log, stop_process
 
 
-@known_issue
-def test_restart_loses_queued_audit_lines() -> None:
+@pytest.mark.parametrize("signal_name", ["SIGTERM", "SIGKILL"])
+def test_restart_loses_queued_audit_lines(signal_name: str) -> None:
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         # The session precedes the log, so only the lookup can write its ID there.
@@ -34,12 +37,12 @@ def test_restart_loses_queued_audit_lines() -> None:
         if IS_CONTROL:
             log_directory.mkdir()
             require(wait_until(lambda: is_ready(coordinator), 10), "the audit log does not recover")
-        stop_process(coordinator)
+        stop_process(coordinator, signal.Signals[signal_name])
         log_directory.mkdir(exist_ok=True)
         restart_with_log(cluster, coordinator)
         cluster.wait_until_signing("t")
         log_text = (log_directory / "audit.jsonl").read_text()
     check_promise(
-        "signature" not in answer or '"payment"' in log_text,
-        "the lookup that returned the signature has no audit line",
+        "signature" in answer and log_text.count('"payment"') == 1,
+        f"expected a signature and one line, got {answer} and {log_text[:400]!r}",
     )

@@ -53,6 +53,10 @@ impl BookmarkFile {
         Ok(content.try_into().ok().map(|payload| FileBookmark { path: self.path.clone(), payload }))
     }
 
+    pub(super) fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     /// Fails if the file cannot be written, unless its disk is full: reads must work then.
     pub(super) fn check_writable(&self) -> Result<()> {
         let is_disk_full =

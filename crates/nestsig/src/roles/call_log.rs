@@ -1,126 +1,215 @@
 //! A coordinator's audit log.
 //!
-//! No call waits for a write that has failed or is blocked. The entries stay queued until a write succeeds.
+//! A session's result is returned once its line is durable, in the log or else in the [`AuditSpool`].
+//! Lines stay queued until the log has them, and a new process first queues those of the spool.
+//!
+//! If neither file accepts a line in time, the result is returned only if its ID already has a line, so
+//! that channels can still close.
 
+use std::collections::{HashMap, VecDeque};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestsig_api::{AuditEntry, AuditSink};
-use nestsig_host::audit_log::{AuditLog, MAX_QUEUED_ENTRIES};
+use anyhow::Result;
+use nestsig_api::{AuditEntry, AuditSink, HeldResult};
+use nestsig_host::audit_log::{AuditLog, MAX_QUEUED_ENTRIES, encode_line};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-/// A write that takes longer counts as blocked.
-const MAX_WRITE_DURATION: Duration = Duration::from_secs(1);
+use super::audit_spool::{AuditSpool, Line, MAX_WRITE_DURATION};
+
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Receives whether an entry was written in time.
-type Callback = Box<dyn FnOnce(bool) + Send>;
+/// A result waits this long for its line even if its deadline is sooner.
+const MIN_RESULT_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_LINES_PER_WRITE: usize = 16_384;
 
 pub(super) struct CallLog {
-    log: Arc<AuditLog<Arc<AuditEntry>>>,
+    log: Arc<AuditLog>,
+    spool: AuditSpool,
     queue: Mutex<Queue>,
-    entry_notify: Notify,
+    line_notify: Notify,
+    progress: watch::Sender<Progress>,
+}
+
+/// Lines are indexed from the start of the process.
+#[derive(Default)]
+struct Queue {
+    /// The lines that the log lacks, each with whether it was passed to the spool.
+    lines: VecDeque<(Line, bool)>,
+    first_index: usize,
+    /// The highest index that was passed to the spool since it was cleared.
+    last_spooled_index: Option<usize>,
+    /// The session IDs that were attempted and have no durable line, with the index of the queued one.
+    unlogged_ids: HashMap<String, usize>,
 }
 
 #[derive(Default)]
-struct Queue {
-    entries: Vec<Arc<AuditEntry>>,
-    callbacks: Vec<Callback>,
+struct Progress {
+    written_count: usize,
     is_failing: bool,
 }
 
 impl CallLog {
-    pub(super) fn spawn(log: Arc<AuditLog<Arc<AuditEntry>>>) -> Arc<Self> {
-        let call_log = Arc::new(Self { log, queue: Mutex::default(), entry_notify: Notify::new() });
+    pub(super) fn spawn(log: Arc<AuditLog>, spool_path: PathBuf) -> Result<Arc<Self>> {
+        let (spool, lines) = AuditSpool::open(spool_path)?;
+        let queue = Mutex::new(Queue {
+            last_spooled_index: lines.len().checked_sub(1),
+            lines: lines.into_iter().map(|line| (line, true)).collect(),
+            ..Queue::default()
+        });
+        let (line_notify, progress) = Default::default();
+        let call_log = Arc::new(Self { log, spool, queue, line_notify, progress });
         tokio::spawn(call_log.clone().write_batches());
-        call_log
+        Ok(call_log)
     }
 
     pub(super) fn create_sink(self: Arc<Self>) -> AuditSink {
-        Box::new(move |entry, callback| self.append_entry(entry.into(), callback))
+        let runtime = tokio::runtime::Handle::current();
+        Box::new(move |entry, result| {
+            let index = self.queue_entry(entry, result.is_some());
+            let Some(HeldResult { deadline, finish_call }) = result else { return };
+            let (call_log, has_attempts) = (self.clone(), entry.has_attempts());
+            let session_id = entry.get_session_id().unwrap_or_default().to_owned();
+            runtime.spawn(async move {
+                if let Some(index) = index
+                    && call_log.persist_line(index, deadline).await
+                {
+                    call_log.queue.lock().unlogged_ids.remove(&session_id);
+                    return finish_call(true);
+                }
+                let is_unlogged = call_log.queue.lock().unlogged_ids.contains_key(&session_id);
+                finish_call(!has_attempts && !is_unlogged);
+            });
+        })
     }
 
-    /// Returns whether the last write failed or is blocked.
+    /// Returns whether the last write to the log failed or is blocked.
     pub(super) fn is_failing(&self) -> bool {
-        self.queue.lock().is_failing
+        self.progress.borrow().is_failing
     }
 
-    /// Writes the queued entries, unless the log is blocked.
+    /// Makes the queued lines durable, unless both files fail.
     pub(super) async fn flush(&self) {
-        self.log.append_entries(std::mem::take(&mut self.queue.lock().entries), drop);
-        let _ = timeout(MAX_WRITE_DURATION, self.log.flush()).await;
+        let end_index = self.queue.lock().get_end_index();
+        self.wait_for_log(end_index).await;
+        let _ = timeout(MAX_WRITE_DURATION, self.spool_lines(0, end_index)).await;
     }
 
-    fn append_entry(&self, entry: Arc<AuditEntry>, callback: Callback) {
-        let mut queue = self.queue.lock();
-        if queue.entries.len() < MAX_QUEUED_ENTRIES {
-            queue.entries.push(entry);
-            self.entry_notify.notify_one();
-            if !queue.is_failing {
-                return queue.callbacks.push(callback);
-            }
-        } else {
+    /// Returns the index of the entry's line, or `None` if the queue is full. Other answers, such as
+    /// rejections, cannot take the space of results.
+    fn queue_entry(&self, entry: &AuditEntry, has_result: bool) -> Option<usize> {
+        let (line, mut queue) = (encode_line(entry), self.queue.lock());
+        let max_line_count = MAX_QUEUED_ENTRIES * if has_result { 2 } else { 1 };
+        let Some(line) = line.ok().filter(|_| queue.lines.len() < max_line_count) else {
             self.log.record_failure(1);
+            return None;
+        };
+        let index = queue.get_end_index();
+        queue.lines.push_back((line, false));
+        if let Some(session_id) = entry.get_session_id().filter(|_| entry.has_attempts()) {
+            queue.unlogged_ids.insert(session_id.into(), index);
         }
-        drop(queue);
-        callback(false);
+        self.line_notify.notify_one();
+        Some(index)
+    }
+
+    /// Returns whether the line at `index` became durable by `deadline`. The log has half of the time to itself.
+    async fn persist_line(&self, index: usize, deadline: Instant) -> bool {
+        let now = Instant::now();
+        let remaining = (deadline - now).clamp(MIN_RESULT_TIMEOUT, MAX_WRITE_DURATION);
+        if timeout(remaining / 2, self.wait_for_log(index + 1)).await == Ok(true) {
+            return true;
+        }
+        let write_either = async {
+            tokio::select! {
+                true = self.spool_lines(index, index + 1) => true,
+                true = self.wait_for_log(index + 1) => true,
+                else => false,
+            }
+        };
+        timeout_at(now + remaining, write_either).await == Ok(true)
+    }
+
+    /// Waits until the log has the lines before `end_index` or is failing, and returns whether it has them.
+    async fn wait_for_log(&self, end_index: usize) -> bool {
+        let mut receiver = self.progress.subscribe();
+        let has_ended =
+            |progress: &Progress| progress.written_count >= end_index || progress.is_failing;
+        receiver.wait_for(has_ended).await.is_ok_and(|progress| progress.written_count >= end_index)
+    }
+
+    /// Passes the queued lines from `start_index` to before `end_index` to the spool.
+    fn spool_lines(
+        &self,
+        start_index: usize,
+        end_index: usize,
+    ) -> impl Future<Output = bool> + use<> {
+        let queue = &mut *self.queue.lock();
+        let mut lines = Vec::new();
+        for index in start_index.max(queue.first_index)..end_index {
+            if let (line, is_spooled @ false) = &mut queue.lines[index - queue.first_index] {
+                *is_spooled = true;
+                lines.push(line.clone());
+                queue.last_spooled_index = queue.last_spooled_index.max(Some(index));
+            }
+        }
+        self.spool.append_lines(lines)
     }
 
     async fn write_batches(self: Arc<Self>) {
         loop {
-            let (entries, callbacks) = {
-                let mut queue = self.queue.lock();
-                // Only a write ends a failure, so none may remain after the last entry is written.
-                queue.is_failing &= !queue.entries.is_empty();
-                (std::mem::take(&mut queue.entries), std::mem::take(&mut queue.callbacks))
-            };
-            if entries.is_empty() {
-                self.entry_notify.notified().await;
+            let lines = Vec::from_iter(
+                self.queue
+                    .lock()
+                    .lines
+                    .iter()
+                    .take(MAX_LINES_PER_WRITE)
+                    .map(|(line, _)| line.clone()),
+            );
+            let line_count = lines.len();
+            if line_count == 0 {
+                self.line_notify.notified().await;
+            } else if self.write_lines(lines).await {
+                self.remove_lines(line_count);
             } else {
-                self.write_batch(entries, callbacks).await;
+                self.progress.send_modify(|progress| progress.is_failing = true);
+                sleep(RETRY_INTERVAL).await;
             }
         }
     }
 
-    async fn write_batch(&self, entries: Vec<Arc<AuditEntry>>, callbacks: Vec<Callback>) {
-        let (sender, mut receiver) = oneshot::channel();
-        self.log.append_entries(entries.clone(), |is_written| _ = sender.send(is_written));
-        let timely_result = timeout(MAX_WRITE_DURATION, &mut receiver).await;
-        self.report_result(callbacks, timely_result == Ok(Ok(true)));
-        let result = match timely_result {
-            Ok(result) => result,
-            Err(_) => {
-                tracing::error!("a write to the audit log exceeds {MAX_WRITE_DURATION:?}");
-                self.log.record_failure(0);
-                let result = receiver.await;
-                // It clears the metric even if the write ended just before `record_failure`.
-                self.log.flush().await;
-                result
-            }
-        };
-        if result != Ok(true) {
-            self.requeue_entries(entries);
-            sleep(RETRY_INTERVAL).await;
+    async fn write_lines(&self, lines: Vec<Line>) -> bool {
+        let mut write = std::pin::pin!(self.log.append_lines(lines));
+        if let Ok(is_written) = timeout(MAX_WRITE_DURATION, &mut write).await {
+            return is_written;
         }
+        tracing::error!("a write to the audit log exceeds {MAX_WRITE_DURATION:?}");
+        self.log.record_failure(0);
+        self.progress.send_modify(|progress| progress.is_failing = true);
+        let is_written = write.await;
+        // It clears the metric even if the write ended just before `record_failure`.
+        self.log.append_lines(Vec::new()).await;
+        is_written
     }
 
-    /// After a failure, the calls that wait for the next write are answered too.
-    fn report_result(&self, mut callbacks: Vec<Callback>, is_written: bool) {
+    fn remove_lines(&self, line_count: usize) {
         let mut queue = self.queue.lock();
-        queue.is_failing = !is_written;
-        if !is_written {
-            callbacks.append(&mut queue.callbacks);
+        queue.lines.drain(..line_count);
+        queue.first_index += line_count;
+        let written_count = queue.first_index;
+        queue.unlogged_ids.retain(|_, index| *index >= written_count);
+        if queue.last_spooled_index.take_if(|index| *index < written_count).is_some() {
+            self.spool.clear_lines();
         }
         drop(queue);
-        callbacks.into_iter().for_each(|callback| callback(is_written));
+        self.progress.send_replace(Progress { written_count, is_failing: false });
     }
+}
 
-    fn requeue_entries(&self, failed_entries: Vec<Arc<AuditEntry>>) {
-        let entries = &mut self.queue.lock().entries;
-        entries.splice(..0, failed_entries);
-        self.log.record_failure(entries.len().saturating_sub(MAX_QUEUED_ENTRIES));
-        entries.truncate(MAX_QUEUED_ENTRIES);
+impl Queue {
+    fn get_end_index(&self) -> usize {
+        self.first_index + self.lines.len()
     }
 }

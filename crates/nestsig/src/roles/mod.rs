@@ -1,5 +1,6 @@
 //! The long-running commands. Each builds a state machine from its configuration and runs it.
 
+mod audit_spool;
 mod bookmark_file;
 mod call_log;
 mod coordinator;
