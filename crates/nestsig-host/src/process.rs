@@ -12,6 +12,7 @@ use nestsig_node::machine::Metric;
 use nestsig_runtime::logging::{create_unlimited_span, flush_log, write_last_line};
 use nestsig_runtime::process::{SignalRequest, Signals, build_runtime, initialize_process};
 use nestsig_runtime::{Dependency, Handle, Monitor, WorkerPool};
+use nestsig_tls::SnapshotGuard;
 use tokio::runtime::Builder;
 use tracing::Instrument;
 
@@ -78,8 +79,8 @@ pub fn configure_arithmetic(config: &NodeConfig) -> Result<WorkerPool> {
     Ok(WorkerPool::new(config.worker_threads.unwrap_or_else(count_cores))?)
 }
 
-/// Serves the monitoring endpoints, follows the TLS files and reloads on SIGHUP. On SIGTERM or SIGINT,
-/// awaits `stop_intake` and then drains the nodes.
+/// Serves the monitoring endpoints, follows the TLS files and reloads on SIGHUP and after a
+/// resumption. On SIGTERM or SIGINT, awaits `stop_intake` and then drains the nodes.
 pub async fn serve_nodes<H: NodeHost>(
     mut signals: Signals,
     nodes: &mut [RunningNode<H>],
@@ -104,8 +105,20 @@ pub async fn serve_nodes<H: NodeHost>(
     #[cfg(feature = "fault-injection")]
     tracing::warn!("this build accepts fault injection on its metrics port: use it only for tests");
 
-    while signals.receive_request().await == SignalRequest::Reload {
+    let snapshot_guard = SnapshotGuard::start();
+    loop {
+        let new_generation = tokio::select! {
+            request = signals.receive_request() => match request {
+                SignalRequest::Reload => None,
+                SignalRequest::Shutdown => break,
+            },
+            generation = snapshot_guard.wait_for_resumption() => {
+                tracing::warn!("reloading after a pause, a step of the clock or a snapshot");
+                Some(generation)
+            }
+        };
         reload_status.reload_nodes(nodes).instrument(create_unlimited_span()).await;
+        new_generation.inspect(|generation| snapshot_guard.admit_generation(*generation));
     }
     tracing::info!("shutting down");
     stop_intake.await;

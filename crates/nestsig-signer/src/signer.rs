@@ -1,6 +1,6 @@
 //! `nestsig signer`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -21,10 +21,12 @@ use nestsig_musig::PublicKey;
 use nestsig_node::enrollment::Enrollments;
 use nestsig_node::parents::ParentLimits;
 use nestsig_node::signer::{
-    Policy, Signer, SignerEffect, SignerSettings, SigningKey, WitnessAddress,
+    Policy, SettingsDigest, Signer, SignerEffect, SignerSettings, SigningKey, WitnessAddress,
 };
 use nestsig_runtime::process::{Signals, disable_core_dumps};
 use nestsig_runtime::{AccessPolicy, Dependency, Handle, IoThread, NodeOptions, OwnerIdentity};
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
 
 use crate::approver::Approver;
 use crate::audit::AuditLine;
@@ -38,6 +40,9 @@ pub(crate) fn run(config_path: PathBuf) -> Result<()> {
 /// What a running signer has outside its state machine.
 struct SignerHost {
     initial: SignerConfig,
+    config_path: PathBuf,
+    /// The hash of the files as of the last reload.
+    files_digest: Mutex<SettingsDigest>,
     key_files: [FixedFile; 2],
     public_key: PublicKey,
     enrollment_file: EnrollmentFile,
@@ -66,6 +71,8 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         freeze_file: OwnerRequest::Freeze.get_marker(&config_path),
         cordon: Cordon::new(&config_path, config.cordoned),
         key_files: [&config.key.file, config.key.protection.get_path()].map(FixedFile::new),
+        files_digest: hash_files(&config_path, &config).into(),
+        config_path: config_path.clone(),
         initial: config,
     });
     let options = NodeOptions {
@@ -115,6 +122,7 @@ impl SignerHost {
         };
         let mut signer = Signer::new(settings, key, &*generate_seed()?)?;
         signer.set_cordoned(Instant::now(), self.cordon.is_set());
+        self.record_settings(&mut signer);
         if self.audit_log.is_some() {
             signer.enable_audit_log();
         }
@@ -124,6 +132,11 @@ impl SignerHost {
     fn start_effect(&self, effect: SignerEffect, handle: &Handle<Signer>) {
         match effect {
             SignerEffect::Approve(request) => self.approver.request_approval(request, handle),
+            SignerEffect::RecordFreeze => {
+                if let Err(error) = self.freeze_file.record_request(OwnerRequest::Freeze) {
+                    tracing::error!(error = format!("{error:#}"), "cannot record the freeze");
+                }
+            }
             SignerEffect::WriteAuditLog(entries) => {
                 let audit_log = self.audit_log.as_ref().expect("the audit log was enabled");
                 let handle = handle.clone();
@@ -147,7 +160,7 @@ impl SignerHost {
         request: OwnerRequest,
     ) -> Result<()> {
         if request == OwnerRequest::Freeze {
-            set_policy(signer, Policy { is_frozen: true, ..signer.policy().clone() });
+            self.set_policy(signer, Policy { is_frozen: true, ..signer.policy().clone() });
             return self.freeze_file.record_request(request);
         }
         let result = self.cordon.record_request(request);
@@ -159,7 +172,21 @@ impl SignerHost {
         if self.approver.set_policy(config) {
             signer.invalidate_approvals();
         }
-        set_policy(signer, self.convert_policy(config));
+        self.set_policy(signer, self.convert_policy(config));
+    }
+
+    fn set_policy(&self, signer: &mut Signer, policy: Policy) {
+        if policy.is_frozen {
+            tracing::warn!("this replica is frozen; `nestsig freeze` stops all replicas");
+        }
+        signer.set_policy(Instant::now(), policy);
+        self.record_settings(signer);
+    }
+
+    fn record_settings(&self, signer: &mut Signer) {
+        let hasher = Sha256::new_with_prefix(*self.files_digest.lock());
+        let digest = hasher.chain_update([signer.policy().is_frozen.into()]).finalize();
+        signer.set_settings_digest(digest.into());
     }
 
     fn convert_policy(&self, config: &PolicyConfig) -> Policy {
@@ -205,6 +232,7 @@ impl NodeHost for SignerHost {
         if reserved_quota > self.reserved_quota {
             tracing::warn!(reserved_quota, "the larger quota of reserved nonces needs a restart");
         }
+        *self.files_digest.lock() = hash_files(&self.config_path, &config);
         Ok(Box::new(move |signer| {
             self.enrollment_file.set_enrollments(enrollments.clone());
             signer.set_enrollments(enrollments, config.parents.len());
@@ -224,6 +252,7 @@ impl NodeHost for SignerHost {
         let enrollments =
             self.enrollment_file.read_restrictions(settings, &config.enrollments, &config.parents);
         let new_policy = settings.get_policy();
+        *self.files_digest.lock() = hash_files(&self.config_path, &config);
         Box::new(move |signer| {
             enrollments.as_ref().inspect(|enrollments| signer.restrict_enrollments(enrollments));
             if new_policy.as_ref().is_some_and(|policy| self.approver.add_policy(policy)) {
@@ -235,7 +264,7 @@ impl NodeHost for SignerHost {
                 None => signer.policy().trees.clone(),
             };
             policy.is_frozen |= signer.policy().is_frozen;
-            set_policy(signer, policy);
+            self.set_policy(signer, policy);
             if self.cordon.reconfigure(config.cordoned) {
                 signer.set_cordoned(Instant::now(), true);
             }
@@ -243,11 +272,11 @@ impl NodeHost for SignerHost {
     }
 }
 
-fn set_policy(signer: &mut Signer, policy: Policy) {
-    if policy.is_frozen {
-        tracing::warn!("this replica is frozen; `nestsig freeze` stops all replicas");
-    }
-    signer.set_policy(Instant::now(), policy);
+/// Hashes the files that decide what a signer permits. An unreadable one counts as empty.
+fn hash_files(config_path: &Path, config: &SignerConfig) -> SettingsDigest {
+    let digests = [config_path, &config.enrollments, &config.tls.ca]
+        .map(|path| Sha256::digest(std::fs::read(path).unwrap_or_default()));
+    digests.iter().fold(Sha256::new(), Digest::chain_update).finalize().into()
 }
 
 fn convert_witnesses(config: &SignerConfig) -> Vec<WitnessAddress> {

@@ -120,6 +120,7 @@ async fn connect_address(
 ) -> Result<ClientStream> {
     let server_name = target.get_server_name()?;
     let socket = crate::prepare_socket(Stage::Tcp.run_operation(address, open_socket).await?)?;
+    let generation = crate::SnapshotGuard::get_instance().wait_for_admission().await;
     let state = credentials.get_state();
     let mut config = state.client_config.clone();
     if let Some(protocol) = target.protocol {
@@ -130,7 +131,7 @@ async fn connect_address(
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
     target.check_peer(&chain)?;
     let name = target.name.as_ref().unwrap_or(&target.address).clone();
-    let peer = Peer { name, side: crate::Side::Server, chain, verified_state: state };
+    let peer = Peer { name, side: crate::Side::Server, chain, verified_state: state, generation };
     ClientStream::new(stream, peer, credentials)
 }
 

@@ -11,6 +11,7 @@ mod expiry;
 mod identity;
 mod listener;
 mod pem;
+mod snapshot_guard;
 mod socket;
 mod status_details;
 #[cfg(feature = "testing")]
@@ -28,6 +29,7 @@ pub use expiry::{Expiry, PeerExpiries};
 pub use identity::{Identity, PublicKeyPin, get_dns_name, parse_dns_name};
 pub use listener::{Connection, Listener, MAX_CONCURRENT_HANDSHAKES};
 pub use pem::{read_certificates, read_private_key, read_roots};
+pub use snapshot_guard::SnapshotGuard;
 use socket::prepare_socket;
 #[cfg(feature = "fault-injection")]
 pub use socket::set_link_delay;

@@ -121,6 +121,7 @@ async fn perform_handshake(
     remote_address: SocketAddr,
 ) -> Result<Connection> {
     let socket = crate::socket::prepare_accepted_socket(socket)?;
+    let generation = crate::SnapshotGuard::get_instance().wait_for_admission().await;
     let state = credentials.get_state();
     let mut config = state.server_config.clone();
     if let Some(protocol) = protocol {
@@ -132,8 +133,13 @@ async fn perform_handshake(
         .map_err(|_| Error::HandshakeTimeout)??;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
     let identity = Identity::from_chain(&chain)?;
-    let peer =
-        Peer { name: identity.name.clone(), side: Side::Client, chain, verified_state: state };
+    let peer = Peer {
+        name: identity.name.clone(),
+        side: Side::Client,
+        chain,
+        verified_state: state,
+        generation,
+    };
     let stream = ServerStream::new(stream, peer, &credentials)?;
     Ok(Connection { stream, peer: identity, remote_address, pending_preface: None })
 }

@@ -1,5 +1,6 @@
 //! Ends a connection as soon as a new handshake with the same peer would fail: when its certificate
-//! expires, its key is revoked, or its CA is removed. Every connection passes through this type.
+//! expires, its key is revoked, or its CA is removed. It also ends with its generation of the
+//! [`SnapshotGuard`]. Every connection passes through this type.
 
 use std::io::{self, IoSlice};
 use std::ops::{Deref, DerefMut};
@@ -15,15 +16,17 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use crate::credentials::State;
-use crate::{Credentials, Error, Expiry, Result, Side};
+use crate::{Credentials, Error, Expiry, Result, Side, SnapshotGuard};
 
 /// Timers ignore a suspension of the machine and steps of the system clock, which expiry follows.
 const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+const RESUMPTION_REASON: &str = "this process was paused, or has resumed from a snapshot";
 
 /// A stream whose reads and writes fail once its peer is no longer trusted.
 #[derive(Debug)]
 pub struct VerifiedStream<S> {
     stream: S,
+    generation: u64,
     rejection: Arc<Rejection>,
     _watcher: AbortOnDropHandle<()>,
     _expiry: Option<Arc<Expiry>>,
@@ -43,6 +46,8 @@ pub(crate) struct Peer {
     pub(crate) chain: Vec<CertificateDer<'static>>,
     /// The credentials under which `chain` was last verified.
     pub(crate) verified_state: Arc<State>,
+    /// The generation in which the handshake started.
+    pub(crate) generation: u64,
 }
 
 impl Peer {
@@ -81,15 +86,21 @@ impl<S: Unpin> VerifiedStream<S> {
         let expiry = credentials.get_peer_expiries().record_expiry(&peer.name, expiry);
         let rejection = Arc::<Rejection>::default();
         let (shared, credentials) = (rejection.clone(), credentials.clone());
+        let generation = peer.generation;
         let watch_peer = async move {
-            let error = peer.wait_for_rejection(&credentials).await;
-            tracing::warn!(peer = &*peer.name, %error, "closing a connection");
-            let _ = shared.reason.set(format!("`{}` is no longer trusted: {error}", peer.name));
+            let reason = tokio::select! {
+                error = peer.wait_for_rejection(&credentials) => {
+                    tracing::warn!(peer = &*peer.name, %error, "closing a connection");
+                    format!("`{}` is no longer trusted: {error}", peer.name)
+                }
+                () = SnapshotGuard::get_instance().wait_for_end(generation) => RESUMPTION_REASON.into(),
+            };
+            let _ = shared.reason.set(reason);
             shared.reader.wake();
             shared.writer.wake();
         };
         let watcher = AbortOnDropHandle::new(tokio::spawn(watch_peer.in_current_span()));
-        Ok(Self { stream, rejection, _watcher: watcher, _expiry: expiry })
+        Ok(Self { stream, generation, rejection, _watcher: watcher, _expiry: expiry })
     }
 
     fn poll_operation<T>(
@@ -98,6 +109,9 @@ impl<S: Unpin> VerifiedStream<S> {
         select_waker: impl FnOnce(&Rejection) -> &AtomicWaker,
         operation: impl FnOnce(Pin<&mut S>, &mut Context<'_>) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
+        if SnapshotGuard::get_instance().check_generation() != self.generation {
+            self.rejection.reason.get_or_init(|| RESUMPTION_REASON.into());
+        }
         if self.rejection.reason.get().is_none() {
             if let Poll::Ready(result) = operation(Pin::new(&mut self.stream), context) {
                 return Poll::Ready(result);

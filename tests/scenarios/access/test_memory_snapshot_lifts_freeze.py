@@ -1,7 +1,8 @@
-"""Expected: a signer signs nothing after a confirmed freeze, while its file `frozen` exists.
+"""Expected: a signer signs nothing after a confirmed freeze or a narrowed policy.
 
-The signer is resumed from a memory snapshot that precedes the freeze. With `--control`, it is
-restarted instead.
+The signer is resumed from a memory snapshot that precedes the restriction. With `old_disk`, its
+files are rolled back too, and nothing was signed in between. With `--control`, it is restarted on
+the current files instead.
 """
 
 import os
@@ -11,20 +12,25 @@ import sys
 import time
 from pathlib import Path
 
+import pytest
+
 from support.api import can_sign, is_signed
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload, run_setup_command
 from support.concurrency import wait_until
 from support.config import get_config_path
 from support.processes import (
     get_process,
+    reload_config,
     restart_with,
+    set_policy,
 )
 
 
-@known_issue
-def test_memory_snapshot_lifts_freeze():
+@pytest.mark.parametrize("restriction", ["freeze", "policy"])
+@pytest.mark.parametrize("disk", ["current_disk", "old_disk"])
+def test_memory_snapshot_lifts_freeze(disk, restriction):
     with create_two_signer_cluster() as cluster:
         signer, pid_path = get_process(cluster, "a"), Path(cluster.directory.name) / "snapshot.pid"
         environment = {
@@ -39,16 +45,28 @@ def test_memory_snapshot_lifts_freeze():
             wait_until(lambda: pid_path.exists() and pid_path.stat().st_size, 5),
             "no snapshot was taken",
         )
-        # This session lets the witness detect the rollback.
-        cluster.wait_until_signing("t")
-        run_setup_command("freeze", "--config", get_config_path(signer))
-        require(not is_signed(cluster), "the freeze has no effect")
+        config_path = get_config_path(signer)
+        old_config = config_path.read_text()
+        if disk == "current_disk":
+            # This session lets the witness detect the rollback.
+            cluster.wait_until_signing("t")
+        if restriction == "freeze":
+            run_setup_command("freeze", "--config", config_path)
+        else:
+            set_policy(signer, 'kind = "rules"\ntrees = []')
+        require(not is_signed(cluster), "the restriction has no effect")
 
         cluster.kill_process(signer)
         if IS_CONTROL:
             cluster.restart_process(signer)
         else:
+            if disk == "old_disk":
+                config_path.with_name("frozen").unlink(missing_ok=True)
+                config_path.write_text(old_config)
             signer["pid"] = int.from_bytes(pid_path.read_bytes(), sys.byteorder)
             os.kill(signer["pid"], signal.SIGRTMIN + 2)
-        require(get_config_path(signer).with_name("frozen").exists(), "`frozen` does not exist")
-        check_promise(not can_sign(cluster, 12), "the frozen signer signs again")
+        check_promise(not can_sign(cluster, 12), "the restricted signer signs again")
+
+        config_path.with_name("frozen").unlink(missing_ok=True)
+        require(reload_config(signer, old_config), "the configuration is invalid")
+        check_promise(can_sign(cluster, 12), "the owner cannot resume the signer")

@@ -15,6 +15,7 @@ use nestsig_signer_core::{
 };
 
 use super::Signer;
+use super::settings_chain::SettingsDigest;
 use super::signing::SigningTask;
 use super::witness_peer::{
     ErasureCause, MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT, ReleasedTasks, WitnessAddress,
@@ -59,6 +60,7 @@ pub(super) struct Witnesses {
     is_probing: bool,
     is_stalled: bool,
     conflict_count: u64,
+    settings_digest: Option<SettingsDigest>,
     released_tasks: ReleasedTasks,
     outcomes: VecDeque<WitnessOutcome>,
     link_actions: Vec<Action<Signer>>,
@@ -81,6 +83,21 @@ impl Witnesses {
             self.peers.insert(peer, WitnessPeer::new(witness));
             self.link_actions.push(Action::Connect { peer, name, address });
         }
+        self.set_settings_digest(self.settings_digest);
+    }
+
+    pub(super) fn get_settings_digest(&self) -> Option<SettingsDigest> {
+        self.settings_digest
+    }
+
+    pub(super) fn set_settings_digest(&mut self, digest: Option<SettingsDigest>) {
+        self.settings_digest = digest;
+        self.peers.values_mut().for_each(|peer| peer.settings.set_digest(digest));
+    }
+
+    /// Returns whether the witness `id` has just reported that the settings are outdated.
+    pub(super) fn take_outdated_flag(&mut self, id: PeerId) -> bool {
+        self.peers.get_mut(&id).is_some_and(|peer| peer.settings.take_outdated_flag())
     }
 
     /// Returns the incarnation for new nonces, or `None` while its witness is stalled.

@@ -1,7 +1,10 @@
 //! Clones made by replaying a signer's inputs. `nestsig-rollback` repeats these with `fork`.
 
-use nestsig_node::machine::{Event, PeerId};
+use nestsig_node::machine::{Event, PeerId, StateMachine};
 use nestsig_node::wire::ParentRecord;
+use nestsig_node::witness::Witness;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::network::*;
 
@@ -90,4 +93,76 @@ fn rollback_is_counted_although_the_original_signed_only_through_another_witness
     network.disconnect_witness(1);
     network.connect_witness(1);
     assert_eq!(read_metric(&network.signer, "signer_nonce_erasures_total", "conflict"), 1.0);
+}
+
+fn start_with_settings() -> Network {
+    let mut network = Network::start_without_witnesses();
+    network.signer.set_settings_digest([1; 32]);
+    (0..2).for_each(|index| network.connect_witness(index));
+    network
+}
+
+fn change_settings(network: &mut Network, version: u8) {
+    network.signer.set_settings_digest([version; 32]);
+    network.run_until_idle();
+}
+
+/// Restores the signer to before `run_original`, lets it read the settings `disk_version`, and
+/// reconnects it to one witness. Returns whether it signs.
+fn can_sign_after_rollback(run_original: fn(&mut Network), disk_version: u8) -> bool {
+    let [mut network, snapshot] = [start_with_settings(), start_with_settings()];
+    run_original(&mut network);
+    network.signer = snapshot.signer;
+    (0..2).for_each(|index| network.disconnect_witness(index));
+    change_settings(&mut network, disk_version);
+    network.connect_witness(1);
+    let is_signed = network.sign_with_fresh_nonce(TREE_KEY) == Reply::Signed;
+    assert_eq!(network.signer.policy().is_frozen, !is_signed);
+    is_signed
+}
+
+#[test]
+fn restored_signer_freezes_itself_exactly_if_it_may_have_missed_a_change_of_its_settings() {
+    assert!(can_sign_after_rollback(|network| _ = network.sign_with_fresh_nonce(TREE_KEY), 1));
+    assert!(can_sign_after_rollback(|network| change_settings(network, 1), 1));
+    assert!(can_sign_after_rollback(|network| change_settings(network, 2), 2));
+    assert!(!can_sign_after_rollback(|network| change_settings(network, 2), 1));
+    let change_twice =
+        |network: &mut _| (2..4).for_each(|version| change_settings(network, version));
+    assert!(!can_sign_after_rollback(change_twice, 2));
+    let shut_down = |network: &mut Network| {
+        network.signer.begin_shutdown(network.now);
+        network.run_until_idle();
+    };
+    assert!(!can_sign_after_rollback(shut_down, 1));
+}
+
+#[test]
+fn no_fault_of_a_witness_freezes_a_signer_that_was_not_restored() {
+    for seed in 0..200 {
+        let (mut network, mut rng) = (start_with_settings(), ChaCha8Rng::seed_from_u64(seed));
+        for step in 0..40 {
+            let index = rng.random_range(0..2);
+            match rng.random_range(0..6) {
+                0 | 1 => change_settings(&mut network, rng.random_range(1..4)),
+                2 => network.witnesses[index].is_paused ^= true,
+                3 => network.witnesses[index].drops_replies = true,
+                fault => {
+                    network.disconnect_witness(index);
+                    network.witnesses[index].drops_replies = false;
+                    if fault == 5 {
+                        network.witnesses[index].machine = Witness::new(rng.random());
+                    }
+                    network.connect_witness(index);
+                }
+            }
+            network.run_until_idle();
+            assert!(!network.signer.policy().is_frozen, "seed {seed}, step {step}");
+        }
+        network.disconnect_witness(0);
+        network.disconnect_witness(1);
+        (network.witnesses[0].is_paused, network.witnesses[0].drops_replies) = (false, false);
+        network.connect_witness(0);
+        assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed, "seed {seed}");
+    }
 }
