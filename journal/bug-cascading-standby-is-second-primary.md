@@ -27,6 +27,7 @@ Three cases remain, and the manual excludes them: the URL lists a cascading stan
 synchronous standbys are both promoted, and no coordinator reaches both; a copy starts as a primary without a new timeline.
 
 **Cost** Automatic failover needs the standby in the URL, an explicit `application_name` and `pg_read_all_stats`. Behind a single virtual address it needs
-`failover_is_fenced`. A standby that is promoted within 10 s of its restart or attachment needs `store recover`.
+`failover_is_fenced`. A standby that restarts after the primary was lost needs `store recover`. With synchronous standbys, each coordinator keeps one more connection, which polls
+the standbys: with the 10 s of the size probe, a quick failback would have been refused.
 
 **Tests** `postgres_promotion.rs` of the store, and the script's scenario.

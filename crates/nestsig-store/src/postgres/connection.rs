@@ -105,6 +105,8 @@ pub(super) struct ConnectionSlot {
     /// Lets one of the connections that reach a new server together survey it for all.
     pub(super) survey_lock: Arc<tokio::sync::Mutex<()>>,
     pub(super) generations: Arc<GenerationCounter>,
+    /// Whether commits waited for standbys when any connection last read the settings.
+    pub(super) had_standbys: Arc<AtomicBool>,
     /// Whether the log has named a standby whose promotion would be refused.
     pub(super) has_reported_standby: Arc<AtomicBool>,
 }
@@ -117,7 +119,6 @@ pub(super) struct Connection {
     select_records: Statement,
     insert_records: Statement,
     erase_records: Statement,
-    had_standbys: AtomicBool,
     /// The table that the connection found when it opened.
     table: TableIdentity,
     pub(super) backend_process_id: i32,
@@ -172,7 +173,6 @@ impl Connection {
             select_records: client.prepare(SELECT_RECORDS).await?,
             insert_records: client.prepare(INSERT_RECORDS).await?,
             erase_records: client.prepare(ERASE_RECORDS).await?,
-            had_standbys: AtomicBool::new(false),
             slot: slot.clone(),
             client,
             io_task,
@@ -232,7 +232,7 @@ impl Connection {
 
     fn apply_settings(&self, row: &Row) -> Result<CommitScope, ConnectError> {
         let scope = check_settings(row, self.slot.is_failover_fenced)?;
-        self.had_standbys.store(scope == CommitScope::PrimaryAndStandbys, Ordering::Relaxed);
+        self.slot.had_standbys.store(scope == CommitScope::PrimaryAndStandbys, Ordering::Relaxed);
         Ok(scope)
     }
 
@@ -258,7 +258,7 @@ impl Connection {
     /// proves that the acknowledging standby was not promoted, and thus has no newer rows.
     pub(super) async fn confirm_read(&self) -> Result<(), ConnectError> {
         // The last known settings decide whether the barrier is pipelined with their check.
-        if self.had_standbys.load(Ordering::Relaxed) {
+        if self.slot.had_standbys.load(Ordering::Relaxed) {
             futures::try_join!(self.check_durability(), self.execute_batch(COMMIT_BARRIER))?;
         } else if self.check_durability().await? == CommitScope::PrimaryAndStandbys {
             self.execute_batch(COMMIT_BARRIER).await?;

@@ -36,6 +36,7 @@ pub(super) struct ServerState {
 }
 
 /// A connected standby that every commit waits for.
+#[derive(PartialEq, Eq)]
 pub(super) struct AwaitedStandby {
     pub(super) name: String,
     pub(super) sender_process_id: i64,

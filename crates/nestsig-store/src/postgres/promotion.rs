@@ -5,16 +5,21 @@
 //! when it is promoted. A successor is identified by its start time, which no copy of its files inherits.
 
 use std::sync::atomic::Ordering;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use tokio_postgres::Client;
 
 use super::ConnectError;
-use super::connection::ConnectionSlot;
+use super::connection::{Connection, ConnectionSlot};
 use super::failover::{AwaitedStandby, list_awaited_standbys};
 use super::pool::apply_timeout;
+use super::schema::SchemaMode;
 
 const PRIMARY_KEY: &[u8] = b"\0primary";
+const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A new standby may accept connections only after a while. After this many polls, it takes a new
+/// connection to record it.
+const UPDATES_PER_CHANGE: u32 = 20;
 
 /// The name of a log file starts with its timeline.
 const SELECT_PRIMARY: &str = "
@@ -100,6 +105,34 @@ pub(super) async fn check_promotion(
         }
         result => result,
     }
+}
+
+/// Updates the record whenever the awaited standbys change, until the task is aborted.
+pub(super) async fn follow_standbys(slot: ConnectionSlot) {
+    loop {
+        if slot.had_standbys.load(Ordering::Relaxed) {
+            // The pools report an unusable server.
+            let _ = poll_standbys(&slot).await;
+        }
+        tokio::time::sleep(STANDBY_POLL_INTERVAL).await;
+    }
+}
+
+async fn poll_standbys(slot: &ConnectionSlot) -> Result<(), ConnectError> {
+    let connection = Connection::connect(slot, SchemaMode::RequireExisting).await?;
+    let (client, mut last_standbys, mut update_count) = (connection.get_client(), None, 0);
+    while slot.had_standbys.load(Ordering::Relaxed) {
+        tokio::time::sleep(STANDBY_POLL_INTERVAL).await;
+        let standbys = Some(apply_timeout(list_awaited_standbys(client)).await?);
+        if standbys != last_standbys {
+            (last_standbys, update_count) = (standbys, 0);
+        }
+        if update_count < UPDATES_PER_CHANGE {
+            update_count += 1;
+            check_promotion(client, slot).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns those of `known` that commits still wait for, and the other such standbys in the URL.

@@ -13,6 +13,7 @@ use super::config::ConnectionParameters;
 use super::connection::{Connection, ConnectionSlot};
 use super::notifications::StatusChannel;
 use super::pool::{Pool, RequestGroup, apply_timeout};
+use super::promotion::follow_standbys;
 use super::schema::SchemaMode;
 use super::{ConnectError, PostgresConfig};
 use crate::merged_requests::{
@@ -93,6 +94,9 @@ impl PostgresStore {
                 workers.spawn(Arc::clone(&write_pool).run_worker(connection, slot));
             }
         }
+        if !config.is_failover_fenced {
+            workers.spawn(follow_standbys(first_slot.clone()));
+        }
         let status_channel = Arc::new(StatusChannel::new());
         workers.spawn(status_channel.clone().create_task(first_slot.parameters.clone()));
         Ok(Self { read_pool, write_pool, workers: Mutex::new(workers), first_slot, status_channel })
@@ -136,6 +140,7 @@ fn create_slot(config: &PostgresConfig) -> Result<ConnectionSlot, ConnectError> 
         server_start_times: Arc::default(),
         survey_lock: Arc::default(),
         generations: Arc::default(),
+        had_standbys: Arc::default(),
         has_reported_standby: Arc::default(),
     })
 }

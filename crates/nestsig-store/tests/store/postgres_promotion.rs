@@ -53,6 +53,25 @@ async fn standby_is_refused_once_another_with_its_name_can_acknowledge_commits()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn running_store_records_a_restarted_standby_again() {
+    let primary = start_server_with_store().await;
+    let mut standby = start_synchronous_standby(&primary).await;
+    let _store = connect_minimal_store(list_servers(&[&primary, &standby])).await;
+    let query = r"SELECT value FROM nestsig_records WHERE key = '\000primary'";
+    let first_record = primary.execute_sql(query);
+    standby.crash_process();
+    standby.start_process().await;
+    wait_until("the standby is recorded again", async || {
+        let record = primary.execute_sql(query);
+        record != first_record && record.len() == first_record.len()
+    })
+    .await;
+    wait_for_replay(&primary, &standby).await;
+    standby.execute_sql("SELECT pg_promote()");
+    connect_minimal_store(standby.get_config()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn role_needs_pg_read_all_stats_to_record_a_standby() {
     for is_granted in [false, true] {
         let primary = start_server_with_store().await;
