@@ -107,8 +107,6 @@ pub(super) struct ConnectionSlot {
     pub(super) generations: Arc<GenerationCounter>,
     /// Whether commits waited for standbys when any connection last read the settings.
     pub(super) had_standbys: Arc<AtomicBool>,
-    /// Whether the log has named a standby whose promotion would be refused.
-    pub(super) has_reported_standby: Arc<AtomicBool>,
 }
 
 pub(super) struct Connection {

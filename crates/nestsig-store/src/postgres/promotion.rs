@@ -130,6 +130,24 @@ async fn poll_standbys(slot: &ConnectionSlot) -> Result<(), ConnectError> {
         if update_count < UPDATES_PER_CHANGE {
             update_count += 1;
             check_promotion(client, slot).await?;
+            if update_count == UPDATES_PER_CHANGE {
+                apply_timeout(report_unrecorded_standbys(client)).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn report_unrecorded_standbys(primary: &Client) -> Result<(), ConnectError> {
+    let row = primary.query_one(SELECT_PRIMARY, &[&PRIMARY_KEY]).await?;
+    let successors = PrimaryRecord::decode(row.try_get(0)?).successors;
+    for AwaitedStandby { name, sender_process_id } in list_awaited_standbys(primary).await? {
+        if !successors.iter().any(|known| known.sender_process_id == sender_process_id) {
+            tracing::warn!(
+                "a promotion of synchronous standby {name:?} would be refused; list it in the URL, set \
+                 that application_name in its primary_conninfo, and grant pg_read_all_stats to the \
+                 store's role"
+            );
         }
     }
     Ok(())
@@ -151,19 +169,10 @@ async fn find_successors(
         survey = Some(slot.parameters.survey_servers().await);
     }
     let find_successor = |standby: &AwaitedStandby| {
-        let successor = find_known(standby).or_else(|| {
+        find_known(standby).or_else(|| {
             let start_time_us = convert_time(survey.as_ref()?.find_standby(&standby.name)?);
             Some(Successor { sender_process_id: standby.sender_process_id, start_time_us })
-        });
-        if successor.is_none() && !slot.has_reported_standby.swap(true, Ordering::Relaxed) {
-            tracing::warn!(
-                "a promotion of synchronous standby {:?} would be refused; list it in the URL, set \
-                 that application_name in its primary_conninfo, and grant pg_read_all_stats to the \
-                 store's role",
-                standby.name
-            );
-        }
-        successor
+        })
     };
     Ok(standbys.iter().filter_map(find_successor).collect())
 }

@@ -141,7 +141,6 @@ fn create_slot(config: &PostgresConfig) -> Result<ConnectionSlot, ConnectError> 
         survey_lock: Arc::default(),
         generations: Arc::default(),
         had_standbys: Arc::default(),
-        has_reported_standby: Arc::default(),
     })
 }
 
