@@ -3,6 +3,9 @@
 //! Events only update state. One step, [`Router::reconcile_call`], decides every repeat: a call
 //! that has no copy on a responsive coordinator, or a session that has used half of its time, goes
 //! to the best coordinator whose backoff has passed. See `journal/client-reconciliation.md`.
+//!
+//! Invariant: a caller gets an error other than `outcome_unknown` only if no copy of its call can
+//! still take effect. See [`is_final_error`].
 
 mod coordinators;
 
@@ -59,7 +62,7 @@ struct PendingCall {
     rejected_by: Mask,
     /// Whether an outage delayed the call. Its rejection then reflects the backlog, not the demand.
     was_held: bool,
-    /// Set once a coordinator may have started the call. A later rejection then proves nothing.
+    /// Set once a coordinator may have started the call. Only a final error then replaces it.
     unknown_outcome: Option<Box<Error>>,
 }
 
@@ -232,9 +235,10 @@ impl Dispatcher {
             let sent_to = call.sent_to;
             call.fail(|| match sent_to {
                 0 => self.router.coordinators.describe_unavailability(),
-                _ => {
-                    Error::new(ErrorCode::OutcomeUnknown, "no coordinator answered by the deadline")
-                }
+                _ => Error::new(
+                    ErrorCode::OutcomeUnknown,
+                    "a coordinator did not answer by the deadline",
+                ),
             });
         }
     }
@@ -257,8 +261,10 @@ impl Dispatcher {
                     call.unknown_outcome = Some(error.clone().into());
                 }
             }
-            _ if code.is_rejection() => {}
-            _ => return self.finish_call(tag, Err(error)),
+            _ if is_final_error(&call.submission.request, code) => {
+                return self.finish_call(tag, Err(error));
+            }
+            _ => {}
         }
         // An `overloaded` that no other coordinator can take at once is the caller's to handle.
         let may_wait = matches!(code, ErrorCode::Overloaded | ErrorCode::OutcomeUnknown)
@@ -276,6 +282,21 @@ impl Dispatcher {
         if let Some(call) = self.calls.remove(&tag) {
             (call.submission.callback)(result);
         }
+    }
+}
+
+/// Returns whether `code` holds whatever another copy of `request` does: the call only reads, or a
+/// record decides every copy. Any other error describes only the copy that it answers.
+fn is_final_error(request: &Request, code: ErrorCode) -> bool {
+    match code {
+        ErrorCode::Erased | ErrorCode::Expired | ErrorCode::Conflict | ErrorCode::NonceLost => true,
+        ErrorCode::Failed => !matches!(request, Request::ReserveNonce(_)),
+        // A release records the ID, except while a coordinator of an earlier version is running.
+        ErrorCode::NotFound => matches!(request, Request::GetSession(_) | Request::GetNonce(_)),
+        ErrorCode::OutcomeUnknown
+        | ErrorCode::InvalidRequest
+        | ErrorCode::Unauthorized
+        | ErrorCode::Overloaded => false,
     }
 }
 

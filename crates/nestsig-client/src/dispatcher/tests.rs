@@ -430,3 +430,53 @@ fn call_with_the_minimum_timeout_waits_for_the_first_connection() {
     scenario.deliver_batch(0, ReplyBatch::default());
     assert_eq!(scenario.sent, [(0, 0, Some(MIN_TIMEOUT_MS))]);
 }
+
+/// Returns a call whose first copy is on the paused coordinator 0, and whose second has answered `code`.
+fn answer_second_copy(request: Request, code: ErrorCode) -> (Scenario, Outcome) {
+    let mut scenario = Scenario::new(2);
+    scenario.paused_index = Some(0);
+    let outcome = scenario.submit_request(request);
+    scenario.advance_time(300);
+    scenario.deliver_reply(1, 0, Err(code));
+    (scenario, outcome)
+}
+
+#[test]
+fn unrecorded_error_is_final_only_after_every_copy_has_answered() {
+    for (request, code) in [
+        (Request::EraseSession(Default::default()), ErrorCode::NotFound),
+        (Request::ReleaseNonce(Default::default()), ErrorCode::NotFound),
+        (Request::SignWithCounterparty(Default::default()), ErrorCode::NotFound),
+        (Request::ReserveNonce(Default::default()), ErrorCode::Failed),
+    ] {
+        for first_result in [Ok(()), Err(code)] {
+            let (mut scenario, outcome) = answer_second_copy(request.clone(), code);
+            scenario.deliver_reply(0, 0, first_result);
+            assert_eq!(outcome.try_recv(), Ok(first_result), "{request:?}");
+        }
+
+        let (mut scenario, outcome) = answer_second_copy(request.clone(), code);
+        scenario.advance_time(2300);
+        assert_eq!(outcome.try_recv(), Ok(Err(ErrorCode::OutcomeUnknown)), "{request:?}");
+
+        let (mut scenario, outcome) = answer_second_copy(request.clone(), code);
+        scenario.close_connection(0);
+        scenario.deliver_reply(1, 0, Err(code));
+        assert_eq!(outcome.try_recv(), Ok(Err(ErrorCode::OutcomeUnknown)), "{request:?}");
+    }
+}
+
+#[test]
+fn recorded_error_and_result_of_a_read_wait_for_no_other_copy() {
+    for (request, code) in [
+        (Request::Sign(Default::default()), ErrorCode::Failed),
+        (Request::SignWithCounterparty(Default::default()), ErrorCode::NonceLost),
+        (Request::ReserveNonce(Default::default()), ErrorCode::Conflict),
+        (Request::EraseSession(Default::default()), ErrorCode::Expired),
+        (Request::GetSession(Default::default()), ErrorCode::Failed),
+        (Request::GetSession(Default::default()), ErrorCode::NotFound),
+        (Request::GetNonce(Default::default()), ErrorCode::NotFound),
+    ] {
+        assert_eq!(answer_second_copy(request, code).1.try_recv(), Ok(Err(code)));
+    }
+}

@@ -1,0 +1,49 @@
+"""Fault: a coordinator is paused for a second. The client repeats `erase_session` on another one,
+and reports its `not_found` as final. The ID is then signed, and the first coordinator resumes and
+executes its copy of the erasure.
+
+Expected: an erasure that answered `not_found` has erased nothing, so a signature that is confirmed
+afterwards stays recorded. `outcome_unknown` would be a correct answer. `--control` omits the pause.
+"""
+
+import os
+import signal
+import time
+
+import nestsig
+from support.api import describe_answer
+from support.assertions import IS_CONTROL, check_promise, require
+from support.cluster import create_two_signer_cluster
+from support.processes import find_leader_index
+
+
+def test_answered_erasure_erases_later_session():
+    with create_two_signer_cluster("--coordinators", 3) as cluster:
+        cluster.wait_until_signing("t")
+        coordinators = cluster.find_processes("coordinator")
+        leader_index = find_leader_index(coordinators)
+        follower_index = (leader_index + 1) % 3
+        settings = nestsig.Cluster.load(cluster.cluster_file)
+        # A new client sends its first calls to the first coordinator.
+        urls = [settings.grpc_urls[(follower_index + offset) % 3] for offset in range(3)]
+        files = settings.ca, settings.certificate, settings.key
+        with nestsig.Client(nestsig.Cluster(urls, *files, settings.trees)) as client:
+            time.sleep(1)
+            if not IS_CONTROL:
+                os.kill(coordinators[follower_index]["pid"], signal.SIGSTOP)
+            try:
+                client.erase_session("payment")
+                require(False, "an unknown session was erased")
+            except nestsig.NotFoundError:
+                pass
+            except nestsig.OutcomeUnknownError:
+                return
+            session = client.sign("payment", tree="t", message=b"hello")
+            os.kill(coordinators[follower_index]["pid"], signal.SIGCONT)
+            time.sleep(3)
+        record = cluster.send_request("GET", "/v1/sessions/payment", None, leader_index)
+    check_promise(
+        record.get("signature") == session.signature.hex(),
+        "the only erasure answered `not_found` before the session was signed, but the session "
+        f"now answers `{describe_answer(record)}`",
+    )
