@@ -1,66 +1,85 @@
 //! Keeps the approved transactions in a file.
 //!
 //! Invariant: a spend is on disk before it is approved. Each decision reads the file under a lock,
-//! so the limit holds across restarts, and across processes with the same file.
+//! so the limit holds across restarts, and across processes with any path to the same file.
 
 use std::fs::File;
-use std::path::PathBuf;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bitcoin::Amount;
 use nestsig_config::files;
 
 use crate::limit::DailyLimit;
 use crate::spend::Spend;
 
+/// Its methods block on the disk.
 pub(crate) struct Ledger {
     path: PathBuf,
-    limit: Amount,
-    /// Time continues from this Unix time on the monotonic clock, so a step of the wall clock
-    /// frees nothing.
-    start_unix_time: Duration,
+    /// The approvals of the latest read or write.
+    state: Mutex<DailyLimit>,
     started_at: Instant,
 }
 
 impl Ledger {
-    /// Creates the file if it is missing. Fails unless it is valid and can be replaced.
+    /// Creates the file if it is missing. Fails unless it is valid.
     pub(crate) fn open(path: PathBuf, limit: Amount) -> Result<Self> {
-        let (start_unix_time, started_at) = (UNIX_EPOCH.elapsed()?, Instant::now());
-        let ledger = Self { path, limit, start_unix_time, started_at };
-        let _lock = ledger.lock_file()?;
-        let state =
-            if ledger.path.try_exists()? { ledger.read_state()? } else { DailyLimit::new(limit) };
-        ledger.write_state(&state)?;
-        Ok(ledger)
+        let (mut state, started_at) = (DailyLimit::new(limit), Instant::now());
+        let (file_path, _lock) = lock_file(&path)?;
+        if file_path.try_exists()? {
+            read_state(&file_path, &mut state, started_at)?;
+        }
+        write_state(&file_path, &state, started_at)?;
+        Ok(Self { path, state: Mutex::new(state), started_at })
     }
 
-    /// Returns the reason for refusing `spend`, or `None` once it is recorded. Blocks on the disk.
+    /// Returns the reason for refusing `spend`, or `None` once it is recorded.
     pub(crate) fn record_spend(&self, spend: Spend) -> Result<Option<anyhow::Error>> {
-        let _lock = self.lock_file()?;
-        let previous_state = self.read_state()?;
-        let mut state = previous_state.clone();
-        let decision = state.record_spend(self.start_unix_time + self.started_at.elapsed(), spend);
-        if decision.is_ok() && state != previous_state {
-            self.write_state(&state)?;
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        let (file_path, _lock) = lock_file(&self.path)?;
+        read_state(&file_path, &mut state, self.started_at)?;
+        let mut new_state = state.clone();
+        let decision = new_state.record_spend(self.started_at.elapsed(), spend);
+        if new_state != *state {
+            write_state(&file_path, &new_state, self.started_at)?;
+            *state = new_state;
         }
         Ok(decision.err())
     }
 
-    fn lock_file(&self) -> Result<File> {
-        let path = self.path.with_added_extension("lock");
-        let file = File::create(&path).and_then(|file| file.lock().map(|()| file));
-        file.with_context(|| format!("--state-file: cannot lock {}", path.display()))
+    /// Saves the time that has passed, which a restart would otherwise have to measure again.
+    pub(crate) fn save_remaining_times(&self) -> Result<()> {
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        let (file_path, _lock) = lock_file(&self.path)?;
+        read_state(&file_path, &mut state, self.started_at)?;
+        write_state(&file_path, &state, self.started_at)
     }
+}
 
-    fn read_state(&self) -> Result<DailyLimit> {
-        DailyLimit::from_json(self.limit, &files::read_text(&self.path)?)
-            .with_context(|| format!("--state-file: cannot parse {}", self.path.display()))
-    }
+/// Returns the file that `path` leads to, and the lock beside that file.
+fn lock_file(path: &Path) -> Result<(PathBuf, File)> {
+    let file_path = files::resolve_file(path)?;
+    let lock_path = file_path.with_added_extension("lock");
+    let lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
+    let lock =
+        lock.with_context(|| format!("--state-file: cannot lock {}", lock_path.display()))?;
+    Ok((file_path, lock))
+}
 
-    fn write_state(&self, state: &DailyLimit) -> Result<()> {
-        Ok(files::replace_public_file(&self.path, state.to_json()?)?)
-    }
+fn read_state(path: &Path, state: &mut DailyLimit, started_at: Instant) -> Result<()> {
+    let text = files::read_text(path)?;
+    // Replacing the file would give each of its names a limit of its own.
+    let (link_count, name) = (path.metadata()?.nlink(), path.display());
+    ensure!(link_count == 1, "--state-file: {name} has {link_count} hard links, expected 1");
+    (state.load_json(started_at.elapsed(), &text))
+        .with_context(|| format!("--state-file: cannot parse {name}"))
+}
+
+fn write_state(path: &Path, state: &DailyLimit, started_at: Instant) -> Result<()> {
+    Ok(files::replace_public_file(path, state.to_json(started_at.elapsed())?)?)
 }
 
 #[cfg(test)]
@@ -87,5 +106,21 @@ mod tests {
         std::fs::write(&path, "").unwrap();
         assert!(is_approved(&first, 3, 1).is_err());
         assert!(open_ledger(100).is_err());
+    }
+
+    #[test]
+    fn symbolic_link_shares_the_lock_and_hard_link_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, symbolic_link, hard_link] =
+            ["spends.json", "symbolic", "hard"].map(|name| directory.path().join(name));
+        std::os::unix::fs::symlink(&path, &symbolic_link).unwrap();
+        Ledger::open(symbolic_link.clone(), Amount::ZERO).unwrap();
+        let lock = lock_file(&symbolic_link).unwrap();
+        assert!(File::create(path.with_added_extension("lock")).unwrap().try_lock().is_err());
+        drop(lock);
+
+        std::fs::hard_link(&path, &hard_link).unwrap();
+        let error = Ledger::open(hard_link, Amount::ZERO).err().unwrap();
+        assert!(error.to_string().contains("2 hard links"), "{error}");
     }
 }

@@ -10,7 +10,8 @@ mod tls;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bitcoin::Amount;
 use nestsig_proto::v1::approver_server::{Approver, ApproverServer};
@@ -21,6 +22,9 @@ use tonic::{Request, Response, Status};
 
 use crate::ledger::Ledger;
 use crate::spend::verify_spend;
+
+/// A restart delays the expiry of approvals by its downtime, and by up to this interval.
+const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Approves Taproot key path spends up to a daily limit.
 #[derive(Debug, clap::Parser)]
@@ -87,11 +91,22 @@ pub fn bind_server(
     let credentials = tls::watch_credentials(arguments.tls_dir)?;
     let listener = Listener::bind(arguments.listen, &credentials)?;
     let ledger = Arc::new(Ledger::open(state_path, Amount::from_sat(arguments.daily_limit_sat))?);
+    let weak_ledger = Arc::downgrade(&ledger);
+    std::thread::spawn(move || save_periodically(&weak_ledger));
     let service = ApproverServer::new(SpendingApprover { signer_name: arguments.signer, ledger });
     // After a pause it reads every call that timed out. h2's default closes the connection at 21.
     let router =
         Server::builder().http2_max_pending_accept_reset_streams(Some(16_384)).add_service(service);
     Ok((listener.get_local_address(), router.serve_with_incoming(listener.into_stream())))
+}
+
+fn save_periodically(ledger: &Weak<Ledger>) {
+    loop {
+        std::thread::sleep(SAVE_INTERVAL);
+        let Some(ledger) = ledger.upgrade() else { return };
+        // A failure only delays spending, and the next decision reports its cause.
+        let _ = ledger.save_remaining_times();
+    }
 }
 
 #[cfg(test)]

@@ -17,6 +17,7 @@ from support.approvers import set_approver, start_example_approver
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
+from support.concurrency import wait_until
 from support.config import get_config_path
 from support.psbt import build_version_0, encode_output, generate_outpoint, sign_psbt
 
@@ -92,6 +93,14 @@ def test_repeated_approval_leaves_limit_window():
         set_clock(24.1)
         signed, error = sign_spend(generate_outpoint())
         require(signed or "refused" in error, f"expected a signature or a refusal, got {error}")
+        if not signed:
+            # The idle approver saves the time that it has measured, so a restart loses none of it.
+            approver, state_path = cluster.children[-1], Path(signer_b["data_dir"]) / "spends.json"
+            set_clock(47.1)
+            wait_until(lambda: state_path.read_text() == "{}", 15)
+            approver.kill()
+            set_approver(signer_a, start_example_approver(cluster, LIMIT_SAT))
+            check_promise(sign_spend(generate_outpoint())[0], "the limit is not free at hour 47")
     check_promise(
         not signed,
         f"{2 * LIMIT_SAT} sat are approved and signed within 1.1 hours, with a limit of "

@@ -1,0 +1,44 @@
+"""Fault: two example approvers, one for each replica of a signer, share one state file through
+symbolic links. Each locks a file beside its own link, so they overwrite each other's approvals.
+
+Expected: "the limit applies per file", so at most `--daily-limit-sat` is approved. With `--control`
+both approvers name the file by the same path.
+"""
+
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from support.approvers import APPROVER_BINARY, set_approver
+from support.assertions import IS_CONTROL, check_promise, require
+from support.cluster import create_two_signer_cluster
+from support.identities import create_identity
+from support.psbt import build_version_0, encode_output, generate_outpoint, sign_psbt
+
+LIMIT_SAT, SPEND_SAT = 400_000, 1_000
+
+
+def test_linked_state_file_exceeds_limit():
+    with create_two_signer_cluster("--signer-replicas", 2) as cluster:
+        state_path = Path(cluster.directory.name) / "spends.json"
+        for replica in cluster.find_processes("signer", "a"):
+            directory = create_identity(cluster, "b")
+            (directory / "spends.json").symlink_to(state_path)
+            command = [APPROVER_BINARY, "--listen", "127.0.0.1:0", "--tls-dir", directory]
+            command += ["--signer", "a", "--daily-limit-sat", str(LIMIT_SAT)]
+            command += ["--state-file", state_path] if IS_CONTROL else []
+            approver = cluster.spawn(command, subprocess.PIPE, text=True)
+            set_approver(replica, approver.stdout.readline().split()[-1])
+        key = cluster.compute_public_key("t", 5, b"")
+
+        def sign_spend(_):
+            outputs = [encode_output(SPEND_SAT - 100, b"\7" * 32)]
+            maps = build_version_0([generate_outpoint()], [encode_output(SPEND_SAT, key)], outputs)
+            return bool(sign_psbt(cluster, maps)[0])
+
+        with ThreadPoolExecutor(32) as pool:
+            signed_sat = SPEND_SAT * sum(pool.map(sign_spend, range(600)))
+    require(signed_sat >= LIMIT_SAT // 2, f"only {signed_sat} sat are signed")
+    check_promise(
+        signed_sat <= LIMIT_SAT, f"{signed_sat} sat are signed, with a limit of {LIMIT_SAT} sat"
+    )
