@@ -25,24 +25,6 @@ impl Drop for Watcher {
     }
 }
 
-/// Lost reservations. If Python never takes them, they are tracked, and so reported, again.
-struct Losses {
-    watcher: Arc<NonceWatcher>,
-    nonce_ids: Result<Vec<String>, Error>,
-}
-
-impl Output for Losses {
-    fn take_json(&mut self) -> PyResult<String> {
-        std::mem::replace(&mut self.nonce_ids, Ok(Vec::new())).take_json()
-    }
-}
-
-impl Drop for Losses {
-    fn drop(&mut self) {
-        self.nonce_ids.iter().flatten().for_each(|nonce_id| self.watcher.track_nonce(nonce_id));
-    }
-}
-
 #[pymethods]
 impl Watcher {
     #[new]
@@ -62,10 +44,18 @@ impl Watcher {
             .spawn_task(tag, async move { watcher.execute_reservation(request).await })
     }
 
+    /// Runs on the caller's thread, so that no timeout or cancellation can discard a result.
+    fn take_result(&self) -> PyResult<Option<String>> {
+        self.connection.get().check_process()?;
+        self.watcher.take_result().map(|mut result| result.take_json()).transpose()
+    }
+
+    /// The task ends once [`Self::take_result`] has a result.
     fn start_wait(&self, tag: Option<u64>) -> PyResult<Task> {
         let watcher = self.watcher.clone();
         self.connection.get().spawn_task(tag, async move {
-            Losses { nonce_ids: watcher.wait_for_losses().await, watcher }
+            watcher.wait_for_result().await;
+            Ok::<_, Error>(())
         })
     }
 

@@ -368,10 +368,10 @@ impl Client {
         execute_typed!(self, Request::GetNonce(self.build_nonce_request(nonce_id)), NonceStatus)
     }
 
-    /// Like [`Self::get_nonce`], on the coordinator that `turn` selects.
-    pub(crate) async fn query_nonce(&self, nonce_id: &str, turn: usize) -> Result<NonceStatus> {
+    /// Like [`Self::get_nonce`], on a coordinator that `route` allows.
+    pub(crate) async fn query_nonce(&self, nonce_id: &str, route: Route) -> Result<NonceStatus> {
         let request = Request::GetNonce(self.build_nonce_request(nonce_id));
-        execute_typed!(self, request, NonceStatus, Route::Turn(turn))
+        execute_typed!(self, request, NonceStatus, route)
     }
 
     /// Discards a reserved nonce, unless a session consumed it.

@@ -1,12 +1,12 @@
 //! Finds the reservations that were lost.
 //!
 //! Invariant: every tracked reservation is queried after its tracking starts, and after any
-//! coordinator's nonce epoch changes, until some coordinator knows its state. The queries run in
-//! the background, so they do not depend on how long a caller waits.
+//! coordinator's nonce epoch changes, until some coordinator knows its state. Each coordinator is
+//! polled under the name that it has for the reservation's tree. The queries run in the background,
+//! so they do not depend on how long a caller waits.
 
 mod table;
 
-use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -14,7 +14,8 @@ use futures::future::join_all;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
-use self::table::{NonceTable, Query};
+use self::table::{NonceTable, Query, is_permanent};
+use crate::dispatcher::Route;
 use crate::{Client, Error, GetNonceEpochRequest, Reservation, ReserveNonceRequest};
 
 /// The reservations queried at once: half of the burst that a coordinator admits. A query that it
@@ -91,9 +92,24 @@ impl NonceWatcher {
     /// stays tracked.
     pub async fn wait_for_losses(&self) -> Result<Vec<String>, Error> {
         loop {
-            let notification = self.scanner.has_results.notified();
-            if let Some(result) = self.scanner.lock_table().take_result() {
+            if let Some(result) = self.take_result() {
                 return result;
+            }
+            self.wait_for_result().await;
+        }
+    }
+
+    /// Returns what [`Self::wait_for_losses`] would return without waiting.
+    pub fn take_result(&self) -> Option<Result<Vec<String>, Error>> {
+        self.scanner.lock_table().take_result()
+    }
+
+    /// Waits until [`Self::take_result`] has a result, and leaves it there.
+    pub async fn wait_for_result(&self) {
+        loop {
+            let notification = self.scanner.has_results.notified();
+            if self.scanner.lock_table().has_result() {
+                return;
             }
             notification.await;
         }
@@ -108,7 +124,7 @@ impl NonceWatcher {
         for _ in 0..=scanner.client.get_coordinator_count() {
             let queries = scanner.lock_table().take_queries(usize::MAX);
             for batch in queries.chunks(QUERY_BATCH_SIZE) {
-                scanner.query_batch(batch, |_| ()).await;
+                scanner.query_batch(batch).await;
             }
         }
         let mut table = scanner.lock_table();
@@ -128,32 +144,29 @@ struct Scanner {
 
 impl Scanner {
     async fn run_queries(self: Arc<Self>) {
-        let (mut polled_trees, mut polls) = (HashSet::new(), JoinSet::new());
-        let mut watch_tree = |tree: &str| {
-            if polled_trees.insert(tree.to_owned()) {
+        let mut polls = JoinSet::new();
+        self.lock_table().insert_tree(&self.tree);
+        loop {
+            for tree in self.lock_table().take_new_trees() {
                 for index in 0..self.client.get_coordinator_count() {
-                    polls.spawn(self.clone().poll_epoch(tree.into(), index));
+                    polls.spawn(self.clone().poll_epoch(tree.to_string(), index));
                 }
             }
-        };
-        watch_tree(&self.tree);
-        loop {
             let queries = self.lock_table().take_queries(QUERY_BATCH_SIZE);
-            self.query_batch(&queries, &mut watch_tree).await;
+            self.query_batch(&queries).await;
             if queries.len() < QUERY_BATCH_SIZE {
                 let _ = tokio::time::timeout(QUERY_INTERVAL, self.has_queries.notified()).await;
             }
         }
     }
 
-    /// Records the results of `queries`, and passes each reservation's tree to `watch_tree`.
-    async fn query_batch(&self, queries: &[Query], mut watch_tree: impl FnMut(&str)) {
-        let calls =
-            queries.iter().map(|query| self.client.query_nonce(&query.nonce_id, query.turn));
+    async fn query_batch(&self, queries: &[Query]) {
+        let calls = (queries.iter())
+            .map(|query| self.client.query_nonce(&query.nonce_id, Route::Turn(query.turn)));
         let mut needs_retry = false;
         for (query, result) in queries.iter().zip(join_all(calls).await) {
             if let Some(tree) = result.as_ref().ok().and_then(|status| status.tree.as_deref()) {
-                watch_tree(tree);
+                self.record_tree(&query.nonce_id, tree);
             }
             let state = result.map(|status| status.state());
             needs_retry |= !self.lock_table().record_query(&query.nonce_id, state);
@@ -165,26 +178,53 @@ impl Scanner {
         }
     }
 
+    fn record_tree(&self, nonce_id: &str, tree: &str) {
+        if self.lock_table().record_tree(nonce_id, tree) {
+            self.has_queries.notify_one();
+        }
+    }
+
     /// An epoch is one coordinator's view: that of a coordinator which is cut off from a signer,
-    /// or has not been reloaded, does not change with the others.
+    /// or has not been reloaded, does not change with the others. The rejection of a name that had
+    /// an epoch, or none yet, counts as a change.
     async fn poll_epoch(self: Arc<Self>, tree: String, coordinator_index: usize) {
         let mut request =
             GetNonceEpochRequest { tree, known_epoch: None, wait_ms: Some(POLL_WAIT_MS) };
+        let mut previous_view = None;
         loop {
             let result = self.client.poll_nonce_epoch(request.clone(), coordinator_index).await;
             if request.tree == self.tree {
                 self.lock_table().record_poll(coordinator_index, result.as_ref().err().cloned());
                 self.has_results.notify_waiters();
             }
-            match result {
-                Ok(reply) if request.known_epoch.as_ref() == Some(&reply.epoch) => {}
-                Ok(reply) => {
-                    request.known_epoch = Some(reply.epoch);
-                    self.lock_table().enqueue_all();
-                    self.has_queries.notify_one();
+            request.known_epoch = match result {
+                Ok(reply) => Some(reply.epoch),
+                Err(error) if is_permanent(&error) => None,
+                Err(_) => {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    continue;
                 }
-                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+            };
+            if previous_view.replace(request.known_epoch.clone()).as_ref()
+                != Some(&request.known_epoch)
+            {
+                self.lock_table().enqueue_all();
+                self.has_queries.notify_one();
             }
+            if request.known_epoch.is_none() {
+                self.discover_tree_name(&request.tree, coordinator_index).await;
+                tokio::time::sleep(QUERY_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Asks the coordinator that rejects the name `tree` for its own name of that tree. The other
+    /// queries may all go to coordinators that still have the rejected one.
+    async fn discover_tree_name(&self, tree: &str, coordinator_index: usize) {
+        let Some(nonce_id) = self.lock_table().find_nonce_of_tree(tree) else { return };
+        let result = self.client.query_nonce(&nonce_id, Route::Only(coordinator_index)).await;
+        if let Some(tree) = result.ok().and_then(|status| status.tree) {
+            self.record_tree(&nonce_id, &tree);
         }
     }
 

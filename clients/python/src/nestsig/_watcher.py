@@ -1,6 +1,7 @@
 """Finds the reservations that a restart invalidated."""
 
 import contextlib
+import time
 from collections.abc import Iterator
 from functools import partial
 
@@ -65,8 +66,10 @@ class AsyncNonceWatcher(BaseWatcher):
         Many losses take several calls. An outage delays the result and raises nothing.
         Cancelling the call loses no result.
         """
-        with self._prepare_wait() as starter:
-            return list(await self._runner.run_task(starter))
+        while (result := self._watcher.take_result()) is None:
+            with self._prepare_wait() as starter:
+                await self._runner.run_task(starter)
+        return list(parse_result(result))
 
 
 class NonceWatcher(BaseWatcher):
@@ -85,6 +88,11 @@ class NonceWatcher(BaseWatcher):
 
     def wait_for_losses(self, *, timeout_s: float | None = None) -> list[str]:
         """Return the IDs of lost reservations, each only once, or none after `timeout_s`."""
-        with self._prepare_wait() as starter:
-            result = starter(None).take_result(timeout_s)
-            return [] if result is None else list(parse_result(result))
+        started_at = time.monotonic()
+        while (result := self._watcher.take_result()) is None:
+            remaining_s = None if timeout_s is None else timeout_s - (time.monotonic() - started_at)
+            with self._prepare_wait() as starter:
+                if (completion := starter(None).take_result(remaining_s)) is None:
+                    return []
+                parse_result(completion)
+        return list(parse_result(result))

@@ -1,6 +1,7 @@
 //! Which reservations a watcher must query, and what it must report, without I/O or a clock.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::sync::Arc;
 
 use crate::dispatcher::TURN_LENGTH;
 use crate::{Error, ErrorCode, NonceState};
@@ -15,6 +16,8 @@ struct Entry {
     is_queued: bool,
     /// Advances after each query without a state, so that its repeat goes to another coordinator.
     turn: usize,
+    /// The name of its tree in the latest reply that had one.
+    tree: Option<Arc<str>>,
 }
 
 #[derive(Default)]
@@ -24,6 +27,10 @@ pub(super) struct NonceTable {
     /// only while its entry `is_queued`.
     queue: VecDeque<String>,
     insertion_count: u64,
+    /// The names under which epochs are polled.
+    trees: HashSet<Arc<str>>,
+    /// Those of them whose polls have not started.
+    new_trees: Vec<Arc<str>>,
     lost_ids: BTreeSet<String>,
     /// The unreported rejection of each tracked ID's latest query.
     rejections: BTreeMap<String, Error>,
@@ -40,7 +47,7 @@ impl NonceTable {
         if !self.entries.contains_key(nonce_id) && !self.lost_ids.contains(nonce_id) {
             let turn = (self.insertion_count / TURN_LENGTH) as usize;
             self.insertion_count += 1;
-            self.entries.insert(nonce_id.into(), Entry { is_queued: true, turn });
+            self.entries.insert(nonce_id.into(), Entry { is_queued: true, turn, tree: None });
             self.queue.push_back(nonce_id.into());
         }
     }
@@ -49,6 +56,33 @@ impl NonceTable {
         self.entries.remove(nonce_id);
         self.lost_ids.remove(nonce_id);
         self.rejections.remove(nonce_id);
+    }
+
+    pub(super) fn insert_tree(&mut self, tree: &str) -> Arc<str> {
+        self.trees.get(tree).cloned().unwrap_or_else(|| {
+            let tree = Arc::<str>::from(tree);
+            self.trees.insert(tree.clone());
+            self.new_trees.push(tree.clone());
+            tree
+        })
+    }
+
+    /// Returns whether a tree waits for [`Self::take_new_trees`].
+    pub(super) fn record_tree(&mut self, nonce_id: &str, tree: &str) -> bool {
+        let tree = self.insert_tree(tree);
+        if let Some(entry) = self.entries.get_mut(nonce_id) {
+            entry.tree = Some(tree);
+        }
+        !self.new_trees.is_empty()
+    }
+
+    pub(super) fn take_new_trees(&mut self) -> Vec<Arc<str>> {
+        std::mem::take(&mut self.new_trees)
+    }
+
+    pub(super) fn find_nonce_of_tree(&self, tree: &str) -> Option<String> {
+        let mut entries = self.entries.iter();
+        entries.find(|(_, entry)| entry.tree.as_deref() == Some(tree)).map(|(id, _)| id.clone())
     }
 
     /// Also enqueues the reservations whose query is in progress, since its answer may be stale.
@@ -112,22 +146,32 @@ impl NonceTable {
         std::mem::take(&mut self.lost_ids).into_iter().collect()
     }
 
-    /// Returns losses before errors. A rejected poll counts only if no coordinator has an epoch.
+    pub(super) fn has_result(&self) -> bool {
+        !self.lost_ids.is_empty()
+            || self.find_rejected_poll().is_some()
+            || !self.rejections.is_empty()
+    }
+
+    /// Returns losses before errors.
     pub(super) fn take_result(&mut self) -> Option<Result<Vec<String>, Error>> {
         if !self.lost_ids.is_empty() {
             return Some(Ok(self.take_lost_ids()));
         }
-        if !self.poll_errors.contains(&None)
-            && let Some(error) = (self.poll_errors.iter_mut())
-                .find_map(|error| error.take_if(|error| is_permanent(error)))
-        {
-            return Some(Err(error));
+        if let Some(index) = self.find_rejected_poll() {
+            return self.poll_errors[index].take().map(Err);
         }
         self.rejections.pop_first().map(|(_, error)| Err(error))
     }
+
+    /// A rejected poll counts only if no coordinator has an epoch.
+    fn find_rejected_poll(&self) -> Option<usize> {
+        let index =
+            self.poll_errors.iter().position(|error| error.as_ref().is_some_and(is_permanent));
+        index.filter(|_| !self.poll_errors.contains(&None))
+    }
 }
 
-fn is_permanent(error: &Error) -> bool {
+pub(super) fn is_permanent(error: &Error) -> bool {
     matches!(error.code(), ErrorCode::InvalidRequest | ErrorCode::Unauthorized)
 }
 
