@@ -45,6 +45,9 @@ const VERSION_2_OUTPUT_TYPES: RangeInclusive<u8> = OUT_AMOUNT..=OUT_SCRIPT;
 pub(super) struct VersionedPsbt {
     pub(super) psbt: Psbt,
     is_version_2: bool,
+    /// The encoded output maps. A signer changes none of them, but the `bitcoin` crate would reorder
+    /// the leaves of `PSBT_OUT_TAP_TREE`.
+    output_maps: Vec<u8>,
 }
 
 impl VersionedPsbt {
@@ -84,16 +87,18 @@ impl VersionedPsbt {
             let psbt = Psbt::deserialize(&bytes)?;
             (psbt.inputs.len() as u64, psbt.outputs.len() as u64)
         };
-        let mut decode_maps = |name: &str, count: u64, types: RangeInclusive<u8>| {
+        let decode_maps = |rest: &mut &[u8], name: &str, count: u64, types: RangeInclusive<u8>| {
             let maps = (0..count).map(|index| {
-                FieldMap::decode(&mut rest)
+                FieldMap::decode(rest)
                     .and_then(|map| map.check_keys(types.clone(), is_version_2).map(|()| map))
                     .with_context(|| format!("{name} {index}"))
             });
             maps.collect::<Result<Vec<_>>>()
         };
-        let inputs = decode_maps("input", input_count, VERSION_2_INPUT_TYPES)?;
-        let outputs = decode_maps("output", output_count, VERSION_2_OUTPUT_TYPES)?;
+        let inputs = decode_maps(&mut rest, "input", input_count, VERSION_2_INPUT_TYPES)?;
+        let mut output_maps = rest.to_vec();
+        let outputs = decode_maps(&mut rest, "output", output_count, VERSION_2_OUTPUT_TYPES)?;
+        output_maps.truncate(output_maps.len() - rest.len());
         ensure!(
             rest.is_empty() || is_binary && matches!(rest, b"\n" | b"\r\n"),
             "expected the end of the file after {input_count} input and {output_count} output \
@@ -111,12 +116,13 @@ impl VersionedPsbt {
             let amount = output.value.to_sat().cast_signed();
             ensure!(amount >= 0, "output {index}: expected an amount of at least 0, got {amount}");
         }
-        Ok(Self { psbt, is_version_2 })
+        Ok(Self { psbt, is_version_2, output_maps })
     }
 
     /// Returns the binary form.
     pub(super) fn serialize(&self) -> Result<Vec<u8>> {
-        let bytes = self.psbt.serialize();
+        let mut bytes = Psbt { outputs: Vec::new(), ..self.psbt.clone() }.serialize();
+        bytes.extend(&self.output_maps);
         if !self.is_version_2 {
             return Ok(bytes);
         }

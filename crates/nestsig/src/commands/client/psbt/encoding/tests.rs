@@ -44,6 +44,16 @@ fn files_are_read_as_wallets_save_them() {
 }
 
 #[test]
+fn leaves_of_an_output_tree_keep_their_order() {
+    const OUT_TAP_TREE: u8 = 0x06;
+    for scripts in [[0x51, 0x52], [0x52, 0x51]] {
+        let leaves = scripts.map(|script| [1, 0xc0, 1, script]).concat();
+        let bytes = build_version_2(&[(2, &[OUT_TAP_TREE], &leaves)]);
+        assert_eq!(VersionedPsbt::parse(bytes.clone()).unwrap().serialize().unwrap(), bytes);
+    }
+}
+
+#[test]
 fn trailing_data_is_refused() {
     for psbt in build_both_versions() {
         for suffix in [&psbt[..], &[0], b"\n\0"] {
