@@ -59,6 +59,16 @@ pub(crate) fn run(command: Command) -> Result<()> {
     }
 }
 
+/// The ID of the session that an error belongs to. The caller may not know a generated one.
+#[derive(Debug)]
+struct SessionContext(String);
+
+impl std::fmt::Display for SessionContext {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "session {:?}", self.0)
+    }
+}
+
 #[derive(clap::Args)]
 struct CommonArguments {
     /// The cluster file, with the coordinators' URLs and the client's certificate.
@@ -92,13 +102,17 @@ impl CommonArguments {
         }))
     }
 
-    /// With `--json`, an API error is also printed in its JSON form.
+    /// With `--json`, an API error is also printed in its JSON form, with its session's ID.
     fn print_api_error(&self, result: Result<()>) -> Result<()> {
         if self.json
             && let Err(error) = &result
-            && let Some(error) = error.downcast_ref::<nestsig_client::Error>()
+            && let Some(api_error) = error.downcast_ref::<nestsig_client::Error>()
         {
-            print_line(json!({ "error": error }))?;
+            let mut fields = json!({ "error": api_error });
+            if let Some(SessionContext(session_id)) = error.downcast_ref() {
+                fields["session_id"] = json!(session_id);
+            }
+            print_line(fields)?;
         }
         result
     }

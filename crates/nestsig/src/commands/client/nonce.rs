@@ -1,12 +1,17 @@
 //! `nestsig nonce`.
 
 use std::collections::BTreeSet;
+use std::io::Write;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
-use nestsig_client::{Client, ClientOptions, FinalScan, NonceStatus, NonceWatcher};
+use nestsig_client::{Client, ClientOptions, FinalScan, NonceState, NonceStatus, NonceWatcher};
 use serde_json::json;
 
 use super::{CommonArguments, print_warning, warn_unless_pinned};
+
+/// How often a watch checks whether it still has a reservation that can be lost.
+const END_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -28,7 +33,7 @@ pub(crate) enum Command {
     Get(Arguments),
     /// Discard reserved nonces.
     Release(Arguments),
-    /// Wait until one of the reservations is lost, and print the lost ones.
+    /// Wait until one of the reservations is lost, and print the lost ones. Fails once all are consumed or released.
     Watch {
         #[command(flatten)]
         arguments: Arguments,
@@ -51,7 +56,10 @@ pub(super) fn run(mut command: Command) -> Result<()> {
     if let Command::Reserve { arguments, .. } = &mut command
         && arguments.nonce_ids.is_empty()
     {
-        arguments.nonce_ids.push(nestsig_client::generate_id());
+        let nonce_id = nestsig_client::generate_id();
+        // A reservation outlives a command that is killed before its result.
+        let _ = writeln!(std::io::stderr(), "reserving nonce {nonce_id}");
+        arguments.nonce_ids.push(nonce_id);
     }
     let (Command::Reserve { arguments, .. }
     | Command::Get(arguments)
@@ -72,9 +80,14 @@ pub(super) fn run(mut command: Command) -> Result<()> {
             arguments.print_statuses(&client, client.release_nonces(nonce_ids).await)
         }
         Command::Watch { tree, .. } => {
-            let watcher = NonceWatcher::new(client, tree);
+            let watcher = NonceWatcher::new(client.clone(), tree);
             nonce_ids.iter().for_each(|nonce_id| watcher.track_nonce(nonce_id));
-            arguments.print_losses(watcher.wait_for_losses().await?)?;
+            tokio::select! {
+                lost_ids = watcher.wait_for_losses() => arguments.print_losses(lost_ids?)?,
+                () = wait_until_ended(&client, &nonce_ids) => {
+                    bail!("every reservation was consumed or released, so none can be lost")
+                }
+            }
             let FinalScan { lost_ids, unknown_ids } = watcher.run_final_scan().await;
             arguments.print_losses(lost_ids)?;
             for nonce_id in unknown_ids {
@@ -83,6 +96,19 @@ pub(super) fn run(mut command: Command) -> Result<()> {
             Ok(())
         }
     })
+}
+
+/// Waits until every reservation is consumed or released. Neither changes a nonce epoch, and both
+/// are final, so it is enough to poll the first reservation that is in another state.
+async fn wait_until_ended(client: &Client, nonce_ids: &[String]) {
+    for nonce_id in nonce_ids {
+        while !matches!(
+            client.get_nonce(nonce_id).await.map(|status| status.state()),
+            Ok(NonceState::Consumed | NonceState::Released)
+        ) {
+            tokio::time::sleep(END_CHECK_INTERVAL).await;
+        }
+    }
 }
 
 impl Arguments {
@@ -97,8 +123,8 @@ impl Arguments {
         client: &Client,
         results: Vec<Result<NonceStatus, nestsig_client::Error>>,
     ) -> Result<()> {
-        let trees = BTreeSet::from_iter(results.iter().flatten().map(NonceStatus::tree));
-        trees.into_iter().for_each(|tree| warn_unless_pinned(client, tree));
+        let trees = results.iter().flatten().filter_map(|status| status.tree.as_deref());
+        BTreeSet::from_iter(trees).into_iter().for_each(|tree| warn_unless_pinned(client, tree));
         self.print_results(results)
     }
 

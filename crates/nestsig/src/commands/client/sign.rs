@@ -5,7 +5,7 @@ use nestsig_client::{Bytes, CounterpartySignRequest, Request, Response, Session,
 
 use super::key::SelectorArguments;
 use super::message::{MessageArguments, parse_hex};
-use super::{CommonArguments, warn_unless_pinned};
+use super::{CommonArguments, SessionContext, warn_unless_pinned};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -109,7 +109,7 @@ pub(super) fn run(arguments: Arguments) -> Result<()> {
         } else {
             client.execute_call(request).await
         };
-        let response = result.with_context(|| format!("session {session_id:?}"))?;
+        let response = result.with_context(|| SessionContext(session_id.clone()))?;
         let Response::Session(session) = response else {
             anyhow::bail!("expected a session, got {response:?}")
         };

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, bail};
 use nestsig_client::{Client, Error, ErrorCode, Request, Response, Session, SignRequest};
 use nestsig_node::report::Reason;
 
+use crate::commands::client::SessionContext;
+
 /// A signer's `max_signatures_per_second` is replenished in this time.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The command fails after this many consecutive rounds without a signature.
@@ -42,9 +44,9 @@ pub(super) async fn run_sessions(
                     }
                 }
                 Err(error) => {
-                    let session_id = &request.session_id;
                     return Err(error)
-                        .with_context(|| format!("input {index}, session {session_id:?}"));
+                        .context(SessionContext(request.session_id.clone()))
+                        .with_context(|| format!("input {index}"));
                 }
             }
         }
