@@ -1,8 +1,13 @@
 //! Reserves nonces before a run, and releases the unused ones, which would never expire.
+//!
+//! Invariant: from before the first reservation until the last release, a file lists every nonce ID
+//! that the run can use. A run that is killed can therefore be cleaned up.
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
+use std::io::{BufWriter, Write};
 use std::iter::zip;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::SETUP_CONCURRENCY;
 use crate::interruption::Interruption;
-use crate::progress::create_progress_bar;
+use crate::progress::{create_progress_bar, print_notice};
 use crate::recorder::Recorder;
 use crate::workload::Workload;
 
@@ -28,11 +33,27 @@ pub(crate) struct HeldReservations<'a> {
     client: &'a Client,
     runtime: &'a Runtime,
     indexes: Vec<usize>,
+    /// The file of nonce IDs, if the workload has reservations.
+    id_path: Option<PathBuf>,
 }
 
 impl<'a> HeldReservations<'a> {
     pub(crate) fn new(workload: &'a Workload, client: &'a Client, runtime: &'a Runtime) -> Self {
-        Self { workload, client, runtime, indexes: Vec::new() }
+        let id_path = (workload.options.count_initial_reservations() > 0)
+            .then(|| write_nonce_ids(workload))
+            .transpose()
+            // The container image has no writable directory.
+            .unwrap_or_else(|error| {
+                print_notice(format_args!("warning: cannot save the nonce IDs in TMPDIR: {error}"));
+                None
+            });
+        if let Some(path) = &id_path {
+            print_notice(format_args!(
+                "if this run leaves reservations behind, run: xargs nestsig nonce release < {}",
+                path.display()
+            ));
+        }
+        Self { workload, client, runtime, indexes: Vec::new(), id_path }
     }
 
     /// Makes the reservations that are outstanding when the run starts.
@@ -76,9 +97,22 @@ impl Drop for HeldReservations<'_> {
             self.client.release_nonce(&self.workload.derive_nonce_id(index)).await.map(drop)
         };
         if let Err(error) = self.runtime.block_on(release_with_retries(indexes, release_nonce)) {
-            eprintln!("warning: {error:#}");
+            print_notice(format_args!("warning: {error:#}"));
+        } else if let Some(path) = &self.id_path {
+            let _ = std::fs::remove_file(path);
         }
     }
+}
+
+fn write_nonce_ids(workload: &Workload) -> Result<PathBuf> {
+    let mut file = tempfile::Builder::new().prefix("nestsig-bench-nonces-").tempfile()?;
+    let mut writer = BufWriter::new(&mut file);
+    for index in workload.list_nonce_indexes() {
+        writeln!(writer, "{}", workload.derive_nonce_id(index))?;
+    }
+    writer.flush()?;
+    drop(writer);
+    Ok(file.keep()?.1)
 }
 
 async fn release_with_retries(

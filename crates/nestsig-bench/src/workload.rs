@@ -85,6 +85,14 @@ impl Workload {
             + self.options.reservations.map_or(0, |_| session_count)
     }
 
+    /// Returns the index of every reservation that the run can make.
+    pub(crate) fn list_nonce_indexes(&self) -> impl Iterator<Item = usize> {
+        let initial_count = self.options.count_initial_reservations();
+        let session_count = if initial_count > 0 { self.sessions.len() } else { 0 };
+        let reserving_sessions = (0..session_count).filter(|index| !self.is_completion(*index));
+        (0..initial_count).chain(reserving_sessions.map(move |index| initial_count + index))
+    }
+
     /// Ends the run at the first session after `sent_count`, if there is one.
     pub(crate) fn truncate_sessions(&mut self, sent_count: usize) {
         if let Some(first_unsent) = self.sessions.get(sent_count) {

@@ -8,7 +8,7 @@ from pathlib import Path
 from support.commands import BINARY
 
 
-def start_bench(cluster, tree, rate, duration_s, *options, cluster_file=None):
+def start_bench(cluster, tree, rate, duration_s, *options, cluster_file=None, **spawn_options):
     history_path = Path(cluster.directory.name) / f"{secrets.token_hex(4)}.jsonl"
     command = [
         BINARY,
@@ -28,7 +28,7 @@ def start_bench(cluster, tree, rate, duration_s, *options, cluster_file=None):
         "--json",
         *options,
     ]
-    return cluster.spawn(list(map(str, command))), history_path
+    return cluster.spawn(list(map(str, command)), **spawn_options), history_path
 
 
 def finish_bench(bench):
