@@ -9,6 +9,10 @@
 
 **Cause** It merges the parents' views by replica index.
 
-**Fix** Open. The views would have to identify each replica. No fix was attempted.
+**Fix** `GetStatus` and the metric `nestsig_child_info` give each replica's installation ID, and views are paired by it. The replicas
+that remain are paired in order if one lacks an ID or is disconnected, so that its ID may be outdated. Addresses would not do, since
+each parent may reach a replica through another one.
 
-**Tests** `tests/scenarios/clients/test_status_confuses_reordered_replicas.py` is expected to fail.
+**Cost** One more series per replica. Parents of 8f30687 give no ID, so their views are still paired in order.
+
+**Tests** The scenario and `replicas_are_paired_by_identity_before_order`.

@@ -21,6 +21,8 @@ const URL_PATH_FIELDS: &[&str] = &[
     "SessionRequest.session_id",
     "SignRequest.session_id",
 ];
+/// Fields that only gRPC has. They are boxed, since most calls lack them.
+const GRPC_ONLY_FIELDS: &[&str] = &["SessionRequest.sign", "SessionRequest.sign_with_counterparty"];
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo:rerun-if-changed=proto");
@@ -61,6 +63,9 @@ fn derive_json(mut builder: Builder, message: &DescriptorProto) -> Builder {
         let mut options = Vec::new();
         if URL_PATH_FIELDS.contains(&field_path.as_str()) {
             options.push("skip");
+        } else if GRPC_ONLY_FIELDS.contains(&field_path.as_str()) {
+            options.push("skip");
+            builder = builder.boxed(format!(".nestsig.v1.{field_path}"));
         } else if field.proto3_optional() {
             options.push(r#"default, skip_serializing_if = "Option::is_none""#);
         } else if field_path == "Error.culprits" {

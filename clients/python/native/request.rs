@@ -23,8 +23,13 @@ pub(crate) fn parse_request(method: &str, fields: &Bound<'_, PyDict>) -> PyResul
     let channel = fields.find_integer("channel", 0..=i32::MAX as u32)?;
     let timeout_ms = fields.find_integer("timeout_ms", MIN_TIMEOUT_MS..=MAX_TIMEOUT_MS)?;
     let taproot = fields.find("taproot", r#""bip86" or bytes"#, parse_taproot)?;
-    let get_session =
-        || get_text("session_id").map(|session_id| SessionRequest { session_id, timeout_ms });
+    let get_session = || {
+        get_text("session_id").map(|session_id| SessionRequest {
+            session_id,
+            timeout_ms,
+            ..Default::default()
+        })
+    };
     let get_nonce = || get_text("nonce_id").map(|nonce_id| NonceRequest { nonce_id, timeout_ms });
     Ok(match method {
         "get_key" => Request::GetKey(GetKeyRequest { tree: get_text("tree")?, channel, taproot }),

@@ -58,5 +58,16 @@ def test_recorded_only_compares_the_reservation(client: nestsig.Client) -> None:
     assert sign_commitment(nonce_id="used") == sign_commitment(nonce_id="used", recorded_only=True)
     with pytest.raises(nestsig.ConflictError):
         sign_commitment(nonce_id="unused", recorded_only=True)
-    with pytest.raises(nestsig.OutcomeUnknownError, match="cannot compare"):
+    with pytest.raises(nestsig.ConflictError):
         sign_commitment(nonce_id="never-reserved", recorded_only=True)
+
+
+def test_recorded_only_compares_the_request_of_an_erased_session(client: nestsig.Client) -> None:
+    sign = functools.partial(client.sign, "compared", tree="main", timeout_ms=TIMEOUT_MS)
+    sign(message=b"pay")
+    client.erase_session("compared", timeout_ms=TIMEOUT_MS)
+    with pytest.raises(nestsig.ErasedError):
+        sign(message=b"pay", recorded_only=True)
+    for fields in ({"message": b"other"}, {"message": b"pay", "channel": 1}):
+        with pytest.raises(nestsig.ConflictError):
+            sign(**fields, recorded_only=True)

@@ -36,8 +36,12 @@ pub(crate) fn parse_request(request: Request) -> Result<(Call, Duration)> {
         Request::SignWithCounterparty(request) => {
             (request.timeout_ms, Call::Sign(parse_counterparty_sign(request)?))
         }
-        Request::GetSession(request) => {
-            (request.timeout_ms, Call::GetSession { session_id: request.session_id })
+        Request::GetSession(request) => (request.timeout_ms, parse_lookup(request)?),
+        Request::EraseSession(request)
+            if request.sign.is_some() || request.sign_with_counterparty.is_some() =>
+        {
+            let message = "an erasure has neither `sign` nor `sign_with_counterparty`";
+            return Err(create_invalid_request_error(message));
         }
         Request::EraseSession(request) => {
             (request.timeout_ms, Call::EraseSession { session_id: request.session_id })
@@ -56,6 +60,20 @@ pub(crate) fn parse_request(request: Request) -> Result<(Call, Duration)> {
         Request::GetStatus(_) => (None, Call::GetStatus),
     };
     Ok((call, Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS).into())))
+}
+
+fn parse_lookup(request: v1::SessionRequest) -> Result<Call> {
+    let v1::SessionRequest { session_id, sign, sign_with_counterparty, .. } = request;
+    let call = match (sign, sign_with_counterparty) {
+        (None, None) => return Ok(Call::GetSession { session_id }),
+        (Some(request), None) => parse_sign(*request)?,
+        (None, Some(request)) => parse_counterparty_sign(*request)?,
+        (Some(_), Some(_)) => {
+            let message = "expected `sign` or `sign_with_counterparty`, got both";
+            return Err(create_invalid_request_error(message));
+        }
+    };
+    Ok(Call::LookUpRequest(SignCall { session_id, ..call }))
 }
 
 fn parse_sign(request: v1::SignRequest) -> Result<SignCall> {
@@ -164,7 +182,7 @@ fn convert_answer(answer: Answer) -> Response {
                 public_nonce: copy_bytes(reservation.public_nonce),
                 state: state.into(),
                 session_id,
-                tree: Some(tree.to_string()),
+                tree: tree.as_deref().map(str::to_owned),
                 channel: Some(channel),
             })
         }
@@ -220,6 +238,7 @@ fn convert_child(child: ChildStatus) -> v1::ChildStatus {
     let replicas = child.replicas.iter().map(|replica| v1::ReplicaStatus {
         state: replica.state.into(),
         latency_ms: replica.latency.as_micros() as f64 / 1e3,
+        installation_id: replica.installation_id.map(copy_bytes),
     });
     v1::ChildStatus {
         replicas: replicas.collect(),

@@ -207,7 +207,11 @@ impl Channels {
         // The first update of a channel has no previous commitment, and erases its other session instead.
         let session_id =
             workload.derive_session_id(state.commitment_index.replace(index + 1).unwrap_or(index));
-        let erasure = SessionRequest { session_id, timeout_ms: Some(workload.options.timeout_ms) };
+        let erasure = SessionRequest {
+            session_id,
+            timeout_ms: Some(workload.options.timeout_ms),
+            ..Default::default()
+        };
         self.transport.client.execute_call(Request::EraseSession(erasure)).await?;
         finish_step(Step::Erase);
         self.reserve_nonce(channel, state).await?;

@@ -15,10 +15,10 @@ use crate::dispatcher::{
 use crate::driver::Driver;
 use crate::verification::Expectation;
 use crate::{
-    ClientTls, ClusterFile, CoordinatorStatus, CounterpartySignRequest, Erasure, Error, ErrorCode,
-    FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest, GetStatusRequest, Key,
-    NonceEpoch, NonceRequest, NonceStatus, Request, Reservation, ReserveNonceRequest, Response,
-    Session, SessionRequest, SignRequest, Taproot, TreePins,
+    Bytes, ClientTls, ClusterFile, CoordinatorStatus, CounterpartySignRequest, Erasure, Error,
+    ErrorCode, FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest,
+    GetStatusRequest, Key, NonceEpoch, NonceRequest, NonceStatus, Request, Reservation,
+    ReserveNonceRequest, Response, Session, SessionRequest, SignRequest, Taproot, TreePins,
 };
 
 type Result<T, E = Error> = std::result::Result<T, E>;
@@ -71,7 +71,7 @@ pub enum ConnectError {
 /// A connection to all coordinators of a cluster. Clones share it.
 ///
 /// An error whose code [is a rejection](ErrorCode::is_rejection) means that no coordinator started
-/// the call. If one may have, and none confirmed a result, the code is `OutcomeUnknown`.
+/// the call. If one may still execute it, and none confirmed a result, the code is `OutcomeUnknown`.
 ///
 /// Keys and signatures are verified against the cluster file's [pins](TreePins). A reply that
 /// does not verify counts as `OutcomeUnknown`, and the call goes to another coordinator.
@@ -252,15 +252,15 @@ impl Client {
         execute_batch(requests, |request| self.execute_call(request)).await
     }
 
-    /// Returns the verified, recorded outcome of the signing `request`, and never starts it.
-    /// With a `nonce_id`, it also queries that reservation, whose nonce the result must have.
+    /// Returns the verified, recorded outcome of the signing `request`, and never starts it. The
+    /// record of another request is `conflict`. With a `nonce_id`, it also queries that reservation,
+    /// whose nonce the result must have unless retention has deleted it.
     pub async fn look_up_session(&self, request: &Request) -> Result<Session> {
-        let session_id = request.get_session_id().unwrap_or_default().into();
-        let timeout_ms = find_timeout_field(&mut request.clone()).and_then(|field| *field);
-        let timeout_ms = timeout_ms.or(self.timeout_ms);
-        let mut lookup = Request::GetSession(SessionRequest { session_id, timeout_ms });
-        let deadline = Instant::now() + get_timeout(&mut lookup);
         let expectation = self.create_expectation(request)?;
+        // The coordinator may have given the tree's name to other children since the record.
+        let pinned_key = expectation.as_ref().and_then(|expectation| expectation.derive_key());
+        let mut lookup = Request::GetSession(self.build_lookup(request.clone(), pinned_key));
+        let deadline = Instant::now() + get_timeout(&mut lookup);
         let submit =
             |callback| self.submit_with_expectation(lookup, Route::Any, expectation, callback);
         let Response::Session(session) = wait_for_callback(submit).await? else {
@@ -270,6 +270,29 @@ impl Client {
             self.check_session_nonce(&session, nonce_id, deadline).await?;
         }
         Ok(session)
+    }
+
+    fn build_lookup(&self, mut request: Request, pinned_key: Option<Bytes>) -> SessionRequest {
+        let mut lookup = self.build_session_request(request.get_session_id().unwrap_or_default());
+        let timeout_ms = find_timeout_field(&mut request).and_then(|field| *field);
+        lookup.timeout_ms = timeout_ms.or(self.timeout_ms);
+        match request {
+            Request::Sign(mut request) => {
+                request.expected_public_key = pinned_key.or(request.expected_public_key);
+                lookup.sign = Some(Box::new(request));
+            }
+            Request::SignWithCounterparty(mut request) => {
+                request.expected_public_key = pinned_key.or(request.expected_public_key);
+                lookup.sign_with_counterparty = Some(Box::new(request));
+            }
+            _ => {}
+        }
+        lookup
+    }
+
+    fn build_session_request(&self, session_id: &str) -> SessionRequest {
+        let (session_id, timeout_ms) = (session_id.into(), self.timeout_ms);
+        SessionRequest { session_id, timeout_ms, ..SessionRequest::default() }
     }
 
     async fn check_session_nonce(
@@ -282,10 +305,16 @@ impl Client {
         let timeout_ms = Some(remaining_ms.max(MIN_TIMEOUT_MS));
         let query = Request::GetNonce(NonceRequest { nonce_id: nonce_id.into(), timeout_ms });
         // The query's `not_found` must not read as that of the session.
-        let status = async { execute_typed!(self, query, NonceStatus) }.await.map_err(|error| {
-            let message = format!("cannot compare the result with nonce_id {nonce_id:?}: {error}");
-            Error::new(ErrorCode::OutcomeUnknown, message)
-        })?;
+        let status = match async { execute_typed!(self, query, NonceStatus) }.await {
+            Ok(status) => status,
+            // The session's record can outlast the reservation, and has been compared by `nonce_id`.
+            Err(error) if error.code() == ErrorCode::Expired => return Ok(()),
+            Err(error) => {
+                let message =
+                    format!("cannot compare the result with nonce_id {nonce_id:?}: {error}");
+                return Err(Error::new(ErrorCode::OutcomeUnknown, message));
+            }
+        };
         if status.public_nonce != session.public_nonce() {
             let message = format!("the session is recorded with another nonce than {nonce_id:?}");
             return Err(Error::new(ErrorCode::Conflict, message));
@@ -326,14 +355,12 @@ impl Client {
     /// Returns the recorded outcome of a session, unverified, since a record has no message. See
     /// [`Self::look_up_session`].
     pub async fn get_session(&self, session_id: &str) -> Result<Session> {
-        let request = SessionRequest { session_id: session_id.into(), timeout_ms: self.timeout_ms };
-        execute_typed!(self, Request::GetSession(request), Session)
+        execute_typed!(self, Request::GetSession(self.build_session_request(session_id)), Session)
     }
 
     /// Replaces the result of a session with a tombstone.
     pub async fn erase_session(&self, session_id: &str) -> Result<Erasure> {
-        let request = SessionRequest { session_id: session_id.into(), timeout_ms: self.timeout_ms };
-        execute_typed!(self, Request::EraseSession(request), Erasure)
+        execute_typed!(self, Request::EraseSession(self.build_session_request(session_id)), Erasure)
     }
 
     /// Reserves a nonce for a counterparty session, or repeats the recorded reservation.

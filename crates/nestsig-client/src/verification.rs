@@ -87,26 +87,38 @@ impl Expectation {
         Ok(None)
     }
 
-    fn create_claim<'a>(&'a self, session: &'a Session) -> CheckResult<Claim<'a>> {
-        let (tree, selector, message, expected_key, is_complete) = match &self.request {
-            Request::Sign(request) => {
-                let selector = parse_selector(request.channel, &request.taproot)?;
-                (&request.tree, selector, &request.message, &request.expected_public_key, true)
-            }
+    /// Returns the x-only key that a signing request selects, if it is valid and its tree is pinned.
+    pub(crate) fn derive_key(&self) -> Option<Bytes> {
+        let _guard = delay_fork();
+        let top_node = self.pins.as_ref()?.get_top_node(self.request.get_tree()?).ok()?;
+        let key = top_node.derive_key(&self.parse_key_selector().ok()?).ok()?;
+        Some(Bytes::copy_from_slice(&key.to_x_only_bytes()))
+    }
+
+    fn parse_key_selector(&self) -> CheckResult<KeySelector> {
+        match &self.request {
+            Request::Sign(request) => Ok(parse_selector(request.channel, &request.taproot)?),
             Request::SignWithCounterparty(request) => {
                 let mut selector = parse_selector(request.channel, &request.taproot)?;
                 selector.counterparty = Some(Counterparty {
                     key: PublicKey::from_bytes(request.counterparty_key[..].try_into()?)?,
                     nonce: PublicNonce::from_bytes(request.counterparty_nonce[..].try_into()?)?,
                 });
+                Ok(selector)
+            }
+            _ => Err(TYPE_MISMATCH.into()),
+        }
+    }
+
+    fn create_claim<'a>(&'a self, session: &'a Session) -> CheckResult<Claim<'a>> {
+        let selector = self.parse_key_selector()?;
+        let (tree, message, expected_key, is_complete) = match &self.request {
+            Request::Sign(request) => {
+                (&request.tree, &request.message, &request.expected_public_key, true)
+            }
+            Request::SignWithCounterparty(request) => {
                 let is_complete = request.counterparty_partial_signature.is_some();
-                (
-                    &request.tree,
-                    selector,
-                    &request.message,
-                    &request.expected_public_key,
-                    is_complete,
-                )
+                (&request.tree, &request.message, &request.expected_public_key, is_complete)
             }
             _ => return Err(TYPE_MISMATCH.into()),
         };

@@ -10,13 +10,12 @@ import json
 from coincurve import PrivateKey
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_nestsig
 from support.python_client import create_client
 
 
-@known_issue
 def test_recorded_only_accepts_other_request():
     def run_sign(*options):
         answer = json.loads(

@@ -6,7 +6,7 @@ orders are equal.
 
 import json
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.commands import run_setup_command
 from support.concurrency import wait_until
@@ -17,7 +17,6 @@ from support.processes import (
 )
 
 
-@known_issue
 def test_status_confuses_reordered_replicas():
     topology = write_topology(["a", "b", "c"], {"g": ["a", "b"]}, {"t": ["g", "c"]})
     with Cluster(topology, "--group-replicas", 2, "--signer-replicas", 2) as cluster:

@@ -336,7 +336,7 @@ async fn watcher_reports_a_loss_that_raced_with_the_reservation() {
                     Ok(Answer::ReservationState(
                         reservation,
                         states.next().unwrap(),
-                        ("main".into(), 7),
+                        (Some("main".into()), 7),
                     )),
                     &[],
                 ),

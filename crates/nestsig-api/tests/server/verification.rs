@@ -49,10 +49,10 @@ async fn coordinator_cannot_substitute_its_own_key() {
     let key = create_key(9);
     let reservation = call::Reservation { funding_key: key.to_bytes(), public_nonce: [2; 66] };
     server.answer_requests(move |call| match call {
-        Call::Sign(_) | Call::GetSession { .. } => Answer::Session(forge_session(b"pay")),
+        Call::Sign(_) | Call::LookUpRequest(_) => Answer::Session(forge_session(b"pay")),
         Call::ReserveNonce { .. } => Answer::Reservation(reservation),
         Call::GetNonce { .. } => {
-            Answer::ReservationState(reservation, ReservationState::Live, ("main".into(), 7))
+            Answer::ReservationState(reservation, ReservationState::Live, (Some("main".into()), 7))
         }
         Call::GetStatus => {
             Answer::Status(vec![call::TreeStatus { name: "main".into(), key, children: vec![] }])

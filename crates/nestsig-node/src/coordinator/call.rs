@@ -9,6 +9,7 @@ use bytes::Bytes;
 use nestsig_musig::{KeySelector, PartialSignature, PublicKey};
 
 use crate::report::{Reason, UNDISCLOSED};
+use crate::wire::reservation_id::InstallationId;
 use crate::wire::{AttemptId, Epoch};
 
 /// The timeout of a call that gives none.
@@ -30,6 +31,8 @@ pub enum Call {
     Sign(SignCall),
     /// [`Answer::Session`]: the recorded outcome.
     GetSession { session_id: String },
+    /// [`Answer::Session`]: the recorded outcome, if it is that of this request. It never signs.
+    LookUpRequest(SignCall),
     /// [`Answer::Erased`]: replaces a recorded result with a tombstone.
     EraseSession { session_id: String },
     /// [`Answer::Reservation`]: reserves a nonce for a counterparty, or repeats the recorded one.
@@ -102,8 +105,9 @@ pub enum Answer {
     Erased,
     /// A durably recorded reservation.
     Reservation(Reservation),
-    /// A reservation, its current state, and the tree and channel of its funding key.
-    ReservationState(Reservation, ReservationState, (Arc<str>, u32)),
+    /// A reservation, its current state, and the tree and channel of its funding key. It has no
+    /// tree if none with its key is configured, since the recorded name may now have another key.
+    ReservationState(Reservation, ReservationState, (Option<Arc<str>>, u32)),
     /// The tree's current nonce epoch.
     NonceEpoch(Epoch),
     /// Health as far as the caller may see it.
@@ -365,4 +369,6 @@ pub struct ReplicaStatus {
     pub state: &'static str,
     /// The estimated median latency of its partial signatures.
     pub latency: Duration,
+    /// What identifies it at every parent, once it has answered.
+    pub installation_id: Option<InstallationId>,
 }

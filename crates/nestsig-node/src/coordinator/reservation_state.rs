@@ -70,8 +70,8 @@ impl Task for ReservationCall {
         };
         let create_answer = |state| {
             let reservation = restore_reservation(tree.as_deref(), &record)?;
-            let tree_name = tree.as_ref().map_or(&record.tree, |tree| &tree.name);
-            Ok(Answer::ReservationState(reservation, state, (tree_name.clone(), record.channel)))
+            let tree_name = tree.as_ref().map(|tree| tree.name.clone());
+            Ok(Answer::ReservationState(reservation, state, (tree_name, record.channel)))
         };
         let discard_nonce = |commands: &mut Commands| {
             let (finished, is_stored) = (record.create_finished(), record.is_finished());

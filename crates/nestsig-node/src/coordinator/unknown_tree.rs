@@ -6,10 +6,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::attempt::compute_request_digest;
 use super::call::{Answer, CallError, Caller, SignCall};
-use super::lookup::RecordReader;
-use super::records::{ReservationRecord, SessionOutcome, SessionRecord};
+use super::lookup::{RecordReader, compute_digest_without_tree};
+use super::records::{ReservationRecord, SessionRecord};
 use super::reservation::{report_conflict, restore_reservation};
 use super::store_queue::{StoreReply, StoreRequest};
 use super::task::{Commands, Event, Step, Task};
@@ -41,17 +40,7 @@ impl UnknownTreeSession {
                 .all(|name| trees.check_record_access(caller, name, &record.owner).is_ok())
         };
         let record = reply.decode_read()?.filter(may_use).ok_or_else(|| self.rejection.clone())?;
-        let digest = match (call.expected_public_key, trees.get_removed_tree(&call.tree)) {
-            (Some(key), _) => Some(compute_request_digest(call, &key)),
-            (None, Some(tree)) => {
-                let key = tree.key.derive_key(&call.selector)?;
-                Some(compute_request_digest(call, &key.to_x_only_bytes()))
-            }
-            // Without the tree's key, the call's selector cannot be compared with the record.
-            (None, None) if *record.tree != *call.tree => None,
-            (None, None) if record.outcome == SessionOutcome::Erased => Some(record.request_digest),
-            (None, None) => Some(compute_request_digest(call, &record.public_key)),
-        };
+        let digest = compute_digest_without_tree(trees, call, &record)?;
         RecordReader::for_repeat(record, caller, call, digest)
     }
 }

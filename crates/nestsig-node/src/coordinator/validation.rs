@@ -16,7 +16,7 @@ pub(super) fn validate_call(call: &Call, timeout: Duration) -> Result<(), CallEr
         format!("timeout_ms is {actual}, expected {minimum} to {maximum}")
     })?;
     match call {
-        Call::Sign(call) => validate_sign_call(call),
+        Call::Sign(call) | Call::LookUpRequest(call) => validate_sign_call(call),
         Call::GetSession { session_id } | Call::EraseSession { session_id } => {
             validate_id("session ID", session_id)
         }

@@ -11,7 +11,7 @@ use super::replica_set::ReplicaSet;
 use crate::hash::hash_parts;
 use crate::machine::PeerId;
 use crate::wire::reservation_id::{
-    ReplicaTag, get_installation_id, get_issuer_tag, get_replica_tag,
+    InstallationId, ReplicaTag, get_installation_id, get_issuer_tag, get_replica_tag,
 };
 use crate::wire::{Announcement, Capabilities, ReplicaId};
 
@@ -31,6 +31,10 @@ impl TagHistory {
         }
     }
 
+    pub(super) fn get_latest_installation_id(&self) -> Option<InstallationId> {
+        self.0.front().map(get_installation_id)
+    }
+
     fn get_latest_tag(&self) -> Option<ReplicaTag> {
         self.0.front().map(get_replica_tag)
     }
@@ -41,7 +45,7 @@ impl TagHistory {
 
     /// Returns whether the latest process is a restart of an earlier one with `tag`.
     fn is_restarted(&self, tag: ReplicaTag) -> bool {
-        let installation_id = self.0.front().map(get_installation_id);
+        let installation_id = self.get_latest_installation_id();
         self.0.iter().skip(1).any(|earlier| {
             get_replica_tag(earlier) == tag && Some(get_installation_id(earlier)) == installation_id
         })

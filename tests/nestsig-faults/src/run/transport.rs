@@ -95,8 +95,12 @@ pub(crate) fn build_request(call: &Call, timeout_ms: u32) -> Request {
     let (message, timeout_ms) =
         (convert_field(&call.message).unwrap_or_default(), Some(timeout_ms));
     match (call.kind, convert_field(&call.counterparty_key)) {
-        (CallKind::Lookup, _) => Request::GetSession(SessionRequest { session_id, timeout_ms }),
-        (CallKind::Erase, _) => Request::EraseSession(SessionRequest { session_id, timeout_ms }),
+        (CallKind::Lookup, _) => {
+            Request::GetSession(SessionRequest { session_id, timeout_ms, ..Default::default() })
+        }
+        (CallKind::Erase, _) => {
+            Request::EraseSession(SessionRequest { session_id, timeout_ms, ..Default::default() })
+        }
         (CallKind::Reserve, _) => {
             let nonce_id = nonce_id.unwrap_or_default();
             Request::ReserveNonce(ReserveNonceRequest { nonce_id, tree, channel, timeout_ms })

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use nestsig_client::metrics::{fetch_text, parse_samples};
-use nestsig_client::{ChildStatus, Client, ClientOptions, ClusterFile, ReplicaStatus, Role};
+use nestsig_client::{Bytes, ChildStatus, Client, ClientOptions, ClusterFile, ReplicaStatus, Role};
 use nestsig_musig::MAX_DEPTH;
 use serde::Serialize;
 
@@ -135,17 +135,38 @@ fn merge_view(children: &mut Vec<ChildStatus>, view: Vec<ChildStatus>) {
         };
         child.pooled_nonce_count = child.pooled_nonce_count.min(other.pooled_nonce_count);
         child.fault = child.fault.take().or(other.fault);
-        let get_rank =
-            |replica: &ReplicaStatus| STATES.iter().position(|state| *state == replica.state);
-        let mut other_replicas = other.replicas.into_iter();
-        for (replica, other) in child.replicas.iter_mut().zip(&mut other_replicas) {
+        merge_replicas(&mut child.replicas, other.replicas);
+    }
+}
+
+/// Parents may list a child's replicas in any order, so these are paired by installation ID. Only
+/// those whose ID is missing, or may be outdated, are then paired in their order.
+fn merge_replicas(replicas: &mut Vec<ReplicaStatus>, mut others: Vec<ReplicaStatus>) {
+    let is_uncertain = |replica: &ReplicaStatus| {
+        replica.installation_id.is_none() || replica.state == "disconnected"
+    };
+    let has_same_id = |a: &ReplicaStatus, b: &ReplicaStatus| {
+        a.installation_id.is_some() && a.installation_id == b.installation_id
+    };
+    let may_be_same = |a: &ReplicaStatus, b: &ReplicaStatus| is_uncertain(a) || is_uncertain(b);
+    let get_rank =
+        |replica: &ReplicaStatus| STATES.iter().position(|state| *state == replica.state);
+    let mut unpaired = Vec::from_iter(replicas.iter_mut());
+    for is_pair in [&has_same_id as &dyn Fn(&ReplicaStatus, &ReplicaStatus) -> bool, &may_be_same] {
+        unpaired.retain_mut(|replica| {
+            let Some(index) = others.iter().position(|other| is_pair(replica, other)) else {
+                return true;
+            };
+            let other = others.remove(index);
             replica.latency_ms = replica.latency_ms.max(other.latency_ms);
             if get_rank(&other) > get_rank(replica) {
                 replica.state = other.state;
             }
-        }
-        child.replicas.extend(other_replicas);
+            replica.installation_id = replica.installation_id.take().or(other.installation_id);
+            false
+        });
     }
+    replicas.extend(others);
 }
 
 fn build_nodes(children: &[ChildStatus], groups: &Groups, depth: usize) -> Vec<Node> {
@@ -161,11 +182,14 @@ fn build_nodes(children: &[ChildStatus], groups: &Groups, depth: usize) -> Vec<N
 }
 
 fn parse_groups(text: &str) -> Groups {
-    let mut values = HashMap::new();
+    let (mut values, mut installation_ids) = (HashMap::new(), HashMap::new());
     for sample in parse_samples(text) {
         if let Some(edge) = sample.get_label("node").zip(sample.get_label("child")) {
             let replica = sample.get_label("replica").and_then(|index| index.parse::<usize>().ok());
             values.insert((sample.name, edge, replica), sample.value);
+            if let Some(Ok(id)) = sample.get_label("installation_id").map(hex::decode) {
+                installation_ids.insert((edge, replica), Bytes::from(id));
+            }
         }
     }
     let read_replica = |edge, index| {
@@ -184,6 +208,7 @@ fn parse_groups(text: &str) -> Groups {
         Some(ReplicaStatus {
             state: state.into(),
             latency_ms: get_value("nestsig_child_latency_seconds")? * 1e3,
+            installation_id: installation_ids.get(&(edge, Some(index))).cloned(),
         })
     };
     let mut groups = Groups::new();
@@ -228,5 +253,35 @@ fn append_rows(nodes: &[Node], indent: &str, rows: &mut Vec<(String, String)>) {
         );
         rows.push((format!("{indent}{branch}{}", status.name), details));
         append_rows(children, &format!("{indent}{continuation}"), rows);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each replica is its state and the byte of its installation ID, which is 0 if it has none.
+    fn merge_states(views: [&[(&str, u8)]; 2]) -> Vec<String> {
+        let [mut replicas, others] = views.map(|view| {
+            Vec::from_iter(view.iter().map(|&(state, id)| ReplicaStatus {
+                state: state.into(),
+                latency_ms: 0.0,
+                installation_id: (id > 0).then(|| vec![id; 8].into()),
+            }))
+        });
+        merge_replicas(&mut replicas, others);
+        replicas.into_iter().map(|replica| replica.state).collect()
+    }
+
+    #[test]
+    fn replicas_are_paired_by_identity_before_order() {
+        let view: &[_] = &[("healthy", 1), ("slow", 2)];
+        for id in [0, 2, 3] {
+            let other_view = [("disconnected", id), ("healthy", 1)];
+            assert_eq!(merge_states([view, &other_view]), ["healthy", "disconnected"]);
+            assert_eq!(merge_states([&other_view, view]), ["disconnected", "healthy"]);
+        }
+        assert_eq!(merge_states([view, &[("cordoned", 0), ("healthy", 0)]]), ["cordoned", "slow"]);
+        assert_eq!(merge_states([view, &[("draining", 3)]]), ["healthy", "slow", "draining"]);
     }
 }
