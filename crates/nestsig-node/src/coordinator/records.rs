@@ -241,6 +241,12 @@ impl ConsumptionRecord {
         id.split_once('/').map_or(id, |(_, nonce_id)| nonce_id)
     }
 
+    /// Returns the key of the reservation that the record under `key` ends, if that is a consumption.
+    pub(super) fn find_reservation_key(key: &[u8]) -> Option<Bytes> {
+        let id = str::from_utf8(key.strip_prefix(&[Self::KEY_PREFIX])?).ok()?;
+        Some(encode_key::<ReservationRecord>(Self::parse_nonce_id(id)))
+    }
+
     /// Returns the claim of the session `session_id` for its attempt `attempt_id`, which has `timeout`.
     pub(super) fn create_claim(
         session_id: &str,

@@ -33,9 +33,6 @@ enum State {
     ReadingConsumption(NonceState),
     /// Records a release or a loss, unless the reservation has already ended.
     Ending,
-    /// Retention deletes a reservation together with its consumption, and a call that has read the former
-    /// can then insert another. This release or loss therefore counts only if the reservation still exists.
-    Confirming(ReservationState),
     /// The coordinator that ran the consuming session may have stopped before its cancellation
     /// reached the signers. Once that session is recorded or has expired, it is safe to cancel again.
     ReadingSession,
@@ -104,25 +101,22 @@ impl Task for ReservationCall {
                 };
             }
             (State::ReadingConsumption(_) | State::Ending, Event::Stored(reply)) => {
+                // This call's own record may be the one that retention has deleted.
+                if reply.is_expired() {
+                    discard_nonce(commands);
+                }
                 let stored: ConsumptionRecord = reply.decode_write()?;
                 let state = describe_consumption(&stored);
                 if let Consumption::Session(session_id) = &stored.consumption {
                     commands.push(Command::Answer(Box::new(create_answer(state))));
                     commands.push(StoreRequest::read_record::<SessionRecord>(session_id).into());
                     self.state = State::ReadingSession;
-                } else {
-                    commands.push(
-                        StoreRequest::read_record::<ReservationRecord>(&self.nonce_id).into(),
-                    );
-                    self.state = State::Confirming(state);
+                    return Ok(None);
                 }
-            }
-            (State::Confirming(state), Event::Stored(reply)) => {
                 discard_nonce(commands);
                 if state == ReservationState::Lost && !record.is_finished() {
                     commands.push(Command::Count(Counter::LostReservations));
                 }
-                authorize_reservation(&self.origin.caller, &self.nonce_id, reply.decode_read()?)?;
                 return create_answer(state).map(Some);
             }
             (State::ReadingSession, Event::Stored(reply)) => {

@@ -1,0 +1,52 @@
+"""After a release has answered `released`, no session may sign with that nonce.
+
+The reservation is older than `retention_s`, as that of an idle channel is. A partition separates
+both coordinators from the signers. A session waits on one coordinator, and the client releases its
+nonce on the other, as docs/payment-channels.md advises. Retention deletes the reservation and its
+release. The first coordinator's links then recover first. With `--control`, there is no retention.
+"""
+
+import time
+
+from support.api import create_uuid7, describe_answer, send_long_request
+from support.assertions import IS_CONTROL, check_promise, require
+from support.channels import create_completion, reserve_nonce
+from support.cluster import create_two_signer_cluster
+from support.concurrency import start_thread
+from support.link_proxy import LinkProxy
+
+RETENTION_S = 10
+
+
+def test_released_nonce_signs_after_expiry():
+    options = () if IS_CONTROL else ("--retention-s", RETENTION_S)
+    with create_two_signer_cluster(
+        "--allow-counterparty", "--coordinators", 2, *options
+    ) as cluster:
+        proxy = LinkProxy(cluster)
+        first_links, second_links = (
+            [proxy.route_child(coordinator, signer) for signer in cluster.find_processes("signer")]
+            for coordinator in cluster.find_processes("coordinator")
+        )
+        time.sleep(2)
+        cluster.wait_until_signing("t")
+        nonce_id = create_uuid7()
+        reservation = reserve_nonce(cluster, nonce_id)
+        require("public_nonce" in reservation, f"{reservation}")
+        body = create_completion(reservation, nonce_id, timeout_ms=8000)
+        time.sleep(RETENTION_S + 2)
+
+        proxy.set_mode(first_links + second_links, "refuse")
+        path = f"/v1/counterparty-sessions/{create_uuid7()}"
+        get_answer = start_thread(send_long_request, cluster, "PUT", path, body)
+        time.sleep(0.5)
+        release = send_long_request(cluster, "DELETE", f"/v1/nonces/{nonce_id}", None, 1)
+        require(release.get("state") == "released", f"{release}")
+        time.sleep(2.5)
+        proxy.set_mode(first_links, "pass")
+        time.sleep(0.3)
+        proxy.set_mode(second_links, "pass")
+        outcome = describe_answer(get_answer())
+    check_promise(
+        outcome in ("conflict", "not_found"), f"after `released`, the session answers: {outcome}"
+    )
