@@ -1,4 +1,4 @@
-# Clients with equal tags share one limit
+# Clients with equal tags shared one limit
 
 **Found by** a model, which reproduced an earlier suspicion while the related bugs were fixed (area claims).
 
@@ -8,6 +8,6 @@
 
 **Cause** Signers know a client by 15 bits of a keyed hash of its name, so about one pair of names in 32,768 counts as one client.
 
-**Fix** Open; see [the same bug's unit test and design notes](bug-clients-share-a-tag.md). Another name gives another tag.
+**Fix** The coordinator [gives colliding clients different tags](bug-clients-share-a-tag.md).
 
-**Tests** `tests/scenarios/reservations/test_clients_with_equal_tags_share_limit.py` is expected to fail.
+**Tests** `tests/scenarios/reservations/test_clients_with_equal_tags_share_limit.py`.

@@ -19,9 +19,10 @@ pub(crate) struct ClientTable(HashMap<Arc<str>, Arc<Client>>);
 impl ClientTable {
     pub(crate) fn set_clients(&mut self, configs: &[ClientConfig]) {
         let mut previous = std::mem::take(&mut self.0);
-        let shares_reservation_quota =
-            configs.iter().filter(|config| config.calls.contains(&CallKind::Counterparty)).count()
-                > 1;
+        let reserving_clients: Arc<[_]> = (configs.iter())
+            .filter(|config| config.calls.contains(&CallKind::Counterparty))
+            .map(|config| config.name.to_string().into())
+            .collect();
         let clients = configs.iter().map(|config| {
             let name: Arc<str> = config.name.to_string().into();
             let trees =
@@ -31,7 +32,12 @@ impl ClientTable {
                 name: name.clone(),
                 trees,
                 readable_owners,
-                shares_reservation_quota,
+                releasable_owners: config
+                    .release_nonces_of
+                    .iter()
+                    .map(ToString::to_string)
+                    .collect(),
+                reserving_clients: reserving_clients.clone(),
             });
             let has_lost_access = previous.get(&name).is_some_and(|old| {
                 old.config != *config && old.config.intersect(config) != old.config

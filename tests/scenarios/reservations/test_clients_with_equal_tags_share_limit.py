@@ -1,7 +1,7 @@
 """Expected: whatever their names, one of two clients takes at most 15/16 of a signer's quota.
 
-Signers know a client by 15 bits of a keyed hash of its name. The scenario selects two names with
-equal tags, and the first client reserves until it is refused. With `--control`, the tags differ.
+A client's tag is derived from 15 bits of a keyed hash of its name. The scenario selects two names
+with equal hashes, and the first client reserves until it is refused. With `--control`, they differ.
 """
 
 import hashlib
@@ -9,7 +9,7 @@ import itertools
 import secrets
 
 from support.api import describe_answer, open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path
 from support.identities import add_client, load_tls_context
@@ -32,7 +32,6 @@ def find_client_names(audit_key):
     ]
 
 
-@known_issue
 def test_clients_with_equal_tags_share_limit():
     def reserve_until_refused(tls):
         connection, body = open_connection(cluster, tls=tls), {"tree": "t", "channel": 1}

@@ -33,6 +33,9 @@ pub struct ClientConfig {
     /// The other identities whose records the client may read. They need not be clients any more.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub read_records_of: Vec<Name>,
+    /// The other identities whose reservations the client may release. They need not be clients any more.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub release_nonces_of: Vec<Name>,
 }
 
 /// A class of API calls that is authorized as a unit.
@@ -68,8 +71,15 @@ impl CallKind {
 impl ClientConfig {
     /// Returns a client that may make `calls` with every tree, channel and ID.
     pub fn new(name: Name, calls: &[CallKind]) -> Self {
-        let (calls, read_records_of) = (calls.to_vec(), Vec::new());
-        Self { name, trees: None, calls, channels: None, id_prefix: None, read_records_of }
+        Self {
+            name,
+            trees: None,
+            calls: calls.to_vec(),
+            channels: None,
+            id_prefix: None,
+            read_records_of: Vec::new(),
+            release_nonces_of: Vec::new(),
+        }
     }
 
     /// Returns the entry that permits only what both `self` and `other` permit.
@@ -81,6 +91,7 @@ impl ClientConfig {
         };
         client.calls.retain(|call| other.calls.contains(call));
         client.read_records_of.retain(|name| other.read_records_of.contains(name));
+        client.release_nonces_of.retain(|name| other.release_nonces_of.contains(name));
         let [own_prefix, other_prefix] =
             [self, other].map(|entry| entry.id_prefix.as_deref().unwrap_or_default());
         if other_prefix.starts_with(own_prefix) {
@@ -94,8 +105,8 @@ impl ClientConfig {
 
     /// Withdraws each permission that a valid field of `entry` does not grant.
     pub(super) fn restrict_access(&mut self, entry: &toml::Value) {
-        let read_records_of = match entry.get("read_records_of") {
-            Some(_) => parse_entries(entry, "read_records_of"),
+        let parse_names = |field| match entry.get(field) {
+            Some(_) => parse_entries(entry, field),
             None => Some(Vec::new()),
         };
         *self = self.intersect(&Self {
@@ -105,7 +116,10 @@ impl ClientConfig {
             channels: parse_entries(entry, "channels"),
             id_prefix: parse_field(entry, "id_prefix")
                 .filter(|prefix: &String| is_valid_id_prefix(prefix)),
-            read_records_of: read_records_of.unwrap_or_else(|| self.read_records_of.clone()),
+            read_records_of: parse_names("read_records_of")
+                .unwrap_or_else(|| self.read_records_of.clone()),
+            release_nonces_of: parse_names("release_nonces_of")
+                .unwrap_or_else(|| self.release_nonces_of.clone()),
         });
     }
 

@@ -26,11 +26,32 @@ pub(super) fn authorize_reservation(
     nonce_id: &str,
     record: Option<ReservationRecord>,
 ) -> Result<ReservationRecord, CallError> {
-    let record = record
-        .filter(|record| !record.is_unreserved())
-        .ok_or_else(|| report_missing_reservation(nonce_id))?;
+    let record = require_reservation(nonce_id, record)?;
     check_read_access(caller, &record.owner, nonce_id)?;
     Ok(record)
+}
+
+/// Returns the `record` of `nonce_id`, if it is a reservation and `caller` may release it.
+pub(super) fn authorize_release(
+    caller: &Caller,
+    nonce_id: &str,
+    record: Option<ReservationRecord>,
+) -> Result<ReservationRecord, CallError> {
+    let record = require_reservation(nonce_id, record)?;
+    if !caller.can_release_nonces_of(&record.owner) {
+        check_read_access(caller, &record.owner, nonce_id)?;
+        check_owner(caller, &record.owner, nonce_id)?;
+    }
+    Ok(record)
+}
+
+fn require_reservation(
+    nonce_id: &str,
+    record: Option<ReservationRecord>,
+) -> Result<ReservationRecord, CallError> {
+    record
+        .filter(|record| !record.is_unreserved())
+        .ok_or_else(|| report_missing_reservation(nonce_id))
 }
 
 pub(super) fn report_missing_reservation(nonce_id: &str) -> CallError {

@@ -84,11 +84,17 @@ pub struct Caller {
     pub trees: Option<std::collections::HashSet<String>>,
     /// The other clients whose records it may read.
     pub readable_owners: Vec<String>,
-    /// Whether another client may reserve nonces too, so that this one must leave some quota.
-    pub shares_reservation_quota: bool,
+    /// The other clients whose reservations it may release.
+    pub releasable_owners: Vec<String>,
+    /// All clients that may reserve nonces, in the configured order. Each of several must leave some quota.
+    pub reserving_clients: Arc<[Arc<str>]>,
 }
 
 impl Caller {
+    pub(super) fn can_release_nonces_of(&self, owner: &str) -> bool {
+        *self.name == *owner || self.releasable_owners.iter().any(|name| name == owner)
+    }
+
     pub(super) fn can_read_records_of(&self, owner: &str) -> bool {
         *self.name == *owner || self.readable_owners.iter().any(|name| name == owner)
     }

@@ -3,6 +3,7 @@
 //! A coordinator can crash after the signers have reserved a nonce and before it records the attempt.
 //! All attempts of one nonce ID therefore form a family that any coordinator can compute and cancel.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nestsig_musig::compute_funding_nonces;
@@ -18,23 +19,32 @@ use crate::wire::AttemptId;
 use crate::wire::reservation_id::{ClientTag, EXEMPTION_FLAG, create_reservation_attempt};
 
 /// Keeps attempt IDs unpredictable, and hides client names and nonce IDs from the tree.
-pub(super) struct AttemptKey([u8; 32]);
+pub(super) struct AttemptKey {
+    secret: [u8; 32],
+    /// The latest [`Caller::reserving_clients`], and the ID of each in a client tag.
+    clients: Arc<[Arc<str>]>,
+    client_ids: BTreeMap<Arc<str>, u16>,
+}
 
 impl AttemptKey {
     pub(super) fn new(audit_key: &AuditSecretKey) -> Self {
-        Self(audit_key.derive_secret("nestsig/reservation-attempt-key"))
+        let secret = audit_key.derive_secret("nestsig/reservation-attempt-key");
+        Self { secret, clients: Arc::default(), client_ids: BTreeMap::new() }
     }
 
     pub(super) fn draw_attempt(
-        &self,
+        &mut self,
         caller: &Caller,
         nonce_id: &str,
         rng: &mut impl Rng,
     ) -> AttemptId {
-        let [high, low, ..] = self.hash_nonce_id(&caller.name, "");
-        let client_id =
-            (u16::from_be_bytes([high, low]).saturating_add(1) & !EXEMPTION_FLAG).max(1);
-        let flag = if caller.shares_reservation_quota { 0 } else { EXEMPTION_FLAG };
+        if !Arc::ptr_eq(&self.clients, &caller.reserving_clients) {
+            self.clients = caller.reserving_clients.clone();
+            self.client_ids = self.assign_client_ids();
+        }
+        let assigned_id = self.client_ids.get(&caller.name).copied();
+        let client_id = assigned_id.unwrap_or_else(|| self.hash_client(&caller.name));
+        let flag = if self.clients.len() > 1 { 0 } else { EXEMPTION_FLAG };
         let client_tag = ClientTag::new(client_id | flag);
         create_reservation_attempt(
             client_tag,
@@ -47,10 +57,31 @@ impl AttemptKey {
         create_reservation_attempt(None, &self.hash_nonce_id(owner, nonce_id), 0)
     }
 
+    /// Of the clients with one hash, the first keeps it, and each later one gets the next ID that is nobody's
+    /// hash. So no ID depends on a client with another hash, unless that is the very ID.
+    fn assign_client_ids(&self) -> BTreeMap<Arc<str>, u16> {
+        let hashes: Vec<_> = self.clients.iter().map(|name| self.hash_client(name)).collect();
+        let (mut hashed_ids, mut free_ids): (BTreeSet<_>, BTreeSet<_>) =
+            (hashes.iter().copied().collect(), (1..EXEMPTION_FLAG).collect());
+        free_ids.retain(|id| !hashed_ids.contains(id));
+        let assign_id = |hash: u16| {
+            hashed_ids.take(&hash).unwrap_or_else(|| {
+                let id = free_ids.range(hash..).next().or(free_ids.first()).copied();
+                id.and_then(|id| free_ids.take(&id)).unwrap_or(hash)
+            })
+        };
+        self.clients.iter().cloned().zip(hashes.into_iter().map(assign_id)).collect()
+    }
+
+    fn hash_client(&self, name: &str) -> u16 {
+        let [high, low, ..] = self.hash_nonce_id(name, "");
+        (u16::from_be_bytes([high, low]).saturating_add(1) & !EXEMPTION_FLAG).max(1)
+    }
+
     fn hash_nonce_id(&self, owner: &str, nonce_id: &str) -> [u8; 32] {
         hash_parts(
             "nestsig/reservation-family",
-            &[&self.0, owner.as_bytes(), &[0], nonce_id.as_bytes()],
+            &[&self.secret, owner.as_bytes(), &[0], nonce_id.as_bytes()],
         )
     }
 }
@@ -108,24 +139,35 @@ pub(super) fn restore_nonces(
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use rand::SeedableRng;
     use rand_chacha::ChaCha20Rng;
 
     use super::*;
     use crate::wire::reservation_id::get_client_tag;
 
-    /// A known issue, expected to fail: two clients with one tag share one limit at every signer.
+    fn list_tags(client_count: usize) -> Vec<ClientTag> {
+        let mut key = AttemptKey::new(&AuditSecretKey::from_bytes(&[1; 32]));
+        let rng = &mut ChaCha20Rng::from_seed([2; 32]);
+        let names: Arc<[Arc<str>]> =
+            (0..client_count).map(|index| format!("client-{index}").into()).collect();
+        let draw_tag = |name: &Arc<str>| {
+            let caller = Caller {
+                name: name.clone(),
+                reserving_clients: names.clone(),
+                ..Caller::default()
+            };
+            get_client_tag(&key.draw_attempt(&caller, "n", rng)).unwrap()
+        };
+        names.iter().map(draw_tag).collect()
+    }
+
     #[test]
-    #[should_panic(expected = "has the tag of another client")]
     fn clients_have_distinct_tags() {
-        let (key, rng) = (AttemptKey([1; 32]), &mut ChaCha20Rng::from_seed([2; 32]));
-        let mut tags = BTreeSet::new();
-        for index in 0..1000 {
-            let caller = Caller { name: format!("client-{index}").into(), ..Caller::default() };
-            let tag = get_client_tag(&key.draw_attempt(&caller, "n", rng)).unwrap();
-            assert!(tags.insert(tag), "{} has the tag of another client", caller.name);
-        }
+        assert_eq!(BTreeSet::from_iter(list_tags(1000)).len(), 1000);
+    }
+
+    #[test]
+    fn appended_clients_leave_the_earlier_tags() {
+        assert_eq!(list_tags(1000)[..100], list_tags(100));
     }
 }

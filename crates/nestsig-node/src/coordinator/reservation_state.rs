@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::access::{authorize_reservation, check_owner, report_missing_reservation};
+use super::access::{authorize_release, authorize_reservation, report_missing_reservation};
 use super::call::{Answer, CallError, ErrorCode, Origin, ReservationState};
 use super::records::{
     Consumption, ConsumptionRecord, ReservationRecord, SessionRecord, encode_key, encode_record,
@@ -166,8 +166,12 @@ impl ReservationCall {
             commands.push(StoreRequest::insert_record(&self.nonce_id, &record).into());
             return Ok(());
         }
+        let authorize_call = match self.intent {
+            Intent::Query => authorize_reservation,
+            Intent::Release => authorize_release,
+        };
         let record = stored
-            .and_then(|stored| authorize_reservation(caller, &self.nonce_id, stored))
+            .and_then(|stored| authorize_call(caller, &self.nonce_id, stored))
             .inspect_err(|error| {
                 if self.intent == Intent::Release
                     && matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired)
@@ -178,9 +182,6 @@ impl ReservationCall {
             })?;
         let tree = self.trees.find_tree_by_key(caller, &record)?;
         let record = Arc::new(record);
-        if self.intent == Intent::Release {
-            check_owner(caller, &record.owner, &self.nonce_id)?;
-        }
         match (record.is_finished(), self.intent, tree.clone()) {
             (false, Intent::Release, _) => {
                 self.end_reservation(Consumption::Released, &record, commands)
