@@ -168,7 +168,10 @@ fn cancel_does_not_overtake_a_signing_request() {
     ]);
     let records = fixture.sent_to_first_child;
     assert!(
-        matches!(records[..], [.., ParentRecord::Sign(_), ParentRecord::Cancel { .. }]),
+        matches!(
+            records[..],
+            [.., ParentRecord::Sign(_), ParentRecord::Cancel { .. }, ParentRecord::Query { .. }]
+        ),
         "{records:?}"
     );
 }

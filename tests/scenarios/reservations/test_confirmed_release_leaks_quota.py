@@ -10,7 +10,7 @@ import signal
 import time
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import wait_until
@@ -18,7 +18,6 @@ from support.link_proxy import LinkProxy
 from support.processes import get_process, is_running, read_metric, restart_with_log
 
 
-@known_issue
 def test_confirmed_release_leaks_quota():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         proxy, coordinator = LinkProxy(cluster), get_process(cluster, "coordinator")

@@ -4,10 +4,12 @@
 
 use bytes::Bytes;
 
+use super::cancellation_log::LogRecord;
 use super::records::{
     CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
     SessionRecord, StoredRecord, decode_record, encode_key,
 };
+use super::store_queue::EXPIRED_VALUE;
 
 /// Returns a key's value, or `None` if that has yet to be read.
 type GetValue<'a> = dyn FnMut(&Bytes) -> Option<Option<Bytes>> + 'a;
@@ -24,6 +26,19 @@ pub fn select_expired_keys(key: &[u8], get_value: &mut GetValue) -> Option<Vec<B
     match select_keys(key, get_value) {
         Err(Undecided::ValueUnread) => None,
         result => Some(result.unwrap_or_default()),
+    }
+}
+
+/// Returns whether the nonces of `nonce_id` can never sign again, or `None` if `get_value` has returned `None`.
+/// That must return [`EXPIRED_VALUE`] for a key that can no longer be inserted.
+pub fn has_nonce_id_ended(nonce_id: &str, get_value: &mut GetValue) -> Option<bool> {
+    match get_value(&encode_key::<ReservationRecord>(nonce_id))? {
+        None => Some(false),
+        Some(value) if value == EXPIRED_VALUE => Some(true),
+        Some(_) => match has_reservation_ended(nonce_id, get_value) {
+            Err(Undecided::ValueUnread) => None,
+            result => Some(result.unwrap_or(false)),
+        },
     }
 }
 
@@ -52,6 +67,13 @@ fn select_keys(key: &[u8], get_value: &mut GetValue) -> Result<Vec<Bytes>, Undec
                 read_record::<ReservationRecord>(ConsumptionRecord::parse_nonce_id(id), get_value)?
                     .is_none()
             }
+            LogRecord::KEY_PREFIX => match read_record(id, get_value)? {
+                Some(LogRecord::Checkpoint(entry_ids)) => {
+                    keys.extend(entry_ids.iter().map(|id| encode_key::<LogRecord>(id)));
+                    true
+                }
+                _ => false,
+            },
             _ => false,
         };
     Ok(if is_expired { keys } else { Vec::new() })

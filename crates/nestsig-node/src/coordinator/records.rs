@@ -479,12 +479,16 @@ impl Record for ConsumptionRecord {
     }
 }
 
-fn put_list<T>(buffer: &mut BytesMut, items: &[T], put_item: impl Fn(&T, &mut BytesMut)) {
+pub(super) fn put_list<T>(
+    buffer: &mut BytesMut,
+    items: &[T],
+    put_item: impl Fn(&T, &mut BytesMut),
+) {
     buffer.put_u32(items.len() as u32);
     items.iter().for_each(|item| put_item(item, buffer));
 }
 
-fn read_text<T: for<'a> From<&'a str>>(
+pub(super) fn read_text<T: for<'a> From<&'a str>>(
     reader: &mut Reader,
     field: &'static str,
 ) -> Result<T, DecodeError> {

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use super::access::{authorize_release, authorize_reservation, report_missing_reservation};
 use super::call::{Answer, CallError, ErrorCode, Origin, ReservationState};
+use super::cancellation_log::Cancellation;
 use super::records::{
     Consumption, ConsumptionRecord, ReservationRecord, SessionRecord, encode_key, encode_record,
 };
@@ -163,7 +164,9 @@ impl ReservationCall {
             }
             // The reply returns here, with the record of a reservation that was faster.
             let record = ReservationRecord::create_unreserved(caller.name.clone());
-            commands.push(StoreRequest::insert_record(&self.nonce_id, &record).into());
+            let cancellation = Some(Cancellation::new(&self.nonce_id, &record));
+            commands
+                .push(StoreRequest::insert_ending(&self.nonce_id, &record, cancellation).into());
             return Ok(());
         }
         let authorize_call = match self.intent {
@@ -206,7 +209,8 @@ impl ReservationCall {
         commands: &mut Commands,
     ) {
         let claim = ConsumptionRecord { consumption, attempt_id: record.attempt_id };
-        commands.push(StoreRequest::insert_record(&self.nonce_id, &claim).into());
+        let cancellation = Some(Cancellation::new(&self.nonce_id, record));
+        commands.push(StoreRequest::insert_ending(&self.nonce_id, &claim, cancellation).into());
         self.state = State::Ending;
     }
 }
@@ -224,11 +228,18 @@ pub(super) fn finish_reservation(
         let key = encode_key::<ReservationRecord>(nonce_id);
         commands.push(StoreRequest::Shrink(key, encode_record(finished)).into());
     }
-    if finished.attempt_id != AttemptId::default() {
-        commands.push(TreeCommand::Cancel(tree.cloned(), finished.attempt_id).into());
-    }
-    let (tree, owner, nonce_id) = (tree.cloned(), finished.owner.clone(), nonce_id.clone());
-    commands.push(TreeCommand::CancelFamily { tree, owner, nonce_id }.into());
+    commands
+        .extend(list_cancel_commands(tree, Cancellation::new(nonce_id, finished)).map(Into::into));
+}
+
+/// Returns the commands that carry out `cancellation` in `tree`, or else anywhere.
+pub(super) fn list_cancel_commands(
+    tree: Option<&Arc<Tree>>,
+    Cancellation { nonce_id, owner, attempt_id, .. }: Cancellation,
+) -> impl Iterator<Item = TreeCommand> + use<> {
+    let attempt = (attempt_id != AttemptId::default())
+        .then(|| TreeCommand::Cancel(tree.cloned(), attempt_id));
+    attempt.into_iter().chain([TreeCommand::CancelFamily { tree: tree.cloned(), owner, nonce_id }])
 }
 
 fn describe_consumption(record: &ConsumptionRecord) -> ReservationState {

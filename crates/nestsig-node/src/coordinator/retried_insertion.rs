@@ -4,15 +4,12 @@
 
 use std::time::Instant;
 
-use bytes::Bytes;
-
-use super::records::{StoredRecord, encode_key, encode_record};
+use super::records::StoredRecord;
 use super::store_queue::{StoreReply, StoreRequest};
 use super::task::{Command, Commands, Event, compute_retry_delay};
 
 pub(super) struct RetriedInsertion {
-    key: Bytes,
-    value: Bytes,
+    request: StoreRequest,
     failure_count: u32,
     /// `None` while a write is in progress.
     retry_at: Option<Instant>,
@@ -20,9 +17,12 @@ pub(super) struct RetriedInsertion {
 
 impl RetriedInsertion {
     pub(super) fn start<R: StoredRecord>(id: &str, record: &R, commands: &mut Commands) -> Self {
-        let (key, value) = (encode_key::<R>(id), encode_record(record));
-        commands.push(StoreRequest::Insert(key.clone(), value.clone()).into());
-        Self { key, value, failure_count: 0, retry_at: None }
+        Self::start_request(StoreRequest::insert_record(id, record), commands)
+    }
+
+    pub(super) fn start_request(request: StoreRequest, commands: &mut Commands) -> Self {
+        commands.push(request.clone().into());
+        Self { request, failure_count: 0, retry_at: None }
     }
 
     /// Returns the store's reply once a write has succeeded. After the immediate retries the call is
@@ -45,7 +45,7 @@ impl RetriedInsertion {
             }
             Event::TimerFired if self.retry_at.is_some_and(|retry_at| retry_at <= now) => {
                 self.retry_at = None;
-                commands.push(StoreRequest::Insert(self.key.clone(), self.value.clone()).into());
+                commands.push(self.request.clone().into());
             }
             _ => {}
         }

@@ -3,6 +3,7 @@
 mod audit_spool;
 mod bookmark_file;
 mod call_log;
+mod cancellation_replay;
 mod coordinator;
 mod group;
 mod record_store;

@@ -110,6 +110,17 @@ impl Simulation {
         }
     }
 
+    /// Returns whether a release at `submitted_at` must be repeated. A coordinator's restart counts only because
+    /// the replay of its log is part of the driver, which is not simulated.
+    pub(crate) fn may_lose_cancellation(&self, submitted_at: Duration) -> bool {
+        let faults = self.checkers.faults.list_faults(&(submitted_at..=self.now));
+        faults.iter().any(|period| match period.fault {
+            Fault::Crash | Fault::GracefulRestart | Fault::OldDisk => period.name == COORDINATOR,
+            Fault::UnreliableLinks | Fault::MemoryRollback | Fault::MemoryClone => true,
+            fault => fault == Fault::Dishonest(Misbehavior::WithheldReleases),
+        })
+    }
+
     /// A release frees every nonce of its ID, even one that a stopped coordinator never recorded.
     fn check_reserved_nonces(&self) {
         let faults = self.checkers.faults.list_faults(&(Duration::ZERO..=self.now));

@@ -1,11 +1,13 @@
 //! The phases of a randomized run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use nestsig_node::coordinator::HedgingPolicy;
-use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode, SignCall};
+use nestsig_node::coordinator::call::{
+    Answer, Call, DEFAULT_TIMEOUT, ErrorCode, ReservationState, SignCall,
+};
 use nestsig_node::coordinator::records::{Consumption, ConsumptionRecord, SessionRecord};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -194,8 +196,18 @@ impl Simulation {
         self.check_success(calls);
 
         let (mut repeats, mut releases) = (BTreeMap::new(), BTreeMap::new());
+        let mut released_ids = BTreeSet::new();
         for (index, entry) in history.into_iter().enumerate() {
+            let is_released = matches!(
+                entry.result,
+                Some(Ok(Answer::ReservationState(_, ReservationState::Released, _)))
+            );
             match entry.call {
+                Call::ReleaseNonce { nonce_id }
+                    if is_released && !self.may_lose_cancellation(entry.submitted_at) =>
+                {
+                    _ = released_ids.insert(nonce_id)
+                }
                 Call::Sign(call) if index >= first_index => {
                     _ = repeats.entry(call.session_id.clone()).or_insert(Call::Sign(call))
                 }
@@ -206,6 +218,7 @@ impl Simulation {
             }
         }
         self.resolve_calls(repeats.into_values());
+        releases.retain(|nonce_id, _| !released_ids.contains(nonce_id));
         self.resolve_calls(releases.into_values());
         self.check_quiescence();
     }

@@ -217,6 +217,26 @@ fn release_reaches_a_signer_that_was_partitioned() {
 }
 
 #[test]
+fn restarted_group_receives_its_undelivered_cancellations() {
+    for names in [&["team"][..], &["team", "region", "desk"]] {
+        let simulation = &mut start_simulation(create_spec());
+        reserve_nonce(simulation, "n");
+        simulation.inject_fault("team-1", 0, Fault::Partition);
+        simulation.run_for(Duration::from_secs(5));
+        simulation.execute_call(Call::ReleaseNonce { nonce_id: "n".into() }).unwrap();
+        // The reply to a later request shows only that the next level has the cancellation.
+        simulation.execute_call(create_reservation_call("later")).unwrap_err();
+        simulation.run_for(Duration::from_secs(10));
+        names.iter().for_each(|name| simulation.inject_fault(name, 0, Fault::Crash));
+        simulation.run_for(Duration::from_secs(1));
+        names.iter().for_each(|name| simulation.clear_faults(name, 0));
+        assert_eq!(simulation.read_metric("team-1", "issued_nonces:reserved"), 1);
+        simulation.clear_faults("team-1", 0);
+        simulation.check_quiescence();
+    }
+}
+
+#[test]
 fn reservation_beyond_the_quota_is_refused_and_evicts_nothing() {
     let mut spec = create_spec();
     spec.limits.max_reserved_nonces = 2;

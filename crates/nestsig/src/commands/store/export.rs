@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, Write};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use nestsig_node::coordinator::call::Culprit;
+use nestsig_node::coordinator::cancellation_log::LogRecord;
 use nestsig_node::coordinator::records::{
     CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
     SessionRecord, StoredRecord, decode_record,
@@ -62,6 +63,9 @@ impl LineWriter {
     }
 
     fn write_line(&mut self, Entry { key, value }: Entry) -> Result<()> {
+        if key.first() == Some(&LogRecord::KEY_PREFIX) {
+            return Ok(());
+        }
         if value == UNREADABLE_VALUE {
             self.unreadable_count += 1;
             eprintln!("record {key:?} is unreadable");
