@@ -14,8 +14,10 @@ a loss records only the top node's child, and the release of an unknown ID recor
 Rejected: recording that release as a consumption, which an old peer does not read before it confirms a reservation; cancelling without
 a record, which destroys a racing reservation; and a second record for the path, which costs a write and a read for good.
 
+[A later fix](bug-restarted-old-coordinator-misreads-release.md) gave the path a second record after all.
+
 **Cost** Six bytes per status. While releases are mixed, a nonce that a crashed coordinator never recorded keeps its quota until the release is
-repeated or its signers restart, which the upgrade's next step does. A coordinator of 8f30687 that was stopped or unreachable when such a record
+repeated or its signers restart, which the upgrade's next step does. A coordinator of 8f30687 that was stopped or unreachable when such a release
 was written still misreads it, as it does after a downgrade.
 
 **Tests** The scenario, and `only_a_recent_status_without_the_marker_is_from_an_old_peer`.

@@ -23,17 +23,16 @@ pub(super) struct FailedCheck {
 pub(super) fn open_reports(
     checks: &[(TaskId, FailedCheck)],
     audit_key: &AuditSecretKey,
-    has_old_peer: bool,
 ) -> Vec<CheckResult> {
     let mut losses: BTreeMap<_, (Culprit, Consumption)> = BTreeMap::new();
     let open_report = |check| {
         let Some(key) = FailedCheck::identify_loss(check) else {
-            return check.open_report(audit_key, has_old_peer);
+            return check.open_report(audit_key);
         };
         if let Some((culprit, loss)) = losses.get(&key) {
             return CheckResult::Lost(culprit.clone(), loss.clone());
         }
-        let result = check.open_report(audit_key, has_old_peer);
+        let result = check.open_report(audit_key);
         if let CheckResult::Lost(culprit, loss) = &result {
             losses.insert(key, (culprit.clone(), loss.clone()));
         }
@@ -49,16 +48,14 @@ impl FailedCheck {
         Some((self.id, fault.finding.child.as_deref()?, fault.report.as_ref()?))
     }
 
-    /// Opens the report, which takes a key exchange per level. If the coordinator `has_old_peer`, which
-    /// takes a recorded loss for one name, only the top node's child is recorded.
-    fn open_report(&self, audit_key: &AuditSecretKey, has_old_peer: bool) -> CheckResult {
+    /// Opens the report, which takes a key exchange per level.
+    fn open_report(&self, audit_key: &AuditSecretKey) -> CheckResult {
         let Some(suspicion) = self.inquiry.open_report(audit_key) else {
             return CheckResult::Unavailable(Blame::Awaited(None));
         };
         let mut culprit = suspicion.culprit;
         if self.is_loss {
-            let depth = if has_old_peer { 1 } else { culprit.path.len() };
-            let loss = Consumption::from_lost_path(&culprit.path[..depth]);
+            let loss = Consumption::from_lost_path(&culprit.path);
             return CheckResult::Lost(culprit, loss);
         }
         if suspicion.is_verdict {

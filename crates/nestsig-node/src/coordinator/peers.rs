@@ -23,7 +23,7 @@ const HEADER_BYTES: usize = 5;
 const ENTRY_BYTES: usize = 6;
 /// Keeps a status within every store's limit. A replica that is left out is not blamed.
 const MAX_ENTRY_COUNT: usize = 640;
-/// Says that the sender reads the record of a released ID without a reservation, and the path in a loss.
+/// Says that the sender reads the record of a released ID without a reservation.
 const RECORD_FORMAT_MARKER: [u8; ENTRY_BYTES] = *b"rec2\0\0";
 /// A peer without a status for this long has stopped, and no longer limits what is recorded.
 const OLD_PEER_LIFETIME: Duration = Duration::from_secs(10);
