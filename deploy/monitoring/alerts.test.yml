@@ -60,11 +60,11 @@ tests:
         eval_time: 8m
         exp_samples: [{ labels: '{alertname="NestsigSignerFrozen"}', value: 1 }]
 
-  - name: A quota of reserved nonces alerts at 90%, unless it is 0
+  - name: A quota of reserved nonces alerts at 80%, unless it is 0
     interval: 1m
     input_series:
       - { series: 'nestsig_nonce_quota{node="alice", kind="reserved"}', values: 100+0x20 }
-      - { series: 'nestsig_issued_nonces{node="alice", kind="reserved"}', values: 90+0x9 91+0x10 }
+      - { series: 'nestsig_issued_nonces{node="alice", kind="reserved"}', values: 80+0x9 81+0x10 }
       - { series: 'nestsig_nonce_quota{node="bob", kind="reserved"}', values: 0+0x20 }
       - { series: 'nestsig_issued_nonces{node="bob", kind="reserved"}', values: 0+0x20 }
     promql_expr_test:

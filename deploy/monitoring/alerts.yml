@@ -190,11 +190,12 @@ groups:
         annotations:
           summary: "The store's disk on {{ $labels.instance }} is 90% full, or will be full within 4 days"
       - alert: NestsigReservationQuotaFilling
-        expr: nestsig_issued_nonces{kind="reserved"} > 0.9 * nestsig_nonce_quota{kind="reserved"}
+        # Other trees' guarantees and other clients' shares can refuse a client from 7/8 * 15/16 = 82% on.
+        expr: nestsig_issued_nonces{kind="reserved"} > 0.8 * nestsig_nonce_quota{kind="reserved"}
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.node }} on {{ $labels.instance }} has used 90% of its quota of reserved nonces"
+          summary: "{{ $labels.node }} on {{ $labels.instance }} has used 80% of its quota of reserved nonces"
       - alert: NestsigOverloaded
         expr: rate(nestsig_answers_total{code="overloaded"}[1m]) > 0
         for: 5m
