@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nestsig_config::{AuditLogConfig, files};
@@ -15,6 +16,7 @@ use nestsig_node::machine::Metric;
 use nestsig_runtime::Dependency;
 use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, fallocate};
+use parking_lot::Mutex;
 use serde::Serialize;
 use time::UtcDateTime;
 use time::format_description::well_known::Iso8601;
@@ -26,6 +28,8 @@ const FORMAT_VERSION: u32 = 1;
 const LINE_PREFIX: &[u8] = br#"{"version":1,"time":"#;
 /// While this many entries wait for the disk, further ones fail.
 pub const MAX_QUEUED_ENTRIES: usize = 131_072;
+/// A write that takes longer counts as blocked.
+pub const MAX_WRITE_DURATION: Duration = Duration::from_secs(1);
 
 /// A handle to the log's thread.
 pub struct AuditLog {
@@ -56,6 +60,7 @@ struct Status {
     /// Indexed by whether the entries were written.
     finished_counts: [AtomicU64; 2],
     has_last_failed: AtomicBool,
+    write_started_at: Mutex<Option<Instant>>,
 }
 
 impl Status {
@@ -140,11 +145,17 @@ impl Dependency for AuditLog {
     fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         let [failed_count, written_count] =
             self.status.finished_counts.each_ref().map(|count| count.load(Relaxed) as f64);
-        let has_failed = self.status.has_last_failed.load(Relaxed).into();
+        let started_at = *self.status.write_started_at.lock();
+        let is_blocked = started_at.is_some_and(|time| time.elapsed() > MAX_WRITE_DURATION);
+        let is_failing = (is_blocked || self.status.has_last_failed.load(Relaxed)).into();
         metrics.extend([
             Metric::new("audit_log_entries_total", "Audit log entries written.", written_count),
             Metric::new("audit_log_failures_total", "Audit log entries not written.", failed_count),
-            Metric::new("audit_log_failing", "1 if the last audit log write failed.", has_failed),
+            Metric::new(
+                "audit_log_failing",
+                "1 if the last audit log write failed or is blocked.",
+                is_failing,
+            ),
         ]);
     }
 }
@@ -173,8 +184,10 @@ impl Writer {
         for first in receiver {
             batches.extend(std::iter::once(first).chain(receiver.try_iter()));
             lines.clear();
+            *status.write_started_at.lock() = Some(Instant::now());
             let result = (batches.iter().try_for_each(|batch| (batch.encode_lines)(&mut lines)))
                 .and_then(|()| self.write_lines(&lines));
+            *status.write_started_at.lock() = None;
             if let Err(error) = &result {
                 let file = self.config.file.display();
                 tracing::error!(%file, %error, "cannot write the audit log");

@@ -7,17 +7,16 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use nestsig_config::files;
+use nestsig_host::audit_log::MAX_WRITE_DURATION;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 /// Enough for about 12,000 lines. The file grows beyond it while its disk has space.
 const RESERVED_BYTES: u64 = 4 << 20;
-/// A write that takes longer counts as blocked.
-pub(super) const MAX_WRITE_DURATION: Duration = Duration::from_secs(1);
 
 pub(super) type Line = Arc<[u8]>;
 

@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use nestsig_api::{AuditEntry, AuditSink, HeldResult};
-use nestsig_host::audit_log::{AuditLog, MAX_QUEUED_ENTRIES, encode_line};
+use nestsig_host::audit_log::{AuditLog, MAX_QUEUED_ENTRIES, MAX_WRITE_DURATION, encode_line};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::audit_spool::{AuditSpool, Line, MAX_WRITE_DURATION};
+use super::audit_spool::{AuditSpool, Line};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A result waits this long for its line even if its deadline is sooner.
@@ -186,12 +186,8 @@ impl CallLog {
             return is_written;
         }
         tracing::error!("a write to the audit log exceeds {MAX_WRITE_DURATION:?}");
-        self.log.record_failure(0);
         self.progress.send_modify(|progress| progress.is_failing = true);
-        let is_written = write.await;
-        // It clears the metric even if the write ended just before `record_failure`.
-        self.log.append_lines(Vec::new()).await;
-        is_written
+        write.await
     }
 
     fn remove_lines(&self, line_count: usize) {

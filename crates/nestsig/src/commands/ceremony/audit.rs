@@ -59,5 +59,9 @@ fn open_sealed_report(directory: &NodeDirectory, report: &[u8]) -> Result<Culpri
     // A node further down may have an auditor of its own.
     let sealed_report =
         reason.is_none().then(|| export_sealed_slots(attempt_id, slots, path.len()).into());
-    Ok(Culprit { path, reason: reason.map_or(UNDISCLOSED, Reason::as_str).into(), sealed_report })
+    let reason = match reason {
+        Some(Reason::DeadlineTooShort) => "late",
+        reason => reason.map_or(UNDISCLOSED, Reason::as_str),
+    };
+    Ok(Culprit { path, reason: reason.into(), sealed_report })
 }
