@@ -2,7 +2,7 @@
 //!
 //! A report takes longer to seal than a partial signature takes to compute. Failures that many
 //! nodes have at once, a lost pooled nonce or a full quota, are therefore sealed at a limited rate.
-//! A restart can lose every reserved nonce, so equal losses under one attempt ID share a report.
+//! A restart can lose every reserved nonce, so equal losses under one attempt ID share a few reports.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
@@ -17,7 +17,7 @@ use crate::hash::hash_parts;
 use crate::machine::{Action, LinkId, Metric, StateMachine, create_timed_job};
 use crate::report::{Finding, Reason, create_blank_report, is_blank_report, seal_report};
 use crate::token_bucket::TokenBucket;
-use crate::wire::{ChildRecord, Failure, NonceState, Report, RequestHeader};
+use crate::wire::{ChildRecord, Failure, NonceId, NonceState, Report, RequestHeader};
 
 /// About one millisecond of sealing.
 const MAX_REPORTS_PER_JOB: usize = 8;
@@ -68,12 +68,19 @@ impl UnsealedFailure {
     }
 
     /// Returns a seed that is equal only for reports with equal contents.
-    fn derive_seed(&self, secret: &[u8; 32]) -> [u8; 32] {
+    ///
+    /// A group's reports differ by their paths, so a signer's must differ too (promise 5). The node that has lost
+    /// `nonce_id` therefore picks a variant, of which each is a quarter as likely as the one before.
+    fn derive_seed(&self, secret: &[u8; 32], nonce_id: &NonceId) -> [u8; 32] {
         let FailedRequest { header, enrollment, .. } = &self.request;
         let audit_key = enrollment.as_ref().map(|enrollment| enrollment.audit_key.to_bytes());
         let inner = self.inner.as_ref().map_or(&[][..], |inner| inner.as_slice());
         let (audit_key, finding) = (audit_key.unwrap_or_default(), self.finding.encode());
-        let parts = [&secret[..], &header.attempt_id, &audit_key, &finding, inner];
+        let digest =
+            hash_parts("nestsig/loss-report-variant", &[secret, &header.attempt_id, nonce_id]);
+        let bits = u64::from_be_bytes(std::array::from_fn(|index| digest[index]));
+        let variant = [if inner.is_empty() { bits.leading_zeros() as u8 / 2 } else { 0 }];
+        let parts = [&secret[..], &header.attempt_id, &audit_key, &finding, &variant, inner];
         hash_parts("nestsig/loss-report-seed", &parts)
     }
 
@@ -149,7 +156,8 @@ impl<T> Parents<T> {
         let request = FailedRequest { link, header, deadline, enrollment, may_be_reserved: true };
         let mut failure =
             UnsealedFailure { request, is_retryable, loss_seed: None, finding, inner };
-        failure.loss_seed = is_loss.then(|| failure.derive_seed(&self.reservation_id_key));
+        failure.loss_seed =
+            is_loss.then(|| failure.derive_seed(&self.reservation_id_key, &query.key.1));
         self.queue_failure(failure);
     }
 

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nestsig_node::enrollment::Enrollments;
@@ -282,4 +283,18 @@ fn signer_can_fail_commits_in_every_way_that_a_group_does() {
         get_failure_flags(&mut network, ParentRecord::Commit { header, is_reserved: false })
     }));
     assert_eq!([flags[0], flags[flags.len() - 1]], [Some((true, false)), Some((true, true))]);
+}
+
+#[test]
+fn losses_under_one_attempt_id_get_several_reports_as_at_a_group() {
+    let mut network = Network::start();
+    for byte in 1..=200 {
+        let header = RequestHeader { attempt_id: [1; 16], ..network.create_header() };
+        network.send_records(&[ParentRecord::Check { header, nonce_id: [byte; 16] }]);
+    }
+    let reports = BTreeSet::from_iter(network.iter_records().filter_map(|record| match record {
+        ChildRecord::Loss { report, .. } => Some(report),
+        _ => None,
+    }));
+    assert!((2..10).contains(&reports.len()), "{} distinct reports", reports.len());
 }
