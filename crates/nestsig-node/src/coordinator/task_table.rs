@@ -14,7 +14,7 @@ use super::task::Task;
 use super::timer_batches::TimerBatches;
 use crate::control::memory::{MemoryBudget, Permit};
 use crate::machine::Metric;
-use crate::wire::AttemptId;
+use crate::wire::{AttemptId, KeyBytes};
 
 /// A call may expire this much before its deadline, so that the calls of a batch share a timer.
 const DEADLINE_TOLERANCE: Duration = Duration::from_millis(2);
@@ -62,7 +62,7 @@ struct Entry {
     role: Role,
 }
 
-/// Of the calls with one session ID and tree, only one runs at a time. The others share its culprits.
+/// Of the calls with one session ID and tree key, only one runs at a time. The others share its culprits.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
     Independent,
@@ -86,8 +86,8 @@ pub(super) struct TaskTable {
 }
 
 impl TaskTable {
-    pub(super) fn hash_session(&self, session_id: &str, tree: &str) -> u64 {
-        self.id_hasher.hash_one((session_id, tree))
+    pub(super) fn hash_session(&self, session_id: &str, tree_key: &KeyBytes) -> u64 {
+        self.id_hasher.hash_one((session_id, tree_key))
     }
 
     /// Adds a task, and returns its ID and whether it must wait for an earlier one with its `session_hash`.

@@ -20,23 +20,20 @@ const MAX_TAG_COUNT: usize = 16;
 
 /// The processes with replica tags that have answered at one address, latest first. It outlasts the links.
 #[derive(Debug, Default)]
-pub(super) struct TagHistory(VecDeque<ReplicaId>);
+pub(super) struct TagHistory {
+    replica_ids: VecDeque<ReplicaId>,
+    /// Whether the latest process came from another address. The one that it has replaced may then have
+    /// moved too, if both run on copies of one machine.
+    has_moved: bool,
+}
 
 impl TagHistory {
-    pub(super) fn record_announcement(&mut self, announcement: Announcement) {
-        if announcement.capabilities.contains(Capabilities::REPLICA_TAGS) {
-            self.0.retain(|known| *known != announcement.replica_id);
-            self.0.push_front(announcement.replica_id);
-            self.0.truncate(MAX_TAG_COUNT);
-        }
-    }
-
     pub(super) fn get_latest_installation_id(&self) -> Option<InstallationId> {
-        self.0.front().map(get_installation_id)
+        self.replica_ids.front().map(get_installation_id)
     }
 
     fn get_latest_tag(&self) -> Option<ReplicaTag> {
-        self.0.front().map(get_replica_tag)
+        self.replica_ids.front().map(get_replica_tag)
     }
 
     fn is_latest(&self, tag: ReplicaTag) -> bool {
@@ -46,9 +43,11 @@ impl TagHistory {
     /// Returns whether the latest process is a restart of an earlier one with `tag`.
     fn is_restarted(&self, tag: ReplicaTag) -> bool {
         let installation_id = self.get_latest_installation_id();
-        self.0.iter().skip(1).any(|earlier| {
-            get_replica_tag(earlier) == tag && Some(get_installation_id(earlier)) == installation_id
-        })
+        !self.has_moved
+            && self.replica_ids.iter().skip(1).any(|earlier| {
+                get_replica_tag(earlier) == tag
+                    && Some(get_installation_id(earlier)) == installation_id
+            })
     }
 }
 
@@ -66,6 +65,27 @@ enum Candidacy {
 }
 
 impl ReplicaSet {
+    /// Notes which process answers at the address of `peer`, whose hello has arrived.
+    pub(super) fn record_process(&mut self, peer: PeerId) {
+        let announcement = self[peer].link.handshake.announcement();
+        let Some(Announcement { replica_id, .. }) =
+            announcement.filter(|_| self[peer].supports(Capabilities::REPLICA_TAGS))
+        else {
+            return;
+        };
+        if self[peer].tags.replica_ids.front() == Some(&replica_id) {
+            return;
+        }
+        // A removed address counts too.
+        let has_moved =
+            self.list_peers().any(|other| self[other].tags.replica_ids.contains(&replica_id));
+        let tags = &mut self[peer].tags;
+        tags.replica_ids.retain(|known| *known != replica_id);
+        tags.replica_ids.push_front(replica_id);
+        tags.replica_ids.truncate(MAX_TAG_COUNT);
+        tags.has_moved = has_moved;
+    }
+
     /// Returns the replica that is most likely to hold `nonce`.
     pub(super) fn find_holder(&self, nonce: &ChildNonce) -> PeerId {
         if nonce.generation.is_some() {
@@ -114,19 +134,10 @@ impl ReplicaSet {
         let is_identified = replica.is_connected() && replica.supports(Capabilities::REPLICA_TAGS);
         match (replica.tags.is_latest(tag), is_identified) {
             (true, _) => Candidacy::Issuer,
-            _ if replica.tags.is_restarted(tag) && !self.has_moved(peer) => Candidacy::Successor,
+            _ if replica.tags.is_restarted(tag) => Candidacy::Successor,
             (false, false) => Candidacy::Unidentified,
             (false, true) => Candidacy::OtherProcess,
         }
-    }
-
-    /// Returns whether the process of `peer` has also answered at another address of its child. The one
-    /// that it has replaced may then have moved too, if both run on copies of one machine.
-    fn has_moved(&self, peer: PeerId) -> bool {
-        let siblings = self.get_child(peer).peers.iter().filter(|sibling| **sibling != peer);
-        siblings
-            .flat_map(|sibling| &self[*sibling].tags.0)
-            .any(|replica_id| self[peer].tags.0.front() == Some(replica_id))
     }
 
     fn compute_wildcard(&self, peer: PeerId) -> ReplicaTag {
