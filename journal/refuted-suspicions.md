@@ -20,3 +20,4 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | A child whose link keeps reopening is `late`, without a record. | It is alive, and it is named by the deadline. |
 | `store recover` after a partial snapshot may store the losing insertion of a deleted key. | An accepted loss may change what an ID answers. |
 | A block that no voter can read also fails the reads that are merged with it. | The store tolerates damage to a minority, and those reads fail instead of answering wrongly. |
+| A collection of bookmarks over slow links may exceed its limit of 1.5 s. | The limit only makes calls fail instead of waiting. The collection continues, and the store is served when it ends. |
