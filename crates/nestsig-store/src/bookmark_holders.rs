@@ -54,7 +54,9 @@ impl BookmarkHolders {
     }
 
     pub(crate) fn set_status(&mut self, status: HolderStatus) {
-        self.status = status;
+        // New addresses that have yet to answer may lead to the same replicas.
+        let has_holders = status.has_holders.or(self.status.has_holders);
+        self.status = HolderStatus { has_holders, ..status };
         self.update_confirmation();
     }
 

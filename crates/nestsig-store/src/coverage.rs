@@ -187,6 +187,10 @@ impl CoverageTracker {
         if timeout(FILE_TIMEOUT, confirmation).await.is_err() {
             self.update_holders(BookmarkHolders::skip_file);
         }
+        if self.store.has_lossy_failover() {
+            // A peer collects once after a promotion. If the server still answers, that is yet to come.
+            self.store.read_identity().await?;
+        }
         Ok(())
     }
 

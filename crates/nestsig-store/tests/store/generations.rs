@@ -367,3 +367,12 @@ async fn own_bookmark_that_a_resumed_process_has_overtaken_refuses_its_store() {
     gate.submit_bookmarks(0, &lost_bookmarks);
     store.assert_refused(&gate).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn file_does_not_replace_children_whose_addresses_have_changed() {
+    let store = Arc::new(Deployment { has_lossy_failover: true, ..Deployment::default() });
+    let gate = store.start_gate().await;
+    store.are_children_unreachable.store(true, Ordering::SeqCst);
+    gate.set_holder_status(HolderStatus::default());
+    store.insert_through(&gate).await.unwrap_err();
+}
