@@ -17,6 +17,7 @@ before the link returned.
    so devices and earlier releases answer it correctly, and a group's reply has a signer's format and values.
 3. The write that releases an ID, records a query's loss or records a failed session with a reserved nonce also appends an entry to a log in the store. Every coordinator
    scans the log each second, repeats the cancellations of the IDs that the store shows as ended, and writes a checkpoint after their confirmation.
+   It takes an entry only at the second scan that finds it. The first version did not, and could skip a concurrent write that became visible later.
 
 Rejected:
 
@@ -31,7 +32,7 @@ Not covered: a signed session logs nothing, since it leaves no parts. If its ID 
 restart loses that cancellation, a query or release of the ID frees it. The same holds for the release of an expired ID, which writes nothing. A group of 8f30687
 confirms what it has only received.
 
-**Cost** No sync before an answer. A batch of releases adds one record to its write, and a second one a second or two later, in a write of its own. Without
+**Cost** No sync before an answer. A batch of releases adds one record to its write, and a second one a few seconds later, in a write of its own. Without
 retention both stay. Each logged cancellation is sent at least twice. A link with cancellations carries up to 10 more queries per second. An unreachable
 replica takes up to about 26 MiB (calculated) instead of 12, and now at each of its ancestors. Each pass scans at most one page per coordinator run that has logged, besides the new entries.
 

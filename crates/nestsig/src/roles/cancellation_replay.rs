@@ -13,7 +13,7 @@ use nestsig_node::coordinator::cancellation_log::{
 };
 use nestsig_node::coordinator::records::decode_record;
 use nestsig_node::coordinator::{Coordinator, StoreOperation, has_nonce_id_ended};
-use nestsig_runtime::Handle;
+use nestsig_runtime::{Dependency, Handle};
 use nestsig_store::SCAN_PAGE_KEYS;
 use tokio::time::sleep;
 
@@ -29,6 +29,9 @@ const MAX_IDS_PER_READ: usize = 1024;
 pub(super) struct CancellationReplay {
     store: Arc<StoreAdapter>,
     handle: Handle<Coordinator>,
+    /// By run ID, the number of the latest new entry in the previous scan. Concurrent writes can become visible in
+    /// any order, so a later one waits for the next scan.
+    scanned_numbers: HashMap<u64, u64>,
     /// By run ID, the number of the latest entry whose cancellations the machine has.
     repeated_numbers: HashMap<u64, u64>,
     /// The repeated entries that lack a checkpoint, with the index that the signers must confirm for them.
@@ -37,14 +40,15 @@ pub(super) struct CancellationReplay {
 
 impl CancellationReplay {
     pub(super) fn new(store: Arc<StoreAdapter>, handle: Handle<Coordinator>) -> Self {
-        Self { store, handle, repeated_numbers: HashMap::new(), unconfirmed: VecDeque::new() }
+        let (scanned_numbers, repeated_numbers, unconfirmed) = Default::default();
+        Self { store, handle, scanned_numbers, repeated_numbers, unconfirmed }
     }
 
     pub(super) async fn run_passes(mut self) -> Infallible {
         loop {
             let mut pause = MIN_PASS_INTERVAL;
             // The store itself reports why it is not ready.
-            if self.store.get_gate().is_open() {
+            if self.store.is_ready() {
                 match self.run_pass().await {
                     Ok(scan_duration) => pause = pause.max(scan_duration * SCAN_PAUSE_FACTOR),
                     Err(error) => tracing::debug!(%error, "cannot replay the cancellation log"),
@@ -60,6 +64,9 @@ impl CancellationReplay {
         let mut keys = self.list_new_entries().await?;
         let scan_duration = started_at.elapsed();
         keys.reverse();
+        let scanned_numbers = keys.iter().map(|key| (key.run_id, key.number)).collect();
+        keys.retain(|key| self.scanned_numbers.get(&key.run_id) >= Some(&key.number));
+        self.scanned_numbers = scanned_numbers;
         for run in keys.chunk_by(|left, right| left.run_id == right.run_id) {
             for entries in run.chunks(MAX_ENTRIES_PER_CHECKPOINT) {
                 self.repeat_entries(entries).await?;
