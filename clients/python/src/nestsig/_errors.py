@@ -23,7 +23,7 @@ class FailedError(NestsigError):
 
 
 class NonceLostError(FailedError):
-    """A restart erased the session's reserved nonce."""
+    """The session's reserved nonce is lost, or its one attempt gave no result."""
 
     code = "nonce_lost"
 

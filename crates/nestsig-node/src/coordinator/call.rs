@@ -147,7 +147,7 @@ pub enum ReservationState {
     Live,
     /// A node did not answer, and none reported a loss.
     Unknown,
-    /// A restart erased a part.
+    /// A holder no longer has its part, for example after a restart.
     Lost,
     /// The session with this ID consumed it.
     Consumed(String),

@@ -67,21 +67,31 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
-    /// Dials the new witnesses, and ends the incarnations at those that `addresses` lacks.
+    /// Dials the new addresses, and ends the incarnations at the witnesses that `addresses` lacks.
+    ///
+    /// A witness with a new address keeps its incarnation, as in any reconnection.
     pub(super) fn configure(&mut self, mut addresses: Vec<WitnessAddress>) {
-        for peer in Vec::from_iter(self.peers.keys().copied()) {
-            if addresses.extract_if(.., |new| new == self.peers[&peer].address()).count() == 0 {
-                self.erase_nonces(peer, ErasureCause::WitnessRemoved);
-                self.peers.remove(&peer);
-                self.link_actions.push(Action::Disconnect { peer });
+        let mut changed_ids = Vec::from_iter(self.peers.keys().copied());
+        changed_ids.retain(|id| {
+            addresses.extract_if(.., |new| new == self.peers[id].address()).count() == 0
+        });
+        for id in changed_ids {
+            self.link_actions.push(Action::Disconnect { peer: id });
+            let name = &self.peers[&id].address().name;
+            let new_address = addresses.extract_if(.., |new| new.name == *name).next();
+            if new_address.is_none() {
+                self.erase_nonces(id, ErasureCause::WitnessRemoved);
+            }
+            if let Some((mut peer, address)) = self.peers.remove(&id).zip(new_address) {
+                peer.set_address(address);
+                let new_id = self.dial_peer(peer);
+                if self.active_id == Some(id) {
+                    self.active_id = Some(new_id);
+                }
             }
         }
-        for witness in addresses {
-            let (peer, WitnessAddress { name, address }) =
-                (PeerId(self.peer_count), witness.clone());
-            self.peer_count += 1;
-            self.peers.insert(peer, WitnessPeer::new(witness));
-            self.link_actions.push(Action::Connect { peer, name, address });
+        for address in addresses {
+            self.dial_peer(WitnessPeer::new(address));
         }
         self.set_settings_digest(self.settings_digest);
     }
@@ -261,6 +271,16 @@ impl Witnesses {
                 Metric::new(name, help, value.into()).with_label("witness", &peer.address().name)
             }));
         }
+    }
+
+    /// Inserts `peer` under a new ID, so that no event of a previous link reaches it.
+    fn dial_peer(&mut self, peer: WitnessPeer) -> PeerId {
+        let (id, WitnessAddress { name, address }) =
+            (PeerId(self.peer_count), peer.address().clone());
+        self.peer_count += 1;
+        self.peers.insert(id, peer);
+        self.link_actions.push(Action::Connect { peer: id, name, address });
+        id
     }
 
     fn get_active(&self) -> Option<&WitnessPeer> {
