@@ -3,8 +3,12 @@
 //! Raft excludes that unless a whole quorum has lost data, as when the disk and the configuration
 //! of a former only voter are restored. Such a quorum resumes in a random term (see `guard`), so
 //! log IDs distinguish its entries from those of the history that it lacks.
+//!
+//! The histories of two stores always conflict. A conflict therefore stops a member only if the other
+//! side has shown the same store ID, and a member knows its ID before it has a history.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
@@ -13,6 +17,8 @@ use tokio::sync::watch;
 
 use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
+use crate::guard::check_store_id;
+use crate::storage::StoreId;
 use crate::storage::state_machine::Applied;
 use crate::types::LogId;
 
@@ -79,11 +85,25 @@ impl History {
 /// Compares a member's history with what other members send, and holds the reason why it stopped.
 #[derive(Default)]
 pub(crate) struct ForkDetector {
+    /// The store to which `history` belongs.
+    pub(crate) store_id: Arc<OnceLock<StoreId>>,
     pub(crate) history: Mutex<History>,
     divergence: watch::Sender<Option<String>>,
 }
 
 impl ForkDetector {
+    /// Adopts the `history` of a disk. Fails if an earlier disk of this process had another `store_id`.
+    pub(crate) fn load_history(&self, store_id: Option<StoreId>, history: History) -> Result<()> {
+        check_store_id(store_id, store_id.map(|id| *self.store_id.get_or_init(|| id)))?;
+        *self.history.lock() = history;
+        Ok(())
+    }
+
+    /// Returns whether `store_id` is known, and is this member's.
+    pub(crate) fn is_same_store(&self, store_id: Option<StoreId>) -> bool {
+        store_id.is_some() && store_id.as_ref() == self.store_id.get()
+    }
+
     /// Stops the member permanently, and returns the error that says so.
     pub(crate) fn report_divergence(&self, reason: String) -> ReplicationError {
         self.divergence.send_modify(|first_reason| {
@@ -102,13 +122,17 @@ impl ForkDetector {
         ReplicationError::Diverged(self.get_divergence().unwrap_or_default())
     }
 
-    /// After a fork, the side that lacks a membership change stops, or else both do. An error means
-    /// that the caller must stop.
-    pub(crate) fn check_caller(&self, caller: &History) -> Result<()> {
+    /// After a fork, the side that lacks a membership change stops, or else both do.
+    /// [`ReplicationError::Diverged`] means that the caller must stop.
+    pub(crate) fn check_caller(&self, store_id: Option<StoreId>, caller: &History) -> Result<()> {
         let own = self.history.lock();
         let conflict = (caller.last_log_id.filter(|log_id| own.contradicts(*log_id)))
             .or(own.last_log_id.filter(|log_id| caller.contradicts(*log_id)));
         let Some(reason) = conflict.map(describe_conflict) else { return Ok(()) };
+        if !self.is_same_store(store_id) {
+            let message = "the call has a conflicting history, and lacks this member's store ID";
+            return Err(ReplicationError::from_unavailable(message));
+        }
         if own.membership_index <= caller.membership_index {
             self.report_divergence(reason.clone());
         }

@@ -300,9 +300,6 @@ impl Member {
             phase: Phase::Rejoining,
             state: storage.read_consensus_state().await?,
         });
-        if let Some(store_id) = status.store_id {
-            self.peers.store_id.get_or_init(|| store_id);
-        }
         *self.state.write() = State::Rejoining(status.clone());
         Ok(status)
     }

@@ -37,18 +37,18 @@ pub(crate) fn create_handler(member: Arc<Member>) -> Handler {
 async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Responses> {
     let build_first_request_error = || build_sequence_error("the first request of a call");
     let first_frame = frames.next().await.ok_or_else(build_first_request_error)?;
-    let (request, extension) = parse_request(&member, &first_frame)?;
+    let (Envelope { store_id, request, .. }, extension) = parse_request(&member, &first_frame)?;
     let (history, follower) = match extension {
         Some(Extension::History(history)) => (Some(history), None),
         Some(Extension::FollowerVote(follower)) => (None, Some(follower)),
         None => (None, None),
     };
-    history.iter().try_for_each(|history| member.fork_detector.check_caller(history))?;
+    history.iter().try_for_each(|history| member.fork_detector.check_caller(store_id, history))?;
     if let Err(error) = member.check_not_diverged() {
         let (Request::GetStatus, Some(_)) = (request, history) else { return Err(error) };
         // The other members' guards need an answer, and must treat this disk as lost.
         let status = Status {
-            store_id: None,
+            store_id: member.peers.store_id.get().copied(),
             phase: Phase::Rejoining,
             applied_log_id: None,
             state: Default::default(),
@@ -57,7 +57,7 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
     }
 
     let receiver = member.clone();
-    let requests = frames.map(move |frame| Ok(parse_request(&receiver, &frame)?.0)).boxed();
+    let requests = frames.map(move |frame| Ok(parse_request(&receiver, &frame)?.0.request)).boxed();
     let response = match request {
         Request::GetStatus => Response::Status(member.get_status().await?),
         Request::Execute { operation, may_relay: true } => {
@@ -134,7 +134,7 @@ fn insert_for_follower(
     stream::select(notice, outcome.into_stream()).boxed()
 }
 
-fn parse_request(member: &Member, frame: &[u8]) -> Result<(Request, Option<Extension>)> {
+fn parse_request(member: &Member, frame: &[u8]) -> Result<(Envelope, Option<Extension>)> {
     let version: u32 = decode(frame)?;
     if version != PROTOCOL_VERSION {
         let message = format!("protocol version is {version}, expected {PROTOCOL_VERSION}");
@@ -177,7 +177,7 @@ fn parse_request(member: &Member, frame: &[u8]) -> Result<(Request, Option<Exten
         return Err(ReplicationError::Invalid(message));
     }
 
-    Ok((request, extension))
+    Ok((Envelope { version, store_id, target_id, request }, extension))
 }
 
 fn append_entries(

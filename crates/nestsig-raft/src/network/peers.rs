@@ -18,7 +18,7 @@ use super::message::{
 use crate::config::{MemberAddresses, MemberId};
 use crate::error::{ReplicationError, Result};
 use crate::generation::GenerationCounter;
-use crate::history::ForkDetector;
+use crate::history::{ForkDetector, History};
 use crate::quorum_pair::FollowerVote;
 use crate::storage::StoreId;
 use crate::types::{Membership, decode, encode, get_addresses};
@@ -30,7 +30,8 @@ pub(crate) struct Peers {
     configured_addresses: MemberAddresses,
     /// From the latest membership seen.
     replicated_addresses: Mutex<MemberAddresses>,
-    pub(crate) store_id: OnceLock<StoreId>,
+    /// Shared with `fork_detector`.
+    pub(crate) store_id: Arc<OnceLock<StoreId>>,
     /// Whether this process has had a current log, which shows that its disk is not an old one.
     pub(crate) has_been_current: AtomicBool,
     pub(crate) generations: GenerationCounter,
@@ -55,7 +56,7 @@ impl Peers {
             transport,
             configured_addresses: addresses,
             replicated_addresses: Mutex::default(),
-            store_id: OnceLock::new(),
+            store_id: Arc::default(),
             has_been_current: AtomicBool::new(false),
             generations: GenerationCounter::default(),
             #[cfg(test)]
@@ -65,7 +66,11 @@ impl Peers {
     }
 
     pub(crate) fn with_fork_detector(self, fork_detector: Arc<ForkDetector>) -> Self {
-        Self { fork_detector: Some(fork_detector), ..self }
+        Self {
+            store_id: fork_detector.store_id.clone(),
+            fork_detector: Some(fork_detector),
+            ..self
+        }
     }
 
     pub(crate) fn set_membership(&self, membership: &Membership) {
@@ -86,13 +91,22 @@ impl Peers {
         requests: impl Stream<Item = Request> + Send + 'static,
         follower: Option<FollowerVote>,
     ) -> Result<BoxStream<'static, Result<Response>>> {
+        let extension = follower.map(Extension::FollowerVote).or_else(|| {
+            Some(Extension::History(self.fork_detector.as_ref()?.history.lock().clone()))
+        });
+        self.open_stream_with_extension(target_id, requests, extension).await
+    }
+
+    async fn open_stream_with_extension(
+        &self,
+        target_id: MemberId,
+        requests: impl Stream<Item = Request> + Send + 'static,
+        mut extension: Option<Extension>,
+    ) -> Result<BoxStream<'static, Result<Response>>> {
         let address = self.get_addresses().remove(&target_id).ok_or_else(|| {
             ReplicationError::Unavailable(format!("member {target_id} has no known address"))
         })?;
         let store_id = self.store_id.get().copied();
-        let mut extension = follower.map(Extension::FollowerVote).or_else(|| {
-            Some(Extension::History(self.fork_detector.as_ref()?.history.lock().clone()))
-        });
         let frames = tokio_stream::StreamExt::map_while(requests, move |request| {
             let envelope = Envelope { version: PROTOCOL_VERSION, store_id, target_id, request };
             match extension.take() {
@@ -116,6 +130,14 @@ impl Peers {
         if let (Err(ReplicationError::Diverged(reason)), Some(detector)) =
             (&response, &self.fork_detector)
         {
+            // A member of release 8f30687 compares histories even before it has read its store ID.
+            let store_id =
+                run_with_timeout(STATUS_TIMEOUT, self.request_store_id(target_id)).await?;
+            if !detector.is_same_store(store_id) {
+                return Err(ReplicationError::Unavailable(format!(
+                    "member {target_id} has a conflicting history, and lacks this member's store ID"
+                )));
+            }
             return Err(ReplicationError::from_unavailable(
                 detector.report_divergence(reason.clone()),
             ));
@@ -123,6 +145,17 @@ impl Peers {
         // Dropping an HTTP/2 stream before its end resets it.
         responses.next().await;
         response
+    }
+
+    /// Sends an empty history, which conflicts with none. A diverged member answers no call without one.
+    async fn request_store_id(&self, target_id: MemberId) -> Result<Option<StoreId>> {
+        let requests = stream::once(ready(Request::GetStatus));
+        let extension = Some(Extension::History(History::default()));
+        let mut responses = self.open_stream_with_extension(target_id, requests, extension).await?;
+        match responses.next().await {
+            Some(Ok(Response::Status(status))) => Ok(status.store_id),
+            _ => Ok(None),
+        }
     }
 
     pub(crate) async fn send_request(
@@ -205,12 +238,16 @@ impl Peers {
                 }
             }
         }
+        let is_new_store =
+            statuses.values().all(|result| matches!(result, Ok(Status { store_id: None, .. })));
+        let advice = if is_new_store { "; a new store needs `nestsig store init`" } else { "" };
         let details = statuses.into_iter().map(|(member_id, result)| match result {
-            Ok(_) => format!("member {member_id}: empty directory"),
+            Ok(Status { store_id: None, .. }) => format!("member {member_id}: empty directory"),
+            Ok(_) => format!("member {member_id}: no usable copy of its store"),
             Err(error) => format!("member {member_id}: {error}"),
         });
         Err(ReplicationError::Unavailable(format!(
-            "no reachable member holds a store ({}); a new store needs `nestsig store init`",
+            "no reachable member holds a store ({}){advice}",
             details.collect::<Vec<_>>().join("; ")
         )))
     }

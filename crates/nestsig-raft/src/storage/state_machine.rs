@@ -92,7 +92,8 @@ impl StateMachine {
         }
         let applied = database.decode_metadata(APPLIED_KEY)?.unwrap_or_default();
         let history: History = database.decode_metadata(HISTORY_KEY)?.unwrap_or_default();
-        *fork_detector.history.lock() = history.align_with(&applied);
+        let store_id = database.decode_metadata(STORE_ID_KEY)?;
+        fork_detector.load_history(store_id, history.align_with(&applied))?;
         if let Some(Some(reason)) = database.decode_metadata(DIVERGENCE_KEY)? {
             fork_detector.report_divergence(reason);
         }

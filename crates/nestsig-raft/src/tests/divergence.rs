@@ -1,12 +1,24 @@
 //! Members whose records contradict the store.
 
+use std::sync::Arc;
+
+use futures::StreamExt;
 use nestsig_store::rocks::Durability;
 use nestsig_store::testing::{generate_entry, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore};
 
 use super::cluster::{Cluster, DiskImage};
-use crate::simulation::network::create_addresses;
+use crate::error::{ReplicationError, Result};
+use crate::history::ForkDetector;
+use crate::member::Member;
+use crate::network::Handler;
+use crate::network::message::{Envelope, Extension, Phase, Request, Response, Status};
+use crate::network::peers::Peers;
+use crate::simulation::network::{Endpoint, create_addresses};
+use crate::storage::StoreId;
 use crate::storage::disk::Change;
+use crate::types::{decode_prefix, encode};
+use crate::{MemberId, initialize_store};
 
 /// Checks that member 0 stops, keeps `entry`, and refuses calls even after a restart in isolation.
 async fn check_member_stops(cluster: &Cluster, entry: Entry, expected_text: &str) {
@@ -64,4 +76,105 @@ async fn snapshot_does_not_replace_a_different_record() {
 
     cluster.start_member(0).await;
     check_member_stops(&cluster, entry, "the leader has another value").await;
+}
+
+/// Gives the stopped member 1 a new store, and opens that without running the member.
+async fn open_member_of_other_store(cluster: &Cluster) -> Member {
+    cluster.write_disk(1, &DiskImage::new());
+    let config = cluster.get_config(1);
+    initialize_store(&config).unwrap();
+    let disk = Arc::new(config.database.clone());
+    let member = Member::new(config, cluster.create_endpoint(), disk);
+    member.open_storage().await.unwrap();
+    member
+}
+
+fn has_diverged(cluster: &Cluster, member_id: MemberId) -> bool {
+    cluster.get_store(member_id).member.check_not_diverged().is_err()
+}
+
+#[tokio::test]
+async fn caller_of_another_store_stops_nobody() {
+    let cluster = Cluster::create_running(3).await;
+    cluster.crash_members(&[1]).await;
+    let member = open_member_of_other_store(&cluster).await;
+    let error = member.peers.get_status(0).await.err().unwrap();
+    assert!(error.to_string().contains("different runs of `nestsig store init`"), "{error}");
+
+    // A starting member of release 8f30687 sends its history without its store ID.
+    let detector = Arc::<ForkDetector>::default();
+    *detector.history.lock() = member.fork_detector.history.lock().clone();
+    let peers = cluster.create_peers().with_fork_detector(detector.clone());
+    let error = peers.get_status(0).await.err().unwrap();
+    assert!(error.to_string().contains("conflicting history"), "{error}");
+
+    assert!(!has_diverged(&cluster, 0));
+    assert_eq!([&member.fork_detector, &detector].map(|side| side.get_divergence()), [None, None]);
+    cluster.insert_records(0, 0..1).await;
+    cluster.crash_all().await;
+}
+
+/// Returns a member that reports a conflict to every caller that has applied an entry.
+fn create_conflicting_handler(store_id: Option<StoreId>) -> Handler {
+    let empty_history = encode(&Extension::History(Default::default())).unwrap();
+    Arc::new(move |frames| {
+        let empty_history = empty_history.clone();
+        let create_response = move |frame: bytes::Bytes| {
+            let (Envelope { request, .. }, suffix) = decode_prefix(&frame).unwrap();
+            let response: Result<_> = match request {
+                Request::GetStatus if *suffix == *empty_history => Ok(Response::Status(Status {
+                    store_id,
+                    phase: Phase::Rejoining,
+                    applied_log_id: None,
+                    state: Default::default(),
+                })),
+                _ => Err(ReplicationError::Diverged("a conflict".to_owned())),
+            };
+            encode(&response).unwrap()
+        };
+        frames.map(create_response).boxed()
+    })
+}
+
+#[tokio::test]
+async fn reported_conflict_stops_the_caller_only_within_its_store() {
+    let cluster = Cluster::create_running(1).await;
+    let member = cluster.get_store(0).member.clone();
+    let own_id = *member.peers.store_id.get().unwrap();
+    let peers = Peers::new(cluster.create_endpoint(), create_addresses([1]))
+        .with_fork_detector(member.fork_detector.clone());
+    for (store_id, is_fork) in [(None, false), (Some(!own_id), false), (Some(own_id), true)] {
+        let endpoint = Endpoint::new(cluster.network.clone(), 1);
+        endpoint.register_handler(create_conflicting_handler(store_id));
+        assert!(peers.get_status(1).await.is_err());
+        assert_eq!(has_diverged(&cluster, 0), is_fork, "store ID {store_id:?}");
+    }
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn reopen_refuses_the_directory_of_another_store() {
+    let cluster = Cluster::create_running(3).await;
+    cluster.crash_all().await;
+    let image = cluster.read_disk(0);
+    let member = open_member_of_other_store(&cluster).await;
+    cluster.write_disk(1, &image);
+    let error = member.open_storage().await.err().unwrap();
+    assert!(error.to_string().contains("different runs of `nestsig store init`"), "{error}");
+}
+
+#[tokio::test]
+async fn store_init_is_advised_only_if_every_directory_is_empty() {
+    let cluster = Cluster::new(2);
+    let get_error = async || cluster.create_peers().poll_members().await.err().unwrap().to_string();
+    for member_id in 0..2 {
+        let error = get_error().await;
+        assert!(!error.contains("store init"), "{error}");
+        cluster.start_member(member_id).await;
+        let peers = cluster.create_peers();
+        wait_until("the member answers", async || peers.get_status(member_id).await.is_ok()).await;
+    }
+    let error = get_error().await;
+    assert!(error.contains("store init"), "{error}");
+    cluster.crash_all().await;
 }
