@@ -7,6 +7,7 @@ mod create;
 mod file;
 mod restore;
 mod source;
+mod staging;
 
 use std::io;
 use std::path::{Path, PathBuf};

@@ -1,21 +1,18 @@
 //! Creates or fills a store from backups.
 
-use std::ffi::OsString;
 use std::fs::{self, Permissions};
+use std::iter;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::{io, iter};
 
 use bytes::Bytes;
 
 use super::file::BackupReader;
+use super::staging::{create_staging_directory, move_store, remove_incomplete_store};
 use super::{BUFFER_BYTES, BackupError};
 use crate::postgres::PostgresImport;
 use crate::rocks::change_log::Change;
-use crate::rocks::directory::{
-    RESTORE_PREFIX, create_directory, lock_directory, remove_leftovers, sync_path,
-};
-use crate::rocks::watermark::WATERMARK_FILE_NAME;
+use crate::rocks::directory::{create_directory, lock_directory};
 use crate::rocks::{Database, Durability};
 use crate::{Entry, HORIZON_KEY, Horizon, OpenError, PostgresConfig, RocksConfig};
 
@@ -24,8 +21,8 @@ const IMPORT_BATCH_ENTRIES: usize = 1024;
 /// Creates an embedded store from a full backup followed by its incremental ones, and returns the
 /// number of records in those files.
 ///
-/// `store_directory` must be missing or empty, and may be the root of a volume. The store is built
-/// in a subdirectory, and an interrupted restore cannot be mistaken for a complete one.
+/// `store_directory` must be missing or empty, and may be the root of a volume. An interrupted
+/// restore cannot be mistaken for a complete one, and can be repeated.
 pub fn restore_backup(
     backup_files: &[impl AsRef<Path>],
     store_directory: &Path,
@@ -39,34 +36,19 @@ pub fn restore_backup(
         OpenError::Locked { .. } => output_exists(),
         error => error.into(),
     })?;
-    remove_leftovers(store_directory).map_err(convert_error)?;
-    if list_names(store_directory).map_err(convert_error)?.iter().any(|name| name != "lost+found") {
+    if !remove_incomplete_store(store_directory).map_err(convert_error)? {
         return Err(output_exists());
     }
     // The root of a volume may belong to another user.
     let _ = fs::set_permissions(store_directory, Permissions::from_mode(0o700));
-    let staging_directory = tempfile::Builder::new()
-        .prefix(RESTORE_PREFIX)
-        .tempdir_in(store_directory)
-        .map_err(convert_error)?;
-    load_records(&backup_files, staging_directory.path())?;
-    move_store(staging_directory.path(), store_directory).map_err(convert_error)?;
-    Ok(record_count)
-}
-
-fn list_names(directory: &Path) -> io::Result<Vec<OsString>> {
-    fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name())).collect()
-}
-
-/// The watermark goes last, because no store opens without it.
-fn move_store(source: &Path, destination: &Path) -> io::Result<()> {
-    let (watermark, others): (Vec<_>, Vec<_>) =
-        list_names(source)?.into_iter().partition(|name| name == WATERMARK_FILE_NAME);
-    for names in [others, watermark] {
-        names.iter().try_for_each(|name| fs::rename(source.join(name), destination.join(name)))?;
-        sync_path(destination)?;
+    let staging_directory = create_staging_directory(store_directory).map_err(convert_error)?;
+    let result = load_records(&backup_files, &staging_directory)
+        .and_then(|()| move_store(&staging_directory, store_directory).map_err(convert_error));
+    if result.is_err() {
+        // A repeat deletes whatever remains.
+        let _ = remove_incomplete_store(store_directory);
     }
-    Ok(())
+    result.map(|()| record_count)
 }
 
 /// Checks that `backup_files` are an intact full backup followed by its intact incremental ones,

@@ -32,7 +32,7 @@ use super::watermark::{StoredWatermark, read_watermark};
 use super::{Engine, OpenError};
 use crate::{HORIZON_KEY, Horizon, StoreError};
 
-pub(super) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
+pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 const REQUEST_EXTENSION: &str = "request";
 const INCOMPLETE_EXTENSION: &str = "incomplete";
 const READY_EXTENSION: &str = "ready";

@@ -9,6 +9,7 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
 use super::OpenError;
 use super::checkpoint::CHECKPOINT_DIRECTORY;
+use super::watermark::WATERMARK_FILE_NAME;
 use crate::DiskUsage;
 
 /// Starts the name of the subdirectory in which a restore builds the store.
@@ -17,7 +18,7 @@ pub(crate) const RESTORE_PREFIX: &str = "incomplete-restore-";
 pub(super) const LOG_COPY_PREFIX: &str = "log-copy-";
 
 /// Deletes what interrupted operations left in the locked `directory`, since no purge reaches it.
-pub(crate) fn remove_leftovers(directory: &Path) -> io::Result<()> {
+pub(super) fn remove_leftovers(directory: &Path) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let has_prefix = |prefix| entry.file_name().to_string_lossy().starts_with(prefix);
@@ -26,6 +27,26 @@ pub(crate) fn remove_leftovers(directory: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns the subdirectories of the restores in `directory` that have not finished.
+pub(crate) fn list_incomplete_restores(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    // A restore moves the watermark last.
+    if !directory.try_exists()? || directory.join(WATERMARK_FILE_NAME).try_exists()? {
+        return Ok(Vec::new());
+    }
+    let mut entries = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
+    entries.retain(|entry| entry.file_name().to_string_lossy().starts_with(RESTORE_PREFIX));
+    Ok(entries.iter().map(fs::DirEntry::path).collect())
+}
+
+/// Keeps the result of an interrupted restore from being opened, or replaced by an empty store.
+pub(super) fn check_no_incomplete_restore(directory: &Path) -> Result<(), OpenError> {
+    match list_incomplete_restores(directory) {
+        Ok(paths) if paths.is_empty() => Ok(()),
+        Ok(_) => Err(OpenError::IncompleteRestore { directory: directory.into() }),
+        Err(error) => Err(OpenError::from_io(directory, error)),
+    }
 }
 
 /// Durably creates `directory` and its missing ancestors with mode 0700.

@@ -17,7 +17,9 @@ use super::absent_keys::AbsentKeys;
 use super::change_log::{CHANGES_COLUMN_FAMILY, ChangeLog};
 use super::damaged_tables::{list_damaged_tables, mark_damaged_table};
 use super::deleted_files::{NewestLog, check_all_files, check_commit_files};
-use super::directory::{create_directory, lock_directory, remove_leftovers};
+use super::directory::{
+    check_no_incomplete_restore, create_directory, lock_directory, remove_leftovers,
+};
 use super::layout::{
     LocatedValue, RecordIterator, VALUES_COLUMN_FAMILY, decode_pointer, get_column_family,
     resolve_value,
@@ -26,7 +28,9 @@ use super::options::DatabaseOptions;
 use super::purge::{PurgeQueue, PurgeTarget, is_purge_pending};
 use super::recovery::{list_column_families, open_read_only, truncate_invalid_tails};
 use super::threads::prepare_threads;
-use super::watermark::{WATERMARK_FILE_NAME, Watermark, contains_store, read_watermark};
+use super::watermark::{
+    WATERMARK_FILE_NAME, Watermark, contains_created_store, contains_store, read_watermark,
+};
 use super::write_counter::{WriteCounter, decode_integer};
 use super::{OpenError, RECORDS_COLUMN_FAMILY, RecordBatch, RocksConfig};
 use crate::reserved::{FIRST_CLIENT_KEY, HORIZON_KEY};
@@ -101,9 +105,10 @@ impl Engine {
         let convert_io_error = |error| OpenError::from_io(directory, error);
         let convert_error = |error| OpenError::from_rocksdb(directory, error);
         prepare_threads().map_err(convert_io_error)?;
+        check_no_incomplete_restore(directory)?;
         if mode == OpenMode::CreateIfMissing {
             create_directory(directory).map_err(convert_io_error)?;
-        } else if !contains_store(directory)? {
+        } else if !contains_created_store(directory)? {
             return Err(OpenError::Missing { directory: directory.into() });
         }
         let directory_lock = lock_directory(directory)?;

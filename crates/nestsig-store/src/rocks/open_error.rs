@@ -18,6 +18,11 @@ pub enum OpenError {
          `nestsig store restore`; only for a new, empty store, run `nestsig store init`"
     )]
     Missing { directory: PathBuf },
+    #[error(
+        "{directory} holds an interrupted restore; repeat `nestsig store restore`, or empty the \
+         directory"
+    )]
+    IncompleteRestore { directory: PathBuf },
     #[error("{directory} already holds a record store")]
     AlreadyExists { directory: PathBuf },
     #[error("{directory} is not a nestsig record store: file {missing_file} is missing; {REMEDY}")]

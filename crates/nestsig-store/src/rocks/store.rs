@@ -11,8 +11,9 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
+use super::directory::check_no_incomplete_restore;
 use super::engine::OpenMode;
-use super::watermark::contains_store;
+use super::watermark::contains_created_store;
 use super::writer::{SharedState, Writer};
 use super::{Database, Durability, OpenError, RocksConfig, read_records, scan_keys};
 use crate::merged_requests::{MAX_QUEUED_REQUESTS, ReplySender, WriteRequest};
@@ -32,9 +33,10 @@ pub struct RocksStore {
 }
 
 impl RocksStore {
-    /// Creates an empty store in `directory`, which must not hold one.
+    /// Creates an empty store in `directory`, which must not hold one. Completes an interrupted call.
     pub fn create(directory: &Path) -> Result<(), OpenError> {
-        if contains_store(directory)? {
+        check_no_incomplete_restore(directory)?;
+        if contains_created_store(directory)? {
             return Err(OpenError::AlreadyExists { directory: directory.into() });
         }
         Database::open_or_create(&RocksConfig::new(directory), &[]).map(drop)

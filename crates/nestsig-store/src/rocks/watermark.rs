@@ -125,8 +125,18 @@ pub(super) fn parse_commit_number(batch: &[u8]) -> Option<u64> {
     prefix.strip_suffix(&[8])?.ends_with(COMMIT_NUMBER_KEY).then(|| u64::from_be_bytes(*number))
 }
 
-/// Returns whether `directory` holds a store, or the remains of one. An interrupted creation is
-/// neither.
+/// Returns whether `directory` holds a store that has reached its first commit, or the remains of one.
+///
+/// A creation ends by syncing that commit's number to the watermark and writing a table file. Until then the
+/// store may lack column families, and only a repeat of the creation opens it.
+pub(super) fn contains_created_store(directory: &Path) -> Result<bool, OpenError> {
+    let is_creation_incomplete = read_watermark(directory)
+        .is_ok_and(|watermark| watermark.has_write_counter && watermark.synced_commit == 0)
+        && list_numbered_files(directory, "sst").is_ok_and(|paths| paths.is_empty());
+    Ok(!is_creation_incomplete && contains_store(directory)?)
+}
+
+/// Returns whether `directory` holds a RocksDB database, or the remains of a store.
 pub(super) fn contains_store(directory: &Path) -> Result<bool, OpenError> {
     let convert_error = |error| OpenError::from_io(directory, error);
     let has_files =
