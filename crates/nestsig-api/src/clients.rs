@@ -25,8 +25,9 @@ impl ClientTable {
             .collect();
         let clients = configs.iter().map(|config| {
             let name: Arc<str> = config.name.to_string().into();
-            let trees =
-                config.trees.as_ref().map(|trees| trees.iter().map(ToString::to_string).collect());
+            let trees = config.trees.as_ref().map(|trees| {
+                trees.iter().chain(&config.removed_trees).map(ToString::to_string).collect()
+            });
             let readable_owners = config.read_records_of.iter().map(ToString::to_string).collect();
             let caller = Arc::new(Caller {
                 name: name.clone(),

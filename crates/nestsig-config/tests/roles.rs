@@ -83,6 +83,7 @@ fn coordinator_errors_name_their_cause() {
             ("\"compliance\"]", "\"legal\"]", "tree `custody`: unknown child `legal`"),
             ("\"compliance\"]", "\"alice\"]", "appears twice"),
             ("[\"custody\"]", "[\"other\"]", "client `payments`: unknown tree `other`"),
+            ("custody-0", "custody", "has `custody`, which is in [trees]"),
             ("\"sign\"", "\"everything\"", "unknown variant `everything`"),
             (
                 "[trees]",

@@ -24,6 +24,9 @@ pub struct ClientConfig {
     pub name: Name,
     /// The trees that the client may use, with every name of each of their keys. All if absent.
     pub trees: Option<Vec<Name>>,
+    /// The names of former trees whose records the client may still use. Adds to `trees`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed_trees: Vec<Name>,
     /// The calls that the client may make.
     pub calls: Vec<CallKind>,
     /// The channels that the client may use. If present, it cannot sign under a tree key.
@@ -74,6 +77,7 @@ impl ClientConfig {
         Self {
             name,
             trees: None,
+            removed_trees: Vec::new(),
             calls: calls.to_vec(),
             channels: None,
             id_prefix: None,
@@ -89,6 +93,11 @@ impl ClientConfig {
             channels: ChannelRange::intersect_all(&self.channels, &other.channels),
             ..self.clone()
         };
+        let allows_tree = |entry: &Self, name: &Name| {
+            entry.removed_trees.contains(name)
+                || entry.trees.as_ref().is_none_or(|trees| trees.contains(name))
+        };
+        client.removed_trees.retain(|name| allows_tree(other, name));
         client.calls.retain(|call| other.calls.contains(call));
         client.read_records_of.retain(|name| other.read_records_of.contains(name));
         client.release_nonces_of.retain(|name| other.release_nonces_of.contains(name));
@@ -112,6 +121,8 @@ impl ClientConfig {
         *self = self.intersect(&Self {
             name: self.name.clone(),
             trees: parse_entries(entry, "trees"),
+            removed_trees: parse_names("removed_trees")
+                .unwrap_or_else(|| self.removed_trees.clone()),
             calls: parse_entries(entry, "calls").unwrap_or_else(|| self.calls.clone()),
             channels: parse_entries(entry, "channels"),
             id_prefix: parse_field(entry, "id_prefix")
@@ -127,9 +138,12 @@ impl ClientConfig {
         let name = &self.name;
         let allowed_trees: HashSet<_> = self.trees.iter().flatten().collect();
         for tree in self.trees.iter().flatten() {
-            let aliases = aliases
-                .get(tree)
-                .ok_or_else(|| invalid!("client `{name}`: unknown tree `{tree}`"))?;
+            let aliases = aliases.get(tree).ok_or_else(|| {
+                invalid!(
+                    "client `{name}`: unknown tree `{tree}`; to keep access to the records of a \
+                     removed tree, move its name to `removed_trees`"
+                )
+            })?;
             for alias in aliases.iter() {
                 ensure!(
                     allowed_trees.contains(alias),
@@ -137,6 +151,12 @@ impl ClientConfig {
                      key; list both or neither, or give one of them other children"
                 );
             }
+        }
+        for tree in &self.removed_trees {
+            ensure!(
+                !aliases.contains_key(tree),
+                "client `{name}`: `removed_trees` has `{tree}`, which is in [trees]"
+            );
         }
         ChannelRange::validate_all(format_args!("client `{name}`: channels"), &self.channels)?;
         if let Some(prefix) = &self.id_prefix {

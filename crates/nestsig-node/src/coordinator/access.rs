@@ -3,12 +3,11 @@
 use super::call::{CallError, Caller, ErrorCode};
 use super::records::{ReservationRecord, SessionRecord};
 use super::store_queue::StoreReply;
-use super::trees::Trees;
+use super::trees::check_tree_access;
 
 /// Returns the record of `session_id`, if it exists and `caller` may read it.
 pub(super) fn authorize_session(
     caller: &Caller,
-    trees: &Trees,
     session_id: &str,
     reply: StoreReply,
 ) -> Result<SessionRecord, CallError> {
@@ -16,7 +15,7 @@ pub(super) fn authorize_session(
         CallError::new(ErrorCode::NotFound, format!("session {session_id:?} has no record"))
     })?;
     check_read_access(caller, &record.owner, session_id)?;
-    trees.check_record_access(caller, &record.tree, &record.owner)?;
+    check_tree_access(caller, &record.tree)?;
     Ok(record)
 }
 

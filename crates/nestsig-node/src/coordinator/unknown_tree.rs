@@ -12,7 +12,7 @@ use super::records::{ReservationRecord, SessionRecord};
 use super::reservation::{report_conflict, restore_reservation};
 use super::store_queue::{StoreReply, StoreRequest};
 use super::task::{Commands, Event, Step, Task};
-use super::trees::Trees;
+use super::trees::{Trees, check_tree_access};
 
 pub(super) struct UnknownTreeSession {
     caller: Arc<Caller>,
@@ -37,10 +37,14 @@ impl UnknownTreeSession {
         let Self { caller, trees, call, .. } = self;
         let may_use = |record: &SessionRecord| {
             ([&*call.tree, &*record.tree].iter())
-                .all(|name| trees.check_record_access(caller, name, &record.owner).is_ok())
+                .all(|name| check_tree_access(caller, name).is_ok())
         };
         let record = reply.decode_read()?.filter(may_use).ok_or_else(|| self.rejection.clone())?;
-        let digest = compute_digest_without_tree(trees, call, &record)?;
+        // The comparison's error would tell another client that it has guessed the message.
+        let digest = match caller.can_read_records_of(&record.owner) {
+            true => compute_digest_without_tree(trees, call, &record)?,
+            false => None,
+        };
         RecordReader::for_repeat(record, caller, call, digest)
     }
 }
@@ -71,7 +75,7 @@ pub(super) struct UnknownTreeReservation {
     pub(super) nonce_id: String,
     pub(super) tree_name: String,
     pub(super) channel: u32,
-    /// The answer if the ID has no record of `caller`.
+    /// The answer if the ID has no record of `caller` that it may still use.
     pub(super) rejection: CallError,
 }
 
@@ -85,10 +89,11 @@ impl Task for UnknownTreeReservation {
         let record = reply.decode_read::<ReservationRecord>()?;
         let record = record.filter(|record| record.owner == caller.name);
         let record = record.ok_or_else(|| rejection.clone())?;
+        let renamed_tree =
+            trees.find_tree_by_key(caller, &record).map_err(|_| rejection.clone())?;
         if *record.tree != **tree_name || record.channel != *channel || record.is_unreserved() {
             return Err(report_conflict(nonce_id, &record));
         }
-        let renamed_tree = trees.find_tree_by_key(caller, &record)?;
         let removed_tree =
             trees.get_removed_tree(tree_name).filter(|tree| tree.key_bytes == record.tree_key);
         let reservation = restore_reservation(renamed_tree.as_deref().or(removed_tree), &record)?;
