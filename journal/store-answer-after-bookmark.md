@@ -17,7 +17,7 @@ were compared by reasoning, and only the chosen ones were built.
 | Who holds it | The file and the fastest child, concurrently. The file survives a power loss of all nodes, and the child a snapshot of the coordinator. | A majority of the replicas: a distant site would slow every answer. A sync on the child before its reply: released children and devices cannot promise it. |
 | No child is reachable | The file suffices once all are silent, so such a session still records `failed`. With `failover_is_fenced` it does not, as before. | Failing always: the loss of one process that hosts all top-level groups would turn every failure into `outcome_unknown`, and stop lookups on a shared store. |
 | Reads | An embedded store knows all its writes, and returns a covered record at once. A shared one writes a position, because the record's writer may have stopped before its own. | Trusting the writer: a repeat after `outcome_unknown` is the usual case. |
-| Many children | The eight fastest replicas get each bookmark, and the others the latest after 100 ms. | All of them: 500 frames a second on each of 250 links. |
+| Many children | Every replica gets each bookmark, although that is up to 500 frames a second on each link. | Only the eight fastest at once. That was built first, and [lost records](bug-ninth-replica-lacks-bookmark.md). |
 
 A position that is overdue by 250 ms gets a concurrent successor, since every answer now depends on it. Children sync their file in the
 background. The first draft treated a write that began while a child was reachable more strictly. That would have made `failed` depend on
@@ -34,4 +34,4 @@ load average of 80, so they show only that the design is viable.
 | Replicated | 161, 150 | 274, 313 | 487, 468 | 710, 628 |
 
 Each write, and on a shared store each read that finds a record, takes a further commit and a round trip to the nearest child. A session with a
-reserved nonce has up to three such steps. A coordinator writes up to 500 positions a second instead of 10, on a shared store also for lookups.
+reserved nonce took 6 round trips of 100 ms instead of 2 on a replicated store, and 4 on an embedded one, because reads whose result is no answer wait too. A coordinator writes up to 500 positions a second instead of 10, on a shared store also for lookups.

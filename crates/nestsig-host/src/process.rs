@@ -5,6 +5,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use nestsig_config::{Arithmetic, NodeConfig};
@@ -17,6 +18,9 @@ use tokio::runtime::Builder;
 use tracing::Instrument;
 
 use crate::reload::{NodeHost, ReloadStatus, RunningNode};
+
+/// How long the exit waits for a thread in a system call, whose volume may hang.
+const BLOCKED_THREAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The arguments of a role that runs one node.
 #[derive(clap::Args)]
@@ -46,6 +50,7 @@ pub fn run_process(
     };
     // The handlers come first, so that a SIGHUP during a slow start does not end the process.
     let result = runtime.block_on(async { role(Signals::install()?).await });
+    runtime.shutdown_timeout(BLOCKED_THREAD_TIMEOUT);
     let result = result.inspect(|()| tracing::info!("stopped"));
     flush_log();
     result

@@ -209,11 +209,11 @@ fn restarted_replicas_suffice_only_as_a_majority_or_as_a_whole_child() {
 }
 
 #[test]
-fn bookmark_goes_to_eight_replicas_at_once_and_to_the_others_later() {
+fn bookmark_goes_to_every_connected_replica_at_once() {
     let mut fixture = Fixture::with_addresses(&["a", "b", "c", "d", "e", "f"]);
     (0..11).for_each(|index| _ = fixture.open_link(index, None));
     fixture.request_confirmation(1).unwrap();
-    assert_eq!(fixture.count_sent_bookmarks(), 8);
+    assert_eq!(fixture.count_sent_bookmarks(), 11);
     fixture.open_link(11, None);
     fixture.advance_time(200);
     assert_eq!(fixture.count_sent_bookmarks(), 11, "a new link must wait for the next bookmark");

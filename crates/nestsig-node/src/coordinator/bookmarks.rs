@@ -10,10 +10,8 @@ use crate::fanout::{
 use crate::machine::{Action, Event, PeerId, StateMachine};
 use crate::wire::Bookmark;
 
-/// This many replicas get each bookmark at once, which bounds the frames that an answer costs.
-const IMMEDIATE_RECIPIENT_COUNT: usize = 8;
-/// The others get the latest one after at most this delay.
-const BROADCAST_DELAY: Duration = Duration::from_millis(100);
+/// A bookmark that is unconfirmed for at most this long starts the heartbeats of idle replicas.
+const CONFIRMATION_CHECK_DELAY: Duration = Duration::from_millis(100);
 
 /// What the driver learns from the children.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,9 +55,9 @@ pub struct BookmarkRelay {
     /// The last published bookmark, with its index.
     latest: Option<(u64, Bookmark)>,
     is_latest_unsent: bool,
-    broadcast_at: Option<Instant>,
-    /// The index of the last broadcast bookmark.
-    broadcast_index: u64,
+    confirmation_check_at: Option<Instant>,
+    /// The index of the latest bookmark at the last such check.
+    due_index: u64,
     confirmed_index: u64,
     collection: BookmarkCollection,
     collection_index: u64,
@@ -97,13 +95,13 @@ impl BookmarkRelay {
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        self.broadcast_at
+        self.confirmation_check_at
     }
 
     /// Returns whether a confirmation is late, so that idle replicas need heartbeats.
     pub(super) fn is_overdue(&self) -> bool {
         let (_, is_reachable) = self.reported_holders;
-        is_reachable && self.confirmed_index < self.broadcast_index
+        is_reachable && self.confirmed_index < self.due_index
     }
 
     pub(super) fn exchange_bookmarks<T, M: StateMachine>(
@@ -151,12 +149,11 @@ impl BookmarkRelay {
     fn send_bookmark<T>(&mut self, now: Instant, fanout: &mut Fanout<T>) {
         let Some(latest @ (index, _)) = self.latest else { return };
         if std::mem::take(&mut self.is_latest_unsent) {
-            fanout.send_bookmark(now, latest, IMMEDIATE_RECIPIENT_COUNT);
-            self.broadcast_at.get_or_insert(now + BROADCAST_DELAY);
+            fanout.send_bookmark(now, latest);
+            self.confirmation_check_at.get_or_insert(now + CONFIRMATION_CHECK_DELAY);
         }
-        if self.broadcast_at.take_if(|due_at| *due_at <= now).is_some() {
-            fanout.send_bookmark(now, latest, usize::MAX);
-            self.broadcast_index = index;
+        if self.confirmation_check_at.take_if(|due_at| *due_at <= now).is_some() {
+            self.due_index = index;
         }
     }
 

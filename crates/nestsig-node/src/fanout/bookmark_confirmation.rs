@@ -1,9 +1,10 @@
 //! Gives bookmarks to the replicas, and learns which ones they have received.
 //!
 //! A bookmark has no reply, but a link is ordered: the reply to a later query confirms it. Bookmarks
-//! have indexes that start at 1 and grow.
+//! have indexes that start at 1 and grow. Every connected replica is sent each one before any can confirm
+//! it, since the fastest replicas may fail together with the coordinator.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use super::ReplicaSet;
 use super::replica::Replica;
@@ -25,9 +26,6 @@ pub(super) struct BookmarkConfirmation {
     handled_index: u64,
     requested_index: u64,
     confirmed_index: u64,
-    /// The index and send time of the query that is being timed.
-    timed_query: Option<(u64, Instant)>,
-    latency: Duration,
 }
 
 impl BookmarkConfirmation {
@@ -37,9 +35,8 @@ impl BookmarkConfirmation {
     }
 
     /// Returns a heartbeat whose reply confirms `index`.
-    fn create_query(&mut self, now: Instant, index: u64) -> ParentRecord {
+    fn create_query(&mut self, index: u64) -> ParentRecord {
         (self.handled_index, self.requested_index) = (index, index);
-        self.timed_query.get_or_insert((index, now));
         ParentRecord::Query {
             request_id: FIRST_REQUEST_ID + index,
             timeout: HEARTBEAT_INTERVAL,
@@ -48,42 +45,33 @@ impl BookmarkConfirmation {
     }
 
     /// Ignores a `request_id` beyond the last query, which would confirm future bookmarks.
-    pub(super) fn record_reply(&mut self, now: Instant, request_id: u64) {
+    pub(super) fn record_reply(&mut self, request_id: u64) {
         let index = request_id - FIRST_REQUEST_ID;
         if (self.confirmed_index..=self.requested_index).contains(&index) {
             self.confirmed_index = index;
-            if let Some((_, sent_at)) = self.timed_query.take_if(|(timed, _)| *timed <= index) {
-                self.latency = now - sent_at;
-            }
         }
-    }
-
-    fn estimate_latency(&self, now: Instant) -> Duration {
-        self.timed_query.map_or(self.latency, |(_, sent_at)| self.latency.max(now - sent_at))
     }
 }
 
-/// Sends `bookmark` to at most `max_count` of the replicas that lack it, the fastest first.
+/// Sends `bookmark` to the replicas that lack it.
 pub(super) fn send_bookmark(
     now: Instant,
     replicas: &mut ReplicaSet,
     (index, mut bookmark): (u64, Bookmark),
-    max_count: usize,
 ) {
     let needs_bookmark = |replica: &Replica| {
         replica.is_connected()
             && replica.supports(Capabilities::BOOKMARKS)
             && replica.link.bookmark_confirmation.handled_index < index
     };
-    let mut peers =
+    let peers =
         Vec::from_iter(replicas.list_peers().filter(|peer| needs_bookmark(&replicas[*peer])));
-    peers.sort_by_key(|peer| replicas[*peer].link.bookmark_confirmation.estimate_latency(now));
-    for peer in peers.into_iter().take(max_count) {
+    for peer in peers {
         let link = &mut replicas[peer].link;
         let replica_id = link.handshake.announcement().map_or([0; _], |known| known.replica_id);
         bookmark.issuer[..RECIPIENT_BYTES].copy_from_slice(&replica_id[..RECIPIENT_BYTES]);
         link.outbox.push(now, &ParentRecord::Bookmark(bookmark));
-        link.outbox.push(now, &link.bookmark_confirmation.create_query(now, index));
+        link.outbox.push(now, &link.bookmark_confirmation.create_query(index));
     }
 }
 
@@ -105,5 +93,5 @@ pub(crate) fn find_confirmed_index(replicas: &ReplicaSet) -> u64 {
 pub(crate) fn is_replica_reachable(replicas: &ReplicaSet, peer: PeerId) -> bool {
     let (replica, tick_limit) = (&replicas[peer], replicas[peer].tick_limit);
     let limit = if replica.is_connected() { tick_limit } else { tick_limit.min(SILENT_TICK_COUNT) };
-    replica.liveness.get_missed_tick_count() < limit
+    replica.liveness.get_missed_tick_count() < limit && !replica.liveness.is_link_stalled()
 }

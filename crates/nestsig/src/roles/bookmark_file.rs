@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,6 +18,8 @@ use tokio::sync::watch;
 
 const DEFAULT_FILE_NAME: &str = "store.bookmark";
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A write that takes longer counts as failed until it completes.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct BookmarkFile {
     path: PathBuf,
@@ -79,23 +81,33 @@ impl BookmarkFile {
         self: Arc<Self>,
         report_write: impl Fn(Option<u64>),
     ) -> Infallible {
+        let report_failure = |error: io::Error| {
+            report_write(None);
+            if !self.has_write_failed.swap(true, Ordering::Relaxed) {
+                tracing::error!(%error, "cannot write {}; retrying", self.path.display());
+            }
+        };
         let mut payloads = self.latest_payload.subscribe();
         loop {
             let payload = *payloads.borrow_and_update();
             if let Some((index, payload)) = payload {
                 let file = self.clone();
                 let write_file = move || overwrite_file(&file.path, &payload);
-                let result = tokio::task::spawn_blocking(write_file).await;
-                let result = result.unwrap_or_else(|error| Err(error.into()));
-                report_write(result.is_ok().then_some(index));
-                let had_failed = self.has_write_failed.swap(result.is_err(), Ordering::Relaxed);
-                if let Err(error) = result {
-                    if !had_failed {
-                        tracing::error!(%error, "cannot write {}; retrying", self.path.display());
+                let mut write = tokio::task::spawn_blocking(write_file);
+                let result = match tokio::time::timeout(WRITE_TIMEOUT, &mut write).await {
+                    Ok(result) => result,
+                    Err(elapsed) => {
+                        report_failure(elapsed.into());
+                        write.await
                     }
+                };
+                if let Err(error) = result.unwrap_or_else(|error| Err(error.into())) {
+                    report_failure(error);
                     tokio::time::sleep(RETRY_INTERVAL).await;
                     continue;
                 }
+                report_write(Some(index));
+                self.has_write_failed.store(false, Ordering::Relaxed);
             }
             // It cannot fail, because `self` holds the sender.
             let _ = payloads.changed().await;
