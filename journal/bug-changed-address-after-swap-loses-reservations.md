@@ -13,4 +13,4 @@ the parent now notes a move when the process first answers, so a later reload ca
 
 **Cost** None.
 
-**Tests** The scenario. No test covers replicas with one installation ID.
+**Tests** The scenario.

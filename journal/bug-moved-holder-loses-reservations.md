@@ -15,6 +15,6 @@ address proves nothing. Rejected: a random ID in a file, which a copied or resto
 [waiting for every link](bug-swapped-replicas-lose-reservations.md), which hides each restart while a standby is down.
 
 **Cost** While a standby is down, a restart leaves reservations `unknown` if one of the four has changed, or if the replica is a device or an
-earlier release. Copies of a machine with equal names, paths and wildcard addresses still count as one installation.
+earlier release. Copies of a machine can share all four, so [two more were added](bug-cloned-replica-loses-reservations.md).
 
 **Tests** The scenario, and `restart_of_the_issuer_is_a_loss_while_its_sibling_is_down`.

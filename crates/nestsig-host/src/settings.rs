@@ -57,12 +57,14 @@ pub fn convert_children(children: &[ChildConfig]) -> Result<Vec<nestsig_node::Ch
     children.iter().map(convert_child).collect()
 }
 
-/// Returns what a node keeps when it restarts, and shares with no running replica: only one process of a
-/// machine can listen on `listen`. A container may lack a machine ID.
+/// Returns what a node keeps when it restarts, and shares with no running replica: only one process can listen
+/// on `listen` in one network namespace of one running kernel. Copies of a machine may share everything else.
 pub fn describe_installation(config_path: &Path, listen: SocketAddr) -> Vec<u8> {
-    let machine = ["/etc/machine-id", "/proc/sys/kernel/hostname"]
-        .map(|path| std::fs::read_to_string(path).ok());
-    format!("{machine:?} {listen} {:?}", std::path::absolute(config_path).ok()).into()
+    let machine =
+        ["/etc/machine-id", "/proc/sys/kernel/hostname", "/proc/sys/kernel/random/boot_id"]
+            .map(|path| std::fs::read_to_string(path).ok());
+    let namespace = std::fs::read_link("/proc/self/ns/net").ok();
+    format!("{machine:?} {namespace:?} {listen} {:?}", std::path::absolute(config_path).ok()).into()
 }
 
 /// Draws a state machine's seed from the operating system.

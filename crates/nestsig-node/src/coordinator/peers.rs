@@ -3,7 +3,7 @@
 //! A coordinator that lacks a link cannot tell whose fault that is. Each therefore publishes a status: a
 //! version byte, its calls per second in 4 bytes, and for each replica that misses heartbeats a 4-byte tag
 //! and the number of missed ticks in 2. Entries with 0 ticks follow: [`RECORD_FORMAT_MARKER`], and its
-//! replicas' own tags.
+//! list of replica tags.
 
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,8 @@ const HEADER_BYTES: usize = 5;
 const ENTRY_BYTES: usize = 6;
 /// Keeps a status within every store's limit. A replica that is left out is not blamed.
 const MAX_ENTRY_COUNT: usize = 640;
+/// The entries with 0 ticks that always fit: the format marker and a truncated list of tags.
+const MIN_TRAILER_ENTRY_COUNT: usize = 3;
 /// Says that the sender reads the record of a released ID without a reservation.
 const RECORD_FORMAT_MARKER: [u8; ENTRY_BYTES] = *b"rec2\0\0";
 /// A peer without a status for this long has stopped, and no longer limits what is recorded.
@@ -73,16 +75,17 @@ impl PeerStatuses {
 pub(super) fn create_status<T>(rate: f64, fanout: &Fanout<T>) -> Bytes {
     let mut status = vec![FORMAT_VERSION];
     status.put_u32(rate as u32);
-    for (child_name, index, tick_count) in fanout.list_missed_ticks().take(MAX_ENTRY_COUNT - 1) {
+    let missed_ticks = fanout.list_missed_ticks().take(MAX_ENTRY_COUNT - MIN_TRAILER_ENTRY_COUNT);
+    for (child_name, index, tick_count) in missed_ticks {
         status.put_slice(&compute_tag(child_name, index));
         status.put_u16(tick_count.try_into().unwrap_or(u16::MAX));
     }
     status.put_slice(&RECORD_FORMAT_MARKER);
-    for tag in fanout.replicas().list_tags() {
+    let entry_count = (status.len() - HEADER_BYTES) / ENTRY_BYTES;
+    for tag in fanout.replicas().list_tags(MAX_ENTRY_COUNT - entry_count) {
         status.put_slice(&tag);
         status.put_u16(0);
     }
-    status.truncate(HEADER_BYTES + MAX_ENTRY_COUNT * ENTRY_BYTES);
     status.into()
 }
 
@@ -94,18 +97,16 @@ pub(super) fn has_old_peer(statuses: &[(Duration, Bytes)]) -> bool {
     })
 }
 
-/// Returns the replica tags that `statuses` list, or `None` without a status. An old status counts too,
-/// since the replicas of a coordinator outlast it.
-pub(super) fn collect_replica_tags(
-    statuses: &[(Duration, Bytes)],
-) -> Option<FxHashSet<ReplicaTag>> {
-    let entries = (statuses.iter())
-        .filter(|(_, status)| status.starts_with(&[FORMAT_VERSION]))
-        .flat_map(|(_, status)| {
-            status.get(HEADER_BYTES..).unwrap_or_default().as_chunks::<ENTRY_BYTES>().0
-        });
-    let tags = entries.filter_map(|entry| ReplicaTag::try_from(entry.strip_suffix(&[0, 0])?).ok());
-    (!statuses.is_empty()).then(|| tags.collect())
+/// Returns the replica tags that each of `statuses` lists. An old status counts too, since the replicas of a
+/// coordinator outlast it.
+pub(super) fn collect_replica_tags(statuses: &[(Duration, Bytes)]) -> Vec<FxHashSet<ReplicaTag>> {
+    let collect_tags = |(_, status): &(Duration, Bytes)| {
+        let entries = status.get(HEADER_BYTES..).filter(|_| status.starts_with(&[FORMAT_VERSION]));
+        (entries.unwrap_or_default().as_chunks::<ENTRY_BYTES>().0.iter())
+            .filter_map(|entry| ReplicaTag::try_from(entry.strip_suffix(&[0, 0])?).ok())
+            .collect()
+    };
+    statuses.iter().map(collect_tags).collect()
 }
 
 /// Coordinators may reach one replica under different addresses, so the tag has none.

@@ -2,21 +2,26 @@
 //!
 //! Every replica but the issuer answers that the nonce is lost. Another one is therefore asked only on
 //! evidence that the issuer is gone: a new process of the issuer's installation answers at its address, or
-//! neither this node nor a peer coordinator has an address at which it could be.
+//! neither this node nor a peer coordinator has an address at which it could be. Replicas without replica
+//! tags are all asked, and the one that has the nonce gets its signing request.
 
 use std::collections::VecDeque;
 
+use rustc_hash::FxHashMap;
+
 use super::nonce::ChildNonce;
 use super::replica_set::ReplicaSet;
-use crate::hash::hash_parts;
+use crate::control::ChildId;
 use crate::machine::PeerId;
 use crate::wire::reservation_id::{
     InstallationId, ReplicaTag, get_installation_id, get_issuer_tag, get_replica_tag,
 };
-use crate::wire::{Announcement, Capabilities, ReplicaId};
+use crate::wire::{Capabilities, NonceId, ReplicaId};
 
 /// The processes that are remembered for one address.
 const MAX_TAG_COUNT: usize = 16;
+/// The latest search results that are kept. Each must last from a session's check to its signing request.
+const MIN_SEARCH_RESULT_COUNT: usize = 1 << 17;
 
 /// The processes with replica tags that have answered at one address, latest first. It outlasts the links.
 #[derive(Debug, Default)]
@@ -25,15 +30,25 @@ pub(super) struct TagHistory {
     /// Whether the latest process came from another address. The one that it has replaced may then have
     /// moved too, if both run on copies of one machine.
     has_moved: bool,
+    /// The ID of a later process without replica tags. It is zero if that has announced none.
+    untagged_id: Option<ReplicaId>,
 }
 
 impl TagHistory {
     pub(super) fn get_latest_installation_id(&self) -> Option<InstallationId> {
-        self.replica_ids.front().map(get_installation_id)
+        self.get_latest_id().map(get_installation_id)
     }
 
-    fn get_latest_tag(&self) -> Option<ReplicaTag> {
-        self.replica_ids.front().map(get_replica_tag)
+    pub(super) fn get_latest_tag(&self) -> Option<ReplicaTag> {
+        self.get_latest_id().map(get_replica_tag)
+    }
+
+    pub(super) fn get_untagged_id(&self) -> Option<ReplicaId> {
+        self.untagged_id
+    }
+
+    fn get_latest_id(&self) -> Option<&ReplicaId> {
+        self.replica_ids.front().filter(|_| self.untagged_id.is_none())
     }
 
     fn is_latest(&self, tag: ReplicaTag) -> bool {
@@ -50,6 +65,18 @@ impl TagHistory {
             })
     }
 }
+
+/// The replicas that must be asked for a nonce whose issuer no tag identifies.
+pub(super) struct HolderSearch {
+    pub(super) nonce_id: NonceId,
+    pub(super) candidates: Vec<PeerId>,
+    /// Whether the peer coordinators know no further candidate.
+    pub(super) is_exhaustive: bool,
+}
+
+/// The holders that recent searches have found, in two generations with the newer one first.
+#[derive(Default)]
+pub(super) struct SearchResults([FxHashMap<(ChildId, NonceId), PeerId>; 2]);
 
 /// What is known about a replica as the holder of one nonce, from the weakest candidate to the strongest.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -68,12 +95,10 @@ impl ReplicaSet {
     /// Notes which process answers at the address of `peer`, whose hello has arrived.
     pub(super) fn record_process(&mut self, peer: PeerId) {
         let announcement = self[peer].link.handshake.announcement();
-        let Some(Announcement { replica_id, .. }) =
-            announcement.filter(|_| self[peer].supports(Capabilities::REPLICA_TAGS))
-        else {
-            return;
-        };
-        if self[peer].tags.replica_ids.front() == Some(&replica_id) {
+        let replica_id = announcement.map(|announced| announced.replica_id).unwrap_or_default();
+        let has_tags = self[peer].supports(Capabilities::REPLICA_TAGS);
+        self[peer].tags.untagged_id = (!has_tags).then_some(replica_id);
+        if !has_tags || self[peer].tags.replica_ids.front() == Some(&replica_id) {
             return;
         }
         // A removed address counts too.
@@ -91,25 +116,53 @@ impl ReplicaSet {
         if nonce.generation.is_some() {
             return nonce.peer;
         }
+        let key = (self[nonce.peer].child, nonce.id);
+        let found_peer = self.search_results.0.iter().find_map(|results| results.get(&key));
+        let expected_peer = *found_peer.unwrap_or(&nonce.peer);
         let rank_peer = |peer: &PeerId| {
-            (self.assess_candidate(*peer, nonce), *peer == nonce.peer, self[*peer].is_connected())
+            (
+                self.assess_candidate(*peer, nonce),
+                *peer == expected_peer,
+                self[*peer].is_connected(),
+            )
         };
         self.get_child(nonce.peer).peers.iter().copied().max_by_key(rank_peer).unwrap_or(nonce.peer)
     }
 
-    /// Returns whether `holder`, the result of [`Self::find_holder`], has an open link and a conclusive
-    /// answer about the reserved `nonce`.
+    /// Returns the search for the reserved `nonce`, if a connected replica without replica tags may hold it.
+    pub(super) fn plan_search(&self, nonce: &ChildNonce) -> Option<HolderSearch> {
+        let child_id = self[nonce.peer].child;
+        let peers = self.get_peers(child_id).iter().copied();
+        let candidacies = peers.map(|peer| (peer, self.assess_candidate(peer, nonce)));
+        if candidacies.clone().any(|(_, candidacy)| candidacy > Candidacy::Unidentified) {
+            return None;
+        }
+        let candidates = Vec::from_iter(candidacies.filter_map(|(peer, candidacy)| {
+            (candidacy == Candidacy::Unidentified).then_some(peer)
+        }));
+        candidates.iter().any(|peer| self[*peer].is_connected()).then(|| HolderSearch {
+            nonce_id: nonce.id,
+            candidates,
+            is_exhaustive: self.is_issuer_unknown_to_peers(child_id, get_issuer_tag(&nonce.id)),
+        })
+    }
+
+    /// Notes that a search has found `nonce_id` at `peer`.
+    pub(super) fn record_holder(&mut self, nonce_id: NonceId, peer: PeerId) {
+        let key = (self[peer].child, nonce_id);
+        let [newer, older] = &mut self.search_results.0;
+        if newer.len() >= MIN_SEARCH_RESULT_COUNT {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(key, peer);
+    }
+
+    /// Returns whether `holder`, the result of [`Self::find_holder`], has an open link, and either may hold
+    /// the reserved `nonce` or can conclude that it is lost.
     pub(super) fn can_answer_for(&self, holder: PeerId, nonce: &ChildNonce) -> bool {
-        let is_unknown_to_peers = || match &self.tags_of_peers {
-            _ if !self.has_peers => true,
-            Some(tags) => [get_issuer_tag(&nonce.id), self.compute_wildcard(holder)]
-                .iter()
-                .all(|tag| !tags.contains(tag)),
-            None => false,
-        };
         self[holder].is_connected()
             && (self.assess_candidate(holder, nonce) > Candidacy::OtherProcess
-                || is_unknown_to_peers())
+                || self.is_issuer_unknown_to_peers(self[holder].child, get_issuer_tag(&nonce.id)))
     }
 
     /// Returns the first holder of a reserved nonce among `nonces` that cannot be asked.
@@ -117,15 +170,6 @@ impl ReplicaSet {
         let mut reserved = nonces.iter().filter(|nonce| nonce.generation.is_none());
         reserved.find_map(|nonce| {
             Some(self.find_holder(nonce)).filter(|holder| !self.can_answer_for(*holder, nonce))
-        })
-    }
-
-    /// Lists the latest tag of each configured replica, for the peer coordinators. A replica that has never
-    /// answered may be any process of its child, and is listed as that child's wildcard.
-    pub(crate) fn list_tags(&self) -> impl Iterator<Item = ReplicaTag> {
-        self.list_configured_peers().filter_map(|peer| match self[peer].tags.get_latest_tag() {
-            Some(tag) => Some(tag),
-            None => (!self[peer].is_connected()).then(|| self.compute_wildcard(peer)),
         })
     }
 
@@ -138,10 +182,5 @@ impl ReplicaSet {
             (false, false) => Candidacy::Unidentified,
             (false, true) => Candidacy::OtherProcess,
         }
-    }
-
-    fn compute_wildcard(&self, peer: PeerId) -> ReplicaTag {
-        let digest = hash_parts("nestsig/replica-wildcard", &[self.get_peer_name(peer).as_bytes()]);
-        std::array::from_fn(|index| digest[index])
     }
 }

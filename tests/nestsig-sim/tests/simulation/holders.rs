@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestsig_node::coordinator::call::{Answer, Call, DEFAULT_TIMEOUT, ReservationState};
-use nestsig_sim::{COORDINATOR, Fault};
+use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation};
 
 use crate::reservations::{
     create_reservation_call, create_reserved_session, execute_on_replica, query_state,
@@ -24,24 +24,91 @@ fn reservations_move_from_a_replica_that_lacks_a_child() {
     simulation.check_success(calls);
 }
 
-#[test]
-fn coordinator_without_the_address_of_a_new_replica_finds_no_loss() {
-    let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 3));
+/// Starts three coordinators, and reserves `n` at a second replica of `desk` that only the first one has.
+fn reserve_at_new_replica(spec: ClusterSpec) -> Simulation {
+    let mut simulation = start_simulation(spec.with_replicas(COORDINATOR, 3));
     simulation.reconfigure_replicas(
         |spec| *spec = spec.clone().with_replicas("desk", 2),
         |name, replica| name != COORDINATOR || replica == 0,
     );
     simulation.inject_fault("desk", 0, Fault::Crash);
     simulation.run_for(Duration::from_secs(1));
-    execute_on_replica(simulation, 0, &create_reservation_call("n")).unwrap();
+    execute_on_replica(&mut simulation, 0, &create_reservation_call("n")).expect("desk/1 reserves");
     simulation.clear_faults("desk", 0);
     simulation.run_for(Duration::from_secs(1));
+    simulation
+}
 
+/// Checks that the second coordinator leaves `n` unused until it has the holder's address.
+fn check_unknown_until_reload(simulation: &mut Simulation) {
     let call = create_reserved_session(simulation, "n");
     assert_eq!(query_state(simulation, 1, "n"), ReservationState::Unknown);
-    execute_on_replica(simulation, 1, &call).unwrap_err();
+    execute_on_replica(simulation, 1, &call).expect_err("the holder is not configured");
     simulation.reconfigure_cluster(|_| {});
-    execute_on_replica(simulation, 1, &call).unwrap();
+    execute_on_replica(simulation, 1, &call).expect("the nonce is unused");
+}
+
+/// Describes a cluster whose peer statuses have no room for the tags of `desk`.
+fn create_wide_spec() -> ClusterSpec {
+    let names = ["a", "b", "c", "d", "desk"];
+    let spec = ClusterSpec::new(&format!("signers = {names:?}\n[trees]\ncustody = {names:?}"));
+    names[..4].iter().fold(spec, |spec, name| spec.with_replicas(name, 160))
+}
+
+fn create_untagged_spec() -> ClusterSpec {
+    ClusterSpec { unannounced_nodes: ["desk".into()].into(), ..create_spec() }
+}
+
+#[test]
+fn coordinator_without_the_address_of_a_new_replica_finds_no_loss() {
+    check_unknown_until_reload(&mut reserve_at_new_replica(create_spec()));
+}
+
+#[test]
+fn coordinator_without_the_address_of_an_untagged_replica_finds_no_loss() {
+    check_unknown_until_reload(&mut reserve_at_new_replica(create_untagged_spec()));
+}
+
+#[test]
+fn truncated_peer_status_is_no_evidence_of_a_loss() {
+    check_unknown_until_reload(&mut reserve_at_new_replica(create_wide_spec()));
+}
+
+#[test]
+fn status_of_one_peer_is_no_evidence_while_that_of_another_is_due() {
+    let simulation = &mut reserve_at_new_replica(create_spec());
+    // The simulator omits the status of a paused coordinator, as if it had not yet arrived.
+    simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
+    simulation.run_for(Duration::from_millis(100));
+    assert_eq!(query_state(simulation, 1, "n"), ReservationState::Unknown);
+    simulation.clear_faults(COORDINATOR, 0);
+    check_unknown_until_reload(simulation);
+}
+
+#[test]
+fn restart_without_a_successor_is_a_loss_once_the_coordinators_agree() {
+    for spec in [create_untagged_spec().with_replicas("desk", 2), create_wide_spec()] {
+        let replica_count = spec.replica_counts.get("desk").copied().unwrap_or(1);
+        let simulation = &mut start_simulation(spec.with_replicas(COORDINATOR, 2));
+        reserve_nonce(simulation, "n");
+        let desk = (0..replica_count).map(|replica| ("desk", replica));
+        let processes = Vec::from_iter(desk.chain([(COORDINATOR, 0), (COORDINATOR, 1)]));
+        for (name, replica) in &processes {
+            simulation.inject_fault(name, *replica, Fault::Crash);
+        }
+        processes.iter().for_each(|(name, replica)| simulation.clear_faults(name, *replica));
+        simulation.run_for(Duration::from_secs(1));
+        assert_eq!(query_state(simulation, 0, "n"), ReservationState::Lost);
+    }
+}
+
+#[test]
+fn untagged_holder_signs_while_its_sibling_is_down() {
+    let simulation = &mut start_simulation(create_untagged_spec().with_replicas("desk", 2));
+    simulation.inject_fault("desk", 0, Fault::Crash);
+    let call = create_reserved_session(simulation, "n");
+    assert_eq!(query_state(simulation, 0, "n"), ReservationState::Live);
+    simulation.execute_call(call).unwrap();
 }
 
 #[test]

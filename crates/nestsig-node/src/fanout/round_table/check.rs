@@ -6,6 +6,7 @@
 
 use std::time::Instant;
 
+use super::search::{Targets, select_targets};
 use super::{Children, Round, RoundKind, RoundTable, create_request_header};
 use crate::fanout::round::Reply;
 use crate::fanout::{ChildNonce, Fault, Outcome, ReplicaSet, RoundHeader};
@@ -25,7 +26,8 @@ impl<T> RoundTable<T> {
         context: Option<SigningContext>,
         state: T,
     ) {
-        let replies = nonces.iter().map(|nonce| (replicas.find_holder(nonce), Reply::Pending));
+        let Targets { requests, searches } = select_targets(replicas, nonces);
+        let replies = requests.iter().map(|(peer, ..)| (*peer, Reply::Pending));
         let (request_id, round) = self.insert_round(
             now,
             replicas,
@@ -35,19 +37,19 @@ impl<T> RoundTable<T> {
             state,
         );
         let header = create_request_header(request_id, round.child_timeout, header);
-        for (nonce, &(peer, _)) in nonces.iter().zip(&round.replies) {
-            if !replicas.can_answer_for(peer, nonce) {
+        round.searches = searches;
+        for (peer, nonce_id, can_ask) in requests {
+            if !can_ask {
                 round.is_sent = false;
                 continue;
             }
             let record = if replicas[peer].supports(Capabilities::CHECKS) {
                 replicas[peer].checks.record_request(now, request_id);
-                let nonce_id = nonce.id;
                 context.clone().map_or(ParentRecord::Check { header, nonce_id }, |context| {
                     ParentRecord::CheckSigning(SignRequest { header, nonce_id, context })
                 })
             } else {
-                ParentRecord::Query { request_id, timeout: header.timeout, nonce_id: nonce.id }
+                ParentRecord::Query { request_id, timeout: header.timeout, nonce_id }
             };
             replicas[peer].link.outbox.push(now, &record);
         }
@@ -102,6 +104,12 @@ impl<T> RoundTable<T> {
             return self.reject_reply(now, children, peer, request_id, None);
         };
         let Some(index) = round.find_missing_reply(peer) else { return };
+        // Unless it ends the search, the report concerns a replica that never had the nonce.
+        if round.interpret_state(&mut children.replicas, peer, NonceState::Lost) != NonceState::Lost
+        {
+            let reply = Reply::State(NonceState::Lost);
+            return self.handle_reply(now, children, peer, request_id, reply);
+        }
         round.replies[index].1 = Reply::State(NonceState::Lost);
         let child = Some(children.replicas.get_peer_name(peer).clone());
         let finding = Finding { child, reason: None };

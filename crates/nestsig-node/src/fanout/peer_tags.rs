@@ -1,0 +1,119 @@
+//! What coordinators tell each other about the replicas that they know, as lists of 4-byte tags.
+//!
+//! One coordinator's configuration is no evidence that a holder is gone. That needs a list from every running
+//! peer, none of which may name a replica that could be the holder and that this node cannot ask.
+
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashSet;
+
+use super::replica_set::ReplicaSet;
+use crate::control::ChildId;
+use crate::hash::hash_parts;
+use crate::wire::reservation_id::ReplicaTag;
+
+/// Starts a list that lacks tags. The checksum of the whole list follows.
+const TRUNCATION_MARKER: ReplicaTag = *b"more";
+/// The time in which the status of every running peer arrives, after a start, a pause or a reconnection.
+const STATUS_COLLECTION_DURATION: Duration = Duration::from_millis(500);
+
+/// The latest [`ReplicaSet::list_tags`] of each peer coordinator.
+#[derive(Default)]
+pub(super) struct PeerTags {
+    lists: Vec<FxHashSet<ReplicaTag>>,
+    /// When the number of lists last changed, or `None` before the first list.
+    changed_at: Option<Instant>,
+    /// Whether a peer without a list has stopped.
+    is_complete: bool,
+}
+
+impl PeerTags {
+    pub(super) fn set_lists(&mut self, now: Instant, lists: Vec<FxHashSet<ReplicaTag>>) {
+        if lists.len() != self.lists.len() {
+            self.changed_at = Some(now);
+        }
+        self.lists = lists;
+        self.update_completeness(now);
+    }
+
+    pub(super) fn update_completeness(&mut self, now: Instant) {
+        self.is_complete =
+            self.changed_at.is_some_and(|time| now >= time + STATUS_COLLECTION_DURATION);
+    }
+}
+
+impl ReplicaSet {
+    /// Returns at most `max_count` tags for the peer coordinators. `max_count` must be at least 2.
+    pub(crate) fn list_tags(&self, max_count: usize) -> Vec<ReplicaTag> {
+        let mut tags = self.list_all_tags();
+        if tags.len() > max_count {
+            tags.splice(..0, [TRUNCATION_MARKER, compute_checksum(&tags)]);
+            tags.truncate(max_count);
+        }
+        tags
+    }
+
+    /// Returns whether no peer coordinator has the issuer with `tag`, or any replica of `child_id` that might
+    /// be that issuer and is unknown to this node.
+    pub(super) fn is_issuer_unknown_to_peers(&self, child_id: ChildId, tag: ReplicaTag) -> bool {
+        let excludes_issuer = |list: &FxHashSet<ReplicaTag>| {
+            if list.contains(&TRUNCATION_MARKER) {
+                return list.contains(&compute_checksum(&self.list_all_tags()));
+            }
+            !list.contains(&tag)
+                && !list.contains(&self.compute_wildcard(child_id))
+                && (!list.contains(&self.compute_untagged_marker(child_id))
+                    || self
+                        .digest_untagged_replicas(child_id)
+                        .is_some_and(|own| list.contains(&own)))
+        };
+        !self.has_peers
+            || self.peer_tags.is_complete && self.peer_tags.lists.iter().all(excludes_issuer)
+    }
+
+    /// Lists the latest tag of each configured replica. One that has never answered may be any process of its
+    /// child, and is listed as that child's wildcard. Those without replica tags share a marker and a digest.
+    fn list_all_tags(&self) -> Vec<ReplicaTag> {
+        let mut tags = Vec::new();
+        for child_id in (0..self.count_children()).map(ChildId) {
+            let histories = self.get_peers(child_id).iter().map(|peer| &self[*peer].tags);
+            tags.extend(histories.filter(|history| history.get_untagged_id().is_none()).map(
+                |history| {
+                    history.get_latest_tag().unwrap_or_else(|| self.compute_wildcard(child_id))
+                },
+            ));
+            if let Some(digest) = self.digest_untagged_replicas(child_id) {
+                tags.extend([self.compute_untagged_marker(child_id), digest]);
+            }
+        }
+        tags
+    }
+
+    /// Returns a digest of the processes of `child_id` without replica tags, in any order, if it has one.
+    fn digest_untagged_replicas(&self, child_id: ChildId) -> Option<ReplicaTag> {
+        let peers = self.get_peers(child_id).iter();
+        let mut ids = Vec::from_iter(peers.filter_map(|peer| self[*peer].tags.get_untagged_id()));
+        ids.sort_unstable();
+        (!ids.is_empty()).then(|| {
+            self.compute_child_tag("nestsig/untagged-replicas", child_id, ids.as_flattened())
+        })
+    }
+
+    fn compute_untagged_marker(&self, child_id: ChildId) -> ReplicaTag {
+        self.compute_child_tag("nestsig/untagged-child", child_id, &[])
+    }
+
+    fn compute_wildcard(&self, child_id: ChildId) -> ReplicaTag {
+        self.compute_child_tag("nestsig/replica-wildcard", child_id, &[])
+    }
+
+    fn compute_child_tag(&self, domain: &str, child_id: ChildId, data: &[u8]) -> ReplicaTag {
+        let digest = hash_parts(domain, &[self.get_child_name(child_id).as_bytes(), data]);
+        std::array::from_fn(|index| digest[index])
+    }
+}
+
+/// Tags are random, so their sum identifies them in any order.
+fn compute_checksum(tags: &[ReplicaTag]) -> ReplicaTag {
+    tags.iter().copied().map(u32::from_be_bytes).fold(0, u32::wrapping_add).to_be_bytes()
+}
