@@ -92,8 +92,17 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     handle.serve_owner(move |signer, now, frame| {
         handle_owner_frame(frame, |request| owner_host.apply_request(signer, now, request))
     });
+    let approval_handle = handle.clone();
+    // The key that gave an earlier approval may be the revoked one.
+    let invalidate_approvals = handle.get_credentials().follow_revocations(move || {
+        approval_handle.apply_update(Box::new(|signer, now| {
+            signer.invalidate_approvals();
+            signer.set_policy(now, signer.policy().clone());
+        }))
+    });
     handle
         .call_machine(move |signer, _| {
+            tokio::spawn(invalidate_approvals);
             policy_host.apply_policy(signer, &policy_host.initial.policy);
             tokio::spawn(policy_host.approver.clone().probe_periodically());
         })

@@ -248,6 +248,24 @@ impl Credentials {
         }
     }
 
+    /// Calls `report_change` after each later change that revokes a key or removes a CA.
+    pub fn follow_revocations<F: Fn()>(
+        &self,
+        report_change: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        let mut states = self.subscribe_to_state();
+        let mut previous = states.borrow_and_update().clone();
+        async move {
+            while states.changed().await.is_ok() {
+                let current = states.borrow_and_update().clone();
+                if !current.trust.includes(&previous.trust) {
+                    report_change();
+                }
+                previous = current;
+            }
+        }
+    }
+
     /// Returns the expiries of the peers' certificates.
     pub fn get_peer_expiries(&self) -> &PeerExpiries {
         &self.peer_expiries

@@ -3,11 +3,13 @@
 //! The evidence concerns only the replicas that hold this nonce, so no other call shares it.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use super::blame::{Blame, Inquiry};
 use super::call::{Culprit, CulpritReason, TaskId};
 use super::records::Consumption;
 use super::task::CheckResult;
+use crate::fanout::ReplicaSet;
 use crate::report::{AuditSecretKey, Reason};
 use crate::wire::{AttemptId, Report};
 
@@ -42,6 +44,27 @@ pub(super) fn open_reports(
 }
 
 impl FailedCheck {
+    /// Returns `result`, but as `late` if it is a silence that may have ended before the call.
+    pub(super) fn confirm_result(
+        &self,
+        now: Instant,
+        result: CheckResult,
+        replicas: &ReplicaSet,
+    ) -> CheckResult {
+        let child_id = self.inquiry.evidence.as_ref().and_then(|evidence| evidence.child_id);
+        let period = self.inquiry.opened_at..now;
+        match result {
+            CheckResult::Unavailable(Blame::Verdict(culprit))
+                if culprit.reason == Reason::Timeout.into()
+                    && child_id.is_some_and(|id| !replicas.can_detect_return(id, &period)) =>
+            {
+                let culprit = Culprit::new(culprit.path, CulpritReason::Late);
+                CheckResult::Unavailable(Blame::Awaited(Some(culprit)))
+            }
+            result => result,
+        }
+    }
+
     /// Returns all that the result depends on, if it is a loss with a report.
     fn identify_loss(&self) -> Option<(AttemptId, &str, &Report)> {
         let fault = &self.inquiry.evidence.as_ref().filter(|_| self.is_loss)?.fault;

@@ -188,9 +188,7 @@ impl Diagnoses {
         if let Some(own) = own.filter(|own| own.culprit.reason != Reason::Timeout.into()) {
             return Some(&own.culprit);
         }
-        let own = own.filter(|own| {
-            period.start + replicas.estimate_detection_time(own.child_id).start <= period.end
-        });
+        let own = own.filter(|own| replicas.can_detect_return(own.child_id, &period));
         let mut longest = own.map(|own| (own.duration, own));
         for Diagnosis { outages, delivered_at, .. } in
             tree.child_ids.iter().filter_map(|id| self.0.get(id))
