@@ -68,6 +68,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [store-growth](store-growth.md) | Latency and memory with 100 million records |
 | [rejoin-guard](rejoin-guard.md) | Members that return with an old or empty disk |
 | [store-bookmarks](store-bookmarks.md) | Evidence that a store is complete and current |
+| [store-answer-after-bookmark](store-answer-after-bookmark.md) | Answering only after evidence exists outside the store |
 | [store-generations](store-generations.md) | Checking a store whenever it may have changed |
 | [store-accepting-loss](store-accepting-loss.md) | What voids a bookmark |
 | [store-round-trips](store-round-trips.md) | Round trips to each store |
@@ -96,6 +97,7 @@ Each `bug-NAME.md` has one bug's finder, cause, fix, cost and tests. The README 
 | Entry | Subject |
 |---|---|
 | [cost-of-bug-fixes](cost-of-bug-fixes.md) | Latency and CPU against `8f30687` |
+| [document-contradictions](document-contradictions.md) | Statements that disagreed, and which one holds |
 | [open-leads](open-leads.md) | Suspicions that are still to be tried |
 | [unlanded-branch](unlanded-branch.md) | What was taken from a branch that CI refused |
 | [reservation-suspicions](reservation-suspicions.md), [refuted-suspicions](refuted-suspicions.md) | Suspected bugs, and what became of them |
