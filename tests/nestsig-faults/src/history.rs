@@ -1,7 +1,8 @@
-//! The records of calls and faults. Each is one line of a JSON Lines file.
+//! The records of calls, faults and stalls. Each is one line of a JSON Lines file.
 
 use std::fs::File;
 use std::io::BufReader;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -85,7 +86,7 @@ impl Call {
 }
 
 /// What a fault does to a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
     /// SIGKILL, and a start after the fault's duration.
@@ -107,7 +108,7 @@ pub enum FaultKind {
 }
 
 /// An injected fault.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fault {
     /// What was done to the process.
     pub kind: FaultKind,
@@ -122,6 +123,33 @@ pub struct Fault {
     /// When the fault began, from the start of the run.
     pub start_ms: f64,
     /// When the process was ready again. Infinite while the fault lasts.
+    pub end_ms: f64,
+    /// A period throughout which the process is known to be dead or paused.
+    pub down_ms: Option<Range<f64>>,
+    /// Whether it is a member of a replicated store in which no other was the leader.
+    pub may_lead: bool,
+    /// The signers that have a replica with this process as a witness.
+    pub witnessed_signers: Vec<String>,
+}
+
+/// What the threads of a run share with the rest of the machine.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    /// The processors that the run may use.
+    Processor,
+    /// The disk of the stores.
+    Disk,
+}
+
+/// A measured delay of the machine, which no injected fault accounts for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stall {
+    /// What a thread waited for.
+    pub resource: Resource,
+    /// `end_ms` less the delay.
+    pub start_ms: f64,
+    /// When it was measured, from the start of the run.
     pub end_ms: f64,
 }
 

@@ -2,17 +2,19 @@
 
 use rayon::prelude::*;
 
-use super::answers::Expectations;
+use super::case::{Case, Setup};
+use super::reservations::Reservations;
 use super::retention::{Expiries, Retention};
 use super::sessions::Sessions;
 use super::signatures::verify_result;
-use super::{Check, Report, Topology};
-use crate::history::{Call, CallKind, Fault};
+use super::{Check, Report, Timeline, Topology};
+use crate::history::{Call, CallKind};
 
 /// Checks a history. The calls of one ID must be in the order of their answers.
 pub struct CallChecker<'a> {
-    expectations: Expectations<'a>,
+    setup: Setup<'a>,
     sessions: Sessions,
+    reservations: Reservations,
     expiries: Expiries,
     report: Report,
 }
@@ -20,11 +22,10 @@ pub struct CallChecker<'a> {
 impl<'a> CallChecker<'a> {
     /// `is_redundant` tells that every node keeps a live replica and the store a majority.
     pub fn new(topology: &'a Topology, timeout_ms: u32, is_redundant: bool) -> Self {
-        let expectations =
-            Expectations { topology, timeout_ms: timeout_ms.into(), is_redundant, faults: None };
         Self {
-            expectations,
+            setup: Setup { topology, timeout_ms: timeout_ms.into(), is_redundant },
             sessions: Sessions::default(),
+            reservations: Reservations::default(),
             expiries: Expiries::default(),
             report: Report::default(),
         }
@@ -36,69 +37,79 @@ impl<'a> CallChecker<'a> {
         self
     }
 
-    /// Checks the next `calls`, given all `faults` so far if they are known. Returns the new violations.
-    pub fn check_calls(
-        &mut self,
-        calls: &[Call],
-        faults: Option<&[Fault]>,
-    ) -> Vec<(Check, String)> {
-        let expectations = Expectations { faults, ..self.expectations };
+    /// Checks the next `calls`, given the `timeline` so far if it is known. Returns a line of the log
+    /// for each new violation and starved answer.
+    pub fn check_calls(&mut self, calls: &[Call], timeline: Option<Timeline>) -> Vec<String> {
+        let setup = self.setup;
         let verify_call = |call: &Call| match (call.kind, &call.error_code) {
-            (CallKind::Sign, None) => verify_result(expectations.topology, call),
+            (CallKind::Sign, None) => verify_result(setup.topology, call),
             _ => Ok(()),
         };
         let verifications: Vec<_> = calls.par_iter().map(verify_call).collect();
 
-        let mut violations = Vec::new();
+        let (mut violations, mut starved) = (Vec::new(), Vec::new());
         for (call, verification) in calls.iter().zip(verifications) {
+            let describe_error = |error| format!("{error}: {}", serde_json::json!(call));
             let mut record_result = |check, result: anyhow::Result<()>| {
-                if let Err(error) = result {
-                    violations.push((check, format!("{error}: {}", serde_json::json!(call))));
-                }
+                violations.extend(result.err().map(|error| (check, describe_error(error))))
             };
             record_result(Check::Signature, verification);
             record_result(Check::NonceReuse, self.sessions.check_nonce_use(call));
-            let mut session_start_ms = None;
-            record_result(
-                Check::Durability,
-                self.sessions.check_call(call).map(|start_ms| session_start_ms = start_ms),
-            );
+            let mut is_new_outcome = false;
+            let durability = self
+                .sessions
+                .check_call(call, self.reservations.get_start_ms(call))
+                .map(|is_new| is_new_outcome = is_new);
+
             record_result(Check::Retention, self.expiries.check_call(call));
-            self.count_call(call);
-            if call.kind != CallKind::Sign {
-                continue;
-            }
-            record_result(
-                Check::Availability,
-                expectations.check_availability(call, session_start_ms.is_some()),
-            );
-            match (session_start_ms, &call.error_code) {
-                (Some(start_ms), Some(_)) => {
-                    let reserved_ms = self.sessions.get_reservation_time_ms(call);
-                    record_result(
-                        Check::Blame,
-                        expectations.check_blame(call, start_ms, reserved_ms),
-                    );
-                    record_result(Check::Deadline, expectations.check_deadline(call));
-                    for culprit in &call.culprits {
-                        *self.report.culprit_counts.entry(culprit.reason.clone()).or_default() += 1;
+            self.count_call(call, is_new_outcome);
+
+            let (first_start_ms, reserved_ms) = self.sessions.get_start_times_ms(call);
+            let case = Case {
+                setup,
+                call,
+                is_new_outcome,
+                has_result: self.sessions.has_result(call),
+                first_start_ms,
+                reserved_ms,
+                timeline,
+                starved_ms: 0.0,
+                final_delay_ms: 0.0,
+            };
+            let has_failed_check = case.has_failed_check() && case.with_stalls().has_failed_check();
+            let agreement = self.reservations.check_call(call, has_failed_check);
+            record_result(Check::Durability, durability.and(agreement));
+            let timed_checks: [(_, fn(&Case) -> _); 4] = [
+                (Check::Reservation, |case| case.check_loss()),
+                (Check::Deadline, |case| case.check_deadline()),
+                (Check::Blame, |case| case.check_blame()),
+                (Check::Availability, |case| case.check_availability()),
+            ];
+            for (check, run_check) in timed_checks {
+                match run_check(&case) {
+                    Err(error) if run_check(&case.with_stalls()).is_ok() => {
+                        starved.push((check, describe_error(error)))
                     }
+                    result => record_result(check, result),
                 }
-                (Some(_), None) => {
-                    *self.report.signed_counts.entry(call.tree.clone()).or_default() += 1
-                }
-                (None, _) => {}
             }
         }
-        for (check, description) in &violations {
-            self.report.add_violation(*check, description.clone());
+        let mut lines = Vec::new();
+        for (check, description) in violations {
+            lines.push(format!("{check:?}: {description}"));
+            self.report.add_violation(check, description);
         }
-        violations
+        for (check, description) in starved {
+            lines.push(format!("{check:?} (starved): {description}"));
+            self.report.add_starved_answer(check, description);
+        }
+        lines
     }
 
     /// Runs the checks that need the whole history.
     pub fn finish_checks(mut self) -> Report {
-        for description in self.sessions.find_unexplained_answers() {
+        let reservation_answers = self.reservations.find_unexplained_answers();
+        for description in self.sessions.find_unexplained_answers().chain(reservation_answers) {
             self.report.add_violation(Check::Durability, description.into());
         }
         for description in self.expiries.find_unexplained_answers() {
@@ -107,7 +118,15 @@ impl<'a> CallChecker<'a> {
         Report { session_count: self.sessions.count_sessions(), ..self.report }
     }
 
-    fn count_call(&mut self, call: &Call) {
+    fn count_call(&mut self, call: &Call, is_new_outcome: bool) {
+        if is_new_outcome && call.kind == CallKind::Sign {
+            if call.error_code.is_none() {
+                *self.report.signed_counts.entry(call.tree.clone()).or_default() += 1;
+            }
+            for culprit in &call.culprits {
+                *self.report.culprit_counts.entry(culprit.reason.clone()).or_default() += 1;
+            }
+        }
         let kind = match call.kind {
             CallKind::Sign if call.nonce_id.is_some() => "sign_reserved",
             CallKind::Sign if call.counterparty_key.is_some() => "sign_counterparty",

@@ -20,13 +20,15 @@ pub enum Check {
     Durability,
     /// An ID expires only after the retention period, and is never recorded afterwards.
     Retention,
-    /// Promise 4: a failure arrives by its deadline.
+    /// A reserved nonce is lost only for a documented cause.
+    Reservation,
+    /// Promise 4: an answer arrives by its deadline.
     Deadline,
-    /// Promise 4: a failure names the path of a node that had a fault.
+    /// Promise 4: a culprit had the kind of fault that its reason states.
     Blame,
     /// Promise 5: every record from a child has the documented size of its type.
     Uniformity,
-    /// A session is signed unless a node without a replica had a fault.
+    /// A call succeeds unless a node without a replica had a fault.
     Availability,
     /// The captures hold a partial signature of each signer for each signed session.
     Coverage,
@@ -58,8 +60,20 @@ pub struct Report {
     pub fault_counts: BTreeMap<String, u64>,
     /// Captured records by node.
     pub traffic: BTreeMap<String, Traffic>,
+    /// The total of the periods in which the machine delayed a thread or a sync by at least 100 ms.
+    pub starved_ms: u64,
+    /// The answers that only a measured stall explains. They show nothing about the service.
+    pub starved: BTreeMap<Check, Violations>,
     /// Empty if every check passed.
     pub violations: BTreeMap<Check, Violations>,
+}
+
+impl Violations {
+    fn merge(&mut self, new: Self) {
+        self.count += new.count;
+        self.examples.extend(new.examples);
+        self.examples.truncate(MAX_EXAMPLE_COUNT);
+    }
 }
 
 impl Report {
@@ -68,9 +82,11 @@ impl Report {
     }
 
     pub(crate) fn add_violations(&mut self, check: Check, new: Violations) {
-        let violations = self.violations.entry(check).or_default();
-        violations.count += new.count;
-        violations.examples.extend(new.examples);
-        violations.examples.truncate(MAX_EXAMPLE_COUNT);
+        self.violations.entry(check).or_default().merge(new);
+    }
+
+    pub(crate) fn add_starved_answer(&mut self, check: Check, description: String) {
+        let new = Violations { count: 1, examples: vec![description] };
+        self.starved.entry(check).or_default().merge(new);
     }
 }

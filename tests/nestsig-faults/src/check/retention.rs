@@ -36,7 +36,7 @@ pub(super) struct Expiries {
     /// Without it, no ID may expire.
     pub(super) retention: Option<Retention>,
     by_id: BTreeMap<Fingerprint, Expiry>,
-    /// The reservations that an earlier session has named. The others are live, and never expire.
+    /// The reservations that an earlier session has named without a rejection. The others are live, and never expire.
     used_nonce_ids: BTreeSet<Fingerprint>,
 }
 
@@ -61,7 +61,11 @@ impl Expiries {
         if self.retention.is_none() || call.kind == CallKind::Reserve {
             return Ok(());
         }
-        self.used_nonce_ids.extend(call.nonce_id.iter().map(compute_fingerprint));
+        let is_rejected =
+            matches!(error_code, Some("overloaded" | "unauthorized" | "invalid_request"));
+        if !is_rejected && missing_nonce_id.is_none() {
+            self.used_nonce_ids.extend(call.nonce_id.iter().map(compute_fingerprint));
+        }
         let expiry = self.by_id.entry(compute_fingerprint(&call.session_id)).or_default();
         expiry.has_erase_call |= call.kind == CallKind::Erase;
         expiry.has_complete_counterparty_signature |=
@@ -74,7 +78,7 @@ impl Expiries {
                 expiry.expired_ms.is_none_or(|expired_ms| call.start_ms <= expired_ms),
                 "the ID had expired"
             ),
-            Some("overloaded" | "unauthorized" | "invalid_request") => {}
+            _ if is_rejected => {}
             _ if call.kind == CallKind::Sign => {
                 expiry.submitted_ms =
                     Some(expiry.submitted_ms.unwrap_or(f64::INFINITY).min(call.start_ms));

@@ -26,10 +26,17 @@ struct Record {
     recorded_ms: f64,
     /// When a client first knew that the result is erased.
     erased_ms: f64,
+    /// When a client first knew a counterparty session's complete signature.
+    completed_ms: f64,
+    completion: Option<Fingerprint>,
     first_request: Option<Fingerprint>,
     recorded_request: Option<Fingerprint>,
     conflicting_request: Option<Fingerprint>,
     outcome: Option<Fingerprint>,
+    /// The start of the reservation of the session's nonce.
+    reserved_ms: Option<f64>,
+    /// Whether a call has shown the outcome, at a time when the request was known.
+    has_shown_outcome: bool,
     has_several_requests: bool,
     has_erase_call: bool,
     is_failed: bool,
@@ -39,40 +46,31 @@ struct Record {
 #[derive(Default)]
 pub(super) struct Sessions {
     records: BTreeMap<Fingerprint, Record>,
-    /// The public nonce of each nonce ID.
-    reservations: BTreeMap<Fingerprint, Fingerprint>,
-    /// The start of the first call that reserved each nonce ID.
-    reservation_times_ms: BTreeMap<Fingerprint, f64>,
     /// The partial signature under each public nonce that a counterparty saw.
     partial_signatures: BTreeMap<Fingerprint, Fingerprint>,
 }
 
 impl Sessions {
-    /// Checks `call` against the calls that ended before it. If it is the first to show the
-    /// session's outcome, returns the time of the session's first call.
-    pub(super) fn check_call(&mut self, call: &Call) -> Result<Option<f64>> {
-        if let (Some(nonce_id), Some(nonce)) = (&call.nonce_id, &call.public_nonce) {
-            ensure!(
-                insert_or_compare(&mut self.reservations, nonce_id, nonce),
-                "the nonce ID had another public nonce"
-            );
-        }
+    /// Checks `call`, whose nonce was reserved at `reserved_ms`, against the calls that ended before it.
+    /// Returns whether it is the first to show the outcome of a session whose request is known.
+    pub(super) fn check_call(&mut self, call: &Call, reserved_ms: Option<f64>) -> Result<bool> {
         if call.kind == CallKind::Reserve {
-            self.reservation_times_ms
-                .entry(compute_fingerprint(&call.nonce_id))
-                .or_insert(call.start_ms);
-            return Ok(None);
+            return Ok(false);
         }
         let record = self.records.entry(compute_fingerprint(&call.session_id)).or_insert(Record {
             first_start_ms: call.start_ms,
             recorded_ms: f64::INFINITY,
             erased_ms: f64::INFINITY,
+            completed_ms: f64::INFINITY,
             ..Record::default()
         });
         record.first_start_ms = record.first_start_ms.min(call.start_ms);
-        let had_outcome = record.outcome.is_some();
+        record.reserved_ms = record.reserved_ms.or(reserved_ms);
         record.apply_call(call)?;
-        Ok((record.outcome.is_some() && !had_outcome).then_some(record.first_start_ms))
+        let shows_outcome = call.kind != CallKind::Erase
+            && matches!(call.error_code.as_deref(), None | Some("failed" | "nonce_lost"))
+            && record.first_request.is_some();
+        Ok(shows_outcome && !std::mem::replace(&mut record.has_shown_outcome, true))
     }
 
     /// Promise 2 as a counterparty sees it: one partial signature per public nonce of the tree.
@@ -86,9 +84,21 @@ impl Sessions {
         Ok(())
     }
 
-    /// Returns when the nonce that `call` names was reserved.
-    pub(super) fn get_reservation_time_ms(&self, call: &Call) -> Option<f64> {
-        self.reservation_times_ms.get(&compute_fingerprint(&call.nonce_id)).copied()
+    /// Returns the start of the first call with the ID of `call`, and that of its nonce's reservation.
+    pub(super) fn get_start_times_ms(&self, call: &Call) -> (f64, f64) {
+        let record = self.records.get(&compute_fingerprint(&call.session_id));
+        record
+            .filter(|_| call.kind != CallKind::Reserve)
+            .map_or((call.start_ms, call.start_ms), |record| {
+                (record.first_start_ms, record.reserved_ms.unwrap_or(record.first_start_ms))
+            })
+    }
+
+    /// Returns whether the session of `call` was recorded before it, and is not known to have failed.
+    pub(super) fn has_result(&self, call: &Call) -> bool {
+        self.records
+            .get(&compute_fingerprint(&call.session_id))
+            .is_some_and(|record| record.recorded_ms <= call.start_ms && !record.is_failed)
     }
 
     pub(super) fn count_sessions(&self) -> usize {
@@ -147,16 +157,18 @@ impl Record {
 
         match (error_code, call.erased) {
             (Some("outcome_unknown" | "expired"), _) => return Ok(()),
-            // The conflict may concern the reservation, which says nothing about the session ID.
+            // The conflict may concern the reservation, whose own check covers it.
             (Some("conflict"), _)
                 if call.nonce_id.is_some() && self.recorded_request != request =>
             {
                 return Ok(());
             }
-            // It concerns the reservation, which only retention deletes.
-            (Some("not_found"), _) if call.nonce_id.is_some() => return Ok(()),
+            // A signing call may lack its reservation, but reads its session's record first.
             (Some("not_found"), _) => {
-                ensure!(call.kind != CallKind::Sign, "a signing call answered not_found");
+                ensure!(
+                    call.kind != CallKind::Sign || call.nonce_id.is_some(),
+                    "a signing call answered not_found"
+                );
                 ensure!(
                     call.start_ms <= self.recorded_ms,
                     "the ID was recorded at {} ms",
@@ -191,7 +203,7 @@ impl Record {
     }
 
     fn apply_outcome(&mut self, call: &Call) -> Result<()> {
-        // A counterparty session's complete signature depends on the call, and is not recorded.
+        // A repeat can add the complete signature to a counterparty session's record.
         let signature = call.partial_signature.as_ref().or(call.signature.as_ref());
         let result = (signature, &call.public_key, &call.public_nonce);
         let outcome = compute_fingerprint((result, &call.error_code, &call.culprits));
@@ -199,6 +211,23 @@ impl Record {
         ensure!(call.start_ms <= self.erased_ms, "the result was erased at {} ms", self.erased_ms);
         ensure!(!self.is_failed || call.error_code.is_some(), "the session had no result to erase");
         self.is_failed |= call.error_code.is_some();
+        if call.partial_signature.is_some() { self.apply_completion(call) } else { Ok(()) }
+    }
+
+    fn apply_completion(&mut self, call: &Call) -> Result<()> {
+        let Some(signature) = call.signature.as_ref().map(compute_fingerprint) else {
+            ensure!(
+                call.start_ms <= self.completed_ms,
+                "the session was completed at {} ms",
+                self.completed_ms
+            );
+            return Ok(());
+        };
+        self.completed_ms = self.completed_ms.min(call.get_end_ms());
+        ensure!(
+            *self.completion.get_or_insert(signature) == signature,
+            "the ID had another complete signature"
+        );
         Ok(())
     }
 }

@@ -52,6 +52,17 @@ pub(super) async fn inject_faults(run: &Run, cluster: &Cluster) -> Result<Vec<Er
     Ok(join_all(schedules).await.into_iter().flatten().collect())
 }
 
+/// The part of a signer's configuration that names its witnesses.
+#[derive(serde::Deserialize)]
+struct SignerConfig {
+    witnesses: Vec<WitnessEntry>,
+}
+
+#[derive(serde::Deserialize)]
+struct WitnessEntry {
+    name: String,
+}
+
 struct Schedule<'a> {
     run: &'a Run,
     cluster: &'a Cluster,
@@ -116,7 +127,7 @@ impl Schedule<'_> {
         // This fails if the process has crashed, which a restart would hide.
         self.wait_until_ready(process).await?;
 
-        let mut fault = Fault {
+        let fault = Fault {
             kind,
             description: format!(
                 "{kind:?}{}",
@@ -127,22 +138,34 @@ impl Schedule<'_> {
             replica,
             start_ms: self.run.get_elapsed_ms(),
             end_ms: f64::INFINITY,
+            down_ms: None,
+            may_lead: is_store_member && leader.is_none_or(|leader| leader == replica),
+            witnessed_signers: self.list_witnessed_signers(process)?,
         };
         let index = {
             let mut faults = lock_mutex(&self.run.faults);
             faults.push(fault.clone());
             faults.len() - 1
         };
-        self.apply_fault(process, kind, duration).await.with_context(|| format!("{fault:?}"))?;
+        let result = self.apply_fault(index, process, kind, duration).await;
+        result.with_context(|| format!("{fault:?}"))?;
+        let fault = &mut lock_mutex(&self.run.faults)[index];
         fault.end_ms = self.run.get_elapsed_ms();
-        writeln!(self.log, "{}", serde_json::to_string(&fault)?)?;
-        lock_mutex(&self.run.faults)[index] = fault;
-        Ok(())
+        Ok(writeln!(self.log, "{}", serde_json::to_string(&fault)?)?)
     }
 
-    /// Returns when the fault has ended and the process is ready.
+    /// Leaves the process of the fault `index` dead or paused for `duration`.
+    async fn extend_outage(&self, index: usize, duration: Duration) {
+        let start_ms = self.run.get_elapsed_ms();
+        let end_ms = start_ms + duration.as_secs_f64() * 1000.0;
+        lock_mutex(&self.run.faults)[index].down_ms = Some(start_ms..end_ms);
+        sleep(duration).await;
+    }
+
+    /// Returns when the fault `index` has ended and the process is ready.
     async fn apply_fault(
         &mut self,
+        index: usize,
         process: &Process,
         kind: FaultKind,
         duration: Duration,
@@ -155,18 +178,20 @@ impl Schedule<'_> {
                 if matches!(kind, FaultKind::EmptyDisk) {
                     tokio::fs::remove_dir_all(store).await?;
                 }
-                sleep(duration).await;
+                self.extend_outage(index, duration).await;
                 cluster.start_process(name, replica)?;
             }
             FaultKind::Restart => {
                 cluster.stop_process(name, replica, Signal::SIGTERM).await?;
                 cluster.start_process(name, replica)?;
             }
-            FaultKind::Pause => self.pause_process(process, duration).await?,
+            FaultKind::Pause => {
+                self.pause_process(process, self.extend_outage(index, duration)).await?
+            }
             FaultKind::Slow if matches!(process.role, Role::Coordinator | Role::Witness) => {
                 let end_time = Instant::now() + duration;
                 while Instant::now() < end_time {
-                    self.pause_process(process, SLOW_PERIOD).await?;
+                    self.pause_process(process, async { sleep(SLOW_PERIOD).await }).await?;
                     sleep(SLOW_PERIOD).await;
                 }
             }
@@ -200,9 +225,9 @@ impl Schedule<'_> {
         self.wait_until_ready(process).await
     }
 
-    async fn pause_process(&self, process: &Process, duration: Duration) -> Result<()> {
+    async fn pause_process(&self, process: &Process, wait: impl Future<Output = ()>) -> Result<()> {
         self.cluster.pause_process(&process.name, process.replica).await?;
-        sleep(duration).await;
+        wait.await;
         self.cluster.resume_process(&process.name, process.replica)
     }
 
@@ -215,6 +240,20 @@ impl Schedule<'_> {
                 result => return result,
             }
         }
+    }
+
+    fn list_witnessed_signers(&self, witness: &Process) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        for signer in &self.cluster.file().processes {
+            if witness.role == Role::Witness && signer.role == Role::Signer {
+                let text = fs::read_to_string(signer.data_dir.join("config.toml"))?;
+                let SignerConfig { witnesses } = toml::from_str(&text)?;
+                if witnesses.iter().any(|entry| entry.name == witness.name) {
+                    names.push(signer.name.clone());
+                }
+            }
+        }
+        Ok(names)
     }
 
     async fn find_leader(&self, coordinator: &Process) -> Result<Option<usize>> {

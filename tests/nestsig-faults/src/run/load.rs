@@ -204,6 +204,7 @@ impl<'a> Session<'a> {
             for _ in 0..MAX_COMMITMENT_CALL_COUNT {
                 let answer = transport.send_call(&ours, None).await;
                 if !matches!(answer.error_code.as_deref(), Some("outcome_unknown" | "overloaded")) {
+                    self.retry_failed_session(&answer, &ours).await;
                     break;
                 }
             }
@@ -245,7 +246,12 @@ impl<'a> Session<'a> {
             session.map(|session| session.sign_as_counterparty(secret_key, secret_nonce));
         request.counterparty_partial_signature =
             signature.map(|scalar| Hex(scalar.to_bytes().to_vec()));
-        transport.send_call(&request, None).await;
+        let completion = transport.send_call(&request, None).await;
+        self.retry_failed_session(&completion, &request).await;
+        // The record must have the complete signature, also on another coordinator.
+        let lookup =
+            Call { session_id: request.session_id.clone(), ..self.build_call(CallKind::Lookup) };
+        transport.send_call(&lookup, coordinator).await;
         if self.random.random() {
             self.erase_session(&request).await;
             if request.nonce_id.is_some() && answer.error_code.is_none() {
@@ -259,6 +265,14 @@ impl<'a> Session<'a> {
                 };
                 transport.send_call(&reuse, coordinator).await;
             }
+        }
+    }
+
+    /// Sends `request` under a new ID if its `answer` may have left its reservation live.
+    async fn retry_failed_session(&self, answer: &Call, request: &Call) {
+        if request.nonce_id.is_some() && answer.error_code.as_deref() == Some("failed") {
+            let session_id = format!("{}-retry", request.session_id);
+            self.transport.send_call(&Call { session_id, ..request.clone() }, None).await;
         }
     }
 

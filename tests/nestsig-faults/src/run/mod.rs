@@ -6,6 +6,7 @@ mod monitor;
 mod options;
 mod recorder;
 mod session_ids;
+mod stalls;
 mod transport;
 
 use std::fs;
@@ -18,8 +19,8 @@ pub use options::RunOptions;
 use tokio_util::sync::CancellationToken;
 pub(crate) use transport::{build_request, record_answer};
 
-use crate::check::{Check, Report, Retention, Topology};
-use crate::history::Fault;
+use crate::check::{Check, MIN_STARVATION_MS, Report, Retention, Timeline, Topology};
+use crate::history::{Fault, Resource};
 
 /// The state that the parts of a run share.
 struct Run {
@@ -31,6 +32,7 @@ struct Run {
     /// Ends the load and the faults.
     stop: CancellationToken,
     faults: Mutex<Vec<Fault>>,
+    stalls: stalls::StallLog,
     /// Of the main-job sessions since the last report line. Infinite if not signed in time.
     latencies_ms: Mutex<Vec<f64>>,
 }
@@ -76,9 +78,10 @@ pub async fn run_cluster(options: RunOptions, stop: CancellationToken) -> Result
         ]);
     }
     let environment = [("NESTSIG_CAPTURE_DIR", capture_directory.as_os_str())];
-    let cluster =
+    let cluster = Arc::new(
         Cluster::start_with_environment(&options.binary, &topology_text, &arguments, &environment)
-            .await?;
+            .await?,
+    );
     fs::copy(cluster.get_cluster_path(), output_directory.join("cluster.json"))?;
 
     let (start_time, start_unix_ms) =
@@ -94,10 +97,17 @@ pub async fn run_cluster(options: RunOptions, stop: CancellationToken) -> Result
         session_ids: session_ids::SessionIds::new(retention),
         stop,
         faults: Mutex::default(),
+        stalls: stalls::StallLog::create(&output_directory.join("stalls.jsonl"))?,
         latencies_ms: Mutex::default(),
     });
     let (sender, receiver) = mpsc::channel();
     let transport = transport::Transport::connect(run.clone(), cluster.file(), sender).await?;
+    let stop_measurements = CancellationToken::new();
+    let measurements = [Resource::Processor, Resource::Disk].map(|resource| {
+        let (run, cluster, stop) = (run.clone(), cluster.clone(), stop_measurements.clone());
+        tokio::task::spawn_blocking(move || stalls::measure_stalls(&run, &cluster, resource, &stop))
+    });
+    let measurement_guard = stop_measurements.drop_guard();
     let recorder = tokio::task::spawn_blocking({
         let run = run.clone();
         move || recorder::record_and_check(&run, receiver)
@@ -111,6 +121,14 @@ pub async fn run_cluster(options: RunOptions, stop: CancellationToken) -> Result
     load::audit_sessions(transport, session_count?).await;
     let mut report = recorder.await??;
     monitoring?;
+    drop(measurement_guard);
+    for measurement in measurements {
+        measurement.await??;
+    }
+    let stalls = &run.stalls.wait_for_stalls(0.0);
+    let timeline = Timeline { stalls, ..Timeline::default() };
+    report.starved_ms =
+        timeline.sum_stalled_ms(0.0..=run.get_elapsed_ms(), MIN_STARVATION_MS) as u64;
 
     for error in recovery_errors? {
         report.add_violation(Check::Recovery, format!("{error:#}"));

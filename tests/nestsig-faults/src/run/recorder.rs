@@ -8,18 +8,24 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::{Run, lock_mutex};
-use crate::check::{BATCH_CALL_COUNT, CallChecker, CaptureChecker, Report};
+use crate::check::{BATCH_CALL_COUNT, CallChecker, CaptureChecker, Report, Timeline};
 use crate::history::Call;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Few enough that a batch does not take the processors from the cluster.
 const THREAD_COUNT: usize = 3;
+pub(super) const THREAD_NAME: &str = "checker";
+/// The kernel counts a thread's wait for a processor only when it ends, which may be after the answer.
+const CHECK_DELAY_MS: f64 = 600.0;
 const MAX_LOGGED_VIOLATIONS: usize = 100_000;
 
 /// Blocks until every sender of `calls` is dropped. An error stops the run.
 pub(super) fn record_and_check(run: &Run, calls: Receiver<Call>) -> Result<Report> {
     let _stop_guard = run.stop.clone().drop_guard();
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build()?;
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(THREAD_COUNT)
+        .thread_name(|_| THREAD_NAME.into())
+        .build()?;
     pool.install(move || process_calls(run, &calls))
 }
 
@@ -53,10 +59,12 @@ fn process_calls(run: &Run, calls: &Receiver<Call>) -> Result<Report> {
             fs::rename(&history_path, history_path.with_extension("previous.jsonl"))?;
             history = BufWriter::new(File::create(&history_path)?);
         }
-        let faults = lock_mutex(&run.faults).clone();
-        let violations = call_checker.check_calls(&batch, Some(&faults));
-        for (check, description) in violations.iter().take(MAX_LOGGED_VIOLATIONS - logged_count) {
-            writeln!(violation_log, "{check:?}: {description}")?;
+        let end_ms = batch.last().map_or(0.0, |call| call.get_end_ms() + CHECK_DELAY_MS);
+        let stalls = &run.stalls.wait_for_stalls(end_ms);
+        let faults = &lock_mutex(&run.faults).clone();
+        let violations = call_checker.check_calls(&batch, Some(Timeline { faults, stalls }));
+        for line in violations.iter().take(MAX_LOGGED_VIOLATIONS - logged_count) {
+            writeln!(violation_log, "{line}")?;
             logged_count += 1;
         }
         capture_checker.read_directory(&options.get_capture_directory()?)?;

@@ -23,6 +23,7 @@ use crate::support::{BINARY, SMALL_TOPOLOGY, start_cluster};
 const WITH_FAULTS: &str = "--rate 50 --duration-s 10 --fault-interval-ms 300 --max-fault-ms 1000";
 const SHORT_RUN: &str = "--rate 100 --duration-s 8 --fault-interval-ms 1000";
 const WITHOUT_FAULTS: &str = "--fault-interval-ms 3600000";
+const MAX_STARVED_RUN_COUNT: usize = 5;
 
 async fn run_harness(directory: &Path, arguments: &str, stop: CancellationToken) -> Report {
     let paths = ["topology.toml", "run"].map(|name| directory.join(name).display().to_string());
@@ -72,11 +73,21 @@ async fn run_with_paused_witnesses_loses_no_reservation() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn run_with_channel_updates_violates_no_promise() {
-    let report =
-        check_run_with_faults(&format!("{WITH_FAULTS} --replicas --channel-updates")).await;
-    for name in ["reserve ok", "sign_counterparty ok", "sign_reserved ok", "erase ok"] {
-        assert!(report.call_counts[name] > 100, "too few {name} in {report:#?}");
+    let mut counts = ["reserve ok", "sign_counterparty ok", "sign_reserved ok", "erase ok"]
+        .map(|name| (name, 0));
+    // On a starved machine, a holder restarts before most updates end. Further runs then add to the counts.
+    for _ in 0..MAX_STARVED_RUN_COUNT {
+        let report =
+            check_run_with_faults(&format!("{WITH_FAULTS} --replicas --channel-updates")).await;
+        for (name, count) in &mut counts {
+            *count += report.call_counts.get(*name).unwrap_or(&0);
+        }
+        if counts.iter().all(|(_, count)| *count > 100) {
+            return;
+        }
+        assert!(report.starved_ms > 5000, "too few of {counts:?} in {report:#?}");
     }
+    panic!("too few of {counts:?} in {MAX_STARVED_RUN_COUNT} starved runs");
 }
 
 async fn check_run_with_retention(arguments: &str) {
@@ -149,6 +160,8 @@ async fn lookups_reveal_an_answer_without_a_record() {
         topology,
         history: vec![lookup.history, lookup.output],
         capture_dir: Vec::new(),
+        faults: None,
+        stalls: None,
         require_signed: true,
         timeout_ms: DEFAULT_TIMEOUT_MS,
     })

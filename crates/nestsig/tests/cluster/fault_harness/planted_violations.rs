@@ -5,7 +5,9 @@ use std::path::Path;
 
 use bytes::BytesMut;
 use nestsig_client::{ClusterFile, Culprit, Role};
-use nestsig_faults::check::{CallChecker, Check, CheckOptions, Retention, Topology, check_files};
+use nestsig_faults::check::{
+    CallChecker, Check, CheckOptions, Retention, Timeline, Topology, check_files,
+};
 use nestsig_faults::history::{Call, CallKind, Fault, FaultKind, Hex, read_records};
 use nestsig_node::wire::{ChildRecord, Record, decode_frame, encode_frame};
 use nestsig_runtime::fault::{CaptureEntry, CaptureKind, CaptureReader};
@@ -28,6 +30,8 @@ async fn each_check_catches_a_planted_violation() {
         topology: directory.path().join("topology.toml"),
         history: vec![directory.path().join("run/history.jsonl")],
         capture_dir: vec![directory.path().join("run/captures")],
+        faults: Some(directory.path().join("run/faults.jsonl")),
+        stalls: Some(directory.path().join("run/stalls.jsonl")),
         require_signed: true,
         timeout_ms: DEFAULT_TIMEOUT_MS,
     };
@@ -73,7 +77,7 @@ impl History {
         for (index, &call) in calls.iter().enumerate() {
             checker.check_calls(
                 &[Call { start_ms: 2.0 * index as f64, ..call.clone() }],
-                Some(faults),
+                Some(Timeline { faults, stalls: &[] }),
             );
         }
         get_violated_checks(checker.finish_checks())
@@ -109,6 +113,9 @@ fn build_bob_fault() -> [Fault; 1] {
         replica: 0,
         start_ms: 0.0,
         end_ms: 10.0,
+        down_ms: None,
+        may_lead: false,
+        witnessed_signers: Vec::new(),
     }]
 }
 
@@ -185,7 +192,7 @@ fn plant_unexplained_failures(history: &History) {
         (Call { latency_ms, ..failure.clone() }, false, Check::Deadline),
         (replace_answer(&signed, "outcome_unknown"), false, Check::Availability),
         (failure, true, Check::Availability),
-        (Call { latency_ms, ..signed }, true, Check::Availability),
+        (Call { latency_ms, ..signed }, true, Check::Deadline),
     ] {
         assert_eq!(
             history.check_sequence(&[&call], is_redundant, &build_bob_fault()),
@@ -203,7 +210,8 @@ fn plant_unrecorded_outage(history: &History) {
         ..build_failure(&signed, "pair/bob")
     };
     for (end_ms, expected) in [(1500.0, &[][..]), (f64::INFINITY, &[Check::Availability])] {
-        let faults = build_bob_fault().map(|fault| Fault { end_ms, ..fault });
+        let faults =
+            build_bob_fault().map(|fault| Fault { end_ms, down_ms: Some(0.0..end_ms), ..fault });
         assert_eq!(history.check_sequence(&[&late], false, &faults), expected);
     }
 }
@@ -214,14 +222,21 @@ fn plant_lost_reservation(history: &History) {
     for (kind, reason, expected) in [
         (FaultKind::Kill, "nonce_lost", &[][..]),
         (FaultKind::Pause, "late", &[]),
-        (FaultKind::Kill, "interrupted", &[Check::Blame]),
-        (FaultKind::Pause, "nonce_lost", &[Check::Blame]),
+        (FaultKind::Kill, "interrupted", &[Check::Reservation, Check::Blame]),
+        (FaultKind::Pause, "nonce_lost", &[Check::Reservation, Check::Blame]),
     ] {
         let mut failure =
             Call { nonce_id: Some("nonce".into()), ..build_failure(&signed, "pair/bob") };
         failure.culprits[0].reason = reason.into();
-        let fault =
-            Fault { kind, role: Role::Witness, name: "witness".into(), ..bob_fault.clone() };
+        failure.error_code =
+            Some(if reason == "late" { "outcome_unknown" } else { "nonce_lost" }.into());
+        let fault = Fault {
+            kind,
+            role: Role::Witness,
+            name: "witness".into(),
+            witnessed_signers: vec!["bob".into()],
+            ..bob_fault.clone()
+        };
         assert_eq!(history.check_sequence(&[&failure], false, &[fault]), expected);
     }
 }
