@@ -10,6 +10,7 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | With all members' disks full, the repeat of a completed close still fails. | It returns the recorded answer. On 8f30687 it answers `outcome_unknown`. |
 | `sign --json` omits a generated session ID from its error, so `outcome_unknown` cannot be resolved. | The JSON lacks it, but standard error names it. |
 | The manual's remedy for a corrupt block was never run. | A full backup fails, but an earlier one and a new `store backup --base` restored all 40,517 records. |
+| A call that ends just after a child's return is recorded as failed. | Of 270 sessions that started directly after a partition, with timeouts of 100 to 490 ms and round trips of 40 to 200 ms, none was recorded. A call that started earlier did lack the child for longer than its verdict needs, and promise 4 lets it fail. |
 
 ## Decided by reading
 
@@ -21,3 +22,6 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | `store recover` after a partial snapshot may store the losing insertion of a deleted key. | An accepted loss may change what an ID answers. |
 | A block that no voter can read also fails the reads that are merged with it. | The store tolerates damage to a minority, and those reads fail instead of answering wrongly. |
 | A collection of bookmarks over slow links may exceed its limit of 1.5 s. | The limit only makes calls fail instead of waiting. The collection continues, and the store is served when it ends. |
+| A group or coordinator that is restored with its memory and disk keeps its old settings. | Its files are its settings, and no promise says that they survive a rollback of its disk: a restart on that disk reads the same. No other node knows of the change. |
+| A signer that is restored with its memory and disk lifts a freeze once its witnesses have restarted. | No state is left that remembers the freeze, as with a signer that is rolled back together with its witness. |
+| A damaged block with the latest position blocks the whole store. | Nothing then proves the store current, and a coordinator must serve nothing while a bookmark is unchecked. It gives no wrong answer, and `store recover` lifts the refusal. |

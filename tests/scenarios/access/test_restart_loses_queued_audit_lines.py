@@ -1,5 +1,6 @@
 """While its audit log's directory is missing, a coordinator returns a signature to a lookup. It is
-stopped by a signal, and started after the directory is created again.
+stopped by a signal, and started after the directory is created again. Unless `has_spool`, the spool
+cannot be opened either.
 
 Expected: the log has a line for that lookup. With `--control`, the log recovers before the stop.
 """
@@ -9,21 +10,26 @@ from pathlib import Path
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, require
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import append_text, get_config_path
 from support.processes import is_ready, restart_and_wait, restart_with_log, stop_process
 
 
-@pytest.mark.parametrize("signal_name", ["SIGTERM", "SIGKILL"])
-def test_restart_loses_queued_audit_lines(signal_name: str) -> None:
+@pytest.mark.parametrize(
+    ("signal_name", "has_spool"),
+    [("SIGTERM", True), ("SIGKILL", True), pytest.param("SIGTERM", False, marks=known_issue)],
+)
+def test_restart_loses_queued_audit_lines(signal_name: str, has_spool: bool) -> None:
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         # The session precedes the log, so only the lookup can write its ID there.
         require("signature" in cluster.sign("payment", "t", b"pay alice"), "no signature")
         log_directory = Path(coordinator["data_dir"]) / "audit"
         log_directory.mkdir()
+        if not has_spool:
+            log_directory.with_name("store.bookmark.audit").symlink_to("missing/spool")
         append_text(get_config_path(coordinator), '\n[audit_log]\nfile = "audit/audit.jsonl"\n')
         restart_and_wait(cluster, coordinator)
         log_directory.rename(log_directory.with_name("rotated"))

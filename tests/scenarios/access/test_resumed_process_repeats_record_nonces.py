@@ -38,17 +38,21 @@ def count_received_bytes(connection, duration_s):
     return byte_count
 
 
+def open_parent_link(cluster, signer):
+    directory = Path(get_process(cluster, "coordinator")["data_dir"])
+    context = ssl.create_default_context(cafile=directory / "ca.crt")
+    context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
+    context.set_alpn_protocols(["nestsig-link/1"])
+    address = ("127.0.0.1", parse_port(get_listen_address(signer)))
+    return context.wrap_socket(
+        socket.create_connection(address), server_hostname="a.nestsig.internal"
+    )
+
+
 def test_resumed_process_repeats_record_nonces():
     with create_two_signer_cluster() as cluster:
         signer = get_process(cluster, "a")
-        directory = Path(get_process(cluster, "coordinator")["data_dir"])
-        context = ssl.create_default_context(cafile=directory / "ca.crt")
-        context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
-        context.set_alpn_protocols(["nestsig-link/1"])
-        address = ("127.0.0.1", parse_port(get_listen_address(signer)))
-        with context.wrap_socket(
-            socket.create_connection(address), server_hostname="a.nestsig.internal"
-        ) as link:
+        with open_parent_link(cluster, signer) as link:
             link.sendall(PING)
             link.settimeout(10)
             require(link.recv(4096), "the signer does not answer a ping")

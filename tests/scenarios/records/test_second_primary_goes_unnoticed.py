@@ -1,0 +1,116 @@
+"""Expected: a session ID has one signature while two PostgreSQL servers accept writes.
+
+Each scenario creates a second primary without fencing, and routes one of two coordinators to it.
+With `--control`, both coordinators use the same server.
+"""
+
+import time
+
+from support.api import count_signatures, sign_sessions
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.concurrency import wait_until
+from support.postgres import (
+    execute_sql,
+    start_cluster,
+    start_on_new_store,
+    start_server,
+    stop_postgres,
+)
+from support.processes import is_ready
+from support.tcp_proxy import TcpProxy
+
+NO_STANDBYS = "synchronous_standby_names = ''"
+
+
+def wait_for_replay(primary_port, standby_port):
+    # Coordinators record the standbys every 250 ms.
+    time.sleep(2)
+    position = execute_sql(primary_port, "SELECT pg_current_wal_flush_lsn()")
+    query = f"SELECT pg_last_wal_replay_lsn() >= '{position}'"
+    require(wait_until(lambda: execute_sql(standby_port, query) == "t", 10), "the standby lags")
+
+
+def promote_standby(port):
+    require(execute_sql(port, "SELECT pg_promote()") == "t", "the promotion failed")
+
+
+def check_single_signature(cluster):
+    # A coordinator that reconnects after its peer's next answer sees that answer's bookmark.
+    time.sleep(2)
+    wait_until(lambda: all(map(is_ready, cluster.find_processes("coordinator"))), 10)
+    session_ids = [f"payment-{index}" for index in range(5)]
+    results = [
+        sign_sessions(cluster, session_ids, b"pay bob", 1),
+        sign_sessions(cluster, session_ids, b"pay alice", 0),
+    ]
+    duplicate_count = sum(count_signatures(pair) == 2 for pair in zip(*results, strict=True))
+    check_promise(
+        duplicate_count == 0,
+        f"{duplicate_count} of 5 session IDs have two signatures, for different messages",
+    )
+
+
+@known_issue
+def test_two_promoted_standbys_are_both_accepted() -> None:
+    with start_cluster("--coordinators", 2) as (cluster, root, stack):
+        settings = "synchronous_standby_names = 'FIRST 2 (east, west)'"
+        primary_port, primary = start_server(cluster, stack, root / "primary", settings=settings)
+        standby_ports = [
+            start_server(cluster, stack, root / name, primary_port, NO_STANDBYS)[0]
+            for name in ("east", "west")
+        ]
+        routes = [[TcpProxy(port) for port in standby_ports] for _ in range(2)]
+        start_on_new_store(
+            cluster, [[primary_port, *(proxy.port for proxy in proxies)] for proxies in routes]
+        )
+        cluster.wait_until_signing("t")
+        for port in standby_ports:
+            wait_for_replay(primary_port, port)
+        stop_postgres(primary)
+        for proxy in routes[0] + routes[1]:
+            proxy.set_mode("drop")
+        for port in standby_ports:
+            promote_standby(port)
+        routes[0][0].set_mode("forward")
+        routes[1][0 if IS_CONTROL else 1].set_mode("forward")
+        check_single_signature(cluster)
+
+
+@known_issue
+def test_copy_without_new_timeline_is_second_primary() -> None:
+    with start_cluster("--coordinators", 2) as (cluster, root, stack):
+        primary_port, _ = start_server(cluster, stack, root / "primary")
+        route = TcpProxy(primary_port)
+        start_on_new_store(cluster, [[primary_port], [route.port]])
+        cluster.wait_until_signing("t")
+        standby_port, standby = start_server(cluster, stack, root / "copy", primary_port)
+        wait_for_replay(primary_port, standby_port)
+        stop_postgres(standby)
+        (root / "copy/standby.signal").unlink()
+        copy_port, _ = start_server(cluster, stack, root / "copy")
+        if not IS_CONTROL:
+            route.server_port = copy_port
+        route.close_connections()
+        check_single_signature(cluster)
+
+
+@known_issue
+def test_cascading_standby_passes_as_synchronous_namesake() -> None:
+    with start_cluster("--coordinators", 2) as (cluster, root, stack):
+        primary_port, _ = start_server(
+            cluster, stack, root / "primary", settings="synchronous_standby_names = 'standby'"
+        )
+        standby_port, _ = start_server(cluster, stack, root / "standby", primary_port, NO_STANDBYS)
+        # A standby's `application_name` is the name of its directory.
+        cascading_port, _ = start_server(cluster, stack, root / "cascading/standby", standby_port)
+        cascading_route, primary_route = TcpProxy(cascading_port), TcpProxy(primary_port)
+        start_on_new_store(
+            cluster, [[primary_port, cascading_route.port], [primary_route.port, cascading_port]]
+        )
+        cluster.wait_until_signing("t")
+        wait_for_replay(primary_port, cascading_port)
+        cascading_route.set_mode("drop")
+        promote_standby(cascading_port)
+        if not IS_CONTROL:
+            primary_route.set_mode("drop")
+        check_single_signature(cluster)
