@@ -8,8 +8,7 @@ peer with that address had not arrived, and when 640 other replicas filled that 
 **Cause** A tag's absence from whatever had been received counted as its absence from every peer.
 
 **Fix** The statuses count only after their number has been constant for 500 ms, which covers a start and a long pause. A truncated list says so, and
-has a checksum of all its tags. It counts only at a coordinator with the same checksum. Rejected: keeping the tags of a peer without a status, since
-one that has stopped for good would leave reservations `unknown` forever. After 10 s without a status, a peer therefore still counts as stopped.
+has a checksum of all its tags. It counts only at a coordinator with the same checksum. [Expired statuses](bug-store-outage-loses-reservations.md) are a related case.
 
 **Cost** A loss that needs the peers' statuses is `unknown` for 500 ms after a coordinator joins or leaves. With over about 640 top-level replicas, it
 is `unknown` while the coordinators differ on any replica.

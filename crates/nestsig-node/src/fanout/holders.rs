@@ -47,6 +47,10 @@ impl TagHistory {
         self.untagged_id
     }
 
+    pub(super) fn contains_tag(&self, tag: ReplicaTag) -> bool {
+        self.replica_ids.iter().any(|replica_id| get_replica_tag(replica_id) == tag)
+    }
+
     fn get_latest_id(&self) -> Option<&ReplicaId> {
         self.replica_ids.front().filter(|_| self.untagged_id.is_none())
     }

@@ -1,7 +1,9 @@
 //! What coordinators tell each other about the replicas that they know, as lists of 4-byte tags.
 //!
 //! One coordinator's configuration is no evidence that a holder is gone. That needs a list from every running
-//! peer, none of which may name a replica that could be the holder and that this node cannot ask.
+//! peer, none of which may name a replica that could be the holder and that this node cannot ask. A peer whose
+//! status has expired may only be cut off, so its issuers stay unknown unless they have answered at an
+//! address that this node still has.
 
 use std::time::{Duration, Instant};
 
@@ -21,9 +23,11 @@ const STATUS_COLLECTION_DURATION: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct PeerTags {
     lists: Vec<FxHashSet<ReplicaTag>>,
+    /// The tags that only expired lists have had, until a current list has them again.
+    expired_tags: FxHashSet<ReplicaTag>,
     /// When the number of lists last changed, or `None` before the first list.
     changed_at: Option<Instant>,
-    /// Whether a peer without a list has stopped.
+    /// Whether the list of every peer that can send one has arrived.
     is_complete: bool,
 }
 
@@ -32,6 +36,10 @@ impl PeerTags {
         if lists.len() != self.lists.len() {
             self.changed_at = Some(now);
         }
+        if lists.len() < self.lists.len() {
+            self.expired_tags.extend(self.lists.iter().flatten());
+        }
+        self.expired_tags.retain(|tag| !lists.iter().any(|list| list.contains(tag)));
         self.lists = lists;
         self.update_completeness(now);
     }
@@ -67,8 +75,13 @@ impl ReplicaSet {
                         .digest_untagged_replicas(child_id)
                         .is_some_and(|own| list.contains(&own)))
         };
+        let PeerTags { lists, expired_tags, is_complete, .. } = &self.peer_tags;
+        let has_met_issuer =
+            || self.get_peers(child_id).iter().any(|peer| self[*peer].tags.contains_tag(tag));
         !self.has_peers
-            || self.peer_tags.is_complete && self.peer_tags.lists.iter().all(excludes_issuer)
+            || *is_complete
+                && lists.iter().all(excludes_issuer)
+                && (!expired_tags.contains(&tag) || has_met_issuer())
     }
 
     /// Lists the latest tag of each configured replica. One that has never answered may be any process of its

@@ -27,16 +27,20 @@ fn reservations_move_from_a_replica_that_lacks_a_child() {
 /// Starts three coordinators, and reserves `n` at a second replica of `desk` that only the first one has.
 fn reserve_at_new_replica(spec: ClusterSpec) -> Simulation {
     let mut simulation = start_simulation(spec.with_replicas(COORDINATOR, 3));
+    add_replica_and_reserve(&mut simulation);
+    simulation
+}
+
+fn add_replica_and_reserve(simulation: &mut Simulation) {
     simulation.reconfigure_replicas(
         |spec| *spec = spec.clone().with_replicas("desk", 2),
         |name, replica| name != COORDINATOR || replica == 0,
     );
     simulation.inject_fault("desk", 0, Fault::Crash);
     simulation.run_for(Duration::from_secs(1));
-    execute_on_replica(&mut simulation, 0, &create_reservation_call("n")).expect("desk/1 reserves");
+    execute_on_replica(simulation, 0, &create_reservation_call("n")).expect("desk/1 reserves");
     simulation.clear_faults("desk", 0);
     simulation.run_for(Duration::from_secs(1));
-    simulation
 }
 
 /// Checks that the second coordinator leaves `n` unused until it has the holder's address.
@@ -76,13 +80,29 @@ fn truncated_peer_status_is_no_evidence_of_a_loss() {
 
 #[test]
 fn status_of_one_peer_is_no_evidence_while_that_of_another_is_due() {
-    let simulation = &mut reserve_at_new_replica(create_spec());
-    // The simulator omits the status of a paused coordinator, as if it had not yet arrived.
+    let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 3));
+    // The simulator gives a paused coordinator no statuses, and omits its own.
+    simulation.inject_fault(COORDINATOR, 1, Fault::Pause);
+    add_replica_and_reserve(simulation);
     simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
-    simulation.run_for(Duration::from_millis(100));
+    simulation.clear_faults(COORDINATOR, 1);
+    simulation.run_for(Duration::from_millis(300));
     assert_eq!(query_state(simulation, 1, "n"), ReservationState::Unknown);
     simulation.clear_faults(COORDINATOR, 0);
     check_unknown_until_reload(simulation);
+}
+
+#[test]
+fn expired_status_hides_no_holder_and_no_restart() {
+    let simulation = &mut reserve_at_new_replica(create_spec());
+    execute_on_replica(simulation, 1, &create_reservation_call("m")).unwrap();
+    simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+    simulation.run_for(Duration::from_secs(12));
+    assert_eq!(query_state(simulation, 1, "n"), ReservationState::Unknown);
+    simulation.inject_fault("desk", 0, Fault::Crash);
+    simulation.clear_faults("desk", 0);
+    simulation.run_for(Duration::from_secs(1));
+    assert_eq!(query_state(simulation, 1, "m"), ReservationState::Lost);
 }
 
 #[test]
