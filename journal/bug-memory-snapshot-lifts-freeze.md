@@ -11,10 +11,10 @@ or a revocation. It also encrypts new records on its open links, under nonces th
 
 **Fix** Two independent rules, because neither sees every case.
 
-- *Local evidence, for all roles.* Another process ID, or over 5 s of system time in which the process did not run, ends every TLS
-  connection before its next read or write. No new one opens until the files are reloaded (`SnapshotGuard`). A node without
-  connections can release nothing, so this one gate also covers the policy. The system time is used because a restore can preserve
-  the monotonic clock.
+- *Local evidence, for all roles.* After over 5 s of system time in which the process did not run, no TLS connection is written or
+  opened until the files are reloaded (`SnapshotGuard`). A node that cannot write can release nothing, so this one gate also covers
+  the policy. The system time is used because a restore can preserve the monotonic clock. In another process, or after
+  [a pause of over 60 s](bug-clock-step-loses-reserved-nonces.md), the open connections also end.
 - *The witness, for a signer whose disk is old too.* The signer holds a second chain at each witness, and extends it with a hash of
   its files and freeze whenever that changes, and when it stops. A copy that finds a head which it cannot compute freezes itself.
   The witness's protocol is unchanged, so old witnesses serve it.
@@ -34,8 +34,8 @@ can know of a later change: none does for a group or coordinator, or if the witn
 the snapshot and the change could be covered by a durable identity of replicas, which does not exist. Connections to PostgreSQL use
 another TLS stream, and are not guarded.
 
-**Cost** A pause or a forward step of the clock of over 5 s closes a node's connections, including a coordinator's API connections,
-and applies files that were edited without SIGHUP. Each socket operation reads the clock and the process ID. A signer takes two of a
+**Cost** A pause or a forward step of the clock of over 5 s applies files that were edited without SIGHUP.
+Each socket operation reads the clock and the process ID. A signer takes two of a
 witness's 256 chains per name. A copy with a current disk still freezes if the settings changed more than once.
 
 **Tests** Both scenarios, of which the first now has a current and an old disk, and a freeze and a policy.

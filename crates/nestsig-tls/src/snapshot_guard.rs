@@ -1,18 +1,22 @@
 //! Keeps a process that may have resumed from a memory snapshot off the network.
 //!
-//! Such a process would repeat the TLS record nonces of its original, and has old settings. It has another
-//! process ID, or the system time has advanced while it did not run. Either starts a new *generation*: no
-//! connection of an earlier one is read or written again, and none opens until the process admits the new one.
-//! A long pause and a step of the clock look the same, and cost a reconnection.
+//! Such a process has old settings, and would repeat the TLS record nonces of its original. Any sign of it
+//! starts a new *generation*, in which no connection is written or opened until the process admits it.
+//!
+//! Closing a connection loses the reserved nonces of its attempts. The open connections therefore end only
+//! if the kernel runs another process, or after a pause that no attempt outlasts.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{LazyLock, Mutex, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
+use nix::time::ClockId;
 use tokio::sync::watch;
 
-/// After a longer pause, the peers have closed their links anyway.
-const MAX_PAUSE_MS: u64 = 5_000;
+/// A longer pause or forward step of the system time starts a generation.
+const MAX_TIME_GAP_MS: u64 = 5_000;
+/// A longer pause also ends the connections. It is the longest timeout of an attempt with a reserved nonce.
+const MAX_PAUSE_MS: u64 = 60_000;
 const CHECK_INTERVAL_MS: u64 = 250;
 
 static GUARD: LazyLock<SnapshotGuard> = LazyLock::new(SnapshotGuard::default);
@@ -25,16 +29,42 @@ pub struct SnapshotGuard {
     /// A recent Unix time at which this process ran.
     running_at_ms: AtomicU64,
     generation: AtomicU64,
-    update_lock: Mutex<()>,
+    /// The connections of earlier generations have ended.
+    min_open_generation: AtomicU64,
+    restore_count: AtomicU64,
+    last_observation: Mutex<Option<Observation>>,
     /// It also signals each change of `generation`.
     admitted_generation: watch::Sender<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Observation {
+    process_id: u32,
+    unix_time_ms: u64,
+    /// Includes suspensions, and no steps of the system time.
+    boot_time_ms: u64,
+    /// Restarts from 0 in a restored process, even if that keeps its ID and clocks.
+    cpu_time_ms: u64,
+}
+
+impl Observation {
+    fn read_current() -> Self {
+        let read_clock_ms =
+            |clock: ClockId| clock.now().map_or(0, |time| Duration::from(time).as_millis() as u64);
+        Self {
+            process_id: std::process::id(),
+            unix_time_ms: read_unix_time_ms(),
+            boot_time_ms: read_clock_ms(ClockId::CLOCK_BOOTTIME),
+            cpu_time_ms: read_clock_ms(ClockId::CLOCK_PROCESS_CPUTIME_ID),
+        }
+    }
 }
 
 impl SnapshotGuard {
     /// Starts guarding all connections of this process. The caller must admit each later generation.
     /// Must be called inside a Tokio runtime.
     pub fn start() -> &'static Self {
-        GUARD.record_observation(std::process::id(), read_unix_time_ms());
+        GUARD.record_observation(Observation::read_current);
         tokio::spawn(async {
             loop {
                 tokio::time::sleep(Duration::from_millis(CHECK_INTERVAL_MS)).await;
@@ -44,18 +74,25 @@ impl SnapshotGuard {
         &GUARD
     }
 
-    pub(crate) fn get_instance() -> &'static Self {
+    /// Returns the guard of this process.
+    pub fn get_instance() -> &'static Self {
         &GUARD
+    }
+
+    /// Returns how often this memory has resumed in another process, which no pause or clock step causes.
+    pub fn get_restore_count(&self) -> u64 {
+        self.restore_count.load(SeqCst)
     }
 
     /// Waits for a generation that is not admitted, and returns it. Cancel safe.
     pub async fn wait_for_resumption(&self) -> u64 {
         let admitted = *self.admitted_generation.borrow();
-        self.wait_for_end(admitted).await;
+        let mut receiver = self.subscribe_to_changes();
+        let _ = receiver.wait_for(|_| self.generation.load(SeqCst) != admitted).await;
         self.generation.load(SeqCst)
     }
 
-    /// Lets connections open again, unless `generation` has ended too.
+    /// Lets connections open and be written again, unless `generation` has ended too.
     pub fn admit_generation(&self, generation: u64) {
         self.admitted_generation.send_replace(generation);
     }
@@ -72,9 +109,18 @@ impl SnapshotGuard {
         }
     }
 
-    pub(crate) async fn wait_for_end(&self, generation: u64) {
-        let mut receiver = self.admitted_generation.subscribe();
-        let _ = receiver.wait_for(|_| self.generation.load(SeqCst) != generation).await;
+    /// The receiver is notified of each new generation and each admission.
+    pub(crate) fn subscribe_to_changes(&self) -> watch::Receiver<u64> {
+        self.admitted_generation.subscribe()
+    }
+
+    /// Returns whether the connections that opened in `generation` have ended.
+    pub(crate) fn has_ended(&self, generation: u64) -> bool {
+        generation < self.min_open_generation.load(SeqCst)
+    }
+
+    pub(crate) fn is_admitted(&self, generation: u64) -> bool {
+        generation == 0 || *self.admitted_generation.borrow() >= generation
     }
 
     /// Returns the current generation.
@@ -85,22 +131,33 @@ impl SnapshotGuard {
                 || read_unix_time_ms().abs_diff(self.running_at_ms.load(SeqCst))
                     >= CHECK_INTERVAL_MS)
         {
-            let _lock = self.update_lock.lock().unwrap_or_else(PoisonError::into_inner);
-            self.record_observation(std::process::id(), read_unix_time_ms());
+            self.record_observation(Observation::read_current);
         }
         self.generation.load(SeqCst)
     }
 
     /// The generation changes first, so that a thread that finds the observation current sees it.
-    fn record_observation(&self, process_id: u32, now_ms: u64) {
-        let known_id = self.process_id.load(SeqCst);
-        let pause_ms = now_ms.saturating_sub(self.running_at_ms.load(SeqCst));
-        if known_id != 0 && (process_id != known_id || pause_ms > MAX_PAUSE_MS) {
-            self.generation.fetch_add(1, SeqCst);
-            self.admitted_generation.send_modify(|_| ());
+    fn record_observation(&self, read_observation: impl FnOnce() -> Observation) {
+        let mut last = self.last_observation.lock().unwrap_or_else(PoisonError::into_inner);
+        let current = read_observation();
+        if let Some(last) = last.replace(current) {
+            // The kernel's sum over threads is not exactly monotonic.
+            let is_restored =
+                current.process_id != last.process_id || current.cpu_time_ms < last.cpu_time_ms / 2;
+            let pause_ms = current.boot_time_ms.saturating_sub(last.boot_time_ms);
+            let gap_ms = current.unix_time_ms.saturating_sub(last.unix_time_ms).max(pause_ms);
+            if is_restored || gap_ms > MAX_TIME_GAP_MS {
+                let generation = self.generation.load(SeqCst) + 1;
+                if is_restored || pause_ms > MAX_PAUSE_MS {
+                    self.min_open_generation.store(generation, SeqCst);
+                }
+                self.restore_count.fetch_add(is_restored.into(), SeqCst);
+                self.generation.store(generation, SeqCst);
+                self.admitted_generation.send_modify(|_| ());
+            }
         }
-        self.running_at_ms.store(now_ms, SeqCst);
-        self.process_id.store(process_id, SeqCst);
+        self.running_at_ms.store(current.unix_time_ms, SeqCst);
+        self.process_id.store(current.process_id, SeqCst);
     }
 }
 
@@ -115,18 +172,30 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_another_process_id_or_a_long_pause_starts_a_generation() {
-        let guard = SnapshotGuard::default();
-        for (process_id, now_ms, expected) in [
-            (1, 90_000, 0),
-            (1, 95_000, 0),
-            (1, 10, 0),
-            (1, 5_011, 1),
-            (1, 5_012, 1),
-            (2, 5_012, 2),
+    fn only_another_process_or_a_pause_beyond_any_attempt_ends_connections() {
+        let first =
+            Observation { process_id: 1, unix_time_ms: 90_000, boot_time_ms: 0, cpu_time_ms: 900 };
+        let pause = |ms| Observation { unix_time_ms: 90_000 + ms, boot_time_ms: ms, ..first };
+        for (second, expected) in [
+            (pause(5_000), (0, false, 0)),
+            (pause(5_001), (1, false, 0)),
+            (pause(60_000), (1, false, 0)),
+            (pause(60_001), (1, true, 0)),
+            (Observation { unix_time_ms: 10, ..first }, (0, false, 0)),
+            (Observation { unix_time_ms: 9_000_000, ..first }, (1, false, 0)),
+            (Observation { cpu_time_ms: 899, ..first }, (0, false, 0)),
+            (Observation { cpu_time_ms: 20, ..first }, (1, true, 1)),
+            (Observation { process_id: 2, ..first }, (1, true, 1)),
         ] {
-            guard.record_observation(process_id, now_ms);
-            assert_eq!(guard.generation.load(SeqCst), expected, "at {now_ms} ms");
+            let guard = SnapshotGuard::default();
+            for observation in [first, second, second] {
+                guard.record_observation(|| observation);
+            }
+            let generation = guard.generation.load(SeqCst);
+            let actual = (generation, guard.has_ended(0), guard.get_restore_count());
+            assert_eq!(actual, expected, "{second:?}");
+            assert_eq!(guard.is_admitted(generation), generation == 0);
+            assert!(!guard.has_ended(generation));
         }
     }
 
@@ -134,7 +203,7 @@ mod tests {
     fn no_connection_opens_before_the_current_generation_is_admitted() {
         let guard = SnapshotGuard::default();
         assert_eq!(guard.wait_for_admission().now_or_never(), Some(0));
-        guard.record_observation(std::process::id(), 0);
+        guard.record_observation(|| Observation { unix_time_ms: 0, ..Observation::read_current() });
         assert_eq!(guard.wait_for_admission().now_or_never(), None);
         assert_eq!(guard.wait_for_resumption().now_or_never(), Some(1));
         guard.admit_generation(1);

@@ -1,6 +1,6 @@
 //! Ends a connection as soon as a new handshake with the same peer would fail: when its certificate
-//! expires, its key is revoked, or its CA is removed. It also ends with its generation of the
-//! [`SnapshotGuard`]. Every connection passes through this type.
+//! expires, its key is revoked, or its CA is removed. The [`SnapshotGuard`] can also end it, or
+//! suspend its writes. Every connection passes through this type.
 
 use std::io::{self, IoSlice};
 use std::ops::{Deref, DerefMut};
@@ -75,6 +75,22 @@ impl Peer {
     }
 }
 
+/// Wakes `writer` at each admission, and returns when the connections of `generation` have ended.
+async fn follow_snapshot_guard(generation: u64, writer: &AtomicWaker) {
+    let guard = SnapshotGuard::get_instance();
+    let mut changes = guard.subscribe_to_changes();
+    while !guard.has_ended(generation) {
+        writer.wake();
+        let _ = changes.changed().await;
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Direction {
+    Read,
+    Write,
+}
+
 impl<S: Unpin> VerifiedStream<S> {
     /// Fails if `peer` has a revoked key.
     pub(crate) fn new(stream: S, mut peer: Peer, credentials: &Credentials) -> Result<Self> {
@@ -93,7 +109,7 @@ impl<S: Unpin> VerifiedStream<S> {
                     tracing::warn!(peer = &*peer.name, %error, "closing a connection");
                     format!("`{}` is no longer trusted: {error}", peer.name)
                 }
-                () = SnapshotGuard::get_instance().wait_for_end(generation) => RESUMPTION_REASON.into(),
+                () = follow_snapshot_guard(generation, &shared.writer) => RESUMPTION_REASON.into(),
             };
             let _ = shared.reason.set(reason);
             shared.reader.wake();
@@ -106,17 +122,29 @@ impl<S: Unpin> VerifiedStream<S> {
     fn poll_operation<T>(
         &mut self,
         context: &mut Context<'_>,
-        select_waker: impl FnOnce(&Rejection) -> &AtomicWaker,
+        direction: Direction,
         operation: impl FnOnce(Pin<&mut S>, &mut Context<'_>) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
-        if SnapshotGuard::get_instance().check_generation() != self.generation {
+        let guard = SnapshotGuard::get_instance();
+        let current_generation = guard.check_generation();
+        if guard.has_ended(self.generation) {
             self.rejection.reason.get_or_init(|| RESUMPTION_REASON.into());
         }
         if self.rejection.reason.get().is_none() {
-            if let Poll::Ready(result) = operation(Pin::new(&mut self.stream), context) {
+            let is_suspended =
+                direction == Direction::Write && !guard.is_admitted(current_generation);
+            if !is_suspended
+                && let Poll::Ready(result) = operation(Pin::new(&mut self.stream), context)
+            {
                 return Poll::Ready(result);
             }
-            select_waker(&self.rejection).register(context.waker());
+            match direction {
+                Direction::Read => self.rejection.reader.register(context.waker()),
+                Direction::Write => self.rejection.writer.register(context.waker()),
+            }
+            if is_suspended && guard.is_admitted(current_generation) {
+                context.waker().wake_by_ref();
+            }
         }
         self.rejection.reason.get().map_or(Poll::Pending, |reason| {
             Poll::Ready(Err(io::Error::new(io::ErrorKind::ConnectionAborted, reason.as_str())))
@@ -144,11 +172,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for VerifiedStream<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.poll_operation(
-            context,
-            |wakers| &wakers.reader,
-            |stream, context| stream.poll_read(context, buffer),
-        )
+        self.poll_operation(context, Direction::Read, |stream, context| {
+            stream.poll_read(context, buffer)
+        })
     }
 }
 
@@ -158,11 +184,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for VerifiedStream<S> {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.poll_operation(
-            context,
-            |wakers| &wakers.writer,
-            |stream, context| stream.poll_write(context, buffer),
-        )
+        self.poll_operation(context, Direction::Write, |stream, context| {
+            stream.poll_write(context, buffer)
+        })
     }
 
     fn poll_write_vectored(
@@ -170,11 +194,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for VerifiedStream<S> {
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.poll_operation(
-            context,
-            |wakers| &wakers.writer,
-            |stream, context| stream.poll_write_vectored(context, buffers),
-        )
+        self.poll_operation(context, Direction::Write, |stream, context| {
+            stream.poll_write_vectored(context, buffers)
+        })
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -182,10 +204,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for VerifiedStream<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.poll_operation(context, |wakers| &wakers.writer, S::poll_flush)
+        self.poll_operation(context, Direction::Write, S::poll_flush)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.poll_operation(context, |wakers| &wakers.writer, S::poll_shutdown)
+        self.poll_operation(context, Direction::Write, S::poll_shutdown)
     }
 }

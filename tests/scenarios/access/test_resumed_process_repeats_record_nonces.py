@@ -1,8 +1,8 @@
 """Fault: a process that resumes from a memory snapshot encrypts further records on its open TLS
 connections, with sequence numbers, and so nonces, that its original has used.
 
-A long pause stands in for the snapshot, since the process cannot tell them apart. The test holds a
-parent's link to the signer open meanwhile.
+A pause in which the clocks advance by over 60 s stands in for the snapshot, since the process
+cannot tell them apart. The test holds a parent's link to the signer open meanwhile.
 
 Expected: the signer sends nothing more on that connection, and signs again over a new one. With
 `--control` it is not paused, and keeps sending.
@@ -13,14 +13,16 @@ import os
 import signal
 import socket
 import ssl
+import subprocess
 import time
 from pathlib import Path
 
 from support.api import can_sign
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
+from support.commands import compile_preload
 from support.config import get_listen_address
-from support.processes import get_process
+from support.processes import get_process, restart_with
 from support.tcp_proxy import parse_port
 
 PAUSE_S = 6
@@ -52,6 +54,15 @@ def open_parent_link(cluster, signer):
 def test_resumed_process_repeats_record_nonces():
     with create_two_signer_cluster() as cluster:
         signer = get_process(cluster, "a")
+        jump_file = Path(cluster.directory.name) / "jump"
+        environment = {
+            "LD_PRELOAD": str(compile_preload("clock_jump")),
+            "CLOCK_JUMP_FILE": str(jump_file),
+            "CLOCK_JUMP_S": "60",
+            "CLOCK_JUMP_IS_SUSPENSION": "1",
+        }
+        restart_with(cluster, signer, subprocess.DEVNULL, environment=environment)
+        cluster.wait_until_signing("t")
         with open_parent_link(cluster, signer) as link:
             link.sendall(PING)
             link.settimeout(10)
@@ -59,6 +70,7 @@ def test_resumed_process_repeats_record_nonces():
             if not IS_CONTROL:
                 os.kill(signer["pid"], signal.SIGSTOP)
                 count_received_bytes(link, PAUSE_S)
+                jump_file.touch()
             link.sendall(PING)
             os.kill(signer["pid"], signal.SIGCONT)
             byte_count = count_received_bytes(link, 2)
