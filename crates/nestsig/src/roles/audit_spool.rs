@@ -1,15 +1,18 @@
 //! The file that keeps a coordinator's audit lines while its log does not accept them.
 //!
-//! It holds complete lines followed by zeros. The zeros reserve its space, so it works on a full disk.
+//! It holds segments of complete lines, and zeros elsewhere. The zeros reserve its space, so it works on a
+//! full disk. A segment never moves, and its space is reused once the log has its lines. Only the process
+//! that holds the file's lock writes it.
 
-use std::fs::File;
+use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
 use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nestsig_config::files;
 use nestsig_host::audit_log::MAX_WRITE_DURATION;
 use parking_lot::Mutex;
@@ -21,8 +24,8 @@ const RESERVED_BYTES: u64 = 4 << 20;
 pub(super) type Line = Arc<[u8]>;
 
 enum Command {
-    Append(Vec<Line>, oneshot::Sender<bool>),
-    Clear,
+    Append { lines: Vec<Line>, end_index: usize, sender: oneshot::Sender<bool> },
+    Remove { end_index: usize },
 }
 
 /// A handle to the file's thread, which executes the commands in order.
@@ -32,11 +35,21 @@ pub(super) struct AuditSpool {
 }
 
 impl AuditSpool {
-    /// Also returns the lines that an earlier process left. Fails only if it cannot read those.
+    /// Also returns the lines that an earlier process left, which are indexed from 0. Fails only if it
+    /// cannot read those, or another process has the file.
     pub(super) fn open(path: PathBuf) -> Result<(Self, Vec<Line>)> {
-        let lines = read_lines(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let length = lines.iter().map(|line| line.len() as u64).sum();
-        let writer = Writer { path, file: None, length };
+        let mut writer = Writer { path: path.clone(), ..Writer::default() };
+        ensure!(
+            !writer.lock_file().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock),
+            "the audit spool {} is locked: this coordinator is already running, or another has the \
+             same bookmark_file",
+            path.display()
+        );
+        let (lines, end_offset) =
+            read_lines(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        if !lines.is_empty() {
+            writer.segments.insert(0, Segment { end_offset, end_index: lines.len() });
+        }
         let result = writer.open_file().map(drop);
         writer.log_error(&result);
         let (commands, receiver) = mpsc::channel();
@@ -47,43 +60,62 @@ impl AuditSpool {
         Ok((spool, lines))
     }
 
-    /// Queues `lines`. The future returns whether they are durable, and does not wait for a blocked file.
-    pub(super) fn append_lines(&self, lines: Vec<Line>) -> impl Future<Output = bool> + use<> {
+    /// Queues `lines`, whose indexes are below `end_index`. The future returns whether they are durable,
+    /// and does not wait for a blocked file.
+    pub(super) fn append_lines(
+        &self,
+        lines: Vec<Line>,
+        end_index: usize,
+    ) -> impl Future<Output = bool> + use<> {
         let (sender, receiver) = oneshot::channel();
-        let _ = self.commands.send(Command::Append(lines, sender));
+        let _ = self.commands.send(Command::Append { lines, end_index, sender });
         let started_at = *self.write_started_at.lock();
         let is_blocked = started_at.is_some_and(|time| time.elapsed() > MAX_WRITE_DURATION);
         async move { !is_blocked && receiver.await == Ok(true) }
     }
 
-    /// Removes the lines of all earlier calls.
-    pub(super) fn clear_lines(&self) {
-        let _ = self.commands.send(Command::Clear);
+    /// Removes the segments whose lines all have indexes below `end_index`.
+    pub(super) fn remove_lines(&self, end_index: usize) {
+        let _ = self.commands.send(Command::Remove { end_index });
     }
 }
 
-/// Stops at the zeros, or at a line that a crash has torn.
-fn read_lines(path: &Path) -> io::Result<Vec<Line>> {
+/// Returns the lines that no crash has torn, and the offset after the last one. A line starts with its
+/// time, so sorting restores their order.
+fn read_lines(path: &Path) -> io::Result<(Vec<Line>, u64)> {
     let mut contents = Vec::new();
     match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
         file => _ = file?.read_to_end(&mut contents)?,
     }
-    let is_complete = |line: &&[u8]| {
-        line.ends_with(b"\n") && serde_json::from_slice::<serde_json::Value>(line).is_ok()
-    };
-    Ok(contents
-        .split_inclusive(|byte| *byte == b'\n')
-        .take_while(is_complete)
-        .map(Line::from)
-        .collect())
+    let (mut lines, mut offset, mut end_offset) = (Vec::new(), 0, 0);
+    for line in contents.split_inclusive(|byte| matches!(byte, b'\n' | 0)) {
+        offset += line.len() as u64;
+        if line.ends_with(b"\n") && serde_json::from_slice::<serde_json::Map<_, _>>(line).is_ok() {
+            lines.push(Line::from(line));
+            end_offset = offset;
+        }
+    }
+    lines.sort();
+    Ok((lines, end_offset))
 }
 
+struct Segment {
+    end_offset: u64,
+    /// Above the indexes of its lines.
+    end_index: usize,
+}
+
+#[derive(Default)]
 struct Writer {
     path: PathBuf,
-    file: Option<File>,
-    /// The bytes of the complete lines.
-    length: u64,
+    locked_file: Option<Arc<File>>,
+    /// The locked file, while it has only zeros outside the segments.
+    file: Option<Arc<File>>,
+    /// By start offset.
+    segments: BTreeMap<u64, Segment>,
+    /// Where the search for free space starts. It is not inside a segment.
+    next_offset: u64,
 }
 
 impl Writer {
@@ -95,51 +127,94 @@ impl Writer {
     ) {
         for first in receiver {
             *started_at.lock() = Some(Instant::now());
-            let (mut text, mut senders) = (Vec::new(), Vec::new());
+            let (mut text, mut text_end_index, mut senders) = (Vec::new(), 0, Vec::new());
             for command in std::iter::once(first).chain(receiver.try_iter()) {
                 match command {
-                    Command::Append(lines, sender) => {
-                        text.extend(lines.concat());
+                    Command::Append { lines, end_index, sender } => {
+                        if !lines.is_empty() {
+                            text.extend(lines.concat());
+                            text_end_index = text_end_index.max(end_index);
+                        }
                         senders.push(sender);
                     }
-                    Command::Clear => {
-                        text.clear();
-                        (self.file, self.length) = (None, 0);
+                    Command::Remove { end_index } => {
+                        if text_end_index <= end_index {
+                            text.clear();
+                        }
+                        self.remove_segments(end_index);
                     }
                 }
             }
-            let result = self.write_text(&text);
+            let result = self.write_segment(&text, text_end_index);
             self.log_error(&result);
             *started_at.lock() = None;
             senders.into_iter().for_each(|sender| _ = sender.send(result.is_ok()));
         }
     }
 
-    fn write_text(&mut self, text: &[u8]) -> io::Result<()> {
+    fn remove_segments(&mut self, end_index: usize) {
+        let segment_count = self.segments.len();
+        self.segments.retain(|_, segment| segment.end_index > end_index);
+        if self.segments.len() < segment_count {
+            (self.file, self.next_offset) = (None, 0);
+        }
+    }
+
+    fn write_segment(&mut self, text: &[u8], end_index: usize) -> io::Result<()> {
         let file = self.file.take().map_or_else(|| self.open_file(), Ok)?;
-        file.write_all_at(text, self.length)?;
-        file.sync_data()?;
-        self.length += text.len() as u64;
+        if !text.is_empty() {
+            let (mut offset, length) = (self.next_offset, text.len() as u64);
+            while let Some((_, segment)) = self.segments.range(offset..offset + length).next() {
+                offset = segment.end_offset;
+            }
+            file.write_all_at(text, offset)?;
+            file.sync_data()?;
+            self.next_offset = offset + length;
+            self.segments.insert(offset, Segment { end_offset: self.next_offset, end_index });
+        }
         self.file = Some(file);
         Ok(())
     }
 
-    /// Opens the file, and overwrites everything after the complete lines with zeros.
-    fn open_file(&self) -> io::Result<File> {
+    /// Returns the file that has the name now. Fails with `WouldBlock` if another process has its lock.
+    fn lock_file(&mut self) -> io::Result<Arc<File>> {
         let file = File::options()
             .write(true)
             .create(true)
             .truncate(false)
             .mode(0o600)
             .open(&self.path)?;
-        let size = self.length.max(RESERVED_BYTES);
+        let read_id =
+            |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
+        if let Some(locked_file) = &self.locked_file
+            && read_id(locked_file).ok() == Some(read_id(&file)?)
+        {
+            return Ok(locked_file.clone());
+        }
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => Err(io::ErrorKind::WouldBlock.into()),
+            // A file system without locks still keeps lines.
+            Ok(()) | Err(TryLockError::Error(_)) => {
+                Ok(self.locked_file.insert(file.into()).clone())
+            }
+        }
+    }
+
+    /// Opens the file, and overwrites everything outside the segments with zeros.
+    fn open_file(&mut self) -> io::Result<Arc<File>> {
+        let file = self.lock_file()?;
+        let end_offsets = self.segments.values().map(|segment| segment.end_offset);
+        let size = end_offsets.clone().fold(RESERVED_BYTES, u64::max);
         if file.metadata()?.len() > size {
             file.set_len(size)?;
         }
-        // A full disk still leaves the space that the file already has.
-        match file.write_all_at(&vec![0; (size - self.length) as usize], self.length) {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
-            result => result?,
+        let gaps = [0].into_iter().chain(end_offsets).zip(self.segments.keys().chain([&size]));
+        for (start, end) in gaps {
+            // A full disk still leaves the space that the file already has.
+            match file.write_all_at(&vec![0; (end - start) as usize], start) {
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+                result => result?,
+            }
         }
         file.sync_all()?;
         File::open(files::get_parent_directory(&self.path))?.sync_all()?;
@@ -157,20 +232,42 @@ impl Writer {
 mod tests {
     use super::*;
 
+    fn create_line(id: usize) -> Line {
+        format!("{{\"id\":{id}}}\n").as_bytes().into()
+    }
+
     #[tokio::test]
-    async fn lines_last_until_they_are_cleared_and_a_torn_one_is_dropped() {
+    async fn lines_last_until_they_are_removed_and_a_torn_one_is_dropped() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("spool");
-        let [first, second] = [b"{\"id\":1}\n", b"{\"id\":2}\n"].map(|text| Line::from(&text[..]));
-        std::fs::write(&path, [&first[..], b"{\"id\":333333\0\0\n", &first].concat()).unwrap();
+        let [first, second, third] = [0, 1, 2].map(create_line);
+        std::fs::write(&path, [&second[..], b"{\"id\":333333\0\x003\n", &first].concat()).unwrap();
         let (spool, lines) = AuditSpool::open(path.clone()).unwrap();
-        assert_eq!(lines, std::slice::from_ref(&first));
+        assert_eq!(lines, [first.clone(), second.clone()]);
         assert_eq!(path.metadata().unwrap().len(), RESERVED_BYTES);
 
-        assert!(spool.append_lines(vec![second.clone()]).await);
-        assert_eq!(read_lines(&path).unwrap(), [first, second.clone()]);
-        spool.clear_lines();
-        assert!(spool.append_lines(vec![second.clone()]).await);
-        assert_eq!(read_lines(&path).unwrap(), [second]);
+        assert!(spool.append_lines(vec![third.clone()], 3).await);
+        assert!(AuditSpool::open(path.clone()).is_err());
+        assert_eq!(read_lines(&path).unwrap().0, [first, second, third.clone()]);
+        spool.remove_lines(2);
+        assert!(spool.append_lines(Vec::new(), 0).await);
+        assert_eq!(read_lines(&path).unwrap().0, [third]);
+    }
+
+    #[tokio::test]
+    async fn space_of_removed_lines_is_reused_while_later_ones_stay() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("spool");
+        let (spool, _) = AuditSpool::open(path.clone()).unwrap();
+        assert!(spool.append_lines(vec![create_line(7)], 8).await);
+        for index in 8..14 {
+            spool.remove_lines(index - 1);
+            assert!(spool.append_lines(vec![create_line(index)], index + 1).await);
+            let (lines, end_offset) = read_lines(&path).unwrap();
+            let mut expected = [index - 1, index].map(create_line);
+            expected.sort();
+            assert_eq!(lines, expected);
+            assert!(end_offset <= 30, "the lines end at {end_offset}");
+        }
     }
 }

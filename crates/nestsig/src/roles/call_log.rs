@@ -39,7 +39,7 @@ struct Queue {
     /// The lines that the log lacks, each with whether it was passed to the spool.
     lines: VecDeque<(Line, bool)>,
     first_index: usize,
-    /// The highest index that was passed to the spool since it was cleared.
+    /// The highest index that was passed to the spool, until the log has that line.
     last_spooled_index: Option<usize>,
     /// The session IDs that were attempted and have no durable line, with the index of the queued one.
     unlogged_ids: HashMap<String, usize>,
@@ -155,7 +155,7 @@ impl CallLog {
                 queue.last_spooled_index = queue.last_spooled_index.max(Some(index));
             }
         }
-        self.spool.append_lines(lines)
+        self.spool.append_lines(lines, end_index)
     }
 
     async fn write_batches(self: Arc<Self>) {
@@ -196,8 +196,9 @@ impl CallLog {
         queue.first_index += line_count;
         let written_count = queue.first_index;
         queue.unlogged_ids.retain(|_, index| *index >= written_count);
-        if queue.last_spooled_index.take_if(|index| *index < written_count).is_some() {
-            self.spool.clear_lines();
+        if let Some(index) = queue.last_spooled_index {
+            self.spool.remove_lines(written_count);
+            queue.last_spooled_index = (index >= written_count).then_some(index);
         }
         drop(queue);
         self.progress.send_replace(Progress { written_count, is_failing: false });

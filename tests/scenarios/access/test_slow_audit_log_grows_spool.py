@@ -1,0 +1,46 @@
+"""Fault: under steady load, an audit log whose syncs take 700 ms accepts every line, and the
+coordinator stays ready. Then it crashes.
+
+Expected: the spool keeps only lines that the log lacks, so it stays within its 4 MiB, and a crash
+duplicates only the last seconds' lines. With `--control`, syncs take 300 ms.
+"""
+
+import time
+from pathlib import Path
+
+from support.assertions import IS_CONTROL, check_promise, require
+from support.bench import count_outcomes, finish_bench, start_bench
+from support.cluster import create_two_signer_cluster
+from support.config import append_text, get_config_path
+from support.disk_faults import FaultyDisk
+from support.processes import is_ready
+
+RATE, DURATION_S = 1000, 25
+
+
+def test_slow_audit_log_grows_spool():
+    with create_two_signer_cluster() as cluster:
+        [coordinator] = cluster.find_processes("coordinator")
+        directory = Path(coordinator["data_dir"]).resolve()
+        (directory / "audit").mkdir()
+        append_text(get_config_path(coordinator), '\n[audit_log]\nfile = "audit/audit.jsonl"\n')
+        disk = FaultyDisk(cluster, coordinator)
+        disk.start_process(FAULT_STORE_DIRECTORY=str(directory / "audit"))
+        cluster.wait_until_signing("t")
+        disk.set_faults(sync_delay_ms=300 if IS_CONTROL else 700)
+        bench = start_bench(cluster, "t", RATE, DURATION_S)
+        time.sleep(DURATION_S - 1)
+        require(is_ready(coordinator), "the coordinator is not ready")
+        spool_bytes = sum(path.stat().st_size for path in directory.glob("*.bookmark.audit"))
+        disk.stop_process()
+        disk.set_faults()
+        disk.start_process(FAULT_STORE_DIRECTORY=str(directory / "audit"))
+        outcomes = count_outcomes(finish_bench(bench))
+        cluster.wait_until_signing("t")
+        lines = (directory / "audit/audit.jsonl").read_text().splitlines()
+        duplicate_count = len(lines) - len(set(lines))
+    check_promise(
+        spool_bytes <= 4 << 20 and duplicate_count < 3 * RATE,
+        f"the spool had {spool_bytes} bytes, and {duplicate_count} of {len(lines)} lines are "
+        f"duplicates; sessions: {outcomes}",
+    )
