@@ -20,10 +20,15 @@ pub(crate) fn parse_valid_statements(text: &str) -> Option<toml::Value> {
     toml::Value::deserialize(toml::Deserializer::from(DeTable::parse_recoverable(&text).0)).ok()
 }
 
-/// `lines` are a statement, and any further lines before the next one.
+/// `lines` are a statement, and any further lines before the next one. Keeps their longest valid prefix.
 fn repair_statement(lines: &[&str]) -> String {
     let first_line = lines.first().copied().unwrap_or_default();
-    let mut candidates = [lines.join("\n"), first_line.into()].into_iter();
+    let can_end_value =
+        |line: &str| ["]", "}", "\"\"\"", "'''"].iter().any(|end| line.contains(end));
+    let mut candidates = (0..lines.len())
+        .rev()
+        .filter(|index| *index == 0 || can_end_value(lines[*index]))
+        .map(|index| lines[..=index].join("\n"));
     candidates.find(|text| DeTable::parse(text).is_ok()).unwrap_or_else(|| {
         match find_key(first_line) {
             Some(key) => format!("{key}= {INVALID_VALUE}"),
