@@ -25,6 +25,7 @@ use nestsig_node::signer::{
 };
 use nestsig_runtime::process::{Signals, disable_core_dumps};
 use nestsig_runtime::{AccessPolicy, Dependency, Handle, IoThread, NodeOptions, OwnerIdentity};
+use nestsig_tls::SnapshotGuard;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
@@ -196,6 +197,7 @@ impl SignerHost {
         let hasher = Sha256::new_with_prefix(*self.files_digest.lock());
         let digest = hasher.chain_update([signer.policy().is_frozen.into()]).finalize();
         signer.set_settings_digest(digest.into());
+        signer.set_restore_count(SnapshotGuard::get_instance().get_restore_count());
     }
 
     fn convert_policy(&self, config: &PolicyConfig) -> Policy {

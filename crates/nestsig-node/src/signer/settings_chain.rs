@@ -20,6 +20,8 @@ pub(super) struct SettingsChain {
     is_synchronized: bool,
     is_awaiting_reply: bool,
     is_outdated: bool,
+    /// Whether this process is known to be a restored copy, and the witness has not answered it yet.
+    is_restored: bool,
 }
 
 /// What the witness is known to hold.
@@ -34,6 +36,10 @@ struct Record {
 impl SettingsChain {
     pub(super) fn set_digest(&mut self, digest: Option<SettingsDigest>) {
         self.current_digest = digest;
+    }
+
+    pub(super) fn record_restore(&mut self) {
+        self.is_restored = true;
     }
 
     pub(super) fn reset_link(&mut self) {
@@ -95,10 +101,13 @@ impl SettingsChain {
                 self.is_synchronized = false;
             }
             (WitnessReply::UnknownIncarnation { token }, Some(record)) if token == record.token => {
+                // The original may have recorded a change under a token that this copy lacks.
+                self.is_outdated |= self.is_restored;
                 self.record = None;
             }
             _ => return false,
         }
+        self.is_restored &= !self.is_synchronized && self.record.is_some();
         self.is_awaiting_reply = false;
         true
     }

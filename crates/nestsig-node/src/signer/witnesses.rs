@@ -61,6 +61,7 @@ pub(super) struct Witnesses {
     is_stalled: bool,
     conflict_count: u64,
     settings_digest: Option<SettingsDigest>,
+    restore_count: u64,
     released_tasks: ReleasedTasks,
     outcomes: VecDeque<WitnessOutcome>,
     link_actions: Vec<Action<Signer>>,
@@ -103,6 +104,12 @@ impl Witnesses {
     pub(super) fn set_settings_digest(&mut self, digest: Option<SettingsDigest>) {
         self.settings_digest = digest;
         self.peers.values_mut().for_each(|peer| peer.settings.set_digest(digest));
+    }
+
+    pub(super) fn set_restore_count(&mut self, restore_count: u64) {
+        if std::mem::replace(&mut self.restore_count, restore_count) != restore_count {
+            self.peers.values_mut().for_each(|peer| peer.settings.record_restore());
+        }
     }
 
     /// Returns whether the witness `id` has just reported that the settings are outdated.

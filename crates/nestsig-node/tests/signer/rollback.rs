@@ -138,6 +138,23 @@ fn restored_signer_freezes_itself_exactly_if_it_may_have_missed_a_change_of_its_
 }
 
 #[test]
+fn known_copy_freezes_itself_only_if_a_witness_restarted_before_it_answered_the_copy() {
+    for is_answered in [false, true] {
+        let mut network = start_with_settings();
+        (0..2).for_each(|index| network.disconnect_witness(index));
+        network.signer.set_restore_count(1);
+        if is_answered {
+            network.connect_witness(0);
+            network.disconnect_witness(0);
+            network.signer.set_restore_count(1);
+        }
+        network.witnesses[0].machine = Witness::new([9; 32]);
+        network.connect_witness(0);
+        assert_eq!(network.signer.policy().is_frozen, !is_answered);
+    }
+}
+
+#[test]
 fn no_fault_of_a_witness_freezes_a_signer_that_was_not_restored() {
     for seed in 0..200 {
         let (mut network, mut rng) = (start_with_settings(), ChaCha8Rng::seed_from_u64(seed));
