@@ -20,8 +20,16 @@ pub(super) struct SettingsChain {
     is_synchronized: bool,
     is_awaiting_reply: bool,
     is_outdated: bool,
-    /// Whether this process is known to be a restored copy, and the witness has not answered it yet.
-    is_restored: bool,
+    /// It lasts until the witness reports the chain's state.
+    known_rollback: Option<Rollback>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Rollback {
+    /// This process is a restored copy, so a lost chain may hide a change.
+    Restored,
+    /// The signer has frozen itself. A second report must not undo its owner's resumption.
+    Reported,
 }
 
 /// What the witness is known to hold.
@@ -38,8 +46,8 @@ impl SettingsChain {
         self.current_digest = digest;
     }
 
-    pub(super) fn record_restore(&mut self) {
-        self.is_restored = true;
+    pub(super) fn record_rollback(&mut self, rollback: Rollback) {
+        self.known_rollback = Some(rollback);
     }
 
     pub(super) fn reset_link(&mut self) {
@@ -92,7 +100,8 @@ impl SettingsChain {
                 if let Some(digest) = recorded {
                     *record = Record { token, head, digest, pending_digest: None };
                 } else if head != record.head {
-                    (self.record, self.is_outdated) = (None, true);
+                    self.is_outdated |= self.known_rollback != Some(Rollback::Reported);
+                    self.record = None;
                 }
                 self.is_synchronized = true;
             }
@@ -102,12 +111,12 @@ impl SettingsChain {
             }
             (WitnessReply::UnknownIncarnation { token }, Some(record)) if token == record.token => {
                 // The original may have recorded a change under a token that this copy lacks.
-                self.is_outdated |= self.is_restored;
+                self.is_outdated |= self.known_rollback == Some(Rollback::Restored);
                 self.record = None;
             }
             _ => return false,
         }
-        self.is_restored &= !self.is_synchronized && self.record.is_some();
+        self.known_rollback.take_if(|_| self.is_synchronized || self.record.is_none());
         self.is_awaiting_reply = false;
         true
     }

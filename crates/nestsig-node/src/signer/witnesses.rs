@@ -15,7 +15,7 @@ use nestsig_signer_core::{
 };
 
 use super::Signer;
-use super::settings_chain::SettingsDigest;
+use super::settings_chain::{Rollback, SettingsDigest};
 use super::signing::SigningTask;
 use super::witness_peer::{
     ErasureCause, MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT, ReleasedTasks, WitnessAddress,
@@ -108,13 +108,22 @@ impl Witnesses {
 
     pub(super) fn set_restore_count(&mut self, restore_count: u64) {
         if std::mem::replace(&mut self.restore_count, restore_count) != restore_count {
-            self.peers.values_mut().for_each(|peer| peer.settings.record_restore());
+            self.record_rollback(Rollback::Restored);
         }
+    }
+
+    fn record_rollback(&mut self, rollback: Rollback) {
+        self.peers.values_mut().for_each(|peer| peer.settings.record_rollback(rollback));
     }
 
     /// Returns whether the witness `id` has just reported that the settings are outdated.
     pub(super) fn take_outdated_flag(&mut self, id: PeerId) -> bool {
-        self.peers.get_mut(&id).is_some_and(|peer| peer.settings.take_outdated_flag())
+        let is_outdated =
+            self.peers.get_mut(&id).is_some_and(|peer| peer.settings.take_outdated_flag());
+        if is_outdated {
+            self.record_rollback(Rollback::Reported);
+        }
+        is_outdated
     }
 
     /// Returns the incarnation for new nonces, or `None` while its witness is stalled.

@@ -155,6 +155,23 @@ fn known_copy_freezes_itself_only_if_a_witness_restarted_before_it_answered_the_
 }
 
 #[test]
+fn rollback_freezes_a_signer_once_unless_it_is_restored_again() {
+    for is_restored_again in [false, true] {
+        let [mut network, snapshot] = [start_with_settings(), start_with_settings()];
+        change_settings(&mut network, 2);
+        network.signer = snapshot.signer;
+        (0..2).for_each(|index| network.disconnect_witness(index));
+        network.connect_witness(0);
+        let mut policy = network.signer.policy().clone();
+        assert!(std::mem::take(&mut policy.is_frozen));
+        network.signer.set_policy(network.now, policy);
+        network.signer.set_restore_count(is_restored_again.into());
+        network.connect_witness(1);
+        assert_eq!(network.signer.policy().is_frozen, is_restored_again);
+    }
+}
+
+#[test]
 fn no_fault_of_a_witness_freezes_a_signer_that_was_not_restored() {
     for seed in 0..200 {
         let (mut network, mut rng) = (start_with_settings(), ChaCha8Rng::seed_from_u64(seed));
