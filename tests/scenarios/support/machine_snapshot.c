@@ -1,5 +1,5 @@
 // Extends memory_snapshot.c to a machine that is restored with its kernel: the copy keeps its original's
-// process ID and TCP connections, and its system time omits the period for which it was suspended.
+// process ID, CPU time and TCP connections, and its clocks omit the period for which it was suspended.
 #define _GNU_SOURCE
 #include <signal.h>
 #include <sys/socket.h>
@@ -7,7 +7,7 @@
 #include <time.h>
 #include <unistd.h>
 
-static time_t suspended_duration_s;
+static time_t suspended_duration_s, last_cpu_time_s, inherited_cpu_time_s;
 
 pid_t getpid(void) {
     static pid_t original_id;
@@ -16,7 +16,8 @@ pid_t getpid(void) {
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int status = syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_REALTIME) time->tv_sec -= suspended_duration_s;
+    if (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) time->tv_sec -= suspended_duration_s;
+    if (clock == CLOCK_PROCESS_CPUTIME_ID) last_cpu_time_s = time->tv_sec += inherited_cpu_time_s;
     return status;
 }
 
@@ -24,6 +25,7 @@ static int wait_with_stopped_clock(const sigset_t *signals, int *signal_number) 
     time_t start_time = time(NULL);
     int status = sigwait(signals, signal_number);
     suspended_duration_s += time(NULL) - start_time;
+    inherited_cpu_time_s = last_cpu_time_s + 1;
     return status;
 }
 
