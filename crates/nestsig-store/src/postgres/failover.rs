@@ -18,7 +18,8 @@ const SELECT_STANDBYS: &str = "
         WHERE datid IS NULL AND sender.application_name NOT IN ('pg_basebackup', 'pg_receivewal'))";
 /// The replication clients that share their name with no other, since each can acknowledge for it.
 const SELECT_UNIQUE_SENDERS: &str = "
-    SELECT current_setting('synchronous_standby_names'), lower(application_name), min(pid)::bigint
+    SELECT current_setting('synchronous_standby_names'), lower(application_name),
+        coalesce(min(extract(epoch FROM backend_start) * 1e6)::bigint, 0)
     FROM pg_stat_replication GROUP BY 2 HAVING count(*) = 1 ORDER BY 2";
 const SELECT_SERVER_STATE: &str = "
     SELECT pg_postmaster_start_time(), NOT pg_is_in_recovery(),
@@ -39,7 +40,9 @@ pub(super) struct ServerState {
 #[derive(PartialEq, Eq)]
 pub(super) struct AwaitedStandby {
     pub(super) name: String,
-    pub(super) sender_process_id: i64,
+    /// Identifies the primary's process that sends the log, whose process ID may repeat after a restart.
+    /// It is 0 unless the role has `pg_read_all_stats`.
+    pub(super) sender_start_time_us: i64,
 }
 
 /// The servers behind all addresses of a connection string.
@@ -113,7 +116,8 @@ pub(super) async fn list_awaited_standbys(
 ) -> Result<Vec<AwaitedStandby>, ConnectError> {
     let mut standbys = Vec::new();
     for row in primary.query(SELECT_UNIQUE_SENDERS, &[]).await? {
-        let standby = AwaitedStandby { name: row.try_get(1)?, sender_process_id: row.try_get(2)? };
+        let standby =
+            AwaitedStandby { name: row.try_get(1)?, sender_start_time_us: row.try_get(2)? };
         if parse_awaited_names(row.try_get(0)?)?.contains(&standby.name) {
             standbys.push(standby);
         }

@@ -38,8 +38,8 @@ struct PrimaryRecord {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Successor {
-    /// The primary's process that sends the log to this standby. The evidence ends with it.
-    sender_process_id: i64,
+    /// Identifies the primary's process that sends the log to this standby. The evidence ends with it.
+    sender_start_time_us: i64,
     start_time_us: i64,
 }
 
@@ -48,8 +48,8 @@ impl PrimaryRecord {
         let pairs = value.as_chunks().0.as_chunks::<2>().0.iter();
         let mut pairs = pairs.map(|pair| pair.map(i64::from_be_bytes));
         let [system_identifier, timeline] = pairs.next().unwrap_or_default();
-        let successors = pairs.map(|[sender_process_id, start_time_us]| Successor {
-            sender_process_id,
+        let successors = pairs.map(|[sender_start_time_us, start_time_us]| Successor {
+            sender_start_time_us,
             start_time_us,
         });
         Self { system_identifier, timeline, successors: successors.collect() }
@@ -57,7 +57,7 @@ impl PrimaryRecord {
 
     fn encode(&self) -> Vec<u8> {
         let successors = (self.successors.iter())
-            .flat_map(|successor| [successor.sender_process_id, successor.start_time_us]);
+            .flat_map(|successor| [successor.sender_start_time_us, successor.start_time_us]);
         let fields = [self.system_identifier, self.timeline].into_iter().chain(successors);
         fields.flat_map(i64::to_be_bytes).collect()
     }
@@ -141,8 +141,8 @@ async fn poll_standbys(slot: &ConnectionSlot) -> Result<(), ConnectError> {
 async fn report_unrecorded_standbys(primary: &Client) -> Result<(), ConnectError> {
     let row = primary.query_one(SELECT_PRIMARY, &[&PRIMARY_KEY]).await?;
     let successors = PrimaryRecord::decode(row.try_get(0)?).successors;
-    for AwaitedStandby { name, sender_process_id } in list_awaited_standbys(primary).await? {
-        if !successors.iter().any(|known| known.sender_process_id == sender_process_id) {
+    for AwaitedStandby { name, sender_start_time_us } in list_awaited_standbys(primary).await? {
+        if !successors.iter().any(|known| known.sender_start_time_us == sender_start_time_us) {
             tracing::warn!(
                 "a promotion of synchronous standby {name:?} would be refused; list it in the URL, set \
                  that application_name in its primary_conninfo, and grant pg_read_all_stats to the \
@@ -162,7 +162,10 @@ async fn find_successors(
 ) -> Result<Vec<Successor>, ConnectError> {
     let standbys = apply_timeout(list_awaited_standbys(primary)).await?;
     let find_known = |standby: &AwaitedStandby| {
-        known.iter().copied().find(|known| known.sender_process_id == standby.sender_process_id)
+        known
+            .iter()
+            .copied()
+            .find(|known| known.sender_start_time_us == standby.sender_start_time_us)
     };
     let mut survey = None;
     if can_identify_standbys && standbys.iter().any(|standby| find_known(standby).is_none()) {
@@ -171,7 +174,7 @@ async fn find_successors(
     let find_successor = |standby: &AwaitedStandby| {
         find_known(standby).or_else(|| {
             let start_time_us = convert_time(survey.as_ref()?.find_standby(&standby.name)?);
-            Some(Successor { sender_process_id: standby.sender_process_id, start_time_us })
+            Some(Successor { sender_start_time_us: standby.sender_start_time_us, start_time_us })
         })
     };
     Ok(standbys.iter().filter_map(find_successor).collect())
