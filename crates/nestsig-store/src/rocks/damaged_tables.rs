@@ -93,6 +93,7 @@ fn repair_table(engine: &Engine, file: &mut LiveFile) -> Result<(), StoreError> 
             File::create(block.table_path.with_extension(MARKER_EXTENSION))
                 .map_err(convert_io_error)?;
             engine.retire_addresses()?;
+            engine.request_orphan_deletion()?;
             block.replace_with_empty_block(directory).map_err(convert_io_error)?;
         }
         result = read_table_range(engine, file);

@@ -25,6 +25,7 @@ use super::layout::{
     resolve_value,
 };
 use super::options::DatabaseOptions;
+use super::orphaned_values::PLACEHOLDER_VALUE;
 use super::purge::{PurgeQueue, PurgeTarget, is_purge_pending};
 use super::recovery::{list_column_families, open_read_only, truncate_invalid_tails};
 use super::threads::prepare_threads;
@@ -330,10 +331,14 @@ impl Engine {
 
     /// Keeps every address so far from being used again, even if its value is lost while a key points to it.
     pub(super) fn retire_addresses(&self) -> Result<(), StoreError> {
-        // An open continues after the last value, and no key points to this one, so nothing deletes it.
+        // An open continues after the last value, and nothing deletes this one.
         let address = self.next_address.fetch_add(1, Ordering::Relaxed);
         let mut batch = WriteBatch::default();
-        batch.put_cf(self.get_column_family(VALUES_COLUMN_FAMILY)?, address.to_be_bytes(), [0]);
+        batch.put_cf(
+            self.get_column_family(VALUES_COLUMN_FAMILY)?,
+            address.to_be_bytes(),
+            PLACEHOLDER_VALUE,
+        );
         self.write(batch, Durability::Synced)
     }
 

@@ -18,6 +18,7 @@ mod log_format;
 mod maintenance;
 mod open_error;
 mod options;
+mod orphaned_values;
 mod purge;
 mod recovery;
 mod store;

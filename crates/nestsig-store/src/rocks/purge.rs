@@ -5,6 +5,7 @@
 //! in the database, so a restart neither postpones a purge nor widens it.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
@@ -16,6 +17,7 @@ use rocksdb::{
 
 use super::change_log::CHANGES_COLUMN_FAMILY;
 use super::layout::VALUES_COLUMN_FAMILY;
+use super::orphaned_values::delete_orphaned_values;
 use super::write_counter::decode_integer;
 use super::{Durability, Engine, RECORDS_COLUMN_FAMILY};
 use crate::StoreError;
@@ -28,6 +30,8 @@ const PURGE_START_KEY: &[u8] = b"purge_start_ms";
 const QUEUE_KEY_PREFIX: &[u8] = b"purge_queue/";
 /// About half of a table file, so that a purge rewrites no file more than twice.
 const SEGMENT_BYTES: u64 = 16 << 20;
+/// Limits the addresses in memory to about 150 MB.
+const SEGMENTS_PER_KEY_SCAN: usize = 64;
 
 /// A part of the database that holds a discarded value.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +42,8 @@ pub(super) enum PurgeTarget {
     InlineValue(Bytes),
     /// Format version 1 did not record which values were erased.
     AllInlineValues,
+    /// The deletions in the queued segments may be lost.
+    OrphanedValues,
 }
 
 impl PurgeTarget {
@@ -50,6 +56,7 @@ impl PurgeTarget {
             Self::Segment(index) => [b"s", &index.to_be_bytes()[..]].concat(),
             Self::InlineValue(key) => [b"k", &key[..]].concat(),
             Self::AllInlineValues => Vec::new(),
+            Self::OrphanedValues => b"o".into(),
         }
     }
 
@@ -57,6 +64,7 @@ impl PurgeTarget {
         match value {
             [b's', index @ ..] => Self::Segment(decode_integer(index)),
             [b'k', key @ ..] => Self::InlineValue(Bytes::copy_from_slice(key)),
+            b"o" => Self::OrphanedValues,
             _ => Self::AllInlineValues,
         }
     }
@@ -82,6 +90,10 @@ impl PurgeQueue {
             batch.put(PURGE_REQUEST_KEY, []);
         }
     }
+}
+
+fn get_address_range(segment: u64) -> RangeInclusive<u64> {
+    segment * SEGMENT_BYTES..=(segment + 1) * SEGMENT_BYTES - 1
 }
 
 fn build_queue_key(index: u64) -> Vec<u8> {
@@ -117,10 +129,12 @@ impl Engine {
         let end_index = read_queue_end(self.as_raw())?;
         self.flush()?;
         let (mut segments, mut postponed_targets) = (BTreeSet::new(), BTreeSet::new());
+        let mut may_have_orphans = false;
         for item in iterate_queue(self.as_raw(), IteratorMode::Start) {
             match item? {
                 (index, _) if index >= end_index => break,
                 (_, PurgeTarget::Segment(index)) => _ = segments.insert(index),
+                (_, PurgeTarget::OrphanedValues) => may_have_orphans = true,
                 (_, target) if self.has_damaged_table(RECORDS_COLUMN_FAMILY) => {
                     postponed_targets.insert(target);
                 }
@@ -132,12 +146,15 @@ impl Engine {
                 }
             }
         }
-        for run in Vec::from_iter(segments).chunk_by(|index, next_index| index + 1 == *next_index) {
-            let [first, last] =
-                [run[0] * SEGMENT_BYTES, (run[run.len() - 1] + 1) * SEGMENT_BYTES - 1]
-                    .map(u64::to_be_bytes);
-            // A file that is only moved to the last level would keep its deletion markers.
-            self.run_compaction(VALUES_COLUMN_FAMILY, Some((&first, &last)), true)?;
+        let segments = Vec::from_iter(segments);
+        // It precedes the search for orphans, since only a compaction marks a further damaged file.
+        self.compact_segments(&segments)?;
+        if may_have_orphans {
+            for chunk in segments.chunks(SEGMENTS_PER_KEY_SCAN) {
+                delete_orphaned_values(self, chunk.iter().copied().map(get_address_range))?;
+            }
+            self.flush()?;
+            self.compact_segments(&segments)?;
         }
         self.merge_split_keys()?;
         let mut batch = WriteBatch::default();
@@ -154,6 +171,23 @@ impl Engine {
         }
         self.write(batch, Durability::Synced)?;
         names.into_iter().try_for_each(|name| self.compact_range(name, None))
+    }
+
+    /// Makes the next purge repeat the deletions that a replaced block may have held.
+    pub(super) fn request_orphan_deletion(&self) -> Result<(), StoreError> {
+        let mut batch = WriteBatch::default();
+        self.purge_queue.push_targets(&mut batch, &[PurgeTarget::OrphanedValues].into());
+        self.write(batch, Durability::Synced)
+    }
+
+    fn compact_segments(&self, segments: &[u64]) -> Result<(), StoreError> {
+        for run in segments.chunk_by(|index, next_index| index + 1 == *next_index) {
+            let first = get_address_range(run[0]).start().to_be_bytes();
+            let last = get_address_range(run[run.len() - 1]).end().to_be_bytes();
+            // A file that is only moved to the last level would keep its deletion markers.
+            self.run_compaction(VALUES_COLUMN_FAMILY, Some((&first, &last)), true)?;
+        }
+        Ok(())
     }
 
     fn has_damaged_table(&self, column_family_name: &str) -> bool {

@@ -179,11 +179,66 @@ async fn damaged_table_is_not_compacted_again_until_it_is_readable() {
     store.get(vec![generate_entry(DAMAGED_INDEX).key], Consistency::Local).await.unwrap_err();
 
     fs::write(&table_path, intact_table).unwrap();
+    assert_records_present(&store, DAMAGED_INDEX..RECORD_COUNT + 1).await;
     drop(store);
     let store = open_purging_store(directory.path());
     wait_until("the table file is compacted", async || !table_path.exists()).await;
     assert!(!is_value_on_disk(directory.path(), 0));
     assert_records_present(&store, DAMAGED_INDEX..RECORD_COUNT + 1).await;
+}
+
+#[tokio::test]
+async fn known_damage_fails_no_other_call_while_a_purge_is_due() {
+    let directory = tempdir().unwrap();
+    create_damaged_store(directory.path()).await;
+    let database = Database::open(&RocksConfig::new(directory.path()), &[]).unwrap();
+    database.purge().unwrap_err();
+    database.sync().unwrap_err();
+    drop(database);
+
+    let store = open_purging_store(directory.path());
+    let mut index = RECORD_COUNT;
+    while index == RECORD_COUNT || list_paths(directory.path(), ".block").is_empty() {
+        insert_records(&store, index..index + 1).await;
+        assert_records_present(&store, 1..1000).await;
+        index += 1;
+        assert!(index < RECORD_COUNT + 600, "the purge has replaced no block");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn purge_removes_a_value_whose_deletion_was_in_a_replaced_block() {
+    const FIRST_ERASED_INDEX: u64 = RECORD_COUNT - 1500;
+    let directory = tempdir().unwrap();
+    insert_records(&open_store(directory.path()), 0..RECORD_COUNT).await;
+    let store = open_store(directory.path());
+    let old_paths = list_paths(directory.path(), ".sst");
+    let tombstones = (FIRST_ERASED_INDEX..RECORD_COUNT)
+        .map(|index| Entry::new(generate_entry(index).key, "tombstone"));
+    store.erase(tombstones.collect()).await.unwrap();
+    // The first of these values shares a block with the last deletions.
+    insert_records(&store, RECORD_COUNT..RECORD_COUNT + 1000).await;
+    drop(store);
+    drop(open_store(directory.path()));
+    let value = generate_entry(RECORD_COUNT).value;
+    for path in list_paths(directory.path(), ".sst") {
+        let mut table = fs::read(&path).unwrap();
+        if let Some(offset) = table.windows(value.len()).position(|window| window == value) {
+            assert!(!old_paths.contains(&path));
+            table[offset] ^= 1;
+            fs::write(&path, table).unwrap();
+        }
+    }
+
+    let store = open_purging_store(directory.path());
+    wait_until("the erased value is purged", async || {
+        !is_value_on_disk(directory.path(), RECORD_COUNT - 1)
+    })
+    .await;
+    assert_eq!(list_paths(directory.path(), ".block").len(), 1);
+    assert_records_present(&store, 0..FIRST_ERASED_INDEX).await;
+    assert_records_present(&store, RECORD_COUNT + 200..RECORD_COUNT + 1000).await;
 }
 
 #[tokio::test]
