@@ -244,6 +244,10 @@ impl RecordStore for ReplicatedStore {
                 .is_ok_and(|replica| replica.state_machine.has_unreadable_records())
     }
 
+    fn can_forward_writes(&self) -> bool {
+        self.is_readable()
+    }
+
     fn get_generation(&self) -> u64 {
         self.member.peers.generations.get_generation()
     }

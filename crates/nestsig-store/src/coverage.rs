@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::bookmark_check::RecordReader;
 use crate::bookmark_holders::{BookmarkHolders, MissingHolder};
 use crate::unconfirmed_writes::UnconfirmedWrites;
-use crate::{HolderStatus, Horizon, RecordStore, StoreError};
+use crate::{Consistency, HolderStatus, Horizon, RecordStore, StoreError};
 
 /// How often a result waits for another position, if a store that is ready has rejected one.
 const POSITION_RETRY_COUNT: u64 = 2;
@@ -52,14 +52,24 @@ pub(crate) struct CoverageTracker {
     bookmark_request: Notify,
     started_attempt: AtomicU64,
     unconfirmed_writes: Mutex<UnconfirmedWrites>,
+    /// Each waiting result that fails without a bookmark holds a clone.
+    requirement_token: Arc<()>,
 }
 
 impl CoverageTracker {
     pub(crate) fn new(store: Arc<dyn RecordStore>) -> Self {
         let holders = BookmarkHolders::new(store.has_lossy_failover());
         let progress = watch::Sender::new(Progress { holders, ..Progress::default() });
-        let (bookmark_request, started_attempt, unconfirmed_writes) = Default::default();
-        Self { store, progress, bookmark_request, started_attempt, unconfirmed_writes }
+        let (bookmark_request, started_attempt, unconfirmed_writes, requirement_token) =
+            Default::default();
+        Self {
+            store,
+            progress,
+            bookmark_request,
+            started_attempt,
+            unconfirmed_writes,
+            requirement_token,
+        }
     }
 
     /// Runs `write`, which inserts or erases `entries`, unless no bookmark could be confirmed for it.
@@ -70,10 +80,25 @@ impl CoverageTracker {
     ) -> Result<T, StoreError> {
         let missing_holder = self.progress.borrow().holders.find_missing_holder();
         missing_holder.map_or(Ok(()), Err)?;
-        let hashes = self.lock_unconfirmed_writes().start_write(entries);
+        let new_entries = self.find_new_entries(entries).await;
+        let hashes =
+            self.lock_unconfirmed_writes().start_write(new_entries.as_deref().unwrap_or(entries));
         let result = write.await;
         self.unconfirmed_writes.lock().finish_write(&hashes, self.get_next_attempt());
         result
+    }
+
+    /// Returns the `entries` that a read-only store does not hold yet, or `None` if all must be tracked.
+    /// Writing the others changes nothing, and tracking them would withhold them until there is space.
+    async fn find_new_entries(&self, entries: &[(Bytes, Bytes)]) -> Option<Vec<(Bytes, Bytes)>> {
+        if self.store.is_ready() || !self.store.is_readable() {
+            return None;
+        }
+        let keys = entries.iter().map(|(key, _)| key.clone()).collect();
+        let values = self.store.get(keys, Consistency::Local).await.ok()?;
+        let new_entries = (entries.iter().zip(values))
+            .filter(|((_, value), stored_value)| stored_value.as_ref() != Some(value));
+        Some(new_entries.map(|(entry, _)| entry.clone()).collect())
     }
 
     /// Returns the least coverage among the `values` that were read for `keys` under `horizon`.
@@ -124,6 +149,16 @@ impl CoverageTracker {
         self.progress.send_modify(|progress| progress.first_attempt = self.get_next_attempt());
     }
 
+    /// Returns whether an attempt should reach the store.
+    pub(crate) fn should_write_position(&self) -> bool {
+        self.may_accept_position(Arc::strong_count(&self.requirement_token) == 1)
+    }
+
+    /// A forwarded write fails only after a timeout if all disks are full, so optional bookmarks skip it.
+    fn may_accept_position(&self, is_optional: bool) -> bool {
+        self.store.is_ready() || (!is_optional && self.store.can_forward_writes())
+    }
+
     /// Returns the number of a new attempt to issue a bookmark.
     pub(crate) fn start_attempt(&self) -> u64 {
         self.started_attempt.fetch_add(1, Ordering::SeqCst) + 1
@@ -157,9 +192,10 @@ impl CoverageTracker {
 
     /// Waits until a new bookmark is confirmed, or with `is_optional` until none can be written.
     async fn wait_for_bookmark(&self, is_optional: bool) -> Result<(), StoreError> {
+        let _requirement = (!is_optional).then(|| self.requirement_token.clone());
         let attempt = self.get_next_attempt();
         self.request_bookmark();
-        match self.wait_for_position(attempt).await {
+        match self.wait_for_position(attempt, is_optional).await {
             // A server with a full disk keeps serving its records, but one that has failed does not.
             Err(_) if is_optional && !self.store.is_ready() => {
                 return self.store.read_identity().await.map(drop);
@@ -195,8 +231,8 @@ impl CoverageTracker {
     }
 
     /// Waits until the bookmark of `attempt` or a later one is published.
-    async fn wait_for_position(&self, attempt: u64) -> Result<(), StoreError> {
-        while self.store.is_ready() {
+    async fn wait_for_position(&self, attempt: u64, is_optional: bool) -> Result<(), StoreError> {
+        while self.may_accept_position(is_optional) {
             let outcome = wait_for_output(&self.progress, |progress| {
                 if progress.published_attempt >= attempt {
                     return Some(Ok(()));

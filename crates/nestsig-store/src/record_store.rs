@@ -93,6 +93,11 @@ pub trait RecordStore: Send + Sync + 'static {
         self.is_ready()
     }
 
+    /// Returns whether writes may succeed through another member although the store is not ready.
+    fn can_forward_writes(&self) -> bool {
+        false
+    }
+
     /// Returns a number that grows whenever the records behind this store may have been replaced by
     /// older ones, before those answer a call. Does not block.
     fn get_generation(&self) -> u64;

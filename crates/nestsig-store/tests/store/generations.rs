@@ -42,6 +42,7 @@ struct Deployment {
     are_children_unreachable: AtomicBool,
     is_file_blocked: AtomicBool,
     is_full: AtomicBool,
+    can_forward_writes: bool,
     /// What happens to the next inserts of positions, last first.
     position_faults: Mutex<Vec<Fault>>,
 }
@@ -59,7 +60,7 @@ impl RecordStore for Deployment {
             return std::future::pending().await;
         }
         self.is_full.fetch_or(fault == Some(Fault::FillDisk), Ordering::SeqCst);
-        if fault.is_some() || !self.is_ready() {
+        if fault.is_some() || !(self.is_ready() || self.can_forward_writes) {
             return Err(StoreError::Unavailable("the insert has failed".into()));
         }
         let mut records = self.records.lock();
@@ -85,6 +86,10 @@ impl RecordStore for Deployment {
 
     fn is_readable(&self) -> bool {
         true
+    }
+
+    fn can_forward_writes(&self) -> bool {
+        self.can_forward_writes
     }
 
     fn get_generation(&self) -> u64 {
@@ -336,6 +341,43 @@ async fn full_store_withholds_only_the_record_whose_position_it_rejected() {
         store.is_full.store(false, Ordering::SeqCst);
         assert_eq!(store.read_through(&gate).await, Ok(vec![Some("signature".into())]));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_write_on_a_full_store_does_not_hide_a_confirmed_record() {
+    for is_shared in [false, true] {
+        let store = Arc::new(Deployment { is_shared, ..Deployment::default() });
+        let gate = store.start_gate().await;
+        let expected = store.insert_through(&gate).await.unwrap();
+        store.is_full.store(true, Ordering::SeqCst);
+        store.insert_through(&gate).await.unwrap_err();
+        assert_eq!(store.read_through(&gate).await, Ok(expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_write_on_a_full_store_does_not_reveal_an_unconfirmed_record() {
+    let store = Arc::new(Deployment::default());
+    let gate = store.start_gate().await;
+    store.position_faults.lock().push(Fault::FillDisk);
+    for _ in 0..2 {
+        store.insert_through(&gate).await.unwrap_err();
+        store.read_through(&gate).await.unwrap_err();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_member_forwards_the_position_of_a_forwarded_write() {
+    let deployment = Deployment { is_shared: true, can_forward_writes: true, ..Default::default() };
+    let store = Arc::new(deployment);
+    let gate = store.start_gate().await;
+    let bookmark_count = store.child_bookmarks.lock().len();
+    store.is_full.store(true, Ordering::SeqCst);
+    store.position_faults.lock().push(Fault::Reset);
+    store.insert_through(&gate).await.unwrap_err();
+    assert_eq!(store.read_through(&gate).await, Ok(vec![Some("signature".into())]));
+    store.insert_through(&gate).await.unwrap();
+    assert_eq!(store.child_bookmarks.lock().len(), bookmark_count + 2);
 }
 
 #[tokio::test(start_paused = true)]
