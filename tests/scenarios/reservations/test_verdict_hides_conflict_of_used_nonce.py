@@ -2,36 +2,51 @@
 and its ID stays unused.
 
 The signer `b` is paused, and 100 sessions with reserved nonces wait for it. Two further
-sessions name a released nonce and one that another session has consumed. After `b` has resumed,
-their repeats must answer `conflict`. With `--control`, only 2 sessions wait.
+sessions name a released nonce and one that a signed or pending session has consumed. After `b` has
+resumed, their repeats must answer `conflict`. With `--control`, only 2 sessions wait.
 """
 
 import os
 import signal
 import time
 
+import pytest
+
 from support.api import describe_answer, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import create_two_signer_cluster
-from support.concurrency import start_thread
+from support.concurrency import start_thread, wait_until
 from support.processes import get_process
+from support.tcp_proxy import insert_proxies
 
 
-def test_verdict_hides_conflict_of_used_nonce():
+@pytest.mark.parametrize("first_session", ["signed", "pending"])
+def test_verdict_hides_conflict_of_used_nonce(first_session):
     def send_session(session_id, body):
         return send_long_request(cluster, "PUT", f"/v1/counterparty-sessions/{session_id}", body)
 
+    def is_consumed():
+        path = f"/v1/nonces/{consumed_body['nonce_id']}?timeout_ms=100"
+        return cluster.send_request("GET", path).get("state") == "consumed"
+
     with create_two_signer_cluster("--allow-counterparty") as cluster:
+        [proxy] = insert_proxies(get_process(cluster, "coordinator"), "b")
+        require(wait_until(lambda: proxy.sockets, 10), "the link does not use the proxy")
         cluster.wait_until_signing("t")
         released_body, consumed_body, short_body, *bodies = create_completions(
             cluster, 4 if IS_CONTROL else 102
         )
-        first = send_session("first", consumed_body)
-        require("signature" in first, f"the first session answers {describe_answer(first)}")
+        # With a delay, `b` is paused after the claim and before the signing request arrives.
+        proxy.one_way_delay_s = 0.3 if first_session == "pending" else 0
+        join_first = start_thread(send_session, "first", consumed_body)
+        if first_session == "signed":
+            join_first()
+        require(wait_until(is_consumed, 5), "the first session does not claim its nonce")
         os.kill(get_process(cluster, "b")["pid"], signal.SIGSTOP)
+        proxy.one_way_delay_s = 0
         # This session expires first, which yields a verdict on `b`.
-        joiners = [start_thread(send_session, "short", short_body)]
+        joiners = [join_first, start_thread(send_session, "short", short_body)]
         time.sleep(0.2)
         joiners += [
             start_thread(send_session, f"s{index}", {**body, "timeout_ms": 5000})
@@ -48,6 +63,8 @@ def test_verdict_hides_conflict_of_used_nonce():
             start_thread(send_session, *session) for session in sessions.items()
         ] + joiners:
             join()
+        is_signed = "signature" in join_first()
+        require(is_signed == (first_session == "signed"), f"the first session has {is_signed=}")
         os.kill(get_process(cluster, "b")["pid"], signal.SIGCONT)
         cluster.wait_until_signing("t")
         answers = {
