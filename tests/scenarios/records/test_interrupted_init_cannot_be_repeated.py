@@ -7,8 +7,6 @@ the command is killed only before its first sync.
 import shutil
 import subprocess
 
-import pytest
-
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_command
@@ -16,7 +14,6 @@ from support.config import get_config_path, get_store_directory
 from support.processes import stop_process
 
 
-@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
 def test_interrupted_init_cannot_be_repeated():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

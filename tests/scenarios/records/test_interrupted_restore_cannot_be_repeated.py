@@ -5,11 +5,8 @@ Expected (docs/storage.md): "Nothing opens the result of an interrupted restore;
 `--control`, the restore is killed before the move.
 """
 
-import shutil
 import subprocess
 from pathlib import Path
-
-import pytest
 
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
@@ -17,7 +14,6 @@ from support.commands import BINARY, run_command, run_setup_command
 from support.config import get_config_path
 
 
-@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
 def test_interrupted_restore_cannot_be_repeated():
     with create_two_signer_cluster() as cluster:
         [coordinator], root = cluster.find_processes("coordinator"), Path(cluster.directory.name)
