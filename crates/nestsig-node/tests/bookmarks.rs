@@ -167,14 +167,16 @@ fn each_collection_waits_for_every_replica_and_closes_no_link_in_use() {
 
 #[test]
 fn disconnected_replica_is_awaited_unless_another_still_holds_the_last_bookmark() {
-    let mut fixture = Fixture::new();
-    fixture.open_link(0, None);
-    fixture.coordinator.get_bookmark_relay().publish_bookmark(1, BOOKMARK);
-    fixture.collect_again(1);
     let earlier = Bookmark { payload: [3; 96], ..BOOKMARK };
-    assert_eq!(fixture.open_link(4, Some(earlier)), Some((1, Partial)));
-    fixture.collect_again(2);
-    assert_eq!(fixture.open_link(5, Some(BOOKMARK)), Some((2, Complete)));
+    for held in [None, Some(earlier)] {
+        let mut fixture = Fixture::new();
+        fixture.open_link(0, None);
+        fixture.coordinator.get_bookmark_relay().publish_bookmark(1, BOOKMARK);
+        fixture.collect_again(1);
+        assert_eq!(fixture.open_link(4, held), Some((1, Partial)), "{held:?}");
+        fixture.collect_again(2);
+        assert_eq!(fixture.open_link(5, Some(BOOKMARK)), Some((2, Complete)));
+    }
 }
 
 #[test]

@@ -128,6 +128,9 @@ fn long_pause_of_the_only_witness_drops_requests_and_keeps_reserved_nonces() {
     assert_eq!((network.get_reply(request_id), network.signer.is_idle()), (None, true));
     network.advance_clock(Duration::from_hours(1));
     assert_eq!(network.query_nonce(reserved), Reply::State(NonceState::Unknown));
+    let header = network.create_header();
+    network.send_records(&[ParentRecord::Check { header, nonce_id: reserved.id }]);
+    assert_eq!(network.get_reply(header.request_id), Some(Reply::State(NonceState::Unknown)));
     network.witnesses[0].is_paused = false;
     assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
     assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), Reply::Signed);

@@ -9,9 +9,6 @@ use rand::seq::IteratorRandom;
 use super::phases::DRAIN_DURATION;
 use crate::{COORDINATOR, Capacity, Fault, Simulation, StoreFault};
 
-/// Calls with a shorter timeout can be rejected below the capacity, as the test `spare_capacity` shows.
-const MIN_CHECKED_TIMEOUT: Duration = Duration::from_secs(1);
-
 impl Simulation {
     /// Offers up to ten times the capacity while a coordinator or the store may stall. No session
     /// may fail, and below the capacity all are signed. Some runs keep the capacity limits for the next phase.
@@ -32,9 +29,7 @@ impl Simulation {
         let stall_duration = self.schedule_stall(duration);
         // A call is rejected only after it has waited half of its time. A stall leaves a backlog that takes
         // half as long to serve.
-        let has_spare_capacity = rate_per_s < capacity_per_s
-            && stall_duration < timeout / 4
-            && timeout >= MIN_CHECKED_TIMEOUT;
+        let has_spare_capacity = rate_per_s < capacity_per_s && stall_duration < timeout / 4;
         let calls = self.run_load(rate_per_s, duration, |simulation| {
             let call = simulation.create_new_session();
             simulation.submit_call(call, timeout);
