@@ -103,6 +103,7 @@ pub(super) fn collect_replica_tags(statuses: &[(Duration, Bytes)]) -> Vec<FxHash
     let collect_tags = |(_, status): &(Duration, Bytes)| {
         let entries = status.get(HEADER_BYTES..).filter(|_| status.starts_with(&[FORMAT_VERSION]));
         (entries.unwrap_or_default().as_chunks::<ENTRY_BYTES>().0.iter())
+            .filter(|entry| **entry != RECORD_FORMAT_MARKER)
             .filter_map(|entry| ReplicaTag::try_from(entry.strip_suffix(&[0, 0])?).ok())
             .collect()
     };
@@ -121,6 +122,18 @@ fn compute_tag(child_name: &str, replica_index: usize) -> [u8; 4] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn coordinator_lacks_only_the_replicas_that_a_status_lists() {
+        let mut fanout = Fanout::<()>::default();
+        let own_status = create_status(0.0, &fanout);
+        let longer_status = Bytes::from([&own_status[..], &[1, 2, 3, 4, 0, 0]].concat());
+        for (status, expected) in [(own_status, true), (longer_status, false)] {
+            let lists = collect_replica_tags(&[(Duration::ZERO, status)]);
+            fanout.set_tags_of_peers(Instant::now(), lists);
+            assert_eq!(fanout.replicas().has_replicas_of_peers(), expected);
+        }
+    }
 
     #[test]
     fn only_a_recent_status_without_the_marker_is_from_an_old_peer() {

@@ -84,6 +84,16 @@ impl ReplicaSet {
                 && (!expired_tags.contains(&tag) || has_met_issuer())
     }
 
+    /// Returns whether this node has every replica that a peer coordinator lists.
+    pub(crate) fn has_replicas_of_peers(&self) -> bool {
+        let tags = self.list_all_tags();
+        let (checksum, tags) = (compute_checksum(&tags), FxHashSet::from_iter(tags));
+        self.peer_tags.lists.iter().all(|list| match list.contains(&TRUNCATION_MARKER) {
+            true => list.contains(&checksum),
+            false => list.is_subset(&tags),
+        })
+    }
+
     /// Lists the latest tag of each configured replica. One that has never answered may be any process of its
     /// child, and is listed as that child's wildcard. Those without replica tags share a marker and a digest.
     fn list_all_tags(&self) -> Vec<ReplicaTag> {

@@ -1,5 +1,7 @@
 //! Repeats the cancellations in the store's [log](nestsig_node::coordinator::cancellation_log) until the
 //! signers have confirmed them, whichever coordinator has logged them.
+//!
+//! A checkpoint ends the repeats on all coordinators, so only one that has every replica of its peers writes it.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::convert::Infallible;
@@ -36,12 +38,21 @@ pub(super) struct CancellationReplay {
     repeated_numbers: HashMap<u64, u64>,
     /// The repeated entries that lack a checkpoint, with the index that the signers must confirm for them.
     unconfirmed: VecDeque<(u64, Vec<LogKey>)>,
+    /// Whether a peer had a replica that this coordinator lacked in the previous pass.
+    has_lacked_replica: bool,
 }
 
 impl CancellationReplay {
     pub(super) fn new(store: Arc<StoreAdapter>, handle: Handle<Coordinator>) -> Self {
         let (scanned_numbers, repeated_numbers, unconfirmed) = Default::default();
-        Self { store, handle, scanned_numbers, repeated_numbers, unconfirmed }
+        Self {
+            store,
+            handle,
+            scanned_numbers,
+            repeated_numbers,
+            unconfirmed,
+            has_lacked_replica: false,
+        }
     }
 
     pub(super) async fn run_passes(mut self) -> Infallible {
@@ -60,6 +71,15 @@ impl CancellationReplay {
 
     /// Returns the duration of its scan.
     async fn run_pass(&mut self) -> Result<Duration> {
+        let has_replicas = self.handle.call_machine(|machine, _| machine.has_replicas_of_peers());
+        let lacks_replica = !has_replicas.await.context("the node has stopped")?;
+        if std::mem::replace(&mut self.has_lacked_replica, lacks_replica) {
+            self.unconfirmed.clear();
+            if !lacks_replica {
+                // The earlier repeats may have missed a holder.
+                self.repeated_numbers.clear();
+            }
+        }
         let started_at = Instant::now();
         let mut keys = self.list_new_entries().await?;
         let scan_duration = started_at.elapsed();
@@ -72,7 +92,9 @@ impl CancellationReplay {
                 self.repeat_entries(entries).await?;
             }
         }
-        self.write_checkpoints().await?;
+        if !lacks_replica {
+            self.write_checkpoints().await?;
+        }
         Ok(scan_duration)
     }
 
