@@ -159,5 +159,12 @@ fn validate_parents(parents: &[Name], own_name: &Name) -> Result<()> {
 
 fn validate_witnesses(witnesses: &[WitnessPeer]) -> Result<()> {
     ensure!(!witnesses.is_empty(), "witnesses: expected at least 1, got 0");
+    // Each entry has its own reserved nonces, which its removal erases.
+    for (index, WitnessPeer { name, pin, .. }) in witnesses.iter().enumerate() {
+        ensure!(
+            !witnesses[..index].iter().any(|other| other.name == *name && other.pin == *pin),
+            "witnesses: expected one entry with the name `{name}` and its pin; to move a witness, edit its address"
+        );
+    }
     ensure_unique("witnesses", witnesses.iter().map(|witness| &witness.address))
 }
