@@ -97,17 +97,23 @@ pub(super) fn has_old_peer(statuses: &[(Duration, Bytes)]) -> bool {
     })
 }
 
-/// Returns the replica tags that each of `statuses` lists. An old status counts too, since the replicas of a
-/// coordinator outlast it.
-pub(super) fn collect_replica_tags(statuses: &[(Duration, Bytes)]) -> Vec<FxHashSet<ReplicaTag>> {
-    let collect_tags = |(_, status): &(Duration, Bytes)| {
+/// Returns when each of `statuses` arrived, and the replica tags that it lists. An old status counts too, since
+/// the replicas of a coordinator outlast it.
+pub(super) fn collect_replica_tags(
+    now: Instant,
+    statuses: &[(Duration, Bytes)],
+) -> Vec<(Instant, FxHashSet<ReplicaTag>)> {
+    let collect_tags = |status: &Bytes| {
         let entries = status.get(HEADER_BYTES..).filter(|_| status.starts_with(&[FORMAT_VERSION]));
         (entries.unwrap_or_default().as_chunks::<ENTRY_BYTES>().0.iter())
             .filter(|entry| **entry != RECORD_FORMAT_MARKER)
             .filter_map(|entry| ReplicaTag::try_from(entry.strip_suffix(&[0, 0])?).ok())
             .collect()
     };
-    statuses.iter().map(collect_tags).collect()
+    let convert_status = |(age, status): &(Duration, Bytes)| {
+        (now.checked_sub(*age).unwrap_or(now), collect_tags(status))
+    };
+    statuses.iter().map(convert_status).collect()
 }
 
 /// Coordinators may reach one replica under different addresses, so the tag has none.
@@ -129,7 +135,7 @@ mod tests {
         let own_status = create_status(0.0, &fanout);
         let longer_status = Bytes::from([&own_status[..], &[1, 2, 3, 4, 0, 0]].concat());
         for (status, expected) in [(own_status, true), (longer_status, false)] {
-            let lists = collect_replica_tags(&[(Duration::ZERO, status)]);
+            let lists = collect_replica_tags(Instant::now(), &[(Duration::ZERO, status)]);
             fanout.set_tags_of_peers(Instant::now(), lists);
             assert_eq!(fanout.replicas().has_replicas_of_peers(), expected);
         }

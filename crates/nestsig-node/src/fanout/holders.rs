@@ -6,6 +6,7 @@
 //! tags are all asked, and the one that has the nonce gets its signing request.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 
@@ -32,6 +33,8 @@ pub(super) struct TagHistory {
     has_moved: bool,
     /// The ID of a later process without replica tags. It is zero if that has announced none.
     untagged_id: Option<ReplicaId>,
+    /// When a reload removed the address.
+    pub(super) removed_at: Option<Instant>,
 }
 
 impl TagHistory {
@@ -47,8 +50,10 @@ impl TagHistory {
         self.untagged_id
     }
 
-    pub(super) fn contains_tag(&self, tag: ReplicaTag) -> bool {
-        self.replica_ids.iter().any(|replica_id| get_replica_tag(replica_id) == tag)
+    /// Returns whether a process with `tag` has answered at this address, which was not removed before `time`.
+    pub(super) fn was_configured_with(&self, tag: ReplicaTag, time: Instant) -> bool {
+        self.removed_at.is_none_or(|removed_at| time <= removed_at)
+            && self.replica_ids.iter().any(|replica_id| get_replica_tag(replica_id) == tag)
     }
 
     fn get_latest_id(&self) -> Option<&ReplicaId> {

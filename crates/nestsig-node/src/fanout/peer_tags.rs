@@ -3,11 +3,11 @@
 //! One coordinator's configuration is no evidence that a holder is gone. That needs a list from every running
 //! peer, none of which may name a replica that could be the holder and that this node cannot ask. A peer whose
 //! status has expired may only be cut off, so its issuers stay unknown unless they have answered at an
-//! address that this node still has.
+//! address that this node still had when that status arrived.
 
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::replica_set::ReplicaSet;
 use crate::control::ChildId;
@@ -23,8 +23,10 @@ const STATUS_COLLECTION_DURATION: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct PeerTags {
     lists: Vec<FxHashSet<ReplicaTag>>,
-    /// The tags that only expired lists have had, until a current list has them again.
-    expired_tags: FxHashSet<ReplicaTag>,
+    /// When each of `lists` arrived.
+    arrival_times: Vec<Instant>,
+    /// The tags that only expired lists have had, each with the latest arrival of such a list.
+    expired_tags: FxHashMap<ReplicaTag, Instant>,
     /// When the number of lists last changed, or `None` before the first list.
     changed_at: Option<Instant>,
     /// Whether the list of every peer that can send one has arrived.
@@ -32,15 +34,21 @@ pub(super) struct PeerTags {
 }
 
 impl PeerTags {
-    pub(super) fn set_lists(&mut self, now: Instant, lists: Vec<FxHashSet<ReplicaTag>>) {
+    pub(super) fn set_lists(&mut self, now: Instant, lists: Vec<(Instant, FxHashSet<ReplicaTag>)>) {
+        let (arrival_times, lists): (Vec<_>, Vec<_>) = lists.into_iter().unzip();
         if lists.len() != self.lists.len() {
             self.changed_at = Some(now);
         }
         if lists.len() < self.lists.len() {
-            self.expired_tags.extend(self.lists.iter().flatten());
+            for (list, &arrived_at) in self.lists.iter().zip(&self.arrival_times) {
+                for tag in list {
+                    let latest = self.expired_tags.entry(*tag).or_insert(arrived_at);
+                    *latest = arrived_at.max(*latest);
+                }
+            }
         }
-        self.expired_tags.retain(|tag| !lists.iter().any(|list| list.contains(tag)));
-        self.lists = lists;
+        self.expired_tags.retain(|tag, _| !lists.iter().any(|list| list.contains(tag)));
+        (self.lists, self.arrival_times) = (lists, arrival_times);
         self.update_completeness(now);
     }
 
@@ -76,12 +84,13 @@ impl ReplicaSet {
                         .is_some_and(|own| list.contains(&own)))
         };
         let PeerTags { lists, expired_tags, is_complete, .. } = &self.peer_tags;
-        let has_met_issuer =
-            || self.get_peers(child_id).iter().any(|peer| self[*peer].tags.contains_tag(tag));
+        let had_address_at = |time: &Instant| {
+            self.list_peers().any(|peer| self[peer].tags.was_configured_with(tag, *time))
+        };
         !self.has_peers
             || *is_complete
                 && lists.iter().all(excludes_issuer)
-                && (!expired_tags.contains(&tag) || has_met_issuer())
+                && expired_tags.get(&tag).is_none_or(had_address_at)
     }
 
     /// Returns whether this node has every replica that a peer coordinator lists.
