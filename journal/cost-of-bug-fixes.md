@@ -26,4 +26,18 @@ The same comparison with `037f8c8` had shown a p99 of 299 ms for channel updates
 One extreme overload got worse. A signer ran for 2 ms in every 150, under 6,000 sessions/s for 6 s, three times per commit on a busy machine. `8f30687` signed 6,302 to 7,551 sessions
 and answered up to 421 with `outcome_unknown`. `4726232` signed 3,762 to 4,925, and answered 4,252 to 6,603 that way. The rest were rejected. The likely cause is that stalls no longer count as overload.
 
+## With answers that wait for their bookmark
+
+`8f30687` and `36e8d4b` ran in the same way, at 4,000 sessions/s with delayed replies. Neither missed a session.
+
+| Load | p99 before, ms | p99 after, ms | CPU per session before and after, ms |
+|---|---|---|---|
+| Embedded | 20.5 (19.6 to 21.4) | 23.2 (22.7 to 24.3) | 2.87; 2.97 |
+| Embedded, channel updates | 63 (63 to 65) | 83 (80 to 92) | 4.03; 4.74 |
+| Replicated | 26.9 (25.8 to 27.0) | 32.0 (31.4 to 32.7) | 3.46; 3.80 |
+| Replicated, channel updates | 122 (108 to 130) | 460 (457 to 514) | 6.30; 7.05 |
+
+Replicated channel updates now take 28 of the 32 threads, and their slowest session took 559 ms. They wait for a bookmark four times,
+carry their request in the check, and are validated before it. No fix was timed alone. The run on PostgreSQL failed in its set-up.
+
 Not measured: held rates, PostgreSQL with this tree, audit logs, approvers and the watcher's further queries.

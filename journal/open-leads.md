@@ -1,18 +1,21 @@
 # Leads that nobody has reproduced or refuted
 
-Model testers noted these while reading or loading the fixes since `8f30687`. None has a test.
+Models noted these while reading, loading or testing the fixes since `8f30687`. None has a test.
 
 | Area | Lead |
 |---|---|
-| Bookmarks | With `failover_is_fenced`, any failed write of a position, even one reset connection, may release an answer without a bookmark (`cover_results`). |
-| Bookmarks | A child confirms a bookmark from memory, and writes its file later without a sync. A store without an identity may trust a damaged `config.bookmarks`. |
-| Bookmarks | Collection over slow links may exceed its limit of 1.5 s. A damaged block with the latest position may block the whole store. |
-| Recovery | After a partial snapshot, `store recover` replays the log before it applies the horizon, and may store a second value for an expired key. |
-| Backups | A nearly full disk with more table files than half of `RLIMIT_NOFILE` may fail a backup. One attempt did not show it. |
-| Upgrades | An old coordinator that was paused for over 10 s may misread new nonce records. |
-| Runbook | A second "A full disk" may link a stale store. |
-| Reloads | A failed reload that removes a tree may make its records `unauthorized`. |
-| Overload | Sessions with reserved nonces may starve ordinary ones at a rate limit: 3 of 24 were signed in one run, against 18 with `8f30687`. |
-| Overload | In one run, 27 of 480 sessions were rejected up to 9 s after an approver's stall had ended. |
-| Blame | A stalled attempt with a reserved nonce names only the top-level child. After a coordinator's crash, repeats named nobody for 8 s in one run. |
-| Promise 5 | Only a group sends a `stale` notice with a new epoch. |
+| Bookmarks | A member with an empty directory but an old `bookmark_file` has its status accepted, and may stop healthy coordinators. |
+| Stores | An unreadable entry in the log of cancellations may stall its scan. After a `.partial` backup is restored, later backups exit with 0 and do not mention the unreadable records. |
+| Reservations | After a store's restore, a group's unconfirmed cancellation may hit a nonce ID that is reserved again. |
+| Reservations | A peer of `8f30687` may list no replica tags. Two machines that resume from one memory snapshot share an installation ID. Two witnesses with one name may exchange their incarnations when both move. |
+| Overload | With 9 sessions/s at a rate limit of 10 and an approver of 3.5 s on another signer, 15 of 126 answered `rate_limited`. The checks' bookings are the likely cause. |
+| Overload | An approver of 1 s signed 54 of 1,400 sessions at 100/s, and all at 40/s. The tester's harness may have been overloaded. |
+| Overload | A reserved nonce's time in its check may count as waiting for a window, and give a false `overloaded`. |
+| Blame | Once, six repeats named a healthy group as `late` after their coordinator had stopped. The fault harness accepts any `late` path in such a session, which is more than the manual permits. |
+| Blame | The last retry of a check may replace a culprit's whole path by an ancestor's. |
+| Access | A CA file that loads without SIGHUP is not recorded at the witnesses. A restored machine whose witnesses have restarted lifts a later freeze. |
+| Access | A killed `certificate install` may leave a temporary file with both keys. Repeating step 1 of "A stolen TLS key" overwrites what was appended to `stolen.crt`. |
+| Reloads | A reload that blocks after a pause may keep the node off the network. A failed one that swaps two trees' names may leave a client the old key. |
+| Clients | Without pins, `--recorded-only --expected-public-key` ignores the tree and channel. After a tree's name is reused, `removed_trees` cannot give an owner its old records. |
+| Checkers | The simulator still accepts rejections after a stall, any pause as the cause of `interrupted`, any witness's fault for any signer, and `unavailable` or `refused` without a cause under overlapping faults. It does not simulate the replay of cancellations. |
+| Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |

@@ -118,13 +118,13 @@ impl<T> RoundTable<T> {
     }
 }
 
-/// Returns the verdict on the first silent holder whose reply is missing from `replies`.
-pub(super) fn blame_silent_holder(
-    replicas: &ReplicaSet,
-    replies: &[(PeerId, Reply)],
-) -> Option<Fault> {
-    let (peer, _) =
-        replies.iter().find(|(peer, reply)| reply.is_missing() && replicas.is_silent(*peer))?;
+/// Returns the verdict on the first holder that is silent and has not answered `round`. If several replicas
+/// may be the holder, that must hold for all of them.
+pub(super) fn blame_silent_holder<T>(replicas: &ReplicaSet, round: &Round<T>) -> Option<Fault> {
+    let is_silent =
+        |(peer, reply): &(PeerId, Reply)| reply.is_missing() && replicas.is_silent(*peer);
+    let (peer, _) = (round.replies.iter())
+        .find(|entry| is_silent(entry) && round.list_open_candidates(entry.0).all(is_silent))?;
     Some(Fault::new(Some(replicas.get_peer_name(*peer)), Reason::Timeout, false))
 }
 

@@ -34,6 +34,18 @@ pub(super) fn select_targets(replicas: &ReplicaSet, nonces: &[ChildNonce]) -> Ta
 }
 
 impl<T> Round<T> {
+    /// Lists the entries in the search of `peer`, if it has one, whose replicas may still be the holder.
+    pub(super) fn list_open_candidates(
+        &self,
+        peer: PeerId,
+    ) -> impl Iterator<Item = &(PeerId, Reply)> {
+        let search = self.searches.iter().find(|search| search.candidates.contains(&peer));
+        self.replies.iter().filter(move |(other, reply)| {
+            search.is_some_and(|search| search.candidates.contains(other))
+                && !matches!(reply, Reply::State(NonceState::Live))
+        })
+    }
+
     /// Returns what the answer `state` of `peer`, whose reply is still missing, means for this round.
     pub(super) fn interpret_state(
         &mut self,
