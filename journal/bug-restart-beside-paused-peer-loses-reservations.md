@@ -8,6 +8,6 @@
 
 **Cause** A coordinator that has just started takes a peer without a status for stopped after 500 ms.
 
-**Fix** Open, and not attempted. It remains of [waiting for the peers' statuses](bug-incomplete-peer-status-loses-reservations.md). The tester proposed to wait for every known member, or for 10 s.
+**Fix** Open, and not attempted. It remains of [waiting for the peers' statuses](bug-incomplete-peer-status-loses-reservations.md). Waiting 10 s after every start would delay each true loss as long, so the store should report how many peers to expect.
 
 **Tests** The scenario, which is expected to fail.

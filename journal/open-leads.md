@@ -8,6 +8,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Stores | An unreadable entry in the log of cancellations may stall its scan. After a `.partial` backup is restored, later backups exit with 0 and do not mention the unreadable records. |
 | Reservations | After a store's restore, a group's unconfirmed cancellation may hit a nonce ID that is reserved again. |
 | Reservations | A peer of `8f30687` may list no replica tags. Two machines that resume from one memory snapshot share an installation ID. Two witnesses with one name may exchange their incarnations when both move. |
+| Reservations | Children that mix replicas with and without tags, and devices that announce checks without tags, are untested. |
 | Overload | With 9 sessions/s at a rate limit of 10 and an approver of 3.5 s on another signer, 15 of 126 answered `rate_limited`. The checks' bookings are the likely cause. |
 | Overload | An approver of 1 s signed 54 of 1,400 sessions at 100/s, and all at 40/s. The tester's harness may have been overloaded. |
 | Overload | A reserved nonce's time in its check may count as waiting for a window, and give a false `overloaded`. |
