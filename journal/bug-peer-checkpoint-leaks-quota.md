@@ -18,3 +18,4 @@ would let one removed coordinator stop the checkpoints forever. A second release
 **Cost** While no coordinator has all replicas, the log gets no checkpoint, so its entries do not expire and each restart repeats them.
 
 **Tests** The scenario, and `coordinator_lacks_only_the_replicas_that_a_status_lists`.
+`test_peer_checkpoint_leaks_quota[14-5]` stops the coordinator for 14 s, and is expected to fail: all 20 nonces stay in the quota.
