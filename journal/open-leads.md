@@ -12,7 +12,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Overload | With 9 sessions/s at a rate limit of 10 and an approver of 3.5 s on another signer, 15 of 126 answered `rate_limited`. The checks' bookings are the likely cause. |
 | Overload | An approver of 1 s signed 54 of 1,400 sessions at 100/s, and all at 40/s. The tester's harness may have been overloaded. |
 | Overload | A reserved nonce's time in its check may count as waiting for a window, and give a false `overloaded`. |
-| Blame | Once, six repeats named a healthy group as `late` after their coordinator had stopped. The fault harness accepts any `late` path in such a session, which is more than the manual permits. |
+| Blame | Once, six repeats named a healthy group as `late` after their coordinator had stopped, perhaps through [a known bug](bug-repeat-names-culprit-of-ended-fault.md). The fault harness accepts any `late` path in such a session, which is more than the manual permits. |
 | Blame | The last retry of a check may replace a culprit's whole path by an ancestor's. |
 | Access | A CA file that loads without SIGHUP is not recorded at the witnesses. A restored machine whose witnesses have restarted lifts a later freeze. |
 | Access | A killed `certificate install` may leave a temporary file with both keys. Repeating step 1 of "A stolen TLS key" overwrites what was appended to `stolen.crt`. |
