@@ -28,7 +28,8 @@ and answered up to 421 with `outcome_unknown`. `4726232` signed 3,762 to 4,925, 
 
 ## With answers that wait for their bookmark
 
-`8f30687` and `36e8d4b` ran in the same way, at 4,000 sessions/s with delayed replies. Neither missed a session.
+`8f30687` and `36e8d4b` ran in the same way, at 4,000 sessions/s with delayed replies. The PostgreSQL rows are of `7b0bd8b`, with three coordinators,
+one local server and no replicas. No run missed a session.
 
 | Load | p99 before, ms | p99 after, ms | CPU per session before and after, ms |
 |---|---|---|---|
@@ -36,8 +37,10 @@ and answered up to 421 with `outcome_unknown`. `4726232` signed 3,762 to 4,925, 
 | Embedded, channel updates | 63 (63 to 65) | 83 (80 to 92) | 4.03; 4.74 |
 | Replicated | 26.9 (25.8 to 27.0) | 32.0 (31.4 to 32.7) | 3.46; 3.80 |
 | Replicated, channel updates | 122 (108 to 130) | 460 (457 to 514) | 6.30; 7.05 |
+| PostgreSQL | 27.9 (26.9 to 28.2) | 30.0 (29.5 to 31.9) | 3.13; 3.22 |
+| PostgreSQL, channel updates | 68 (67 to 69) | 126 (125 to 142) | 4.82; 5.36 |
 
 Replicated channel updates now take 28 of the 32 threads, and their slowest session took 559 ms. They wait for a bookmark four times,
-carry their request in the check, and are validated before it. No fix was timed alone. The run on PostgreSQL failed in its set-up.
+carry their request in the check, and are validated before it. No fix was timed alone.
 
-Not measured: held rates, PostgreSQL with this tree, audit logs, approvers and the watcher's further queries.
+Not measured: held rates, a synchronous standby, audit logs, approvers and the watcher's further queries.
