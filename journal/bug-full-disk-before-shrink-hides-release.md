@@ -7,9 +7,12 @@
 **Symptom** A release is confirmed, and the disk fills before the background update has shrunk the reservation's record.
 Lookups of the nonce answer `outcome_unknown` instead of `released`.
 
-**Cause** From reading: for a record that has not shrunk, a lookup asks the signers, who have discarded their parts. It then tries to
+**Cause** For a record that has not shrunk, a lookup asks the signers, who have discarded their parts. It then tries to
 insert a loss, and learns of the release only from that write's reply (`reservation_state.rs`). A full store rejects the write.
 
-**Fix** Open, and not attempted. The lookup could read the consumption before it records a loss.
+**Fix** A lookup reads the consumption after every answer of the signers, and diagnoses and records a loss only if there is none. The same held for a
+reservation that was consumed or lost, and whose record had not shrunk.
 
-**Tests** The scenario, which is expected to fail. An SQL trigger stands in for the full disk, and skips the update.
+**Cost** One more read before a loss is recorded. A reservation that has ended no longer causes a diagnosis or a write.
+
+**Tests** The scenario. An SQL trigger stands in for the full disk, and skips the update.

@@ -15,8 +15,8 @@ do not wait for one, since with all disks full each would last a leader lease. T
 that fails and still commits.
 
 While a store is readable but not ready, a write first reads its keys, and tracks only the entries that differ. A repeated write that starts
-while the store is still ready, and whose own position finds the disk full, still hides its record from that process until there is space.
-That bug is [open](bug-repeated-release-on-full-disk-hides-record.md).
+while the store is still ready, and whose own position finds the disk full, still hid its record from that process until there was space.
+That was [fixed later](bug-repeated-release-on-full-disk-hides-record.md).
 
 **Cost** One more read per write on a full store. With all disks full, a read of an unconfirmed record fails after a forwarded write's timeout instead of at once.
 

@@ -1,27 +1,29 @@
 """Expected: a confirmed release stays readable when the store's disk fills.
 
 An SQL trigger returns `disk_full` for new rows, because a real disk does not become full at a
-chosen write. Either a repeated release finds the disk full, or the reservation's record has not
-shrunk. With `--control`, a new session finds the disk full, and the record has shrunk.
+chosen write. It fills at a repeat of the release, or before or just after the background update
+that shrinks the reservation's record. With `--control`, it fills well after that update.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
-from support.channels import count_states, reserve_nonces
+import contextlib
+
+from support.assertions import IS_CONTROL, check_promise, require
+from support.channels import reserve_nonces
 from support.concurrency import wait_until
 from support.postgres import execute_sql, start_cluster, start_on_new_store, start_server
 from support.processes import is_ready
 
 NONCE_ID = "payment"
 NONCE_PATH = f"/v1/nonces/{NONCE_ID}"
-# A sequence keeps its state when the transaction fails. A repeat writes only until a background
-# update has shrunk the reservation's record. Deferring that update removes the race.
+# A sequence keeps its state when the transaction fails. Deferring the update decides whether the
+# record has shrunk, without a race.
 CREATE_TRIGGER = """
     CREATE SEQUENCE full_disk;
     CREATE TABLE deferred AS SELECT key, value FROM nestsig_records LIMIT 0;
     CREATE FUNCTION reject_write() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         IF TG_OP = 'UPDATE' AND NEW.key LIKE '%payment%' THEN
             INSERT INTO deferred VALUES (NEW.key, NEW.value);
-            RETURN NULL;
+            {after_update};
         END IF;
         IF NEW.key LIKE '%payment%'
             AND EXISTS (SELECT FROM nestsig_records WHERE key = NEW.key AND value = NEW.value) THEN
@@ -43,12 +45,14 @@ APPLY_DEFERRED_UPDATE = """
 """
 
 
-def check_lookup(*, repeat_finds_full_disk: bool, shrinks_record: bool) -> None:
+@contextlib.contextmanager
+def release_nonce(after_update="RETURN NULL"):
+    """Yield a cluster and its server's port, once the released record's update has arrived."""
     with start_cluster("--allow-counterparty") as (cluster, root, stack):
         port, _ = start_server(cluster, stack, root / "primary")
-        [coordinator] = start_on_new_store(cluster, [[port]])
+        start_on_new_store(cluster, [[port]])
         cluster.wait_until_signing("t")
-        output = execute_sql(port, CREATE_TRIGGER)
+        output = execute_sql(port, CREATE_TRIGGER.format(after_update=after_update))
         require(output.endswith("CREATE TRIGGER"), f"CREATE TRIGGER failed: {output=}")
         reserve_nonces(cluster, "t", [NONCE_ID])
         release = cluster.send_request("DELETE", NONCE_PATH)
@@ -57,29 +61,59 @@ def check_lookup(*, repeat_finds_full_disk: bool, shrinks_record: bool) -> None:
             wait_until(lambda: execute_sql(port, "SELECT count(*) > 0 FROM deferred") == "t", 10),
             "the reservation's record is not updated",
         )
-        # This confirms the deferred update too.
-        cluster.wait_until_signing("t")
-        if not repeat_finds_full_disk:
-            execute_sql(port, "SELECT nextval('full_disk')")
-            cluster.sign("other", "t", b"m")
-            require(wait_until(lambda: not is_ready(coordinator), 10), "the disk is not full")
-        repeat = cluster.send_request("DELETE", NONCE_PATH)
-        require(wait_until(lambda: not is_ready(coordinator), 10), "the repeat did not write")
-        if shrinks_record:
-            output = execute_sql(port, APPLY_DEFERRED_UPDATE)
-            require(output.endswith("UPDATE 1"), f"UPDATE failed: {output=}")
+        yield cluster, port
+
+
+def fill_disk(cluster, port):
+    [coordinator] = cluster.find_processes("coordinator")
+    execute_sql(port, "SELECT nextval('full_disk')")
+    cluster.sign("other", "t", b"m")
+    require(wait_until(lambda: not is_ready(coordinator), 10), "the disk is not full")
+
+
+def apply_deferred_update(port):
+    output = execute_sql(port, APPLY_DEFERRED_UPDATE)
+    require(output.endswith("UPDATE 1"), f"UPDATE failed: {output=}")
+
+
+def check_release(cluster):
+    for method in ["GET", "DELETE", "GET"]:
         check_promise(
-            wait_until(lambda: count_states(cluster, [NONCE_ID]) == {"released": 1}, 5),
-            f"the repeat answers {repeat}, and 5 s later a lookup answers "
-            f"{count_states(cluster, [NONCE_ID])}",
+            wait_until(
+                lambda method=method: (
+                    cluster.send_request(method, NONCE_PATH).get("state") == "released"
+                ),
+                5,
+            ),
+            f"after 5 s, {method} answers {cluster.send_request(method, NONCE_PATH)}",
         )
 
 
-@known_issue
 def test_repeated_release_on_full_disk_hides_record() -> None:
-    check_lookup(repeat_finds_full_disk=not IS_CONTROL, shrinks_record=True)
+    with release_nonce() as (cluster, port):
+        # This confirms the deferred update too.
+        cluster.wait_until_signing("t")
+        if not IS_CONTROL:
+            # The disk fills if this writes.
+            cluster.send_request("DELETE", NONCE_PATH)
+        fill_disk(cluster, port)
+        apply_deferred_update(port)
+        check_release(cluster)
 
 
-@known_issue
 def test_full_disk_before_shrink_hides_release() -> None:
-    check_lookup(repeat_finds_full_disk=False, shrinks_record=IS_CONTROL)
+    with release_nonce() as (cluster, port):
+        cluster.wait_until_signing("t")
+        fill_disk(cluster, port)
+        if IS_CONTROL:
+            apply_deferred_update(port)
+        check_release(cluster)
+
+
+def test_full_disk_after_shrink_hides_release() -> None:
+    after_update = "RETURN NEW" if IS_CONTROL else "PERFORM nextval('full_disk'); RETURN NEW"
+    with release_nonce(after_update) as (cluster, port):
+        if IS_CONTROL:
+            cluster.wait_until_signing("t")
+        fill_disk(cluster, port)
+        check_release(cluster)

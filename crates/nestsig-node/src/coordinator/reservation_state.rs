@@ -2,6 +2,9 @@
 //!
 //! A cancellation can arrive, or be repeated, at any later time. It is therefore sent only after the store
 //! has recorded that the nonce ID has ended, even if that ID has no reservation.
+//!
+//! A call writes an ending only after it has read that there is none. A store that rejects writes can then
+//! still answer for every reservation that has ended.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -30,8 +33,8 @@ enum State {
     /// This subtree has lost its part. A check asks it for the path to the responsible node.
     Diagnosing(Arc<str>),
     /// It follows the signers' answer. A session writes its consumption before it signs, so a nonce
-    /// that is being used is never mistaken for a lost one.
-    ReadingConsumption(NonceState),
+    /// that is being used is never mistaken for a lost one. It names the subtree that lacks its part, if any.
+    ReadingConsumption(NonceState, Option<Arc<str>>),
     /// Records a release or a loss, unless the reservation has already ended.
     Ending,
     /// The coordinator that ran the consuming session may have stopped before its cancellation
@@ -76,15 +79,17 @@ impl Task for ReservationCall {
             finish_reservation(tree.as_ref(), &self.nonce_id, &finished, is_stored, commands);
         };
         match (self.state.clone(), event) {
-            (State::Querying, Event::Queried(_, Some(subtree))) => {
+            (State::Querying, Event::Queried(nonce_state, subtree)) => {
+                self.read_consumption(nonce_state, subtree, commands)
+            }
+            (State::ReadingConsumption(_, Some(subtree)), Event::Stored(reply))
+                if reply.is_absent() =>
+            {
                 let deadline = now + (self.origin.round_deadline - now) / 2;
                 commands.extend(
                     tree.map(|tree| TreeCommand::DiagnoseLoss(tree, record, deadline).into()),
                 );
                 self.state = State::Diagnosing(subtree);
-            }
-            (State::Querying, Event::Queried(nonce_state, None)) => {
-                self.read_consumption(nonce_state, commands)
             }
             (State::Diagnosing(subtree), Event::Checked(result)) => {
                 let loss = match result {
@@ -93,15 +98,22 @@ impl Task for ReservationCall {
                 };
                 self.end_reservation(loss, &record, commands)
             }
-            (State::ReadingConsumption(nonce_state), Event::Stored(reply)) if reply.is_absent() => {
-                return match nonce_state {
+            (State::ReadingConsumption(nonce_state, None), Event::Stored(reply))
+                if reply.is_absent() =>
+            {
+                match nonce_state {
                     // Retention has deleted both records since the first read.
-                    _ if record.is_finished() => Err(report_missing_reservation(&self.nonce_id)),
-                    NonceState::Live => create_answer(ReservationState::Live).map(Some),
-                    _ => create_answer(ReservationState::Unknown).map(Some),
-                };
+                    _ if record.is_finished() => {
+                        return Err(report_missing_reservation(&self.nonce_id));
+                    }
+                    _ if self.intent == Intent::Release => {
+                        self.end_reservation(Consumption::Released, &record, commands)
+                    }
+                    NonceState::Live => return create_answer(ReservationState::Live).map(Some),
+                    _ => return create_answer(ReservationState::Unknown).map(Some),
+                }
             }
-            (State::ReadingConsumption(_) | State::Ending, Event::Stored(reply)) => {
+            (State::ReadingConsumption(..) | State::Ending, Event::Stored(reply)) => {
                 // This call's own record may be the one that retention has deleted.
                 if reply.is_expired() {
                     discard_nonce(commands);
@@ -186,20 +198,22 @@ impl ReservationCall {
         let tree = self.trees.find_tree_by_key(caller, &record)?;
         let record = Arc::new(record);
         match (record.is_finished(), self.intent, tree.clone()) {
-            (false, Intent::Release, _) => {
-                self.end_reservation(Consumption::Released, &record, commands)
-            }
             (false, Intent::Query, Some(tree)) => commands
                 .push(TreeCommand::Query(tree, record.clone(), self.origin.round_deadline).into()),
-            _ => self.read_consumption(NonceState::Unknown, commands),
+            _ => self.read_consumption(NonceState::Unknown, None, commands),
         }
         self.reservation = Some((tree, record));
         Ok(())
     }
 
-    fn read_consumption(&mut self, nonce_state: NonceState, commands: &mut Commands) {
+    fn read_consumption(
+        &mut self,
+        nonce_state: NonceState,
+        subtree: Option<Arc<str>>,
+        commands: &mut Commands,
+    ) {
         commands.push(StoreRequest::read_record::<ConsumptionRecord>(&self.nonce_id).into());
-        self.state = State::ReadingConsumption(nonce_state);
+        self.state = State::ReadingConsumption(nonce_state, subtree);
     }
 
     fn end_reservation(
