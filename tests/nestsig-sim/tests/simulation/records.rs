@@ -68,6 +68,25 @@ fn coordinator_with_a_stale_replica_does_not_return_an_erased_signature() {
 }
 
 #[test]
+fn erasure_whose_read_outlasts_its_call_keeps_a_later_session() {
+    let simulation = &mut start_simulation(create_spec());
+    // The stalled read and the stalled insertion complete in a random order.
+    for _ in 0..20 {
+        let call = simulation.create_sign_call("small");
+        let session_id = call.session_id.clone();
+        simulation.set_store_fault(Some(StoreFault::Outage));
+        let erasure = Call::EraseSession { session_id: session_id.clone() };
+        assert_eq!(simulation.execute_call(erasure).unwrap_err().code, ErrorCode::OutcomeUnknown);
+        let index = simulation.submit_to_replica(0, Call::Sign(call));
+        simulation.run_for(Duration::from_millis(500));
+        simulation.set_store_fault(None);
+        let expected = simulation.wait_for_result(index).unwrap();
+        simulation.run_for(Duration::from_secs(1));
+        assert_eq!(simulation.execute_call(Call::GetSession { session_id }), Ok(expected));
+    }
+}
+
+#[test]
 fn interrupted_erasure_hides_the_result_from_lookups_and_repeats() {
     let simulation = &mut start_simulation(create_spec());
     for later_fault in [Some(StoreFault::FullDisk), None] {
