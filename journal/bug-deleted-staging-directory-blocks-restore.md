@@ -8,6 +8,9 @@
 
 **Cause** That entry lists the files that have moved. Without it they look like another store's.
 
-**Fix** Open, and not attempted. It remains of [making a restore repeatable](bug-interrupted-restore-cannot-be-repeated.md). The list could be a file of its own beside the entry.
+**Fix** The list is now the file `NESTSIG_RESTORE` beside that entry. Either of the two marks a directory without a watermark as an
+[interrupted restore](bug-interrupted-restore-cannot-be-repeated.md), so no store is opened or created there after the entry is gone.
 
-**Tests** The scenario, which is expected to fail.
+**Cost** None.
+
+**Tests** The scenario, and `incomplete_store_is_never_opened_and_is_removed`, which now deletes the entry.

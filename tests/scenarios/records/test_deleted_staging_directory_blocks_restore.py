@@ -8,13 +8,12 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_command, run_setup_command
 from support.config import get_config_path
 
 
-@known_issue
 def test_deleted_staging_directory_blocks_restore():
     with create_two_signer_cluster() as cluster:
         [coordinator], root = cluster.find_processes("coordinator"), Path(cluster.directory.name)

@@ -11,11 +11,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::rocks::checkpoint::CHECKPOINT_DIRECTORY;
-use crate::rocks::directory::{RESTORE_PREFIX, list_incomplete_restores, sync_path};
+use crate::rocks::directory::{
+    RESTORE_LIST_NAME, RESTORE_PREFIX, list_incomplete_restores, remove_leftovers, sync_path,
+};
 use crate::rocks::watermark::WATERMARK_FILE_NAME;
-
-/// Has one line of [`describe_file`] for each file that may have left the staging directory.
-const FILE_LIST_NAME: &str = "FILE_LIST";
 
 pub(super) fn create_staging_directory(store_directory: &Path) -> io::Result<PathBuf> {
     Ok(tempfile::Builder::new().prefix(RESTORE_PREFIX).tempdir_in(store_directory)?.keep())
@@ -27,7 +26,7 @@ pub(super) fn move_store(staging_directory: &Path, store_directory: &Path) -> io
     let (watermark, others): (Vec<_>, Vec<_>) = (list_entries(staging_directory)?.into_iter())
         .filter(|entry| entry.file_name() != CHECKPOINT_DIRECTORY)
         .partition(|entry| entry.file_name() == WATERMARK_FILE_NAME);
-    let mut file_list = File::create_new(staging_directory.join(FILE_LIST_NAME))?;
+    let mut file_list = File::create_new(store_directory.join(RESTORE_LIST_NAME))?;
     for entry in &others {
         // Some of RocksDB's files are unsynced, and a power loss could change their description.
         sync_path(&entry.path())?;
@@ -42,29 +41,21 @@ pub(super) fn move_store(staging_directory: &Path, store_directory: &Path) -> io
         }
         sync_path(store_directory)?;
     }
-    // The store is complete, and deletes a remaining staging directory when it is opened.
-    let _ = fs::remove_dir_all(staging_directory);
+    // The store is complete, and deletes what remains when it is opened.
+    let _ = remove_leftovers(store_directory);
     Ok(())
 }
 
 /// Deletes what incomplete restores have left in the locked `store_directory`. Returns false, and
 /// deletes nothing, if it holds anything else.
 pub(super) fn remove_incomplete_store(store_directory: &Path) -> io::Result<bool> {
-    let staging_directories = list_incomplete_restores(store_directory)?;
-    let mut listed_files = HashSet::new();
-    for directory in &staging_directories {
-        match fs::read(directory.join(FILE_LIST_NAME)) {
-            Ok(list) => {
-                listed_files.extend(String::from_utf8_lossy(&list).lines().map(str::to_owned));
-            }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            Err(error) => return Err(error),
-        }
-    }
+    let leftovers = list_incomplete_restores(store_directory)?;
+    let list_path = store_directory.join(RESTORE_LIST_NAME);
+    let list = if leftovers.contains(&list_path) { fs::read(list_path)? } else { Vec::new() };
+    let listed_files: HashSet<_> =
+        String::from_utf8_lossy(&list).lines().map(str::to_owned).collect();
     let mut entries = list_entries(store_directory)?;
-    entries.retain(|entry| {
-        entry.file_name() != "lost+found" && !staging_directories.contains(&entry.path())
-    });
+    entries.retain(|entry| entry.file_name() != "lost+found" && !leftovers.contains(&entry.path()));
     for entry in &entries {
         if !listed_files.contains(&describe_file(entry)?) {
             return Ok(false);
@@ -72,7 +63,7 @@ pub(super) fn remove_incomplete_store(store_directory: &Path) -> io::Result<bool
     }
     entries.iter().try_for_each(|entry| fs::remove_file(entry.path()))?;
     sync_path(store_directory)?;
-    staging_directories.iter().try_for_each(fs::remove_dir_all)?;
+    remove_leftovers(store_directory)?;
     Ok(true)
 }
 
@@ -92,8 +83,8 @@ mod tests {
     use crate::testing::read_files;
     use crate::{OpenError, RocksConfig, RocksStore};
 
-    /// Moves every file of a new store except its watermark.
-    fn interrupt_move(store_directory: &Path) {
+    /// Moves every file of a new store except its watermark, and returns the staging directory.
+    fn interrupt_move(store_directory: &Path) -> PathBuf {
         let staging_directory = create_staging_directory(store_directory).unwrap();
         RocksStore::create(&staging_directory).unwrap();
         // A file cannot be renamed to the name of a directory.
@@ -102,12 +93,14 @@ mod tests {
         move_store(&staging_directory, store_directory).unwrap_err();
         fs::remove_dir(watermark_path).unwrap();
         assert!(store_directory.join("CURRENT").exists());
+        staging_directory
     }
 
     #[test]
     fn incomplete_store_is_never_opened_and_is_removed() {
         let directory = tempfile::tempdir().unwrap();
-        interrupt_move(directory.path());
+        let staging_directory = interrupt_move(directory.path());
+        fs::remove_dir_all(staging_directory).unwrap();
         let open_error = RocksStore::open(RocksConfig::new(directory.path())).err();
         for error in [open_error, RocksStore::create(directory.path()).err()] {
             assert!(matches!(error, Some(OpenError::IncompleteRestore { .. })), "{error:?}");

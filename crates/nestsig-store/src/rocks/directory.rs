@@ -14,29 +14,36 @@ use crate::DiskUsage;
 
 /// Starts the name of the subdirectory in which a restore builds the store.
 pub(crate) const RESTORE_PREFIX: &str = "incomplete-restore-";
+/// Lists the files that a restore moves. It is outside that subdirectory, which an operator may delete.
+pub(crate) const RESTORE_LIST_NAME: &str = "NESTSIG_RESTORE";
 /// Starts the name of a subdirectory in which recovery presents a log to RocksDB.
 pub(super) const LOG_COPY_PREFIX: &str = "log-copy-";
 
 /// Deletes what interrupted operations left in the locked `directory`, since no purge reaches it.
-pub(super) fn remove_leftovers(directory: &Path) -> io::Result<()> {
+pub(crate) fn remove_leftovers(directory: &Path) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let has_prefix = |prefix| entry.file_name().to_string_lossy().starts_with(prefix);
         if has_prefix(RESTORE_PREFIX) || has_prefix(LOG_COPY_PREFIX) {
             fs::remove_dir_all(entry.path())?;
+        } else if entry.file_name() == RESTORE_LIST_NAME {
+            fs::remove_file(entry.path())?;
         }
     }
     Ok(())
 }
 
-/// Returns the subdirectories of the restores in `directory` that have not finished.
+/// Returns the subdirectories and the file list of the restores in `directory` that have not finished.
 pub(crate) fn list_incomplete_restores(directory: &Path) -> io::Result<Vec<PathBuf>> {
     // A restore moves the watermark last.
     if !directory.try_exists()? || directory.join(WATERMARK_FILE_NAME).try_exists()? {
         return Ok(Vec::new());
     }
     let mut entries = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
-    entries.retain(|entry| entry.file_name().to_string_lossy().starts_with(RESTORE_PREFIX));
+    entries.retain(|entry| {
+        let name = entry.file_name();
+        name == RESTORE_LIST_NAME || name.to_string_lossy().starts_with(RESTORE_PREFIX)
+    });
     Ok(entries.iter().map(fs::DirEntry::path).collect())
 }
 
