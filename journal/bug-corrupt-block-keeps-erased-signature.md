@@ -23,7 +23,7 @@ An export and the retention sweep had the same fault, and continue past an unrea
 | A range deletion, or a compaction filter | The compaction still reads the block. The C API cannot skip a range. |
 | Editing the manifest | It needs a scan of the file's whole range, which races with erasures. |
 
-A corrupt block of *keys* cannot be given up, since its IDs could then be signed again. It still fails full backups, and ends each sweep. A corrupt index block or a read error
+A corrupt block of *keys* cannot be given up, since its IDs could then be signed again. [Backups and sweeps now continue behind it](bug-corrupt-key-block-stops-maintenance.md). A corrupt index block or a read error
 in a file of values still suspends purges. For both, an earlier backup and a new `store backup --base` restore every record.
 
 **Cost** After the replacement, a copy of the table file no longer heals the store. The block's position is parsed from RocksDB's error, which a test pins. While a marked file

@@ -25,3 +25,4 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | A group or coordinator that is restored with its memory and disk keeps its old settings. | Its files are its settings, and no promise says that they survive a rollback of its disk: a restart on that disk reads the same. No other node knows of the change. |
 | A signer that is restored with its memory and disk lifts a freeze once its witnesses have restarted. | No state is left that remembers the freeze, as with a signer that is rolled back together with its witness. |
 | A damaged block with the latest position blocks the whole store. | Nothing then proves the store current, and a coordinator must serve nothing while a bookmark is unchecked. It gives no wrong answer, and `store recover` lifts the refusal. |
+| After a `.partial` backup is restored, later backups exit with 0 and do not mention the unreadable records. | They are exact copies of that store. `backup_of_a_damaged_store_fails_but_saves_every_key_and_readable_value` restores one, and the ID stays occupied. `store export` lists such records. |

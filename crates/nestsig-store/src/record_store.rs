@@ -82,6 +82,12 @@ pub trait RecordStore: Send + Sync + 'static {
     /// miss recent changes.
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError>;
 
+    /// Like [`Self::scan_keys`], for maintenance. A store that has no other copy of a damaged block omits
+    /// that block's key range instead of failing.
+    async fn scan_readable_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
+        self.scan_keys(start_key).await
+    }
+
     /// Advances the horizon to at least `horizon`, and atomically deletes the records of `keys`.
     async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError>;
 

@@ -8,7 +8,7 @@ import asyncio
 from pathlib import Path
 
 from support.api import create_uuid7, describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
@@ -47,7 +47,6 @@ def create_damaged_store(cluster, **store_options):
     return max(session_ids)
 
 
-@known_issue
 def test_corrupt_key_block_prevents_backup() -> None:
     with create_two_signer_cluster() as cluster:
         create_damaged_store(cluster)
@@ -60,7 +59,6 @@ def test_corrupt_key_block_prevents_backup() -> None:
         )
 
 
-@known_issue
 def test_corrupt_key_block_stops_retention() -> None:
     with create_two_signer_cluster() as cluster:
         path = f"/v1/sessions/{create_damaged_store(cluster, retention_s=5)}"

@@ -17,39 +17,33 @@ use crate::{Entry, HORIZON_KEY, StoreError, UNREADABLE_VALUE, is_reserved_key};
 const MAX_RUN_KEYS: usize = 1 << 20;
 
 /// Passes each client record that is durable in `source` to `visit_record`, in key order. An unreadable
-/// value is [`UNREADABLE_VALUE`].
+/// value is [`UNREADABLE_VALUE`]. If keys are unreadable, it fails after the other records.
 pub fn visit_records<E: From<BackupError>>(
     source: impl Into<BackupSource>,
     mut visit_record: impl FnMut(Entry) -> Result<(), E>,
 ) -> Result<(), E> {
     let view = source.into().open_checked_view(StoreView::open)?;
-    for entry in view.iterate_records().map_err(BackupError::from)? {
-        let entry = match entry {
-            Err(StoreError::UnreadableKey { key, .. }) => Entry::new(key, UNREADABLE_VALUE),
-            result => result.map_err(BackupError::from)?,
-        };
-        if !is_reserved_key(&entry.key) {
-            visit_record(entry)?;
-        }
-    }
-    Ok(())
+    let key_error = view.visit_records(|key, value| {
+        visit_record(Entry::new(key, value.unwrap_or(UNREADABLE_VALUE.into())))
+    })?;
+    key_error.map_or(Ok(()), |cause| Err(BackupError::UnreadableKeys { cause }.into()))
 }
 
 /// Writes every record that is durable in `source` to the new file `output_file`, with
 /// mode 0600, and returns the record count.
 ///
 /// If values are unreadable, it fails with [`BackupError::UnreadableValues`], and writes another file in
-/// which their keys have [`UNREADABLE_VALUE`].
+/// which their keys have [`UNREADABLE_VALUE`]. If keys are, that file omits them, and the error is
+/// [`BackupError::PartialOutput`].
 pub fn create_backup(
     source: impl Into<BackupSource>,
     output_file: &Path,
 ) -> Result<u64, BackupError> {
     write_backup(source, output_file, None, |view, write_record| {
-        view.iterate_records()?.try_for_each(|entry| match entry {
-            Ok(Entry { key, value }) => write_record(key, Ok(Some(value))),
-            Err(StoreError::UnreadableKey { key, cause }) => write_record(key, Err(cause)),
-            Err(error) => Err(error.into()),
-        })
+        if let Some(horizon) = view.get_record(HORIZON_KEY)? {
+            write_record(HORIZON_KEY.into(), Ok(Some(horizon)))?;
+        }
+        view.visit_records(|key, value| write_record(key, value.map(Some)))
     })
 }
 
@@ -63,11 +57,14 @@ pub fn create_incremental_backup(
     let create_error = || BackupError::UnusableBase { path: base_file.into() };
     let mut reader = BackupReader::open(base_file).map_err(BackupError::from_io(base_file))?;
     reader.verify_records().map_err(BackupError::from_io(base_file))?;
+    if reader.omits_keys {
+        return Err(BackupError::PartialInput { path: base_file.into() });
+    }
     // Release 9d3e81e counted no changes, so all of its stores have number 0 in every state.
     let base =
         reader.header.last_change.filter(|change| change.number > 0).ok_or_else(create_error)?;
     write_backup(source, output_file, Some(base), |view, write_record| {
-        write_changes(view, base, write_record)?.then_some(()).ok_or_else(create_error)
+        write_changes(view, base, write_record)?.then_some(None).ok_or_else(create_error)
     })
 }
 
@@ -104,11 +101,12 @@ fn write_changes(
     Ok(last_change == base || (number > base.number && number == last_change.number))
 }
 
+/// `write_records` returns the error that has made it omit keys, if any.
 fn write_backup(
     source: impl Into<BackupSource>,
     output_file: &Path,
     base: Option<Change>,
-    write_records: impl FnOnce(&StoreView, &mut WriteRecord) -> Result<(), BackupError>,
+    write_records: impl FnOnce(&StoreView, &mut WriteRecord) -> Result<Option<StoreError>, BackupError>,
 ) -> Result<u64, BackupError> {
     let convert_error = BackupError::from_io(output_file);
     if output_file.symlink_metadata().is_ok() {
@@ -124,7 +122,7 @@ fn write_backup(
     let header = BackupHeader { base, last_change: Some(view.read_last_change()?) };
     let mut writer = BackupWriter::new(output, header).map_err(convert_error)?;
     let (mut record_count, mut unreadable_count, mut first_cause) = (0, 0, None);
-    write_records(&view, &mut |key, value| {
+    let key_error = write_records(&view, &mut |key, value| {
         // A restore creates another store, which needs only the horizon of this one.
         if is_reserved_key(&key) && key != HORIZON_KEY {
             return Ok(());
@@ -144,16 +142,18 @@ fn write_backup(
         writer.write_record(&key, value.as_deref()).map_err(convert_error)
     })?;
 
-    writer.write_trailer().map_err(convert_error)?;
+    writer.write_trailer(key_error.is_some()).map_err(convert_error)?;
     temporary_file.as_file().sync_all().map_err(convert_error)?;
-    let path = match first_cause {
-        Some(_) => output_file.with_added_extension("partial"),
-        None => output_file.into(),
+    let path = match (&key_error, &first_cause) {
+        (None, None) => output_file.into(),
+        _ => output_file.with_added_extension("partial"),
     };
     (temporary_file.persist_noclobber(&path))
         .map_err(|error| BackupError::from_io(&path)(error.error))?;
     sync_path(output_directory).map_err(convert_error)?;
-    first_cause.map_or(Ok(record_count), |cause| {
-        Err(BackupError::UnreadableValues { path, unreadable_count, cause })
-    })
+    match (key_error, first_cause) {
+        (Some(cause), _) => Err(BackupError::PartialOutput { path, cause }),
+        (None, Some(cause)) => Err(BackupError::UnreadableValues { path, unreadable_count, cause }),
+        (None, None) => Ok(record_count),
+    }
 }

@@ -7,6 +7,7 @@
 //! | base | the base's last change (16 bytes), or zeros in a full backup |
 //! | last change | the store's change number and ID (16 bytes), or zeros |
 //! | records | key length (u32), key, value length (u32, or `u32::MAX` if deleted), value |
+//! | omission marker | `u32::MAX - 1`, only if the store had unreadable keys |
 //! | end marker | `u32::MAX` |
 //! | checksum | SHA-256 of all preceding bytes |
 //!
@@ -26,6 +27,8 @@ use crate::{HORIZON_KEY, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 const MAGIC: [u8; 8] = *b"nestsigB";
 const FORMAT_VERSION: u32 = 2;
 const END_MARKER: u32 = u32::MAX;
+/// An earlier release refuses it as the length of a key.
+const OMISSION_MARKER: u32 = u32::MAX - 1;
 const DELETION_MARKER: u32 = u32::MAX;
 
 /// Links an incremental backup to its base.
@@ -60,7 +63,10 @@ impl<W: Write> BackupWriter<W> {
         Ok(())
     }
 
-    pub(super) fn write_trailer(mut self) -> io::Result<()> {
+    pub(super) fn write_trailer(mut self, omits_keys: bool) -> io::Result<()> {
+        if omits_keys {
+            self.write_bytes(&OMISSION_MARKER.to_be_bytes())?;
+        }
         self.write_bytes(&END_MARKER.to_be_bytes())?;
         self.output.write_all(&self.hasher.finalize())?;
         self.output.flush()
@@ -76,12 +82,19 @@ pub(super) struct BackupReader {
     input: BufReader<File>,
     hasher: Sha256,
     pub(super) header: BackupHeader,
+    /// Whether the store had unreadable keys. It is known after the last record.
+    pub(super) omits_keys: bool,
 }
 
 impl BackupReader {
     pub(super) fn open(path: &Path) -> io::Result<Self> {
         let input = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
-        let mut reader = Self { input, hasher: Sha256::new(), header: BackupHeader::default() };
+        let mut reader = Self {
+            input,
+            hasher: Sha256::new(),
+            header: BackupHeader::default(),
+            omits_keys: false,
+        };
         if reader.read_array()? != MAGIC {
             return Err(create_format_error("the file is not a nestsig backup"));
         }
@@ -102,7 +115,11 @@ impl BackupReader {
 
     /// Returns the next key and value, or `None` once the checksum of the whole file has been verified.
     pub(super) fn read_record(&mut self) -> io::Result<Option<(Bytes, Option<Bytes>)>> {
-        let key_length = u32::from_be_bytes(self.read_array()?);
+        let mut key_length = u32::from_be_bytes(self.read_array()?);
+        if key_length == OMISSION_MARKER {
+            self.omits_keys = true;
+            key_length = u32::from_be_bytes(self.read_array()?);
+        }
         if key_length == END_MARKER {
             return self.verify_trailer().map(|()| None);
         }

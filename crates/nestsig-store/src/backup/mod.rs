@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 
 pub use self::create::{create_backup, create_incremental_backup, visit_records};
-pub use self::restore::{import_backup, restore_backup, verify_backups};
+pub use self::restore::{import_backup, restore_backup, restore_partial_backup, verify_backups};
 pub use self::source::BackupSource;
 use crate::rocks::change_log::CHANGE_LOG_PERIOD;
 use crate::{ConnectError, OpenError, StoreError};
@@ -51,6 +51,19 @@ pub enum BackupError {
          {path}, after whose restore the calls with those IDs still fail; keep the earlier backups"
     )]
     UnreadableValues { path: PathBuf, unreadable_count: u64, cause: String },
+    #[error("some records are omitted, because their keys are unreadable: {cause}")]
+    UnreadableKeys { cause: StoreError },
+    #[error(
+        "a block of keys is unreadable: {cause}; wrote the other records to {path}, after whose \
+         restore the IDs in that block can be signed again; keep the earlier backups, and take one \
+         with the latest of them as --base"
+    )]
+    PartialOutput { path: PathBuf, cause: StoreError },
+    #[error(
+        "{path} is intact, but lacks the records whose keys were unreadable; use an earlier backup, \
+         or restore this one to a directory with --accept-data-loss"
+    )]
+    PartialInput { path: PathBuf },
     #[error("{path} is an incremental backup, expected a full one")]
     MissingBase { path: PathBuf },
     #[error("{path} is not an incremental backup whose base is the previous input")]

@@ -27,9 +27,25 @@ pub fn restore_backup(
     backup_files: &[impl AsRef<Path>],
     store_directory: &Path,
 ) -> Result<u64, BackupError> {
+    let record_count = verify_backups(backup_files)?;
+    create_store(backup_files, store_directory).map(|()| record_count)
+}
+
+/// Like [`restore_backup`], but accepts a backup that omits keys. Their IDs can be signed again.
+pub fn restore_partial_backup(
+    backup_files: &[impl AsRef<Path>],
+    store_directory: &Path,
+) -> Result<u64, BackupError> {
+    let (record_count, _) = verify_chain(backup_files)?;
+    create_store(backup_files, store_directory).map(|()| record_count)
+}
+
+fn create_store(
+    backup_files: &[impl AsRef<Path>],
+    store_directory: &Path,
+) -> Result<(), BackupError> {
     let convert_error = BackupError::from_io(store_directory);
     let backup_files: Vec<_> = backup_files.iter().map(AsRef::as_ref).collect();
-    let record_count = verify_backups(&backup_files)?;
     create_directory(store_directory).map_err(convert_error)?;
     let output_exists = || BackupError::OutputExists { path: store_directory.into() };
     let _lock = lock_directory(store_directory).map_err(|error| match error {
@@ -48,12 +64,21 @@ pub fn restore_backup(
         // A repeat deletes whatever remains.
         let _ = remove_incomplete_store(store_directory);
     }
-    result.map(|()| record_count)
+    result
 }
 
 /// Checks that `backup_files` are an intact full backup followed by its intact incremental ones,
-/// and returns the number of records in them.
+/// none of which omits keys, and returns the number of records in them.
 pub fn verify_backups(backup_files: &[impl AsRef<Path>]) -> Result<u64, BackupError> {
+    match verify_chain(backup_files)? {
+        (record_count, None) => Ok(record_count),
+        (_, Some(path)) => Err(BackupError::PartialInput { path: path.into() }),
+    }
+}
+
+/// Returns the number of records, and a file that omits keys.
+fn verify_chain(backup_files: &[impl AsRef<Path>]) -> Result<(u64, Option<&Path>), BackupError> {
+    let mut partial_path = None;
     let (mut previous_change, mut record_count): (Option<Change>, _) = (None, 0);
     for (index, path) in backup_files.iter().map(AsRef::as_ref).enumerate() {
         let mut reader = BackupReader::open(path).map_err(BackupError::from_io(path))?;
@@ -66,8 +91,9 @@ pub fn verify_backups(backup_files: &[impl AsRef<Path>]) -> Result<u64, BackupEr
             return Err(BackupError::WrongBase { path: path.into() });
         }
         previous_change = header.last_change;
+        partial_path = partial_path.or(reader.omits_keys.then_some(path));
     }
-    Ok(record_count)
+    Ok((record_count, partial_path))
 }
 
 fn load_records(backup_files: &[&Path], directory: &Path) -> Result<(), BackupError> {

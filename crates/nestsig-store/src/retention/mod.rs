@@ -113,7 +113,7 @@ impl Retention {
         let stored = self.read_horizon().await?;
         let mut evidence_ms = self.client_time_ms.swap(0, Ordering::Relaxed);
         if stored.clock_ms == 0 {
-            let keys = self.store.scan_keys(Position::KEY_PREFIX.into()).await?;
+            let keys = self.store.scan_readable_keys(Position::KEY_PREFIX.into()).await?;
             // The open gate has written one, which a scan may not show yet.
             let Some(first) = keys.iter().find_map(|key| Position::from_key(key)) else {
                 return Ok(());

@@ -37,7 +37,7 @@ pub async fn sweep_store(
     let mut next_key = (horizon.time_ms > 0).then(Bytes::new);
     while let Some(start_key) = next_key {
         let start_time = Instant::now();
-        let mut keys = store.scan_keys(start_key).await?;
+        let mut keys = store.scan_readable_keys(start_key).await?;
         let scan_duration = start_time.elapsed();
         next_key = keys.get(SCAN_PAGE_KEYS - 1).map(|key| find_next_key(key, horizon));
         keys.retain(|key| horizon.covers_key(key));
@@ -49,10 +49,28 @@ pub async fn sweep_store(
         let is_mostly_expired = groups.len() * 2 > covered_count;
         search_duration += if is_mostly_expired { scan_duration } else { start_time.elapsed() };
         for groups in groups.chunks(MAX_KEYS_PER_DELETION) {
-            store.expire(horizon, groups.concat()).await?;
+            delete_groups(store, horizon, groups.to_vec()).await?;
         }
     }
     Ok(search_duration)
+}
+
+/// Deletes those of `groups` that have no key in a damaged block.
+async fn delete_groups(
+    store: &dyn RecordStore,
+    horizon: Horizon,
+    mut groups: Vec<Vec<Bytes>>,
+) -> Result<(), StoreError> {
+    loop {
+        match store.expire(horizon, groups.concat()).await {
+            Err(StoreError::UnreadableKey { key, .. })
+                if groups.iter().any(|group| group.contains(&key)) =>
+            {
+                groups.retain(|group| !group.contains(&key));
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Returns the key at which the scan continues, past the keys that differ from `last_key` only by

@@ -22,6 +22,7 @@ use rocksdb::checkpoint::Checkpoint;
 
 use super::batch::read_required_horizon;
 use super::change_log::{Change, ChangeEntry, has_recent_backup, iterate_changes, record_backup};
+use super::damaged_keys::SalvagedKeys;
 use super::directory::{
     create_directory, has_space_for_recovery, list_files, lock_directory, sync_path,
 };
@@ -30,7 +31,7 @@ use super::options::DatabaseOptions;
 use super::recovery::{list_logs, open_read_only, read_manifest_name};
 use super::watermark::{StoredWatermark, read_watermark};
 use super::{Engine, OpenError};
-use crate::{HORIZON_KEY, Horizon, StoreError};
+use crate::{Entry, FIRST_CLIENT_KEY, HORIZON_KEY, Horizon, StoreError};
 
 pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 const REQUEST_EXTENSION: &str = "request";
@@ -105,8 +106,9 @@ fn remove_directory_if_present(path: &Path) -> io::Result<()> {
 /// The durable records of a store at one point in time.
 pub(crate) struct StoreView {
     rocksdb: DB,
-    /// The locked request file, or the lock of a store that no process has open.
-    lock: Option<File>,
+    /// Its directory, if that does not change, with the locked request file or the lock of a store that no
+    /// process has open.
+    snapshot: Option<(PathBuf, File)>,
 }
 
 impl StoreView {
@@ -126,7 +128,7 @@ impl StoreView {
             Some((path, _)) => open_and_sync(path, &options, watermark)?,
             None => open_live_directory(directory, options, watermark)?,
         };
-        Ok(Self { rocksdb, lock: snapshot.map(|(_, lock)| lock) })
+        Ok(Self { rocksdb, snapshot })
     }
 
     /// Opens a view after which the store logs its changes.
@@ -136,7 +138,7 @@ impl StoreView {
         // A full or read-only disk must not prevent this backup. Its next increment is refused.
         let _ = record_backup(directory);
         let mut view = Self::open(directory)?;
-        if view.lock.is_none() && !was_logging_changes {
+        if view.snapshot.is_none() && !was_logging_changes {
             // Without a checkpoint, the owner starts logging only at its next poll.
             drop(view);
             thread::sleep(2 * REQUEST_POLL_INTERVAL);
@@ -161,7 +163,7 @@ impl StoreView {
     }
 
     pub(crate) fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>, StoreError> {
-        RecordIterator::new(&self.rocksdb, start_key)?.take_keys(crate::SCAN_PAGE_KEYS)
+        RecordIterator::new(&self.rocksdb, start_key)?.take_page()
     }
 
     pub(crate) fn read_last_change(&self) -> Result<Change, StoreError> {
@@ -175,9 +177,35 @@ impl StoreView {
         iterate_changes(&self.rocksdb, previous_number)
     }
 
-    /// Returns the records in key order.
-    pub(crate) fn iterate_records(&self) -> Result<RecordIterator<'_>, StoreError> {
-        RecordIterator::new(&self.rocksdb, &[])
+    /// Passes each client record to `visit_record` in key order, or the reason why its value is unreadable.
+    /// Returns the first error that has made it omit keys.
+    pub(crate) fn visit_records<E>(
+        &self,
+        mut visit_record: impl FnMut(Bytes, Result<Bytes, String>) -> Result<(), E>,
+    ) -> Result<Option<StoreError>, E> {
+        let mut last_key = None;
+        let mut entries = match RecordIterator::new(&self.rocksdb, FIRST_CLIENT_KEY) {
+            Ok(entries) => entries,
+            Err(error) => return Ok(Some(error)),
+        };
+        let error = loop {
+            let (key, value) = match entries.next() {
+                None => return Ok(None),
+                Some(Ok(Entry { key, value })) => (key, Ok(value)),
+                Some(Err(StoreError::UnreadableKey { key, cause })) => (key, Err(cause)),
+                Some(Err(error)) => break error,
+            };
+            visit_record(last_key.insert(key).clone(), value)?;
+        };
+        let start_key = last_key.map_or(FIRST_CLIENT_KEY.into(), |key| [&key, &[0][..]].concat());
+        let directory = self.snapshot.as_ref().map(|(path, _)| path.as_path());
+        for key in SalvagedKeys::new(&self.rocksdb, directory, &start_key).flatten() {
+            // This read fails if the block may hold a later value of the key.
+            if let Some(value) = self.get_record(&key).transpose() {
+                visit_record(key, value.map_err(|error| error.to_string()))?;
+            }
+        }
+        Ok(Some(error))
     }
 }
 

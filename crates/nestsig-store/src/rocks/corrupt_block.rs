@@ -48,13 +48,26 @@ impl CorruptBlock {
         })
     }
 
-    /// Saves the block and fills it with zeros, which is an uncompressed block without entries. If it is
-    /// already empty, corrects its checksum, which only the error of that later read reveals.
+    /// Saves the block, and [clears](Self::clear_content) it in its table file.
     pub(super) fn replace_with_empty_block(&self, directory: &Path) -> io::Result<()> {
         let table = File::options().read(true).write(true).open(&self.table_path)?;
         let mut content = vec![0; self.length + CHECKSUM_BYTES];
         table.read_exact_at(&mut content, self.offset)?;
         self.save_content(directory, &content)?;
+        self.clear_content(&mut content)?;
+        table.write_all_at(&content, self.offset)?;
+        table.sync_data()
+    }
+
+    /// [Clears](Self::clear_content) the block in `table`, a copy of its table file.
+    pub(super) fn replace_in_memory(&self, table: &mut [u8]) -> io::Result<()> {
+        let range = self.offset as usize..self.offset as usize + self.length + CHECKSUM_BYTES;
+        self.clear_content(table.get_mut(range).ok_or(io::ErrorKind::UnexpectedEof)?)
+    }
+
+    /// Fills the block with zeros, which is an uncompressed block without entries. If it is already empty,
+    /// corrects its checksum, which only the error of that later read reveals.
+    fn clear_content(&self, content: &mut [u8]) -> io::Result<()> {
         let (block, checksum) =
             content.split_last_chunk_mut::<CHECKSUM_BYTES>().ok_or(io::ErrorKind::InvalidData)?;
         if block.iter().all(|byte| *byte == 0) {
@@ -62,8 +75,7 @@ impl CorruptBlock {
                 u32::from_le_bytes(*checksum).wrapping_add(self.checksum_difference).to_le_bytes();
         }
         block.fill(0);
-        table.write_all_at(&content, self.offset)?;
-        table.sync_data()
+        Ok(())
     }
 
     /// Keeps the content that an earlier call has saved.

@@ -16,7 +16,7 @@ use super::damaged_tables::verify_damaged_tables;
 use super::engine::OpenMode;
 use super::maintenance::PeriodicTask;
 use super::purge::run_due_purge;
-use super::{Engine, OpenError, RECORDS_COLUMN_FAMILY, RocksConfig};
+use super::{Engine, OpenError, RECORDS_COLUMN_FAMILY, RocksConfig, damaged_keys};
 use crate::StoreError;
 
 const WATERMARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -225,6 +225,16 @@ pub async fn scan_keys(
     start_key: Bytes,
 ) -> Result<Vec<Bytes>, StoreError> {
     run_disk_read(database, move |engine| engine.scan_keys(&start_key)).await
+}
+
+/// Like [`scan_keys`], but omits the key ranges of unreadable blocks.
+pub(super) async fn scan_readable_keys(
+    database: Arc<Database>,
+    start_key: Bytes,
+) -> Result<Vec<Bytes>, StoreError> {
+    let scan_keys =
+        move |engine: &Engine| damaged_keys::scan_readable_keys(engine.as_raw(), &start_key);
+    run_disk_read(database, scan_keys).await
 }
 
 async fn read_on_blocking_pool(

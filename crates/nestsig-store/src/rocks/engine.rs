@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{
-    ColumnFamily, DB, FlushOptions, IteratorMode, LiveFile, ReadOptions, ReadTier, WriteBatch,
-    properties,
+    ColumnFamily, DB, Direction, FlushOptions, IteratorMode, LiveFile, ReadOptions, ReadTier,
+    WriteBatch, properties,
 };
 
 use super::absent_keys::AbsentKeys;
@@ -27,7 +27,9 @@ use super::layout::{
 use super::options::DatabaseOptions;
 use super::orphaned_values::PLACEHOLDER_VALUE;
 use super::purge::{PurgeQueue, PurgeTarget, is_purge_pending};
-use super::recovery::{list_column_families, open_read_only, truncate_invalid_tails};
+use super::recovery::{
+    list_column_families, open_read_only, truncate_invalid_tails, verify_first_blocks,
+};
 use super::threads::prepare_threads;
 use super::watermark::{
     WATERMARK_FILE_NAME, Watermark, contains_created_store, contains_store, read_watermark,
@@ -35,7 +37,7 @@ use super::watermark::{
 use super::write_counter::{WriteCounter, decode_integer};
 use super::{OpenError, RECORDS_COLUMN_FAMILY, RecordBatch, RocksConfig};
 use crate::reserved::{FIRST_CLIENT_KEY, HORIZON_KEY};
-use crate::{Entry, Horizon, SCAN_PAGE_KEYS, StoreError};
+use crate::{Entry, Horizon, StoreError};
 
 /// The column family of this layer's own state.
 const METADATA_COLUMN_FAMILY: &str = rocksdb::DEFAULT_COLUMN_FAMILY_NAME;
@@ -203,7 +205,7 @@ impl Engine {
 
     /// Performs [`RecordStore::scan_keys`](crate::RecordStore::scan_keys).
     pub fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>, StoreError> {
-        RecordIterator::new(&self.rocksdb, start_key)?.take_keys(SCAN_PAGE_KEYS)
+        RecordIterator::new(&self.rocksdb, start_key)?.take_page()
     }
 
     /// Returns whether a record has a key above the reserved ones.
@@ -379,6 +381,7 @@ fn open_rocksdb(
             return Err(OpenError::UnexpectedColumnFamily { directory: directory.into(), name });
         }
         let read_only = open_read_only(directory, &options, watermark)?;
+        verify_first_blocks(&read_only, directory)?;
         if mode == OpenMode::ReadOnly {
             return Ok(read_only);
         }
@@ -402,13 +405,14 @@ fn open_rocksdb(
 /// It also exceeds every deleted address that a table file still has. Otherwise the loss of a new value's
 /// block could reveal an old value in its place.
 fn read_next_address(rocksdb: &DB) -> Result<u64, rocksdb::Error> {
-    let values = rocksdb.cf_handle(VALUES_COLUMN_FAMILY);
-    let last_item = values.and_then(|values| rocksdb.iterator_cf(values, IteratorMode::End).next());
-    let end_address =
-        last_item.transpose()?.map_or(0, |(key, value)| decode_integer(&key) + value.len() as u64);
     let files = rocksdb.live_files()?.into_iter();
     let last_keys = files
         .filter(|file| file.column_family_name == VALUES_COLUMN_FAMILY)
         .filter_map(|file| file.end_key);
-    Ok(last_keys.map(|key| decode_integer(&key) + 1).fold(end_address, u64::max))
+    let flushed_end = last_keys.map(|key| decode_integer(&key) + 1).max().unwrap_or(0);
+    let Some(values) = rocksdb.cf_handle(VALUES_COLUMN_FAMILY) else { return Ok(flushed_end) };
+    // A seek behind all table files reads none of their blocks, which may be corrupt.
+    let mode = IteratorMode::From(&flushed_end.to_be_bytes(), Direction::Forward);
+    let last_item = rocksdb.iterator_cf(values, mode).last().transpose()?;
+    Ok(last_item.map_or(flushed_end, |(key, _)| decode_integer(&key) + 1))
 }

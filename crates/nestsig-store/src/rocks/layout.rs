@@ -7,11 +7,11 @@
 use bytes::Bytes;
 use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions};
 
-use crate::{Entry, StoreError};
+use crate::{Entry, SCAN_PAGE_KEYS, StoreError};
 
 /// The column family that has one key per record.
 pub const RECORDS_COLUMN_FAMILY: &str = "records";
-/// Maps a big-endian address to a value. An address is the total length of the earlier values.
+/// Maps a big-endian address to a value. Addresses grow by about the length of each value.
 pub(super) const VALUES_COLUMN_FAMILY: &str = "values";
 /// The first byte of a pointer. No value of format version 1 starts with it.
 const POINTER_TAG: u8 = 0xff;
@@ -89,15 +89,24 @@ impl<'db> RecordIterator<'db> {
         Ok(Self { rocksdb, cursor })
     }
 
-    /// Returns up to `max_count` keys without reading their values.
-    pub(super) fn take_keys(mut self, max_count: usize) -> Result<Vec<Bytes>, StoreError> {
+    /// Returns a page of keys without reading their values.
+    pub(super) fn take_page(self) -> Result<Vec<Bytes>, StoreError> {
         let mut keys = Vec::new();
-        while let Some(key) = self.cursor.key().filter(|_| keys.len() < max_count) {
+        self.fill_page(&mut keys).map(|()| keys)
+    }
+
+    /// Extends `keys` to at most [`SCAN_PAGE_KEYS`]. After an error it has those that precede the damage.
+    pub(super) fn fill_page(mut self, keys: &mut Vec<Bytes>) -> Result<(), StoreError> {
+        while let Some(key) = self.cursor.key().filter(|_| keys.len() < SCAN_PAGE_KEYS) {
             keys.push(Bytes::copy_from_slice(key));
             self.cursor.next();
         }
-        self.cursor.status()?;
-        Ok(keys)
+        Ok(self.cursor.status()?)
+    }
+
+    /// Returns whether the blocks at the current key could be read.
+    pub(super) fn is_readable(&self) -> bool {
+        self.cursor.status().is_ok()
     }
 
     fn read_record(&mut self) -> Result<Option<Entry>, StoreError> {

@@ -8,6 +8,7 @@ mod batch;
 pub(crate) mod change_log;
 pub(crate) mod checkpoint;
 mod corrupt_block;
+mod damaged_keys;
 mod damaged_tables;
 mod database;
 mod deleted_files;

@@ -6,7 +6,8 @@
 //! A power loss can leave any bytes in the unsynced tail of a log or of the manifest. Both therefore
 //! end at their first invalid record, and the store opens only if what remains is complete.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
@@ -57,8 +58,12 @@ fn open_and_verify(
     let last_logged_commit = find_last_logged_commit(directory).map_err(convert_io_error)?;
     let synced_commit = watermark.synced_commit.max(last_logged_commit.saturating_sub(1));
     let log_copies = copy_logs_if_invalid(directory).map_err(convert_io_error)?;
-    let rocksdb =
-        open_with_logs(directory, options, log_copies.as_ref().map(FileCopies::get_path))?;
+    let rocksdb = open_with_logs(
+        directory,
+        options,
+        log_copies.as_ref().map(FileCopies::get_path),
+        directory,
+    )?;
     check_table_files(&rocksdb, directory)?;
     let recovered_commit = read_commit_number(&rocksdb).map_err(convert_error)?;
     if recovered_commit < synced_commit {
@@ -70,10 +75,38 @@ fn open_and_verify(
         check_unlisted_table_files(&rocksdb, directory)?;
         check_first_logged_commit(directory, options, recovered_commit)?;
     }
-    for name in list_column_families(directory)? {
-        verify_checksums(&rocksdb, &name).map_err(convert_error)?;
-    }
     Ok(rocksdb)
+}
+
+/// Fails if a block at the start of a column family is corrupt.
+pub(super) fn verify_first_blocks(rocksdb: &DB, directory: &Path) -> Result<(), OpenError> {
+    (list_column_families(directory)?.iter())
+        .try_for_each(|name| verify_checksums(rocksdb, name))
+        .map_err(|error| OpenError::from_rocksdb(directory, error))
+}
+
+/// Opens the verified `directory` as if the table files in `replaced_tables` had that content. The database
+/// reads the returned copies.
+pub(super) fn open_with_replaced_tables(
+    directory: &Path,
+    options: &DatabaseOptions,
+    replaced_tables: &HashMap<OsString, Vec<u8>>,
+) -> Result<(DB, FileCopies), OpenError> {
+    let convert_io_error = |error| OpenError::from_io(directory, error);
+    let mut tables = FileCopies::new(directory).map_err(convert_io_error)?;
+    let mut link_tables = || {
+        for path in list_numbered_files(&std::path::absolute(directory)?, "sst")? {
+            let name = path.file_name().unwrap_or_default();
+            match replaced_tables.get(name) {
+                Some(content) => tables.add_file(name, content)?,
+                None => symlink(&path, tables.get_path().join(name))?,
+            }
+        }
+        copy_logs_if_invalid(directory)
+    };
+    let log_copies = link_tables().map_err(convert_io_error)?;
+    let log_directory = log_copies.as_ref().map(FileCopies::get_path);
+    Ok((open_with_logs(directory, options, log_directory, tables.get_path())?, tables))
 }
 
 /// [`DB::path`] of the result is not `directory` if the manifest has an invalid record.
@@ -81,12 +114,13 @@ fn open_with_logs(
     directory: &Path,
     options: &DatabaseOptions,
     log_directory: Option<&Path>,
+    table_directory: &Path,
 ) -> Result<DB, OpenError> {
     let convert_error = |error| OpenError::from_rocksdb(directory, error);
     let descriptors = options.build_descriptors(&list_column_families(directory)?);
     let mut options = options.shared.clone();
     options.set_wal_dir(log_directory.unwrap_or(directory));
-    options.set_db_paths(&[DBPath::new(directory, u64::MAX).map_err(convert_error)?]);
+    options.set_db_paths(&[DBPath::new(table_directory, u64::MAX).map_err(convert_error)?]);
     read_valid_manifest(directory, |manifest_directory| {
         DB::open_cf_descriptors_read_only(&options, manifest_directory, descriptors, false)
     })
@@ -126,7 +160,7 @@ fn check_first_logged_commit(
         return Ok(());
     };
     let empty_directory = create_log_directory(directory).map_err(convert_io_error)?;
-    let tables = match open_with_logs(directory, options, Some(empty_directory.path())) {
+    let tables = match open_with_logs(directory, options, Some(empty_directory.path()), directory) {
         // The manifest lists a log file that still exists, so it has lost no flush.
         Err(OpenError::Corrupt { .. }) => return Ok(()),
         result => result?,
@@ -267,7 +301,7 @@ fn truncate_invalid_logs(directory: &Path) -> io::Result<()> {
 }
 
 /// A directory of links to files in memory. They need no space, and no crash leaves them behind.
-struct FileCopies {
+pub(super) struct FileCopies {
     links: TempDir,
     files: Vec<File>,
 }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
+use super::database::scan_readable_keys;
 use super::directory::check_no_incomplete_restore;
 use super::engine::OpenMode;
 use super::watermark::contains_created_store;
@@ -132,6 +133,11 @@ impl RecordStore for RocksStore {
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
         let database = self.state.database.read().clone()?;
         scan_keys(database, start_key).await
+    }
+
+    async fn scan_readable_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
+        let database = self.state.database.read().clone()?;
+        scan_readable_keys(database, start_key).await
     }
 
     async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError> {

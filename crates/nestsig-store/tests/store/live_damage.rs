@@ -128,6 +128,27 @@ async fn backup_of_a_damaged_store_fails_but_saves_every_key_and_readable_value(
     let expected = list_unreadable_indexes(&open_store(&directory)).await;
     assert_eq!(unreadable_count, expected.len() as u64);
     assert_eq!(list_unreadable_indexes(&open_store(&restored)).await, expected);
+
+    // A backup of the restored store keeps those keys occupied.
+    let second_restored = parent.path().join("second");
+    create_backup(&restored, &file).unwrap();
+    restore_backup(&[file], &second_restored).unwrap();
+    let values =
+        open_store(&second_restored).insert_if_absent(vec![generate_entry(DAMAGED_INDEX)]).await;
+    assert_eq!(values, Ok(vec![Some(UNREADABLE_VALUE.into())]));
+}
+
+#[tokio::test]
+async fn corrupt_last_block_of_values_fails_only_its_own_records() {
+    let directory = tempdir().unwrap();
+    insert_records(&open_store(directory.path()), 0..DAMAGED_INDEX + 1).await;
+    drop(open_store(directory.path()));
+    damage_table(directory.path());
+    let store = open_store(directory.path());
+    insert_records(&store, RECORD_COUNT..RECORD_COUNT + 100).await;
+    assert_records_present(&store, RECORD_COUNT..RECORD_COUNT + 100).await;
+    assert_records_present(&store, 0..DAMAGED_INDEX - 100).await;
+    store.get(vec![generate_entry(DAMAGED_INDEX).key], Consistency::Local).await.unwrap_err();
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 
 mod backup;
 mod damage;
+mod damaged_keys;
 mod erasure;
 mod gate;
 mod generations;

@@ -12,7 +12,7 @@ use nestsig_raft::is_replicated_store;
 use nestsig_store::PostgresConfig;
 use nestsig_store::backup::{
     BackupSource, create_backup, create_incremental_backup, import_backup, restore_backup,
-    verify_backups,
+    restore_partial_backup, verify_backups,
 };
 
 pub(crate) use self::lifecycle::create_embedded_store;
@@ -96,6 +96,9 @@ pub(crate) struct RestoreArguments {
     /// The PEM file of the CA that issued the PostgreSQL server's certificate.
     #[arg(long, value_name = "FILE", conflicts_with = "directory")]
     postgres_ca_certificate: Option<PathBuf>,
+    /// Accept a partial backup of a store with unreadable keys, whose IDs can be signed again.
+    #[arg(long, conflicts_with = "postgres_url_file")]
+    accept_data_loss: bool,
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {
@@ -174,6 +177,9 @@ async fn wait_for_current_directory(config_path: &Path) -> Result<BackupSource> 
 
 fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let record_count = match arguments.directory {
+        Some(directory) if arguments.accept_data_loss => {
+            restore_partial_backup(&arguments.input, &directory)?
+        }
         Some(directory) => restore_backup(&arguments.input, &directory)?,
         None => {
             let url_file = arguments.postgres_url_file.context("--postgres-url-file is missing")?;
