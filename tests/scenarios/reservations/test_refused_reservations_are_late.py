@@ -1,8 +1,7 @@
 """A reservation that a healthy signer refuses must fail with that signer's reason, and not as late.
 
-Either 300 reservations arrive at a full quota within a second, which exceeds the refusals that a
-signer answers, or the only replica of a signer is cordoned. With `--control`, the batches are
-small, and the cordon is lifted.
+Either 300 reservations arrive at a full quota at once, or the only replica of a signer is
+cordoned. With `--control`, the batches are small, and the cordon is lifted.
 """
 
 from support.api import count_answers, send_long_request

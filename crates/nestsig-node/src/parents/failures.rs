@@ -1,7 +1,9 @@
 //! Decides which failures get a sealed report, and seals those in jobs.
 //!
-//! A report takes longer to seal than a partial signature takes to compute. Failures that many
-//! nodes have at once, a lost pooled nonce or a full quota, are therefore sealed at a limited rate.
+//! A parent takes silence for lateness, so every failure is answered unless it expires or the queue is full.
+//! A report takes longer to seal than a partial signature takes to compute. Lost pooled nonces, which many
+//! nodes have at once, therefore get blank reports beyond a rate, and so do cancelled attempts. The parents'
+//! windows bound the other reports.
 //! A restart can lose every reserved nonce, so equal losses under one attempt ID share a few reports.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,8 +29,6 @@ const MAX_SEALING_JOBS: usize = 4;
 pub const MAX_QUEUED_REPORTS: usize = 8192;
 /// Further lost pooled nonces in a second get blank reports, which start their retries sooner.
 pub const MAX_LOSS_REPORT_RATE: NonZeroU32 = NonZeroU32::new(20).unwrap();
-/// About 2% of a core. Further requests beyond a quota in a second are not answered.
-const MAX_QUOTA_REPORT_RATE: NonZeroU32 = NonZeroU32::new(200).unwrap();
 
 /// The reports of losses that are kept for further checks.
 const MAX_SHARED_REPORTS: usize = 64;
@@ -98,7 +98,6 @@ pub(super) struct Failures {
     /// The latest reports of losses, each with its seed.
     shared_reports: VecDeque<([u8; 32], Report)>,
     loss_reports: TokenBucket,
-    quota_reports: TokenBucket,
     counts: BTreeMap<Option<Reason>, u64>,
 }
 
@@ -190,13 +189,8 @@ impl<T> Parents<T> {
         let only_needs_retry = failure.finding.reason == Some(Reason::NonceLost)
             && failure.is_retryable
             && !failure.request.may_be_reserved;
-        let is_allowed = match failure.finding.reason {
-            _ if only_needs_retry => failures.loss_reports.take_token(now, MAX_LOSS_REPORT_RATE),
-            Some(Reason::QuotaExceeded) => {
-                failures.quota_reports.take_token(now, MAX_QUOTA_REPORT_RATE)
-            }
-            _ => true,
-        };
+        let is_allowed =
+            !only_needs_retry || failures.loss_reports.take_token(now, MAX_LOSS_REPORT_RATE);
         if let Some(report) = failure.loss_seed.and_then(|seed| failures.find_shared_report(&seed))
         {
             let report = Some(report.clone());
@@ -211,11 +205,12 @@ impl<T> Parents<T> {
     pub(super) fn start_sealing<M: StateMachine>(
         &mut self,
         now: Instant,
-        actions: &mut Vec<Action<M>>,
         get_parents: fn(&mut M) -> &mut Self,
-    ) where
+    ) -> Vec<Action<M>>
+    where
         T: 'static,
     {
+        let mut actions = Vec::new();
         while self.failures.job_count < MAX_SEALING_JOBS && !self.failures.queue.is_empty() {
             let batch = self.take_sealing_batch(now);
             let seal_batch = move |started_at| {
@@ -240,6 +235,7 @@ impl<T> Parents<T> {
                 },
             )));
         }
+        actions
     }
 
     /// Answers the queued and the later losses that have `seed` with `report`.
@@ -266,12 +262,19 @@ impl<T> Parents<T> {
         while batch.len() < MAX_REPORTS_PER_JOB
             && let Some(failure) = self.failures.queue.pop_front()
         {
-            if now < failure.request.get_expiry() && self.links.contains_key(&failure.request.link)
-            {
+            let request = &failure.request;
+            let Some(link) = self.links.get(&request.link).filter(|_| now < request.get_expiry())
+            else {
+                self.finish_failure(now, failure, None);
+                continue;
+            };
+            // A sibling's refusal has ended the round, which no longer counts in the parent's window.
+            if self.cancellations.contains(&(link.parent_index, request.header.attempt_id)) {
+                let failure = UnsealedFailure { is_retryable: true, ..failure };
+                self.finish_failure(now, failure, Some(create_blank_report()));
+            } else {
                 let seed = failure.loss_seed.unwrap_or_else(|| self.rng.random());
                 batch.push((failure, seed));
-            } else {
-                self.finish_failure(now, failure, None);
             }
         }
         if self.failures.queue.is_empty() {

@@ -72,6 +72,32 @@ fn lost_nonces_beyond_the_report_rate_get_blank_reports_unless_they_may_be_reser
 }
 
 #[test]
+fn every_refused_reservation_is_answered_and_sealed_unless_it_was_cancelled() {
+    let mut network = Network::start();
+    let create_commits = |network: &mut Network| {
+        Vec::from_iter((0..300).map(|_| {
+            let header = network.create_header();
+            let attempt_id = u128::from(header.request_id).to_le_bytes();
+            let header = RequestHeader { attempt_id, ..header };
+            (
+                ParentRecord::Commit { header, is_reserved: true },
+                ParentRecord::Cancel { attempt_id },
+            )
+        }))
+    };
+    for _ in 0..2 {
+        let (commits, _): (Vec<_>, Vec<_>) = create_commits(&mut network).into_iter().unzip();
+        network.send_records(&commits);
+    }
+    let sealed_count = 600 - read_metric(&network.signer, "issued_nonces", "reserved") as usize;
+    assert_eq!(count_reports(&network), [sealed_count, 0]);
+    let (commits, cancellations): (Vec<_>, Vec<_>) =
+        create_commits(&mut network).into_iter().unzip();
+    network.send_records(&[commits, cancellations].concat());
+    assert_eq!(count_reports(&network), [sealed_count, 300]);
+}
+
+#[test]
 fn report_queue_is_bounded() {
     let mut network = Network::start();
     network.holds_jobs = true;

@@ -12,6 +12,7 @@ mod overload;
 mod pools;
 mod records;
 mod recovery;
+mod refusals;
 mod repeats;
 mod replicas;
 mod reservations;
