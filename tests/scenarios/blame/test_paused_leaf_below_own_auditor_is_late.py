@@ -10,7 +10,7 @@ import re
 from pathlib import Path
 
 from support.api import count_answers, describe_answer
-from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.commands import run_setup_command
 from support.http2 import create_clients, create_sessions, send_at_rate
@@ -26,7 +26,6 @@ async def run_load(cluster):
     return answers
 
 
-@intermittent_known_issue
 def test_paused_leaf_below_own_auditor_is_late() -> None:
     with Cluster(write_topology(list("abc"), {"g": ["b", "c"]}, {"t": ["a", "g"]})) as cluster:
         auditor_directory = Path(cluster.directory.name) / "auditor"
