@@ -15,7 +15,7 @@ check, which would let a parent collect tokens and exceed the burst size.
 
 Queued requests with reserved nonces also took every token from ordinary sessions. While those arrive, bookings beyond half of the bucket now get half of the rate.
 
-**Cost** Sessions that pass this signer's check and wait for another hold their bookings. Those of two such trees can delay a third tree's reserved nonces.
+**Cost** Sessions that pass this signer's check and wait for another hold their bookings, which [now drain at the limit's rate](bug-slow-approver-exhausts-other-rate-limit.md).
 
 **Tests** `burst_far_above_a_rate_limit_loses_no_nonce`, `sessions_with_reserved_nonces_leave_half_of_a_rate_limit_to_others`, and the scenario. That uses a limit of 1 and a round trip of 200 ms instead of 2 and 60 ms,
 at which one run lost only two nonces.

@@ -13,6 +13,8 @@ pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
 /// The least time of a retry or a hedge. Each near level keeps at most a tenth, so the deepest one gets
 /// [`MIN_BLAME_TIMEOUT`].
 pub(crate) const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(50);
+/// How long a signer keeps the part of its rate limit that a passed check has booked.
+pub(crate) const BOOKING_LIFETIME: Duration = Duration::from_secs(4);
 
 /// Returns the part of a call's `timeout` that its tree gets.
 pub(crate) fn compute_tree_timeout(timeout: Duration) -> Duration {

@@ -1,12 +1,17 @@
 //! The part of the rate limit that passed checks have promised to their signing requests.
 //!
 //! A booking is no token: the request still waits for one, ahead of those with pooled nonces. Bookings keep
-//! that wait far below the timeout of an attempt, even if every booked request arrives at once.
+//! that wait below the timeout of an attempt, even if every booked request arrives at once.
+//!
+//! A request may wait for another signer for seconds after its booking. Bookings therefore leave the backlog at
+//! the limit's rate, which admits such requests at that rate. At most [`BOOKING_LIFETIME`] of it is then booked
+//! beyond the backlog, since a coordinator repeats a check that took longer.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::policy::Backlog;
+use crate::control::margins::BOOKING_LIFETIME;
 use crate::timers::Timers;
 use crate::wire::{KeyBytes, NonceId};
 
@@ -14,8 +19,6 @@ use crate::wire::{KeyBytes, NonceId};
 const MAX_BACKLOG: Duration = Duration::from_secs(3);
 /// The same without the bookings of other trees. A tree that waits for another signer thus leaves some.
 const MAX_TREE_BACKLOG: Duration = Duration::from_secs(2);
-/// It exceeds [`MAX_BACKLOG`], so requests that never arrive are booked more slowly than the limit signs.
-const BOOKING_LIFETIME: Duration = Duration::from_secs(4);
 /// Beyond this backlog, bookings leave half of the rate to requests with pooled nonces,
 const MAX_UNPACED_BACKLOG: Duration = Duration::from_millis(500);
 /// if one has arrived within this time.
@@ -28,6 +31,8 @@ pub(super) struct Bookings {
     bookings: BTreeMap<NonceId, (Instant, KeyBytes)>,
     expiries: Timers<NonceId>,
     tree_counts: BTreeMap<KeyBytes, usize>,
+    /// When the limit would have signed every booked request, had each arrived at once.
+    drained_at: Option<Instant>,
     pooled_request_at: Option<Instant>,
     next_paced_at: Option<Instant>,
 }
@@ -48,8 +53,11 @@ impl Bookings {
             return true;
         }
         let tree_count = self.tree_counts.get(&tree_key).copied().unwrap_or_default();
+        let undrained_time = self.drained_at.map_or(Duration::ZERO, |time| time - now);
+        let [tree_time, total_time] = [tree_count, self.bookings.len()]
+            .map(|count| undrained_time.min(backlog.interval * count as u32));
         let [tree_backlog, total_backlog] =
-            [tree_count, self.bookings.len()].map(|count| backlog.add_requests(count + 1));
+            [tree_time, total_time].map(|time| backlog.add_requests(1) + time);
         if tree_backlog > MAX_TREE_BACKLOG || total_backlog > MAX_BACKLOG {
             return false;
         }
@@ -62,6 +70,7 @@ impl Bookings {
             }
             self.next_paced_at = Some(paced_at + 2 * backlog.interval);
         }
+        self.drained_at = Some(now + total_time + backlog.interval);
         self.bookings.insert(nonce_id, (now + BOOKING_LIFETIME, tree_key));
         self.expiries.insert(now + BOOKING_LIFETIME, nonce_id);
         self.tree_counts.insert(tree_key, tree_count + 1);

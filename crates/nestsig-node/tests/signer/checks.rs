@@ -1,5 +1,6 @@
 //! Whatever can refuse a request with a reserved nonce does so in its check, or waits.
 
+use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
@@ -146,6 +147,32 @@ fn checks_pass_only_as_many_requests_as_the_rate_limit_signs_soon() {
     network.advance_clock(Duration::from_millis(500));
     assert_eq!(count_replies(&network), 3);
     assert_eq!(run_check(&mut network, &requests[4]), Some(LIVE));
+}
+
+#[test]
+fn requests_that_wait_for_another_signer_are_booked_at_the_rate_limit() {
+    for (checks_per_s, max_count) in [(2, 16), (4, 20)] {
+        let mut network = start_with_policy(None, 2);
+        let (mut booked, mut request_ids) = (VecDeque::new(), Vec::new());
+        let (started_at, interval) = (network.now, Duration::from_secs(1) / checks_per_s);
+        while network.now < started_at + Duration::from_secs(8) {
+            let request = create_reserved_request(&mut network);
+            if run_check(&mut network, &request) == Some(LIVE) {
+                booked.push_back((network.now + Duration::from_millis(3500), request));
+            } else {
+                network.send_records(&[ParentRecord::Release { nonce_id: request.nonce_id }]);
+            }
+            while let Some((_, request)) = booked.pop_front_if(|(time, _)| *time <= network.now) {
+                request_ids.push(network.send_sign_request(request));
+            }
+            network.advance_clock(interval);
+        }
+        // The limit of 2 per second allows 16, and a burst of 4.
+        let booked_count = booked.len() + request_ids.len();
+        assert!((16..=max_count).contains(&booked_count), "{checks_per_s}: {booked_count}");
+        network.advance_clock(Duration::from_millis(500));
+        assert!(request_ids.iter().all(|id| network.get_reply(*id) == Some(Reply::Signed)));
+    }
 }
 
 #[test]
