@@ -12,6 +12,8 @@ use crate::history::{CallKind, Fault, FaultKind};
 
 /// How long an invalid reply counts against its sender.
 const QUARANTINE_MS: f64 = 2000.0;
+/// How often a coordinator traces an attempt with a reserved nonce.
+const TRACE_INTERVAL_MS: f64 = 1000.0;
 
 impl Case<'_> {
     /// Checks the culprits of any answer but the repeat of a recorded one.
@@ -87,9 +89,14 @@ impl Case<'_> {
     /// Returns whether a coordinator's outage may have delayed the call, or a reserved nonce's failover or takeover.
     fn may_lack_time(&self) -> bool {
         let is_outage = |fault: &Fault| fault.role == Role::Coordinator && fault.is_outage();
+        let (final_start_ms, end_ms) = self.get_final_period().into_inner();
+        let may_take_over = self.first_start_ms + ATTEMPT_TIMEOUT_MS <= end_ms;
+        // The latest trace may have found the links of a new coordinator closed.
+        let has_recent_outage =
+            self.may_have_fault(final_start_ms - TRACE_INTERVAL_MS..=end_ms, is_outage);
         self.may_lack_coordinator()
             || self.call.nonce_id.is_some()
-                && (self.may_be_interrupted()
+                && (self.may_be_interrupted() && (may_take_over || has_recent_outage)
                     || self.may_have_fault(self.get_final_period(), is_outage))
     }
 

@@ -167,6 +167,16 @@ fn repeat_waits_only_for_an_interrupted_or_delayed_attempt() {
 }
 
 #[test]
+fn repeat_that_waits_for_an_interrupted_attempt_names_no_healthy_node() {
+    let unknown = build_reserved_call().with_error("outcome_unknown");
+    let run = build_run("coordinator", Kill, 10_005, 10_300).with_replicas();
+    for (start_ms, expected) in [(14_000, &[Blame][..]), (16_000, &[])] {
+        let late = build_reserved_call().with_error("outcome_unknown outer late");
+        run.assert_violations(&[&unknown, &late.with_start(start_ms)], expected);
+    }
+}
+
+#[test]
 fn reservations_lookups_and_erasures_must_be_answered() {
     for kind in [CallKind::Reserve, CallKind::Lookup, CallKind::Erase] {
         let calls = [&Call { kind, ..build_call() }.with_error("outcome_unknown")];
