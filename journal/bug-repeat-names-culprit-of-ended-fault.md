@@ -10,9 +10,18 @@ In one trial, repeats that started after the recovery named no node.
 
 The harness saw a healthy group named 8 s after the start of the last fault. Its history was not kept, so that may have another cause.
 
-**Cause** From reading: a trace that finds a delay sets the call's culprit with `ShareCulprit`. A later trace that finds none
-(`Event::Traced(None)` in `claim.rs`) does not clear it.
+**Cause** Three, each reproduced in the simulator. The last two fit the harness's healthy group.
 
-**Fix** Open, and not attempted. A trace that gets no slot in time also ends with `Traced(None)`, and should not clear the culprit.
+- A trace that found a delay set the call's culprit, and a later one that found none did not clear it.
+- The last trace got only the rest of the call's time, down to 50 ms, and so expired at a healthy, distant child.
+- A further repeat on the same coordinator named whichever child owed a reply to any other session.
 
-**Tests** The scenario, which is expected to fail.
+**Fix** A trace that finds no delay clears the culprit, and one that was never sent has no result. A trace gets at least a quarter of the call's time, or 500 ms.
+The run that waits shares its finding, also "none", with the present and later repeats of its session, for at most 3 s. An attempt that is answered in the first half
+of its call clears the culprit too, since a call that then expires has waited for the store.
+
+The fault harness accepted any `late` path in a session whose coordinator had stopped. It now does so only within 2 s of that outage, or once a takeover may have started.
+
+**Cost** A delay that begins in the last second of a repeat may go unnamed.
+
+**Tests** The scenario, the first three tests of the simulator's `late_culprits`, and the harness's `repeat_that_waits_for_an_interrupted_attempt_names_no_healthy_node`.

@@ -194,16 +194,15 @@ impl Cluster {
     pub(crate) fn create_signer_settings(&self, name: &str) -> SignerSettings {
         let witnesses = (self.list_addresses(WITNESS).into_iter())
             .map(|address| WitnessAddress { name: WITNESS.into(), address: address.into() });
+        let policy = self.spec.policies.get(name).cloned().unwrap_or_default();
+        let approver_timeout =
+            self.spec.approver_signers.contains(name).then(|| Duration::from_millis(500));
         SignerSettings {
             name: name.into(),
             enrollments: self.create_enrollments(name),
             policy: Policy {
-                approver_timeout: self
-                    .spec
-                    .approver_signers
-                    .contains(name)
-                    .then(|| Duration::from_millis(500)),
-                ..self.spec.policies.get(name).cloned().unwrap_or_default()
+                approver_timeout: policy.approver_timeout.or(approver_timeout),
+                ..policy
             },
             limits: self.spec.limits,
             witnesses: witnesses.collect(),

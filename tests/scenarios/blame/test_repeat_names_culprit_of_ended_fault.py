@@ -8,7 +8,7 @@ other sessions again. With `--control`, the link recovers before the repeat.
 import time
 
 from support.api import get_culprit_paths, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread, wait_until
@@ -19,7 +19,6 @@ SESSION_PATH = "/v1/counterparty-sessions/payment"
 RESERVED_NONCES = r'nestsig_issued_nonces\{.*kind="reserved"'
 
 
-@known_issue
 def test_repeat_names_culprit_of_ended_fault() -> None:
     with Cluster(write_small_topology(), "--allow-counterparty", "--coordinators", 3) as cluster:
         proxy, signer = LinkProxy(cluster), get_process(cluster, "a")

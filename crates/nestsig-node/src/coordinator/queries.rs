@@ -36,16 +36,20 @@ pub(super) enum QueryKind {
 }
 
 impl Query {
-    /// Returns its result if it is never sent, after waiting for the child `blocker_name`.
-    pub(super) fn create_unanswered_event(&self, blocker_name: Option<&str>) -> Event {
+    /// Returns its result if it is never sent, after waiting for the child `blocker_name`. A trace then has none.
+    pub(super) fn create_unanswered_event(
+        &self,
+        blocker_name: Option<&str>,
+    ) -> Option<(TaskId, Event)> {
         let culprit = blocker_name.map(|name| Culprit::new(vec![name.into()], CulpritReason::Late));
-        match self.kind {
+        let event = match self.kind {
             QueryKind::State => Event::Queried(NonceState::Unknown, None),
             QueryKind::Check(..) => {
                 Event::Checked(CheckResult::Unavailable(Blame::Awaited(culprit)))
             }
-            QueryKind::Trace(_) => Event::Traced(None),
-        }
+            QueryKind::Trace(_) => return None,
+        };
+        Some((self.id, event))
     }
 }
 

@@ -18,6 +18,8 @@ use crate::wire::{AttemptId, KeyBytes};
 
 /// A call may expire this much before its deadline, so that the calls of a batch share a timer.
 const DEADLINE_TOLERANCE: Duration = Duration::from_millis(2);
+/// A leader renews its shared culprit every second, for as long as that holds.
+const SHARED_CULPRIT_LIFETIME: Duration = Duration::from_secs(3);
 
 /// A call that is not yet answered.
 pub(super) struct PendingCall {
@@ -68,8 +70,8 @@ enum Role {
     Independent,
     /// It runs the session whose ID has this hash.
     Leader(u64),
-    /// It starts when the leader has ended.
-    Follower,
+    /// It starts when the leader with this hash has ended.
+    Follower(u64),
 }
 
 #[derive(Default)]
@@ -77,6 +79,8 @@ pub(super) struct TaskTable {
     entries: Entries,
     /// The followers of each leader, by the hash of their session ID. A collision only delays a call.
     followers: FxHashMap<u64, VecDeque<TaskId>>,
+    /// What a leader knows to delay its session, by that hash, with its expiry. `None` means that no node does.
+    shared_culprits: FxHashMap<u64, (Option<Culprit>, Instant)>,
     /// Clients choose session IDs, so their hash is keyed.
     id_hasher: RandomState,
     deadlines: TimerBatches,
@@ -105,19 +109,19 @@ impl TaskTable {
                 Role::Leader(*entry.insert_entry(VecDeque::new()).key())
             }
             Some(MapEntry::Occupied(entry)) => {
-                let followers = entry.into_mut();
+                let (hash, followers) = (*entry.key(), entry.into_mut());
                 while followers.pop_front_if(|id| self.entries.find_index(*id).is_none()).is_some()
                 {
                 }
                 followers.push_back(id);
-                Role::Follower
+                Role::Follower(hash)
             }
         };
         self.deadlines.insert_timer(call.deadline, DEADLINE_TOLERANCE, id);
         self.call_count += 1;
         let (call, culprits, attempt_ids) = (Some(call), Vec::new(), Vec::new());
         self.entries.slab.insert((id, Entry { task, call, permit, culprits, attempt_ids, role }));
-        (id, role == Role::Follower)
+        (id, matches!(role, Role::Follower(_)))
     }
 
     pub(super) fn contains_task(&self, id: TaskId) -> bool {
@@ -150,6 +154,7 @@ impl TaskTable {
         }
         self.memory.release_permit(entry.permit);
         let Role::Leader(hash) = entry.role else { return VecDeque::new() };
+        self.shared_culprits.remove(&hash);
         let mut started = self.followers.remove(&hash).unwrap_or_default();
         started.retain(|id| self.contains_task(*id));
         if !is_recorded {
@@ -169,7 +174,7 @@ impl TaskTable {
     /// Answers the call of the task `id`, unless it is answered. Only a follower ends with its call.
     pub(super) fn answer_call(&mut self, id: TaskId, result: Result<Answer, CallError>) {
         match self.entries.get_mut(id) {
-            Some(Entry { role: Role::Follower, .. }) => drop(self.finish_task(id, result)),
+            Some(Entry { role: Role::Follower(_), .. }) => drop(self.finish_task(id, result)),
             Some(entry) => {
                 let Some(call) = entry.call.take() else { return };
                 let (culprits, attempt_ids) = (entry.culprits.clone(), entry.attempt_ids.clone());
@@ -194,17 +199,18 @@ impl TaskTable {
     pub(super) fn set_culprits(&mut self, id: TaskId, culprits: Vec<Culprit>) {
         if let Some(entry) = self.entries.get_mut(id) {
             entry.culprits = culprits;
+            if let Role::Leader(hash) = entry.role {
+                self.shared_culprits.remove(&hash);
+            }
         }
     }
 
-    /// Like [`Self::set_culprits`], also for the followers of the task `id`.
-    pub(super) fn share_culprit(&mut self, id: TaskId, culprit: Culprit) {
-        let followers = match self.entries.get_mut(id).map(|entry| entry.role) {
-            Some(Role::Leader(hash)) => self.followers.get(&hash).cloned(),
-            _ => None,
-        };
-        for id in followers.into_iter().flatten().chain([id]) {
-            self.set_culprits(id, vec![culprit.clone()]);
+    /// Like [`Self::set_culprits`], also for the present and later followers of the task `id`, until the next such call.
+    pub(super) fn share_culprit(&mut self, now: Instant, id: TaskId, culprit: Option<Culprit>) {
+        let Some(entry) = self.entries.get_mut(id) else { return };
+        entry.culprits = Vec::from_iter(culprit.clone());
+        if let Role::Leader(hash) = entry.role {
+            self.shared_culprits.insert(hash, (culprit, now + SHARED_CULPRIT_LIFETIME));
         }
     }
 
@@ -227,7 +233,8 @@ impl TaskTable {
         }
     }
 
-    /// Answers the calls whose deadlines have passed. A follower has no round, and names what `find_culprit` returns.
+    /// Answers the calls whose deadlines have passed. A follower has no round, and names what its leader has
+    /// shared, or else what `find_culprit` returns.
     pub(super) fn expire_calls(
         &mut self,
         now: Instant,
@@ -238,11 +245,15 @@ impl TaskTable {
             for id in ids {
                 let message =
                     "the record store confirmed no outcome; repeat the call with the same ID";
-                let follower =
-                    self.entries.get_mut(id).filter(|entry| entry.role == Role::Follower);
-                let error = match follower
-                    .and_then(|entry| find_culprit(entry.task.get_session_request()?))
-                {
+                let culprit = self.entries.get_mut(id).and_then(|entry| {
+                    let Role::Follower(hash) = entry.role else { return None };
+                    let Some((shared, expires_at)) = self.shared_culprits.get(&hash) else {
+                        return find_culprit(entry.task.get_session_request()?);
+                    };
+                    entry.culprits.clear();
+                    shared.clone().filter(|_| now < *expires_at)
+                });
+                let error = match culprit {
                     None => CallError::new(ErrorCode::OutcomeUnknown, message),
                     culprit => CallError::report_lateness(culprit),
                 };

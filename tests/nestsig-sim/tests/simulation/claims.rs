@@ -56,6 +56,25 @@ fn silent_holder_at_any_level_is_named_and_keeps_its_reservation() {
 }
 
 #[test]
+fn check_that_outlasts_its_bookings_is_repeated() {
+    let (mut spec, timeout) = (create_spec(), Duration::from_secs(60));
+    let policy = Policy { approver_timeout: Some(timeout), ..Policy::default() };
+    spec.policies.insert("team-1".into(), policy);
+    let simulation = &mut start_simulation(spec);
+    let call = create_reserved_session(simulation, "n");
+    // The approval takes at least a tenth of this.
+    simulation.inject_fault("team-1", 0, Fault::SlowJobs(Duration::from_secs(45)));
+    let index = simulation.submit_call(call, timeout).unwrap();
+    simulation.run_for(Duration::from_millis(100));
+    simulation.clear_faults("team-1", 0);
+    simulation.run_for(Duration::from_secs(4));
+    // Only a second check finds this before the nonce is claimed.
+    simulation.inject_fault("ops-1", 0, Fault::Freeze);
+    assert_culprit(&simulation.wait_for_result(index), ErrorCode::Failed, "ops/ops-1", "refused");
+    assert_eq!(query_state(simulation, 0, "n"), ReservationState::Live);
+}
+
+#[test]
 fn session_waits_for_a_closed_link_at_any_level() {
     for name in ["desk", "region", "team-1"] {
         let simulation = &mut start_simulation(create_spec());

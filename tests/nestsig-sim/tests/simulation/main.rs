@@ -8,6 +8,7 @@ mod claims;
 mod corruption;
 mod holders;
 mod incarnations;
+mod late_culprits;
 mod overload;
 mod pools;
 mod records;

@@ -1,0 +1,100 @@
+//! A call names the node that it has waited for, with its whole path, and only while that holds.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use nestsig_node::signer::Policy;
+use nestsig_sim::{COORDINATOR, Fault, Simulation};
+
+use crate::reservations::create_reserved_session;
+use crate::support::*;
+
+/// Stops coordinator 0 during a claimed attempt, and returns the index of a repeat with `timeout_ms`.
+fn repeat_interrupted_session(simulation: &mut Simulation, timeout_ms: u64) -> usize {
+    simulation.run_for(Duration::from_secs(2));
+    let call = create_reserved_session(simulation, "n");
+    simulation.submit_to_replica(0, call.clone());
+    let is_sent = (0..2000).any(|_| {
+        simulation.run_for(Duration::from_millis(1));
+        simulation.read_metric("desk", "issued_nonces:reserved") == 1
+            && simulation.read_metric("desk-1", "issued_nonces:reserved") == 0
+    });
+    assert!(is_sent);
+    simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+    simulation.submit_call(call, Duration::from_millis(timeout_ms)).expect("a coordinator runs")
+}
+
+fn start_distant_cluster() -> Simulation {
+    let mut spec = create_distant_spec(200, false).with_replicas(COORDINATOR, 3);
+    spec.link_delays.insert("team-1".into(), Duration::from_millis(20));
+    start_simulation(spec)
+}
+
+#[test]
+fn repeat_names_a_leaf_only_while_it_delays_the_attempt() {
+    let late_leaf = format!("outcome_unknown {LEAF_PATH}:late");
+    for (pause_ms, expected) in [(2000, "outcome_unknown"), (6000, &late_leaf)] {
+        let simulation = &mut start_distant_cluster();
+        let index = repeat_interrupted_session(simulation, 5000);
+        simulation.inject_fault("team-1", 0, Fault::SlowNetwork(Duration::from_millis(pause_ms)));
+        simulation.run_for(Duration::from_millis(pause_ms));
+        simulation.clear_faults("team-1", 0);
+        assert_answers(&simulation.wait_for_calls(index..index + 1), &[expected], pause_ms);
+    }
+}
+
+#[test]
+fn last_trace_of_a_repeat_names_no_distant_subtree() {
+    for timeout_ms in (2300..3400).step_by(100) {
+        let simulation = &mut start_distant_cluster();
+        let index = repeat_interrupted_session(simulation, timeout_ms);
+        let entries = simulation.wait_for_calls(index..index + 1);
+        assert_answers(&entries, &["outcome_unknown"], timeout_ms);
+    }
+}
+
+#[test]
+fn second_repeat_names_no_child_that_is_busy_with_other_sessions() {
+    let simulation = &mut start_distant_cluster();
+    let index = repeat_interrupted_session(simulation, 2000);
+    let call = simulation.wait_for_calls(index..index + 1).remove(0).call;
+    let indexes = [1, 1, 2, 2].map(|replica| simulation.submit_to_replica(replica, call.clone()));
+    run_successful_sessions(simulation, "custody", 100, 3000);
+    assert_answers(
+        &simulation.wait_for_calls(indexes[0]..indexes[3] + 1),
+        &["outcome_unknown"],
+        (),
+    );
+}
+
+#[test]
+fn last_retry_of_a_check_keeps_the_path_of_a_refusal() {
+    let mut spec = create_distant_spec(150, false);
+    let policy = Policy { max_signatures_per_second: NonZeroU32::new(1), ..Policy::default() };
+    spec.policies.insert("team-1".into(), policy);
+    let simulation = &mut start_simulation(spec);
+    let calls =
+        Vec::from_iter((0..30).map(|id| create_reserved_session(simulation, &format!("n{id}"))));
+    let indexes = Vec::from_iter((0..).zip(calls).map(|(id, call)| {
+        let timeout = Duration::from_millis(2600 - 30 * id);
+        simulation.submit_call(call, timeout).expect("a coordinator runs")
+    }));
+    let entries = simulation.wait_for_calls(indexes[0]..indexes[0] + indexes.len());
+    let [limited, late] =
+        ["rate_limited", "late"].map(|reason| format!("outcome_unknown {LEAF_PATH}:{reason}"));
+    assert_answers(&entries, &["ok", &limited, &late], ());
+}
+
+#[test]
+fn paused_leaf_below_an_own_auditor_gets_a_verdict_for_short_sessions() {
+    let timeout = Duration::from_millis(600);
+    for rate_per_s in [100, 400] {
+        let simulation = &mut start_simulation(create_distant_spec(0, true));
+        run_sessions_with_timeout(simulation, "small", rate_per_s, 2000, timeout);
+        simulation.inject_fault("ops-1", 0, Fault::Pause);
+        // These end before the leaf has been silent for a heartbeat timeout.
+        run_sessions_with_timeout(simulation, "small", rate_per_s, 400, timeout);
+        let calls = run_sessions_with_timeout(simulation, "small", rate_per_s, 2000, timeout);
+        assert_answers(&simulation.wait_for_calls(calls), &["failed ops:undisclosed"], rate_per_s);
+    }
+}
