@@ -81,7 +81,12 @@ async fn embedded_store_is_adopted_and_purged() {
         let is_stored = |signature: &str| {
             is_on_disk(&directory.join("store"), &hex::decode(signature).unwrap())
         };
-        assert!(is_stored(&expected.erased_signature));
+        // The fixture's purge is overdue, so the running store may have completed it.
+        let erased_signature = hex::decode(&expected.erased_signature).unwrap();
+        assert!(is_on_disk(
+            &get_fixture_directory(release, "embedded").join("store-0"),
+            &erased_signature
+        ));
         replace_text(
             &directory.join("config.toml"),
             "[store]",
