@@ -381,17 +381,17 @@ fn open_rocksdb(
             return Err(OpenError::UnexpectedColumnFamily { directory: directory.into(), name });
         }
         let read_only = open_read_only(directory, &options, watermark)?;
-        verify_first_blocks(&read_only, directory)?;
+        let damaged_tables = list_damaged_tables(&read_only, directory)
+            .map_err(|error| OpenError::from_rocksdb(directory, error))?;
+        options.uncompacted_names =
+            damaged_tables.into_iter().map(|file| file.column_family_name).collect();
+        verify_first_blocks(&read_only, directory, &options.uncompacted_names)?;
         if mode == OpenMode::ReadOnly {
             return Ok(read_only);
         }
-        let damaged_tables = list_damaged_tables(&read_only, directory)
-            .map_err(|error| OpenError::from_rocksdb(directory, error))?;
-        if !damaged_tables.is_empty() {
+        if !options.uncompacted_names.is_empty() {
             options.allow_missing_entries();
         }
-        options.uncompacted_names =
-            damaged_tables.into_iter().map(|file| file.column_family_name).collect();
         truncate_invalid_tails(directory).map_err(convert_io_error)?;
     }
     remove_leftovers(directory).map_err(convert_io_error)?;

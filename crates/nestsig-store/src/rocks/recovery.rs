@@ -78,9 +78,15 @@ fn open_and_verify(
     Ok(rocksdb)
 }
 
-/// Fails if a block at the start of a column family is corrupt.
-pub(super) fn verify_first_blocks(rocksdb: &DB, directory: &Path) -> Result<(), OpenError> {
+/// Fails if a block at the start of a column family is corrupt, unless its name is in `damaged_names`. A
+/// store reopens after it has marked such damage, and must then keep serving its other records.
+pub(super) fn verify_first_blocks(
+    rocksdb: &DB,
+    directory: &Path,
+    damaged_names: &[String],
+) -> Result<(), OpenError> {
     (list_column_families(directory)?.iter())
+        .filter(|name| !damaged_names.contains(name))
         .try_for_each(|name| verify_checksums(rocksdb, name))
         .map_err(|error| OpenError::from_rocksdb(directory, error))
 }

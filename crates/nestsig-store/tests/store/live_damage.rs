@@ -97,6 +97,21 @@ async fn purge_rewrites_a_table_with_a_corrupt_block_and_loses_no_key_or_other_v
 }
 
 #[tokio::test]
+async fn store_reopens_after_a_purge_has_met_a_block_that_start_up_verifies() {
+    let directory = tempdir().unwrap();
+    insert_records(&open_store(directory.path()), DAMAGED_INDEX..RECORD_COUNT).await;
+    let store = open_purging_store(directory.path());
+    damage_table(directory.path());
+    erase_record(&store, RECORD_COUNT - 1).await;
+    wait_until("the erased value is purged", async || {
+        !is_value_on_disk(directory.path(), RECORD_COUNT - 1)
+    })
+    .await;
+    assert_eq!(list_paths(directory.path(), ".block").len(), 1);
+    assert_records_present(&store, DAMAGED_INDEX + 100..RECORD_COUNT - 1).await;
+}
+
+#[tokio::test]
 async fn damaged_keys_do_not_postpone_the_purge_of_values() {
     let directory = tempdir().unwrap();
     insert_records(&open_store(directory.path()), 0..10).await;
