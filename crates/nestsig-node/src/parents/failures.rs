@@ -298,7 +298,7 @@ impl<T> Parents<T> {
 
     fn release_request(&mut self, request: Request) -> FailedRequest {
         self.pending_reservations.remove(&request);
-        self.end_request(&request);
+        self.end_request(&request, None);
         let Request { link, header, deadline, enrollment, account, .. } = request;
         let (enrollment, may_be_reserved) = (Some(enrollment), account.is_reserved);
         FailedRequest { link, header, deadline, enrollment, may_be_reserved }

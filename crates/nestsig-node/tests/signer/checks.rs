@@ -5,9 +5,11 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
+use nestsig_node::machine::LinkId;
 use nestsig_node::report::Reason;
 use nestsig_node::signer::{Approval, AuditDecision, Policy};
-use nestsig_node::wire::{NonceState, ParentRecord, SignRequest};
+use nestsig_node::wire::reservation_id::{create_reservation_attempt, get_attempt_family};
+use nestsig_node::wire::{NonceState, ParentRecord, RequestHeader, SignRequest};
 
 use crate::network::*;
 
@@ -221,4 +223,62 @@ fn full_link_admits_a_request_with_a_reserved_nonce() {
     network.holds_jobs = false;
     network.run_held_jobs();
     assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
+}
+
+fn send_repeat(network: &mut Network, request: &SignRequest) -> u64 {
+    let repeat = network.create_repeat(request);
+    network.send_sign_request(repeat)
+}
+
+#[test]
+fn used_nonce_repeats_its_reply_only_for_the_same_checked_request_until_its_cancellation() {
+    let mut network = Network::start();
+    let attempt_id = create_reservation_attempt(None, &[1; _], 1);
+    let header = RequestHeader { attempt_id, ..network.create_header() };
+    network.send_records(&[ParentRecord::Commit { header, is_reserved: true }]);
+    let Some(Reply::Nonce(nonce)) = network.get_reply(header.request_id) else {
+        panic!("expected a nonce")
+    };
+    let request = network.create_sign_request(nonce, create_counterparty_selector());
+    let mut other_requests = [(); 3].map(|()| network.create_repeat(&request));
+    other_requests[0].context.message = Bytes::from("another message");
+    other_requests[1].context.selector.channel = Some(4);
+    other_requests[2].context.nonce_path = request.context.nonce_path.slice(1..);
+    let expect_reply = |network: &mut Network, request: &SignRequest, expected| {
+        let request_id = send_repeat(network, request);
+        assert_eq!(network.get_reply(request_id), Some(expected));
+    };
+    expect_reply(&mut network, &request, Reply::Signed);
+    assert!(!network.run_takeover_check(&other_requests[0]));
+    network.start_check(&request);
+    expect_reply(&mut network, &request, NONCE_LOST);
+
+    assert!(network.run_takeover_check(&request));
+    other_requests.iter().for_each(|other| expect_reply(&mut network, other, NONCE_LOST));
+    expect_reply(&mut network, &request, Reply::Signed);
+    assert_eq!(network.query_nonce(nonce), Reply::State(NonceState::Lost));
+    assert_eq!(read_metric(&network.signer, "signer_partial_signatures_total", ""), 1.0);
+
+    let first_link = network.link;
+    network.open_link(LinkId(2), "another-parent");
+    assert!(!network.run_takeover_check(&request));
+    network.link = first_link;
+    network.send_records(&[ParentRecord::Cancel { attempt_id: get_attempt_family(&attempt_id) }]);
+    expect_reply(&mut network, &request, NONCE_LOST);
+}
+
+#[test]
+fn repeat_of_a_request_in_progress_shares_its_outcome() {
+    for (approval, expected) in
+        [(Approval::Approved, Reply::Signed), (Approval::Denied, NONCE_LOST)]
+    {
+        let mut network = start_with_policy(Some(APPROVER_TIMEOUT), 0);
+        let request = create_reserved_request(&mut network);
+        network.send_sign_request(request.clone());
+        assert!(network.run_takeover_check(&request));
+        let repeat_ids = [(); 2].map(|()| send_repeat(&mut network, &request));
+        answer_latest_call(&mut network, approval);
+        assert_eq!(repeat_ids.map(|id| network.get_reply(id)), [None, Some(expected)]);
+        assert_eq!(read_metric(&network.signer, "parent_requests", ""), 0.0);
+    }
 }

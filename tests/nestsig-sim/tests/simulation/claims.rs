@@ -214,6 +214,40 @@ fn one_repeat_takes_over_the_unsent_claim_of_a_crashed_coordinator() {
 }
 
 #[test]
+fn repeat_signs_after_a_crash_of_the_coordinator_at_any_step() {
+    for coordinator_count in [1, 2] {
+        let simulation = &mut start_simulation(create_distant_spec(coordinator_count));
+        let delays = (0..20).map(|step| Duration::from_micros(500 * step));
+        for (index, delay) in delays.chain([ROUND_TRIP / 2, ROUND_TRIP]).enumerate() {
+            let call = create_reserved_session(simulation, &format!("n{index}"));
+            run_until_checked(simulation, &call);
+            simulation.run_for(delay);
+            simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+            simulation.clear_faults(COORDINATOR, 0);
+            simulation.submit_to_replica(coordinator_count - 1, call.clone());
+            simulation.run_for(LONG_FAULT_DURATION);
+            simulation.execute_call(call).unwrap();
+        }
+        simulation.check_quiescence();
+    }
+}
+
+#[test]
+fn repeat_signs_after_a_shutdown_during_a_stalled_attempt() {
+    for coordinator_count in [1, 2] {
+        let simulation = &mut start_simulation(create_distant_spec(coordinator_count));
+        let call = create_reserved_session(simulation, "n");
+        simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(6)));
+        run_until_checked(simulation, &call);
+        simulation.inject_fault(COORDINATOR, 0, Fault::GracefulRestart);
+        simulation.run_for(Duration::from_secs(4));
+        simulation.submit_to_replica(0, call.clone());
+        simulation.run_for(LONG_FAULT_DURATION);
+        simulation.execute_call(call).unwrap();
+    }
+}
+
+#[test]
 fn store_fault_at_any_step_loses_no_outcome() {
     use StoreFault::{FailedSyncs, FullDisk, LostAcknowledgements, Outage};
     for fault in [FullDisk, FailedSyncs, LostAcknowledgements, Outage] {

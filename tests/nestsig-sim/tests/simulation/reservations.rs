@@ -138,8 +138,10 @@ fn coordinator_without_a_link_claims_no_nonce_that_a_peer_can_use() {
 }
 
 #[test]
-fn nonce_that_a_crashed_coordinator_has_spent_is_recorded_as_interrupted() {
-    let simulation = &mut start_simulation(create_spec());
+fn nonce_that_a_crashed_coordinator_has_spent_at_a_child_without_checks_is_interrupted() {
+    let mut spec = create_spec();
+    spec.unannounced_nodes.insert("ops".into());
+    let simulation = &mut start_simulation(spec);
     reserve_nonce(simulation, "n");
     simulation.inject_fault("desk-1", 0, Fault::SerialSigning(Duration::from_secs(1)));
     let call = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));

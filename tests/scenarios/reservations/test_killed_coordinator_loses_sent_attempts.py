@@ -1,0 +1,59 @@
+"""A coordinator is killed after the signers have signed with reserved nonces, and before it has the
+reply of the group `outer`.
+
+Expected: the repeats return the signatures. With `--control`, the coordinator keeps running.
+"""
+
+import pytest
+
+from support.api import count_answers, get_error_code, send_long_request
+from support.assertions import IS_CONTROL, check_promise, require
+from support.channels import create_completions
+from support.cluster import Cluster, write_small_topology
+from support.concurrency import start_thread, wait_until
+from support.link_proxy import LinkProxy
+from support.processes import get_process, read_metric, restart_and_wait
+
+SESSION_COUNT = 5
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_killed_coordinator_loses_sent_attempts(coordinator_count: int) -> None:
+    options = ("--allow-counterparty", "--coordinators", coordinator_count)
+    with Cluster(write_small_topology(), *options) as cluster:
+        coordinator, proxy = get_process(cluster, "coordinator"), LinkProxy(cluster)
+        link = proxy.route_child(coordinator, get_process(cluster, "outer"))
+        restart_and_wait(cluster, coordinator)
+        cluster.wait_until_signing("t")
+        requests = [
+            ("PUT", f"/v1/counterparty-sessions/s{index}", body)
+            for index, body in enumerate(
+                create_completions(cluster, SESSION_COUNT, timeout_ms=4000)
+            )
+        ]
+
+        def has_signed() -> bool:
+            signer = get_process(cluster, "a")
+            return read_metric(signer, r'nestsig_issued_nonces.*kind="reserved"') < SESSION_COUNT
+
+        proxy.set_mode([link], "pass", 150)
+        for request in requests:
+            start_thread(cluster.send_request, *request)
+        require(wait_until(has_signed, 10), "no attempt was sent")
+        if not IS_CONTROL:
+            restart_and_wait(cluster, coordinator)
+        proxy.set_mode([link], "pass")
+        cluster.wait_until_signing("t")
+
+        def repeat_until_final(request):
+            def send_repeat():
+                return send_long_request(cluster, *request, coordinator_count - 1)
+
+            wait_until(
+                lambda: get_error_code(send_repeat()) not in ("outcome_unknown", "overloaded"), 30
+            )
+            return send_repeat()
+
+        joins = [start_thread(repeat_until_final, request) for request in requests]
+        answers = count_answers(join() for join in joins)
+    check_promise(answers == {"signed": SESSION_COUNT}, f"{answers=}")
