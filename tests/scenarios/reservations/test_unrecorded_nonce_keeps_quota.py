@@ -18,8 +18,7 @@ from support.link_proxy import LinkProxy
 from support.processes import get_process, read_metric, restart_and_wait
 
 
-@known_issue
-@pytest.mark.parametrize("ending", ["expired", "signed"])
+@pytest.mark.parametrize("ending", ["expired", pytest.param("signed", marks=known_issue)])
 def test_unrecorded_nonce_keeps_quota(ending: str) -> None:
     options = ("--retention-s", 3) if ending == "expired" else ()
     with create_two_signer_cluster(

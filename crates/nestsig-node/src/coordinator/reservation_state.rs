@@ -40,6 +40,8 @@ enum State {
     /// The coordinator that ran the consuming session may have stopped before its cancellation
     /// reached the signers. Once that session is recorded or has expired, it is safe to cancel again.
     ReadingSession,
+    /// The ID has expired, which this error says. The store refuses its record, but logs its cancellation.
+    LoggingCancellation(CallError),
 }
 
 pub(super) struct ReservationCall {
@@ -62,8 +64,9 @@ impl Task for ReservationCall {
         commands: &mut Commands,
     ) -> Step<Answer> {
         let Some((tree, record)) = self.reservation.clone() else {
-            match event {
-                Event::Stored(reply) => self.begin_resolution(reply, commands)?,
+            match (&self.state, event) {
+                (State::LoggingCancellation(error), _) => return Err(error.clone()),
+                (_, Event::Stored(reply)) => self.begin_resolution(reply, commands)?,
                 _ => commands
                     .push(StoreRequest::read_record::<ReservationRecord>(&self.nonce_id).into()),
             }
@@ -169,9 +172,17 @@ impl ReservationCall {
         commands: &mut Commands,
     ) -> Result<(), CallError> {
         let caller = &self.origin.caller;
+        let cancel_family = |commands: &mut Commands| {
+            let (owner, nonce_id) = (caller.name.clone(), self.nonce_id.clone());
+            commands.push(TreeCommand::CancelFamily { tree: None, owner, nonce_id }.into());
+        };
+        let has_no_record = reply.is_absent() || reply.is_expired();
         let stored = reply.decode_read::<ReservationRecord>();
-        if self.intent == Intent::Release && matches!(stored, Ok(None)) {
-            if self.has_old_peer {
+        if self.intent == Intent::Release && has_no_record {
+            if let Err(expiry) = stored {
+                cancel_family(commands);
+                self.state = State::LoggingCancellation(expiry);
+            } else if self.has_old_peer {
                 return Err(report_missing_reservation(&self.nonce_id));
             }
             // The reply returns here, with the record of a reservation that was faster.
@@ -188,11 +199,8 @@ impl ReservationCall {
         let record = stored
             .and_then(|stored| authorize_call(caller, &self.nonce_id, stored))
             .inspect_err(|error| {
-                if self.intent == Intent::Release
-                    && matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired)
-                {
-                    let (owner, nonce_id) = (caller.name.clone(), self.nonce_id.clone());
-                    commands.push(TreeCommand::CancelFamily { tree: None, owner, nonce_id }.into());
+                if self.intent == Intent::Release && error.code == ErrorCode::NotFound {
+                    cancel_family(commands);
                 }
             })?;
         let tree = self.trees.find_tree_by_key(caller, &record)?;
