@@ -14,4 +14,9 @@ choice, which works. A Sign reaches the holder, but removes the group's part fir
 A Query consumes nothing, and its `unknown` is the same for a dead holder and a closed link. The answer therefore stays unrecorded, names the subtree that contains the holder,
 and becomes exact when the group is upgraded.
 
+Take two executions in which `d` and `e` each have two replicas. In one the holder at `d` is unreachable, and in the other the holder at `e`. The answers must name different leaves.
+Every record that leaves the reservation intact gets the same reply in both: `unknown` without a report for a Query, a nonce from the siblings for a Commit or Refill, and a
+signature for a Sign with such a nonce. No new nonce comes from the unreachable replica, so none can be spent as a probe. Only the Sign of the reservation itself differs. A third execution, in which the link
+to the holder returns later, forbids sending that.
+
 **Tests** `tests/scenarios/reservations/test_replica_hides_dead_holder_below_old_group.py` is expected to fail.
