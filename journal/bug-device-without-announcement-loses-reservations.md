@@ -1,13 +1,15 @@
-# A device without an Announcement loses reservations
+# A device without an Announcement lost reservations
 
 **Found by** a model tester (reservations).
 
 **Scripts** `device_without_announcement_loses_reservations`.
 
-**Symptom** One coordinator replaces such a device's address by that of another replica. Its query records `lost`, although its peers still list the running holder.
+**Symptom** One coordinator replaced such a device's address by that of another replica. Its query recorded `lost`, although its peers still listed the running holder.
 
-**Cause** Every process without an Announcement has the ID zero, so two lists of equal length look alike to the coordinators.
+**Cause** Every process without an Announcement had the ID zero, so two lists of equal length looked alike to the coordinators.
 
-**Fix** Open, and not attempted. It remains of [asking all replicas of a device](bug-reordered-devices-lose-reservations.md). The epoch in the device's Hello might identify it.
+**Fix** The device's latest epoch serves as its ID. It is random, changes at every start, and reaches every parent in a Hello or Notice.
 
-**Tests** The scenario, which is expected to fail.
+**Cost** After such a device changes its epoch, its lost reservations are `unknown` until every coordinator has the new one, as for any other device.
+
+**Tests** The scenario.

@@ -16,7 +16,7 @@ Rejected: sending the signing request to all, since sealed failures do not say w
 The replicas of a group never had the bug: each keeps its own reservations, by address and not by index.
 
 **Cost** A query or check per replica instead of one. A device's restart leaves its reservations `unknown` while a sibling is down, or while a peer
-coordinator cannot reach it. Devices that send no Announcement have no identity, so coordinators compare only their number.
+coordinator cannot reach it.
 
 **Tests** The scenario, `coordinator_without_the_address_of_an_untagged_replica_finds_no_loss`, `untagged_holder_signs_while_its_sibling_is_down` and
 `restart_without_a_successor_is_a_loss_once_the_coordinators_agree`.

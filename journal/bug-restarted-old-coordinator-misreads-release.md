@@ -14,7 +14,10 @@
 **Fix** The loss is fixed without any detection. Its record again has only the top-level child, and the same write stores the path under a key that
 8f30687 never reads.
 
-The release is **open**, because no stored state makes 8f30687 do both things that a release promises. It answers `not_found` only if the
+A coordinator that has seen an old peer now keeps withholding the release's record while the store counts a silent one. That covers an upgrade of a replicated store.
+
+The release stays **open** if the writer has never seen the old coordinator, as after a downgrade, or if that has left PostgreSQL. The writer's inputs are then those of a
+cluster without one, where it must write the record. And no stored state makes 8f30687 do both things that a release promises. It answers `not_found` only if the
 reservation's key is absent, and it refuses to reserve the ID only if that key is present. The alternatives, from its code:
 
 - A marker under another key gives `not_found`. But the old coordinator then confirms a reservation of the ID, which a delayed or replayed cancellation
@@ -25,7 +28,7 @@ reservation's key is absent, and it refuses to reserve the ID only if that key i
 
 The present record only changes the code of a rejection, and nothing is lost or signed.
 
-**Cost** A loss below a top-level child has a second record, and reading any loss takes one more read. Retention on a coordinator of 8f30687 may delete the
+**Cost** While an old member is down, a release that answers `not_found` has no effect, as while it runs. A loss below a top-level child has a second record, and reading any loss takes one more read. Retention on a coordinator of 8f30687 may delete the
 path early; sessions then name only the top-level child.
 
-**Tests** `restarted_old_coordinator_misreads_loss` and `loss_is_stored_with_one_name_and_joined_only_with_its_own_path`. The first scenario is expected to fail.
+**Tests** `restarted_old_coordinator_misreads_loss` and `loss_is_stored_with_one_name_and_joined_only_with_its_own_path`. The first scenario is expected to fail after a downgrade.

@@ -15,5 +15,6 @@ since a peer that has stopped for good would then hide every later restart.
 
 **Cost** If only a stopped coordinator had the holder's address, its peers answer `unknown` until they restart. Not covered: a holder without replica tags, a tag that
 a truncated status omitted, and a coordinator that starts or removes the address while the only peer with the address is cut off.
+[A later fix](bug-restart-beside-paused-peer-loses-reservations.md) covers most of these while the store still counts that peer.
 
 **Tests** The scenario, and `expired_status_hides_no_holder_and_no_restart`.

@@ -257,8 +257,12 @@ impl RecordStore for ReplicatedStore {
     }
 
     fn get_peer_view(&self) -> PeerView {
-        let has_peers = !self.member.list_peer_ids().is_empty();
-        PeerView { has_peers, statuses: self.member.statuses.list_statuses() }
+        let (peer_ids, exchange) = (self.member.list_peer_ids(), &self.member.statuses);
+        PeerView {
+            has_peers: !peer_ids.is_empty(),
+            has_silent_peer: exchange.has_silent_peer(&peer_ids),
+            statuses: exchange.list_statuses(),
+        }
     }
 
     fn get_metrics(&self) -> StoreMetrics {

@@ -15,6 +15,8 @@ use crate::record_store::check_limit;
 pub const MAX_STATUS_BYTES: usize = 3968;
 /// A received status is forgotten after this time.
 pub const STATUS_LIFETIME: Duration = Duration::from_secs(10);
+/// A peer without a status for this time may have changed its replicas unnoticed.
+const MAX_STATUS_GAP: Duration = Duration::from_secs(1);
 const MAX_PEERS: usize = 256;
 
 /// The latest status of another coordinator.
@@ -33,6 +35,8 @@ pub struct PeerStatus {
 pub struct PeerView {
     /// False only if this coordinator is known to be the only one.
     pub has_peers: bool,
+    /// Whether a coordinator that the store still counts, as a member or a connection, has no recent status.
+    pub has_silent_peer: bool,
     /// One element per peer whose last status is younger than [`STATUS_LIFETIME`].
     pub statuses: Vec<PeerStatus>,
 }
@@ -64,6 +68,13 @@ impl StatusExchange {
         if payload.len() <= MAX_STATUS_BYTES && statuses.len() < MAX_PEERS {
             statuses.insert(peer_id, (Instant::now(), payload));
         }
+    }
+
+    /// Returns whether one of `peer_ids` has sent no status in the last second.
+    pub fn has_silent_peer<'a>(&self, peer_ids: impl IntoIterator<Item = &'a u64>) -> bool {
+        let statuses = self.received_statuses.lock();
+        let is_recent = |(time, _): &(Instant, Bytes)| time.elapsed() < MAX_STATUS_GAP;
+        !peer_ids.into_iter().all(|peer_id| statuses.get(peer_id).is_some_and(is_recent))
     }
 
     /// Returns the received statuses that are younger than [`STATUS_LIFETIME`].

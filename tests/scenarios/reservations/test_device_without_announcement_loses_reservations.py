@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from support.api import describe_answer, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states, create_completions
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, get_listen_address
@@ -27,7 +27,6 @@ def disable_announcements():
     DEVICE_COMMAND[-1:] = ["-c", script]
 
 
-@known_issue
 def test_device_without_announcement_loses_reservations():
     if not IS_CONTROL:
         disable_announcements()

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -21,9 +21,7 @@ from support.processes import get_process, is_ready, read_metric, reload_process
 RESERVED_NONCES = r'nestsig_issued_nonces\{.*kind="reserved"'
 
 
-@pytest.mark.parametrize(
-    ("downtime_s", "timeout_s"), [(0, 15), pytest.param(14, 5, marks=known_issue)]
-)
+@pytest.mark.parametrize(("downtime_s", "timeout_s"), [(0, 15), (14, 5)])
 def test_peer_checkpoint_leaks_quota(downtime_s, timeout_s):
     options = ("--allow-counterparty", "--coordinators", 3, "--signer-replicas", 2)
     with create_two_signer_cluster(*options) as cluster:

@@ -10,14 +10,13 @@ import signal
 import time
 
 from support.api import describe_answer, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states, create_completions
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, get_listen_address
 from support.processes import find_leader_index, read_metric, reload_config, restart_and_wait
 
 
-@known_issue
 def test_restart_beside_paused_peer_loses_reservations():
     options = "--allow-counterparty", "--signer-replicas", 2, "--coordinators", 5
     with create_two_signer_cluster(*options) as cluster:

@@ -136,7 +136,7 @@ mod tests {
         let longer_status = Bytes::from([&own_status[..], &[1, 2, 3, 4, 0, 0]].concat());
         for (status, expected) in [(own_status, true), (longer_status, false)] {
             let lists = collect_replica_tags(Instant::now(), &[(Duration::ZERO, status)]);
-            fanout.set_tags_of_peers(Instant::now(), lists);
+            fanout.set_tags_of_peers(Instant::now(), lists, false);
             assert_eq!(fanout.replicas().has_replicas_of_peers(), expected);
         }
     }

@@ -11,6 +11,7 @@ use std::time::Instant;
 use rustc_hash::FxHashMap;
 
 use super::nonce::ChildNonce;
+use super::replica::Replica;
 use super::replica_set::ReplicaSet;
 use crate::control::ChildId;
 use crate::machine::PeerId;
@@ -46,14 +47,18 @@ impl TagHistory {
         self.get_latest_id().map(get_replica_tag)
     }
 
-    pub(super) fn get_untagged_id(&self) -> Option<ReplicaId> {
-        self.untagged_id
+    pub(super) fn is_untagged(&self) -> bool {
+        self.untagged_id.is_some()
+    }
+
+    /// Returns whether a process with `tag` has answered at this address.
+    pub(super) fn has_met(&self, tag: ReplicaTag) -> bool {
+        self.replica_ids.iter().any(|replica_id| get_replica_tag(replica_id) == tag)
     }
 
     /// Returns whether a process with `tag` has answered at this address, which was not removed before `time`.
     pub(super) fn was_configured_with(&self, tag: ReplicaTag, time: Instant) -> bool {
-        self.removed_at.is_none_or(|removed_at| time <= removed_at)
-            && self.replica_ids.iter().any(|replica_id| get_replica_tag(replica_id) == tag)
+        self.removed_at.is_none_or(|removed_at| time <= removed_at) && self.has_met(tag)
     }
 
     fn get_latest_id(&self) -> Option<&ReplicaId> {
@@ -72,6 +77,14 @@ impl TagHistory {
                 get_replica_tag(earlier) == tag
                     && Some(get_installation_id(earlier)) == installation_id
             })
+    }
+}
+
+impl Replica {
+    /// Identifies the latest process, if it has no replica tags. Without an announcement only its epoch does.
+    pub(super) fn get_untagged_id(&self) -> Option<ReplicaId> {
+        let replica_id = self.tags.untagged_id?;
+        if replica_id == ReplicaId::default() { self.epoch } else { Some(replica_id) }
     }
 }
 

@@ -4,6 +4,10 @@
 //! peer, none of which may name a replica that could be the holder and that this node cannot ask. A peer whose
 //! status has expired may only be cut off, so its issuers stay unknown unless they have answered at an
 //! address that this node still had when that status arrived.
+//!
+//! A *silent* peer is one that the store counts, but that sends no status. It may have any replica, so only an
+//! issuer that this node has met is then known to be gone. Replicas without tags cannot be told by their nonces,
+//! and count if this node had those of every peer when the silence began.
 
 use std::time::{Duration, Instant};
 
@@ -27,6 +31,11 @@ pub(super) struct PeerTags {
     arrival_times: Vec<Instant>,
     /// The tags that only expired lists have had, each with the latest arrival of such a list.
     expired_tags: FxHashMap<ReplicaTag, Instant>,
+    /// Those of `expired_tags` that this node had no address for at their expiry.
+    lacked_tags: FxHashSet<ReplicaTag>,
+    has_silent_peer: bool,
+    /// Whether this node had every replica of its peers when last none of them was silent.
+    had_replicas_of_peers: bool,
     /// When the number of lists last changed, or `None` before the first list.
     changed_at: Option<Instant>,
     /// Whether the list of every peer that can send one has arrived.
@@ -34,7 +43,7 @@ pub(super) struct PeerTags {
 }
 
 impl PeerTags {
-    pub(super) fn set_lists(&mut self, now: Instant, lists: Vec<(Instant, FxHashSet<ReplicaTag>)>) {
+    fn set_lists(&mut self, now: Instant, lists: Vec<(Instant, FxHashSet<ReplicaTag>)>) {
         let (arrival_times, lists): (Vec<_>, Vec<_>) = lists.into_iter().unzip();
         if lists.len() != self.lists.len() {
             self.changed_at = Some(now);
@@ -59,6 +68,32 @@ impl PeerTags {
 }
 
 impl ReplicaSet {
+    /// Takes the latest list of each peer coordinator, with the time of its arrival.
+    pub(super) fn set_tags_of_peers(
+        &mut self,
+        now: Instant,
+        lists: Vec<(Instant, FxHashSet<ReplicaTag>)>,
+        has_silent_peer: bool,
+    ) {
+        let mut lacked_tags = std::mem::take(&mut self.peer_tags.lacked_tags);
+        if lists.len() < self.peer_tags.lists.len() && !self.has_listed_replicas() {
+            let own_tags = FxHashSet::from_iter(self.list_all_tags());
+            for (list, time) in self.peer_tags.lists.iter().zip(&self.peer_tags.arrival_times) {
+                let other_tags = list.difference(&own_tags);
+                lacked_tags.extend(other_tags.filter(|tag| !self.had_address_at(**tag, *time)));
+            }
+        }
+        self.peer_tags.set_lists(now, lists);
+        lacked_tags.retain(|tag| {
+            self.peer_tags.expired_tags.contains_key(tag) && !self.had_address_at(*tag, now)
+        });
+        (self.peer_tags.lacked_tags, self.peer_tags.has_silent_peer) =
+            (lacked_tags, has_silent_peer);
+        if !has_silent_peer {
+            self.peer_tags.had_replicas_of_peers = self.has_listed_replicas();
+        }
+    }
+
     /// Returns at most `max_count` tags for the peer coordinators. `max_count` must be at least 2.
     pub(crate) fn list_tags(&self, max_count: usize) -> Vec<ReplicaTag> {
         let mut tags = self.list_all_tags();
@@ -84,17 +119,33 @@ impl ReplicaSet {
                         .is_some_and(|own| list.contains(&own)))
         };
         let PeerTags { lists, expired_tags, is_complete, .. } = &self.peer_tags;
-        let had_address_at = |time: &Instant| {
-            self.list_peers().any(|peer| self[peer].tags.was_configured_with(tag, *time))
+        // A peer of 8f30687 lists no tags.
+        let lacks_list = self.peer_tags.has_silent_peer || lists.iter().any(FxHashSet::is_empty);
+        let is_identified = || {
+            self.list_peers().any(|peer| self[peer].tags.has_met(tag))
+                || self.peer_tags.had_replicas_of_peers
+                    && self.digest_untagged_replicas(child_id).is_some()
         };
         !self.has_peers
             || *is_complete
                 && lists.iter().all(excludes_issuer)
-                && expired_tags.get(&tag).is_none_or(had_address_at)
+                && expired_tags.get(&tag).is_none_or(|time| self.had_address_at(tag, *time))
+                && (!lacks_list || is_identified())
     }
 
-    /// Returns whether this node has every replica that a peer coordinator lists.
+    /// Returns whether this node has every replica that a peer coordinator lists, or listed before it stopped.
     pub(crate) fn has_replicas_of_peers(&self) -> bool {
+        let PeerTags { lacked_tags, has_silent_peer, had_replicas_of_peers, .. } = &self.peer_tags;
+        lacked_tags.is_empty()
+            && (!has_silent_peer || *had_replicas_of_peers)
+            && self.has_listed_replicas()
+    }
+
+    fn had_address_at(&self, tag: ReplicaTag, time: Instant) -> bool {
+        self.list_peers().any(|peer| self[peer].tags.was_configured_with(tag, time))
+    }
+
+    fn has_listed_replicas(&self) -> bool {
         let tags = self.list_all_tags();
         let (checksum, tags) = (compute_checksum(&tags), FxHashSet::from_iter(tags));
         self.peer_tags.lists.iter().all(|list| match list.contains(&TRUNCATION_MARKER) {
@@ -109,11 +160,9 @@ impl ReplicaSet {
         let mut tags = Vec::new();
         for child_id in (0..self.count_children()).map(ChildId) {
             let histories = self.get_peers(child_id).iter().map(|peer| &self[*peer].tags);
-            tags.extend(histories.filter(|history| history.get_untagged_id().is_none()).map(
-                |history| {
-                    history.get_latest_tag().unwrap_or_else(|| self.compute_wildcard(child_id))
-                },
-            ));
+            tags.extend(histories.filter(|history| !history.is_untagged()).map(|history| {
+                history.get_latest_tag().unwrap_or_else(|| self.compute_wildcard(child_id))
+            }));
             if let Some(digest) = self.digest_untagged_replicas(child_id) {
                 tags.extend([self.compute_untagged_marker(child_id), digest]);
             }
@@ -124,7 +173,7 @@ impl ReplicaSet {
     /// Returns a digest of the processes of `child_id` without replica tags, in any order, if it has one.
     fn digest_untagged_replicas(&self, child_id: ChildId) -> Option<ReplicaTag> {
         let peers = self.get_peers(child_id).iter();
-        let mut ids = Vec::from_iter(peers.filter_map(|peer| self[*peer].tags.get_untagged_id()));
+        let mut ids = Vec::from_iter(peers.filter_map(|peer| self[*peer].get_untagged_id()));
         ids.sort_unstable();
         (!ids.is_empty()).then(|| {
             self.compute_child_tag("nestsig/untagged-replicas", child_id, ids.as_flattened())

@@ -6,6 +6,7 @@
 //!
 //! Locks and notifications reach the whole database, so a sender's ID names its schema.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -13,7 +14,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_postgres::{AsyncMessage, Client};
 
 use super::ConnectError;
@@ -39,12 +42,16 @@ const SELECT_SCHEMA: &str =
 const SCHEMA_MARKER: [u8; 3] = *b"sch";
 /// A coordinator whose own status has not come back for this long would miss those of others too.
 const MAX_ECHO_AGE: Duration = Duration::from_secs(1);
+/// How often the locks are read while a sender is silent.
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct StatusChannel {
     pub(super) exchange: StatusExchange,
     random_bytes: [u8; 3],
     own_id: AtomicU64,
     has_known_peer: AtomicBool,
+    /// The senders, including this one, that held a lock at the latest read or have notified since.
+    connected_ids: Mutex<BTreeSet<u64>>,
     /// Whether the peers have been told of this coordinator, or the error of the latest attempt.
     join_result: watch::Sender<Option<Result<(), ConnectError>>>,
 }
@@ -56,6 +63,7 @@ impl StatusChannel {
             random_bytes: rand::random(),
             own_id: AtomicU64::default(),
             has_known_peer: AtomicBool::default(),
+            connected_ids: Mutex::default(),
             join_result: watch::Sender::default(),
         }
     }
@@ -67,8 +75,13 @@ impl StatusChannel {
         let is_listening = echo.is_some_and(|echo| echo.age < MAX_ECHO_AGE);
         PeerView {
             has_peers: !is_listening || self.has_known_peer.load(Ordering::Relaxed),
+            has_silent_peer: !is_listening || self.has_silent_sender(),
             statuses,
         }
+    }
+
+    fn has_silent_sender(&self) -> bool {
+        self.exchange.has_silent_peer(self.connected_ids.lock().iter())
     }
 
     /// Returns this coordinator's ID in the schema `schema_oid`.
@@ -85,6 +98,7 @@ impl StatusChannel {
         let schema_prefix = &own_id[..own_id.len() - self.random_bytes.len()];
         if sender_id.starts_with(schema_prefix) || !sender_id.starts_with(&SCHEMA_MARKER) {
             self.has_known_peer.fetch_or(sender_id != own_id, Ordering::Relaxed);
+            self.connected_ids.lock().insert(u64::from_be_bytes(sender_id));
             if !payload.is_empty() {
                 self.exchange
                     .receive_status(u64::from_be_bytes(sender_id), payload.to_vec().into());
@@ -109,14 +123,23 @@ impl StatusChannel {
         let own_id = self.set_schema(client.query_one(SELECT_SCHEMA, &[]).await?.try_get(0)?);
         client.batch_execute(START_LISTENING).await?;
         client.execute(LOCK_ID, &[&own_id.cast_signed()]).await?;
-        for row in client.query(SELECT_LOCKED_IDS, &[]).await? {
-            let sender_id = row.try_get::<_, i64>(0)?.to_be_bytes();
-            if sender_id.starts_with(&SCHEMA_MARKER) {
-                self.receive_status(sender_id, &[]);
-            }
-        }
+        self.read_locks(client).await?;
         client.execute(SEND_STATUS, &[&format!("{own_id:016x}")]).await?;
         Ok(own_id)
+    }
+
+    /// Notes the senders that hold a lock, and forgets those that have lost theirs.
+    async fn read_locks(&self, client: &Client) -> Result<(), ConnectError> {
+        let mut disconnected_ids = self.connected_ids.lock().clone();
+        for row in client.query(SELECT_LOCKED_IDS, &[]).await? {
+            let sender_id = row.try_get::<_, i64>(0)?.cast_unsigned();
+            disconnected_ids.remove(&sender_id);
+            if sender_id.to_be_bytes().starts_with(&SCHEMA_MARKER) {
+                self.receive_status(sender_id.to_be_bytes(), &[]);
+            }
+        }
+        self.connected_ids.lock().retain(|id| !disconnected_ids.contains(id));
+        Ok(())
     }
 
     /// Returns a task that connects once a status is published, and again after each error.
@@ -157,7 +180,12 @@ impl StatusChannel {
             let own_id = apply_timeout(self.announce_sender(&client)).await?;
             self.join_result.send_replace(Some(Ok(())));
             let statement = apply_timeout(async { Ok(client.prepare(SEND_STATUS).await?) }).await?;
+            let mut locks_read_at = Instant::now();
             loop {
+                if locks_read_at.elapsed() >= LOCK_POLL_INTERVAL && self.has_silent_sender() {
+                    apply_timeout(self.read_locks(&client)).await?;
+                    locks_read_at = Instant::now();
+                }
                 // It cannot fail, because `self` holds the sender.
                 let _ = own_status.changed().await;
                 let payload = hex::encode(&*own_status.borrow_and_update());

@@ -120,6 +120,26 @@ async fn stores_that_have_joined_count_each_other_without_a_status() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn store_without_a_status_is_a_silent_peer_until_it_disconnects() {
+    let server = start_server_with_store().await;
+    let (silent_store, store) = (connect_store(&server).await, connect_store(&server).await);
+    silent_store.join_peers().await.unwrap();
+    store.join_peers().await.unwrap();
+    wait_until("the status has arrived", async || {
+        store.publish_status("status".into()).unwrap();
+        !silent_store.get_peer_view().statuses.is_empty()
+    })
+    .await;
+    assert!(store.get_peer_view().has_silent_peer);
+    silent_store.shutdown().await;
+    wait_until("the peer no longer counts", async || {
+        store.publish_status("status".into()).unwrap();
+        !store.get_peer_view().has_silent_peer
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stores_that_share_a_database_agree() {
     let server = start_server_with_store().await;
     server.execute_sql("ALTER ROLE nestsig SET default_transaction_isolation = serializable");
