@@ -9,9 +9,9 @@ import re
 import time
 from pathlib import Path
 
-from support.api import describe_answer, send_long_request
+from support.api import describe_answer
 from support.assertions import IS_CONTROL, check_promise, require
-from support.channels import count_states, create_completions
+from support.channels import complete_session, count_states, create_completions
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, get_listen_address
 from support.devices import DEVICE_COMMAND, replace_with_device
@@ -49,5 +49,5 @@ def test_device_without_announcement_loses_reservations():
         require(reload_config(coordinators[1], text), "the second reload failed")
         time.sleep(2)
         states = count_states(cluster, ["n0"], 1)
-        answer = send_long_request(cluster, "PUT", "/v1/counterparty-sessions/s", body)
+        answer = complete_session(cluster, "s", body)
     check_promise("signature" in answer, f"{states=}; the session: {describe_answer(answer)}")

@@ -6,9 +6,9 @@ Expected: the repeats return the signatures. With `--control`, the coordinator k
 
 import pytest
 
-from support.api import count_answers, get_error_code, send_long_request
+from support.api import count_answers
 from support.assertions import IS_CONTROL, check_promise, require
-from support.channels import create_completions
+from support.channels import complete_session, create_completions
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread, wait_until
 from support.link_proxy import LinkProxy
@@ -25,35 +25,24 @@ def test_killed_coordinator_loses_sent_attempts(coordinator_count: int) -> None:
         link = proxy.route_child(coordinator, get_process(cluster, "outer"))
         restart_and_wait(cluster, coordinator)
         cluster.wait_until_signing("t")
-        requests = [
-            ("PUT", f"/v1/counterparty-sessions/s{index}", body)
-            for index, body in enumerate(
-                create_completions(cluster, SESSION_COUNT, timeout_ms=4000)
-            )
-        ]
+        bodies = create_completions(cluster, SESSION_COUNT, timeout_ms=4000)
 
         def has_signed() -> bool:
             signer = get_process(cluster, "a")
             return read_metric(signer, r'nestsig_issued_nonces.*kind="reserved"') < SESSION_COUNT
 
         proxy.set_mode([link], "pass", 150)
-        for request in requests:
-            start_thread(cluster.send_request, *request)
+        for index, body in enumerate(bodies):
+            start_thread(cluster.send_request, "PUT", f"/v1/counterparty-sessions/s{index}", body)
         require(wait_until(has_signed, 10), "no attempt was sent")
         if not IS_CONTROL:
             restart_and_wait(cluster, coordinator)
         proxy.set_mode([link], "pass")
         cluster.wait_until_signing("t")
 
-        def repeat_until_final(request):
-            def send_repeat():
-                return send_long_request(cluster, *request, coordinator_count - 1)
-
-            wait_until(
-                lambda: get_error_code(send_repeat()) not in ("outcome_unknown", "overloaded"), 30
-            )
-            return send_repeat()
-
-        joins = [start_thread(repeat_until_final, request) for request in requests]
+        joins = [
+            start_thread(complete_session, cluster, f"s{index}", body, coordinator_count - 1)
+            for index, body in enumerate(bodies)
+        ]
         answers = count_answers(join() for join in joins)
     check_promise(answers == {"signed": SESSION_COUNT}, f"{answers=}")

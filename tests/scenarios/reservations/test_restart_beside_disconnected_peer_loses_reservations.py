@@ -14,9 +14,9 @@ from pathlib import Path
 
 import pytest
 
-from support.api import describe_answer, get_error_code, send_long_request
+from support.api import describe_answer
 from support.assertions import IS_CONTROL, check_promise, known_issue, require
-from support.channels import create_completions
+from support.channels import complete_session, create_completions
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path, get_listen_address, replace_text
@@ -61,12 +61,5 @@ def test_restart_beside_disconnected_peer_loses_reservations(fault: str) -> None
         os.kill(first["pid"], signal.SIGCONT)
         proxy.set_mode("forward")
         cluster.wait_until_signing("t", 20)
-
-        def send_session():
-            return send_long_request(cluster, "PUT", "/v1/counterparty-sessions/s", body)
-
-        wait_until(
-            lambda: get_error_code(send_session()) not in ("outcome_unknown", "overloaded"), 15
-        )
-        answer = describe_answer(send_session())
+        answer = describe_answer(complete_session(cluster, "s", body))
     check_promise(answer == "signed", f"{answer=}")

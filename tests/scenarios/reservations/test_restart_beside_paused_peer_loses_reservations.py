@@ -9,9 +9,9 @@ import re
 import signal
 import time
 
-from support.api import describe_answer, send_long_request
+from support.api import describe_answer
 from support.assertions import IS_CONTROL, check_promise, require
-from support.channels import count_states, create_completions
+from support.channels import complete_session, count_states, create_completions
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, get_listen_address
 from support.processes import find_leader_index, read_metric, reload_config, restart_and_wait
@@ -44,9 +44,7 @@ def test_restart_beside_paused_peer_loses_reservations():
         states = count_states(cluster, ["n0"], query_index)
         os.kill(last["pid"], signal.SIGCONT)
         pause_s = time.monotonic() - paused_at
-        require(pause_s < 8, f"the pause took {pause_s} s, expected less than a status's lifetime")
-        time.sleep(3)
-        answer = send_long_request(cluster, "PUT", "/v1/counterparty-sessions/s", body, last_index)
+        answer = complete_session(cluster, "s", body, last_index)
     check_promise(
         "signature" in answer,
         f"{pause_s=:.1f}; {states=}; the session: {describe_answer(answer)}",

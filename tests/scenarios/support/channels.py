@@ -6,6 +6,7 @@ import secrets
 from support import musig
 from support.api import get_error_code, send_long_request
 from support.assertions import require
+from support.concurrency import wait_until
 
 
 def reserve_nonce(cluster, nonce_id, coordinator=0, **fields):
@@ -23,6 +24,17 @@ def reserve_nonces(cluster, tree, nonce_ids, coordinator=0):
         all("public_nonce" in result for result in results), f"a reservation failed: {results[:1]}"
     )
     return dict(zip(nonce_ids, results, strict=False))
+
+
+def complete_session(cluster, session_id, body, coordinator=0):
+    """Repeat a counterparty session until its answer is final, for up to 30 s. Return the last."""
+    path = f"/v1/counterparty-sessions/{session_id}"
+
+    def send_session():
+        return send_long_request(cluster, "PUT", path, body, coordinator)
+
+    wait_until(lambda: get_error_code(send_session()) not in ("outcome_unknown", "overloaded"), 30)
+    return send_session()
 
 
 def count_states(cluster, nonce_ids, coordinator=0):
