@@ -9,8 +9,8 @@
 **Cause** A peer without a status counted as having no replicas. So did a peer of 8f30687, and a status of up to 10 s ago counted as current.
 
 **Fix** The store reports whether a coordinator that it counts has sent no status for 1 s: a member of a replicated store, or the holder of an advisory lock in
-PostgreSQL. Such a peer may have any replica. A coordinator then concludes a loss only for an issuer that it has met itself. A peer of 8f30687 has the same effect.
-Nonces of replicas without tags name no issuer, so there the coordinator must have had all of its peers' replicas when the silence began.
+PostgreSQL. Such a peer may have any replica. A coordinator then concludes a loss only for an issuer that it has met itself, at an address that it still has. A peer of 8f30687 has the same effect.
+Nonces of replicas without tags name no issuer, so there the coordinator must have had all of its peers' replicas when the silence began, and have removed none.
 
 Rejected: waiting 10 s after a start, which a longer pause defeats; and requiring every peer for every loss, with which one dead member hides every reboot.
 
@@ -19,7 +19,7 @@ their site is destroyed. The restarted coordinator has no address of either, and
 The first execution needs `unknown`. The second needs `lost`, as after the removal of a replica or a reboot of all machines.
 Telling them apart takes a stored membership, and a command with which the operator removes a coordinator.
 
-**Cost** While a peer is silent, a coordinator answers `unknown` for a reservation whose holder stopped before that coordinator's own start. On PostgreSQL it reads
+**Cost** While a peer is silent, a coordinator answers `unknown` for a reservation whose holder stopped before that coordinator's own start, or was removed from its `addresses`. On PostgreSQL it reads
 `pg_locks` twice a second meanwhile.
 
 **Tests** Both scenarios, and `store_without_a_status_is_a_silent_peer_until_it_disconnects`. The case `disconnection` is expected to fail.

@@ -52,13 +52,13 @@ impl TagHistory {
     }
 
     /// Returns whether a process with `tag` has answered at this address.
-    pub(super) fn has_met(&self, tag: ReplicaTag) -> bool {
+    pub(super) fn contains_tag(&self, tag: ReplicaTag) -> bool {
         self.replica_ids.iter().any(|replica_id| get_replica_tag(replica_id) == tag)
     }
 
     /// Returns whether a process with `tag` has answered at this address, which was not removed before `time`.
     pub(super) fn was_configured_with(&self, tag: ReplicaTag, time: Instant) -> bool {
-        self.removed_at.is_none_or(|removed_at| time <= removed_at) && self.has_met(tag)
+        self.removed_at.is_none_or(|removed_at| time <= removed_at) && self.contains_tag(tag)
     }
 
     fn get_latest_id(&self) -> Option<&ReplicaId> {

@@ -6,8 +6,8 @@
 //! address that this node still had when that status arrived.
 //!
 //! A *silent* peer is one that the store counts, but that sends no status. It may have any replica, so only an
-//! issuer that this node has met is then known to be gone. Replicas without tags cannot be told by their nonces,
-//! and count if this node had those of every peer when the silence began.
+//! issuer that has answered at an address that this node still has is then known to be gone. Nonces name no issuer
+//! without tags. Those count if this node had every peer's replicas when the silence began, and has removed none.
 
 use std::time::{Duration, Instant};
 
@@ -34,7 +34,7 @@ pub(super) struct PeerTags {
     /// Those of `expired_tags` that this node had no address for at their expiry.
     lacked_tags: FxHashSet<ReplicaTag>,
     has_silent_peer: bool,
-    /// Whether this node had every replica of its peers when last none of them was silent.
+    /// Whether this node had every replica of its peers when last none of them was silent, and still has them.
     had_replicas_of_peers: bool,
     /// When the number of lists last changed, or `None` before the first list.
     changed_at: Option<Instant>,
@@ -61,6 +61,11 @@ impl PeerTags {
         self.update_completeness(now);
     }
 
+    /// Notes that this node has removed an address, which a silent peer may still have.
+    pub(super) fn record_removal(&mut self) {
+        self.had_replicas_of_peers = false;
+    }
+
     pub(super) fn update_completeness(&mut self, now: Instant) {
         self.is_complete =
             self.changed_at.is_some_and(|time| now >= time + STATUS_COLLECTION_DURATION);
@@ -85,7 +90,7 @@ impl ReplicaSet {
         }
         self.peer_tags.set_lists(now, lists);
         lacked_tags.retain(|tag| {
-            self.peer_tags.expired_tags.contains_key(tag) && !self.had_address_at(*tag, now)
+            self.peer_tags.expired_tags.contains_key(tag) && !self.has_address_of(*tag)
         });
         (self.peer_tags.lacked_tags, self.peer_tags.has_silent_peer) =
             (lacked_tags, has_silent_peer);
@@ -122,7 +127,7 @@ impl ReplicaSet {
         // A peer of 8f30687 lists no tags.
         let lacks_list = self.peer_tags.has_silent_peer || lists.iter().any(FxHashSet::is_empty);
         let is_identified = || {
-            self.list_peers().any(|peer| self[peer].tags.has_met(tag))
+            self.has_address_of(tag)
                 || self.peer_tags.had_replicas_of_peers
                     && self.digest_untagged_replicas(child_id).is_some()
         };
@@ -139,6 +144,10 @@ impl ReplicaSet {
         lacked_tags.is_empty()
             && (!has_silent_peer || *had_replicas_of_peers)
             && self.has_listed_replicas()
+    }
+
+    fn has_address_of(&self, tag: ReplicaTag) -> bool {
+        self.list_configured_peers().any(|peer| self[peer].tags.contains_tag(tag))
     }
 
     fn had_address_at(&self, tag: ReplicaTag, time: Instant) -> bool {
