@@ -124,7 +124,7 @@ impl SnapshotGuard {
     }
 
     /// Returns the current generation.
-    pub(crate) fn check_generation(&self) -> u64 {
+    pub fn check_generation(&self) -> u64 {
         let known_id = self.process_id.load(SeqCst);
         if known_id != 0
             && (known_id != std::process::id()

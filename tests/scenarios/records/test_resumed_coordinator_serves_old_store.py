@@ -12,14 +12,13 @@ import time
 from pathlib import Path
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload
 from support.concurrency import wait_until
 from support.processes import restart_with, stop_process
 
 
-@known_issue
 def test_resumed_coordinator_serves_old_store() -> None:
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
