@@ -34,6 +34,12 @@ pub const CAPABILITY_CHECKS: &[(Capabilities, &[Check])] = &[
         },
     ),
     (
+        Capabilities::EXCHANGES,
+        list_checks! {
+            "shows an exchange and earlier bookmarks to each other's links" => check_exchanges,
+        },
+    ),
+    (
         Capabilities::HINTS,
         list_checks! {
             "signs correctly with a right or a wrong hint" => check_hints,
@@ -110,6 +116,23 @@ async fn check_repeat_scope(device: &Device) -> Result<()> {
         ensure!(
             !other.has_unread_reply(request_id),
             "expected no reply for request ID {request_id}"
+        );
+    }
+    Ok(())
+}
+
+async fn check_exchanges(device: &Device) -> Result<()> {
+    let [first, kept, second] =
+        [1, 1, 2].map(|issuer| Bookmark { issuer: [issuer; 16], payload: rand::random() });
+    let mut links = [ChildLink::open(device).await?, ChildLink::open(device).await?];
+    links[0].send_records([ParentRecord::Exchange(first), ParentRecord::Bookmark(kept)]);
+    links[0].query_progress(0).await?;
+    links[1].send_records([ParentRecord::Exchange(second)]);
+    for (index, expected, description) in [(1, kept, "a kept"), (0, second, "another link's")] {
+        links[index].query_progress(0).await?;
+        ensure!(
+            links[index].has_unread_record(&ChildRecord::Bookmark(expected)),
+            "expected {description} bookmark before the reply to a query"
         );
     }
     Ok(())

@@ -163,6 +163,11 @@ impl ChildLink {
         self.unread_records.iter().any(|record| describe_record(record).1 == Some(request_id))
     }
 
+    /// Returns whether `record` has arrived and is still unread.
+    pub(crate) fn has_unread_record(&self, record: &ChildRecord) -> bool {
+        self.unread_records.contains(record)
+    }
+
     /// Returns a header with new request and attempt IDs.
     pub fn create_header(&mut self, tree: &SyntheticTree) -> RequestHeader {
         self.request_count += 1;

@@ -12,6 +12,7 @@ use nestsig_node::coordinator::{
 };
 use nestsig_node::machine::{Action, Event, PeerId, StateMachine};
 use nestsig_node::report::AuditSecretKey;
+use nestsig_node::wire::progress::PROGRESS_QUERY_FLAG;
 use nestsig_node::wire::{
     Announcement, Bookmark, Capabilities, ChildRecord, NonceState, ParentRecord, decode_frame,
     encode_frame,
@@ -123,9 +124,10 @@ impl Fixture {
         self.coordinator.get_bookmark_relay().publish_bookmark(index, BOOKMARK);
         self.deliver_events([]);
         self.sent_records.windows(2).find_map(|records| match records {
-            [ParentRecord::Bookmark(_), ParentRecord::Query { request_id, .. }] => {
-                Some(*request_id)
-            }
+            [
+                ParentRecord::Bookmark(_) | ParentRecord::Exchange(_),
+                ParentRecord::Query { request_id, .. },
+            ] => Some(*request_id),
             _ => None,
         })
     }
@@ -142,8 +144,31 @@ impl Fixture {
     fn count_sent_bookmarks(&self) -> usize {
         self.sent_records
             .iter()
-            .filter(|record| matches!(record, ParentRecord::Bookmark(_)))
+            .filter(|record| {
+                matches!(record, ParentRecord::Bookmark(_) | ParentRecord::Exchange(_))
+            })
             .count()
+    }
+
+    fn count_sent_exchanges(&self) -> usize {
+        self.sent_records
+            .iter()
+            .filter(|record| matches!(record, ParentRecord::Exchange(_)))
+            .count()
+    }
+
+    /// Delivers `bookmarks` and the reply to `request_id` on link `index`, and returns the events.
+    fn send_reply(
+        &mut self,
+        index: usize,
+        bookmarks: &[Bookmark],
+        request_id: u64,
+    ) -> Vec<BookmarkEvent> {
+        let reply = ChildRecord::NonceState { request_id, state: NonceState::Lost };
+        let frame =
+            encode_frame(bookmarks.iter().copied().map(ChildRecord::Bookmark).chain([reply]));
+        self.deliver_events([Event::OutboundFrame { peer: self.links[index].0, frame }]);
+        self.events.try_iter().collect()
     }
 
     fn collect_again(&mut self, collection_index: u64) {
@@ -229,4 +254,59 @@ fn idle_replicas_that_confirm_nothing_are_found_silent() {
     assert_eq!(fixture.advance_time(400), []);
     let expected = BookmarkEvent::HoldersChanged { has_holders: Some(true), is_reachable: false };
     assert_eq!(fixture.advance_time(400), [expected]);
+}
+
+#[test]
+fn first_bookmark_after_a_collection_is_an_exchange_that_every_answering_replica_confirms() {
+    use BookmarkEvent::{Confirmed, Exchanged};
+    let mut fixture = Fixture::new();
+    (0..3).for_each(|index| _ = fixture.open_link(index, None));
+    for (index, expected_count) in [(1, 3), (2, 0), (3, 3)] {
+        if index == 3 {
+            fixture.collect_again(1);
+            // The third replica does not answer this collection.
+            (4..6).for_each(|link_index| _ = fixture.open_link(link_index, None));
+        }
+        let query_id = fixture.request_confirmation(index).unwrap();
+        assert_eq!(fixture.count_sent_exchanges(), expected_count);
+        let awaited_count = [3, 1, 2][index as usize - 1];
+        for link_index in 1..awaited_count {
+            assert_eq!(fixture.send_reply(link_index, &[], query_id), []);
+        }
+        let expected = [Exchanged(vec![RESTORED_BOOKMARK]), Confirmed(index)];
+        assert_eq!(fixture.send_reply(0, &[RESTORED_BOOKMARK], query_id), expected);
+    }
+}
+
+#[test]
+fn replica_that_ignores_the_exchange_delays_confirmations_by_at_most_1_s() {
+    for answers_heartbeats in [false, true] {
+        let mut fixture = Fixture::new();
+        (0..2).for_each(|index| _ = fixture.open_link(index, None));
+        let query_id = fixture.request_confirmation(1).unwrap();
+        let step_count = (1..=20).find(|_| {
+            let mut events = fixture.send_reply(0, &[], query_id);
+            if answers_heartbeats {
+                events.extend(fixture.send_reply(1, &[], PROGRESS_QUERY_FLAG));
+            }
+            events.extend(fixture.advance_time(50));
+            events.contains(&BookmarkEvent::Confirmed(1))
+        });
+        assert_eq!(step_count.unwrap() == 20, answers_heartbeats, "{step_count:?}");
+    }
+}
+
+#[test]
+fn bookmark_without_an_exchange_or_beyond_the_rate_limit_closes_the_link() {
+    let mut fixture = Fixture::new();
+    (0..2).for_each(|index| _ = fixture.open_link(index, None));
+    fixture.send_reply(0, &[BOOKMARK], PROGRESS_QUERY_FLAG);
+    let query_id = fixture.request_confirmation(1).unwrap();
+    for _ in 0..2 {
+        fixture.now += Duration::from_secs(1);
+        fixture.send_reply(1, &[BOOKMARK; 64], query_id);
+    }
+    assert_eq!(fixture.closed_peers, [fixture.links[0].0]);
+    fixture.send_reply(1, &[BOOKMARK], query_id);
+    assert_eq!(fixture.closed_peers, [0, 1].map(|index| fixture.links[index].0));
 }

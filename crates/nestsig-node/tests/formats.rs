@@ -86,6 +86,7 @@ fn parent_records_match_their_snapshots() {
     assert_link_record(Cancel { attempt_id }, "07 aa*16");
     assert_link_record(Repeat { request_id }, "08 0000000000000102");
     assert_link_record(Bookmark(BOOKMARK), "09 11*16 22*96");
+    assert_link_record(ParentRecord::Exchange(BOOKMARK), "0f 11*16 22*96");
 
     let counterparty = Counterparty {
         key: PublicKey::from_uncompressed(&parse_array(G)).unwrap(),

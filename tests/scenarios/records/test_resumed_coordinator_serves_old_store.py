@@ -12,19 +12,19 @@ import time
 from pathlib import Path
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, require
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload
 from support.concurrency import wait_until
 from support.processes import restart_with, stop_process
 
 
-def test_resumed_coordinator_serves_old_store() -> None:
+def check_resumption(preload_name):
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         pid_path = Path(cluster.directory.name) / "snapshot.pid"
         environment = {
-            "LD_PRELOAD": str(compile_preload("memory_snapshot")),
+            "LD_PRELOAD": str(compile_preload(preload_name)),
             "WORKLOAD_SNAPSHOT_PID": str(pid_path),
         }
         restart_with(cluster, coordinator, subprocess.DEVNULL, environment=environment)
@@ -63,3 +63,12 @@ def test_resumed_coordinator_serves_old_store() -> None:
         payment != "not_found" and revoked != "signed",
         f"the confirmed session answers {payment}, and the erased one {revoked}",
     )
+
+
+def test_resumed_coordinator_serves_old_store() -> None:
+    check_resumption("memory_snapshot")
+
+
+@known_issue
+def test_coordinator_restored_with_its_clocks_serves_old_store() -> None:
+    check_resumption("machine_snapshot")

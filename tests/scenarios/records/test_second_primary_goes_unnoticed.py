@@ -9,6 +9,7 @@ import time
 from support.api import count_signatures, sign_sessions
 from support.assertions import IS_CONTROL, check_promise, known_issue, require
 from support.concurrency import wait_until
+from support.link_proxy import LinkProxy
 from support.postgres import (
     execute_sql,
     start_cluster,
@@ -16,7 +17,7 @@ from support.postgres import (
     start_server,
     stop_postgres,
 )
-from support.processes import is_ready
+from support.processes import get_process, is_ready
 from support.tcp_proxy import TcpProxy
 
 NO_STANDBYS = "synchronous_standby_names = ''"
@@ -50,7 +51,6 @@ def check_single_signature(cluster):
     )
 
 
-@known_issue
 def test_two_promoted_standbys_are_both_accepted() -> None:
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         settings = "synchronous_standby_names = 'FIRST 2 (east, west)'"
@@ -76,13 +76,22 @@ def test_two_promoted_standbys_are_both_accepted() -> None:
         check_single_signature(cluster)
 
 
-@known_issue
-def test_copy_without_new_timeline_is_second_primary() -> None:
-    with start_cluster("--coordinators", 2) as (cluster, root, stack):
+def check_copy_without_new_timeline(separates_sites):
+    options = ["--signer-replicas", 2] if separates_sites else []
+    with start_cluster("--coordinators", 2, *options) as (cluster, root, stack):
         primary_port, _ = start_server(cluster, stack, root / "primary")
         route = TcpProxy(primary_port)
+        if separates_sites:
+            proxy = LinkProxy(cluster)
+            remote_links = [
+                proxy.route_child(coordinator, get_process(cluster, name, 1 - site))
+                for site, coordinator in enumerate(cluster.find_processes("coordinator"))
+                for name in "ab"
+            ]
         start_on_new_store(cluster, [[primary_port], [route.port]])
         cluster.wait_until_signing("t")
+        if separates_sites:
+            proxy.set_mode(remote_links, "refuse")
         standby_port, standby = start_server(cluster, stack, root / "copy", primary_port)
         wait_for_replay(primary_port, standby_port)
         stop_postgres(standby)
@@ -94,7 +103,16 @@ def test_copy_without_new_timeline_is_second_primary() -> None:
         check_single_signature(cluster)
 
 
+def test_copy_without_new_timeline_is_second_primary() -> None:
+    check_copy_without_new_timeline(separates_sites=False)
+
+
 @known_issue
+def test_second_primary_of_separated_site_goes_unnoticed() -> None:
+    """Each coordinator reaches only its own replica of each signer."""
+    check_copy_without_new_timeline(separates_sites=True)
+
+
 def test_cascading_standby_passes_as_synchronous_namesake() -> None:
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         primary_port, _ = start_server(

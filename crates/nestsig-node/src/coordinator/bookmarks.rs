@@ -1,23 +1,33 @@
 //! Carries bookmarks between the children and the driver, which checks the store against them.
+//!
+//! Two coordinators can come to use different copies of one store only if one of them starts a collection.
+//! Its next bookmark, which the other copy lacks, is an exchange, and no bookmark counts as confirmed until
+//! every responsive replica has confirmed that. Whichever replica confirms a bookmark of the other
+//! coordinator has therefore shown it to this one, or has shown the exchange to that one.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::trees::Trees;
 use crate::fanout::{
-    BookmarkCollection, Fanout, ReplicaSet, find_confirmed_index, is_replica_reachable,
+    BookmarkCollection, Fanout, ReplicaSet, find_confirmed_index, is_exchange_pending,
+    is_replica_reachable,
 };
 use crate::machine::{Action, Event, PeerId, StateMachine};
 use crate::wire::Bookmark;
 
 /// A bookmark that is unconfirmed for at most this long starts the heartbeats of idle replicas.
 const CONFIRMATION_CHECK_DELAY: Duration = Duration::from_millis(100);
+/// How long confirmations wait for a replica that answers heartbeats, but not the exchange.
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the driver learns from the children.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum BookmarkEvent {
     /// A link to this replica returned these bookmarks. They precede every store operation that depends on it.
     Returned(PeerId, Vec<Bookmark>),
+    /// An open link delivered these bookmarks. They precede its later confirmations.
+    Exchanged(Vec<Bookmark>),
     /// The state of the replicas that keep bookmarks has changed.
     HoldersChanged {
         /// Whether there are any, or `None` if only one that has never answered might be one.
@@ -61,6 +71,11 @@ pub struct BookmarkRelay {
     confirmed_index: u64,
     collection: BookmarkCollection,
     collection_index: u64,
+    /// The bookmarks from this index on follow the current collection.
+    min_exchange_index: u64,
+    has_sent_exchange: bool,
+    /// Set while confirmations wait for that exchange.
+    exchange_deadline: Option<Instant>,
     /// Whether the current collection has returned `latest`.
     has_current_replica: bool,
     reported_progress: CollectionProgress,
@@ -86,7 +101,9 @@ impl BookmarkRelay {
     pub fn collect_again(&mut self, collection_index: u64) {
         self.collection.restart_collection();
         self.collection_index = collection_index;
-        (self.has_current_replica, self.reported_progress) = Default::default();
+        self.min_exchange_index = self.latest.map_or(0, |(index, _)| index + 1);
+        (self.has_current_replica, self.has_sent_exchange, self.reported_progress) =
+            Default::default();
     }
 
     /// Consumes the event of a link that only collects bookmarks, and returns any other.
@@ -95,7 +112,7 @@ impl BookmarkRelay {
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        self.confirmation_check_at
+        self.confirmation_check_at.into_iter().chain(self.exchange_deadline).min()
     }
 
     /// Returns whether a confirmation is late, so that idle replicas need heartbeats.
@@ -119,6 +136,7 @@ impl BookmarkRelay {
             self.keeps_bookmarks.insert(answer.peer, answer.keeps_bookmarks);
             listener(BookmarkEvent::Returned(answer.peer, answer.bookmarks));
         }
+        fanout.take_exchanged_bookmarks().map(BookmarkEvent::Exchanged).for_each(&mut listener);
         self.send_bookmark(now, fanout);
         let replicas = fanout.replicas();
         for answer in self.collection.advance_links(replicas, actions) {
@@ -138,8 +156,13 @@ impl BookmarkRelay {
         if std::mem::replace(&mut self.reported_progress, progress) != progress {
             listener(BookmarkEvent::Collected(self.collection_index, progress));
         }
+        let is_awaited =
+            |peer| is_exchange_pending(replicas, peer) && is_replica_reachable(replicas, peer);
+        self.exchange_deadline.take_if(|deadline| {
+            *deadline <= now || !self.collection.list_answered_peers().any(is_awaited)
+        });
         let confirmed_index = find_confirmed_index(replicas);
-        if confirmed_index > self.confirmed_index {
+        if confirmed_index > self.confirmed_index && self.exchange_deadline.is_none() {
             self.confirmed_index = confirmed_index;
             listener(BookmarkEvent::Confirmed(confirmed_index));
         }
@@ -149,7 +172,11 @@ impl BookmarkRelay {
     fn send_bookmark<T>(&mut self, now: Instant, fanout: &mut Fanout<T>) {
         let Some(latest @ (index, _)) = self.latest else { return };
         if std::mem::take(&mut self.is_latest_unsent) {
-            fanout.send_bookmark(now, latest);
+            fanout.send_bookmark(now, latest, self.min_exchange_index);
+            if index >= self.min_exchange_index && !self.has_sent_exchange {
+                (self.has_sent_exchange, self.exchange_deadline) =
+                    (true, Some(now + EXCHANGE_TIMEOUT));
+            }
             self.confirmation_check_at.get_or_insert(now + CONFIRMATION_CHECK_DELAY);
         }
         if self.confirmation_check_at.take_if(|due_at| *due_at <= now).is_some() {

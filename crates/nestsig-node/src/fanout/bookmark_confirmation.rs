@@ -3,21 +3,28 @@
 //! A bookmark has no reply, but a link is ordered: the reply to a later query confirms it. Bookmarks
 //! have indexes that start at 1 and grow. Every connected replica is sent each one before any can confirm
 //! it, since the fastest replicas may fail together with the coordinator.
+//!
+//! An [exchange](ParentRecord::Exchange) is a bookmark that its replica orders among those of the other
+//! coordinators: the earlier ones precede its confirmation, and it precedes the confirmations of later ones.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::ReplicaSet;
 use super::replica::Replica;
 use crate::control::liveness::{HEARTBEAT_INTERVAL, SILENT_TICK_COUNT};
 use crate::machine::PeerId;
 use crate::wire::progress::{PROGRESS_QUERY_FLAG, encode_progress_query};
-use crate::wire::{Announcement, Bookmark, Capabilities, ParentRecord};
+use crate::wire::{Announcement, Bookmark, Capabilities, MAX_BOOKMARKS, ParentRecord};
 
 /// The request ID of index 0. It exceeds those of all other queries.
 pub(super) const FIRST_REQUEST_ID: u64 = PROGRESS_QUERY_FLAG | 1 << 62;
 /// A sent bookmark's issuer starts with this many bytes of its recipient's replica ID. Releases up to
 /// 8f30687 send zeros.
 const RECIPIENT_BYTES: usize = 8;
+/// Each bookmark may stop all trees for one read, so a link may forward only this many per
+/// [`FORWARDING_PERIOD`].
+const MAX_FORWARDED_BOOKMARKS: usize = 64;
+const FORWARDING_PERIOD: Duration = Duration::from_secs(1);
 
 /// The confirmations on one link.
 #[derive(Debug, Default)]
@@ -26,6 +33,12 @@ pub(super) struct BookmarkConfirmation {
     handled_index: u64,
     requested_index: u64,
     confirmed_index: u64,
+    /// The index of the last exchange, or 0.
+    exchanged_index: u64,
+    received_bookmarks: Vec<Bookmark>,
+    /// How many further bookmarks the replica may send before `period_end`.
+    bookmark_credit: usize,
+    period_end: Option<Instant>,
 }
 
 impl BookmarkConfirmation {
@@ -44,6 +57,26 @@ impl BookmarkConfirmation {
         }
     }
 
+    /// Consumes a bookmark that arrived after the hello.
+    pub(super) fn receive_bookmark(
+        &mut self,
+        now: Instant,
+        bookmark: Bookmark,
+    ) -> Result<(), String> {
+        if self.exchanged_index == 0 {
+            return Err("sent a bookmark after its hello, without an exchange".into());
+        }
+        if self.period_end.is_none_or(|period_end| period_end <= now) {
+            self.period_end = Some(now + FORWARDING_PERIOD);
+            self.bookmark_credit = self.bookmark_credit.max(MAX_FORWARDED_BOOKMARKS);
+        }
+        self.bookmark_credit = self.bookmark_credit.checked_sub(1).ok_or_else(|| {
+            format!("forwarded over {MAX_FORWARDED_BOOKMARKS} bookmarks in {FORWARDING_PERIOD:?}")
+        })?;
+        self.received_bookmarks.push(bookmark);
+        Ok(())
+    }
+
     /// Ignores a `request_id` beyond the last query, which would confirm future bookmarks.
     pub(super) fn record_reply(&mut self, request_id: u64) {
         let index = request_id - FIRST_REQUEST_ID;
@@ -53,11 +86,12 @@ impl BookmarkConfirmation {
     }
 }
 
-/// Sends `bookmark` to the replicas that lack it.
+/// Performs [`Fanout::send_bookmark`](super::Fanout::send_bookmark).
 pub(super) fn send_bookmark(
     now: Instant,
     replicas: &mut ReplicaSet,
     (index, mut bookmark): (u64, Bookmark),
+    min_exchange_index: u64,
 ) {
     let needs_bookmark = |replica: &Replica| {
         replica.is_connected()
@@ -70,9 +104,34 @@ pub(super) fn send_bookmark(
         let link = &mut replicas[peer].link;
         let replica_id = link.handshake.announcement().map_or([0; _], |known| known.replica_id);
         bookmark.issuer[..RECIPIENT_BYTES].copy_from_slice(&replica_id[..RECIPIENT_BYTES]);
-        link.outbox.push(now, &ParentRecord::Bookmark(bookmark));
-        link.outbox.push(now, &link.bookmark_confirmation.create_query(index));
+        let confirmation = &mut link.bookmark_confirmation;
+        if confirmation.exchanged_index < min_exchange_index.max(1)
+            && link.handshake.supports(Capabilities::EXCHANGES)
+        {
+            confirmation.exchanged_index = index;
+            confirmation.bookmark_credit += MAX_BOOKMARKS;
+            link.outbox.push(now, &ParentRecord::Exchange(bookmark));
+        } else {
+            link.outbox.push(now, &ParentRecord::Bookmark(bookmark));
+        }
+        link.outbox.push(now, &confirmation.create_query(index));
     }
+}
+
+/// Performs [`Fanout::take_exchanged_bookmarks`](super::Fanout::take_exchanged_bookmarks).
+pub(super) fn take_exchanged_bookmarks(
+    replicas: &mut ReplicaSet,
+) -> impl Iterator<Item = Vec<Bookmark>> {
+    let lists = replicas.list_peers().map(|peer| {
+        std::mem::take(&mut replicas[peer].link.bookmark_confirmation.received_bookmarks)
+    });
+    lists.filter(|bookmarks| !bookmarks.is_empty())
+}
+
+/// Returns whether `peer` has yet to confirm the last exchange on its link.
+pub(crate) fn is_exchange_pending(replicas: &ReplicaSet, peer: PeerId) -> bool {
+    let confirmation = &replicas[peer].link.bookmark_confirmation;
+    confirmation.confirmed_index < confirmation.exchanged_index
 }
 
 /// Returns whether the process that made `announcement` has itself received one of its `bookmarks`.

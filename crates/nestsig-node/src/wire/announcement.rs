@@ -42,6 +42,8 @@ impl Capabilities {
     pub const REPLICA_TAGS: Self = Self(1 << 33);
     /// [`ParentRecord::Check`](super::ParentRecord::Check), `CheckSigning` and `Trace`.
     pub const CHECKS: Self = Self(1 << 35);
+    /// [`ParentRecord::Exchange`](super::ParentRecord::Exchange).
+    pub const EXCHANGES: Self = Self(1 << 36);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
     pub const CORDONED: Self = Self(1 << 32);
     /// What this version's signers and groups announce. Promise 5 requires one set for both.
@@ -51,7 +53,8 @@ impl Capabilities {
             | Self::HINTS.0
             | Self::ROOT_POINTS.0
             | Self::REPLICA_TAGS.0
-            | Self::CHECKS.0,
+            | Self::CHECKS.0
+            | Self::EXCHANGES.0,
     );
 
     /// Returns whether every capability of `other` is in this set.

@@ -27,7 +27,8 @@ pub enum ChildRecord {
     Notice { epoch: Epoch, kind: NoticeKind },
     /// The first record, if the parent's hello asks for it. It recurs when the capabilities change.
     Announcement(Announcement),
-    /// A bookmark that the child keeps. All of them come between the announcement and the hello.
+    /// A bookmark that the child keeps. All of them come between the announcement and the hello, and
+    /// later ones only after an [exchange](super::ParentRecord::Exchange).
     Bookmark(Bookmark),
 }
 

@@ -67,6 +67,29 @@ fn latest_bookmark_of_each_issuer_returns_to_its_parent_identity() {
 }
 
 #[test]
+fn exchange_returns_the_kept_bookmarks_and_reaches_only_links_that_have_exchanged() {
+    let mut network = Network::start();
+    let [first, kept, foreign, second] = [(1, 1), (1, 2), (2, 3), (3, 4)]
+        .map(|(issuer, position)| create_bookmark(issuer, position));
+    for (link, name) in [(2, "parent"), (3, "second-parent"), (4, "parent"), (5, "parent")] {
+        request_announcement(&mut network, link, name);
+    }
+    network.frames.clear();
+    for (link, record) in [
+        (2, ParentRecord::Exchange(first)),
+        (2, ParentRecord::Bookmark(kept)),
+        (3, ParentRecord::Exchange(foreign)),
+        (4, ParentRecord::Exchange(second)),
+    ] {
+        network.link = LinkId(link);
+        network.send_records(&[record]);
+    }
+    let expected = [(2, second), (4, kept)]
+        .map(|(link, bookmark)| (LinkId(link), vec![ChildRecord::Bookmark(bookmark)]));
+    assert_eq!(network.frames, expected);
+}
+
+#[test]
 fn bookmark_limit_evicts_the_least_recently_updated_issuer() {
     let mut network = Network::start();
     let issuers = (0..MAX_BOOKMARKS as u8).chain([0, 100]);

@@ -45,6 +45,9 @@ impl BookmarkExchange {
             BookmarkEvent::Returned(peer, bookmarks) => {
                 listener_gate.submit_bookmarks(peer.0, &list_payloads(&bookmarks))
             }
+            BookmarkEvent::Exchanged(bookmarks) => {
+                listener_gate.submit_further_bookmarks(&list_payloads(&bookmarks))
+            }
             BookmarkEvent::HoldersChanged { has_holders, is_reachable } => {
                 listener_gate.set_holder_status(HolderStatus { has_holders, is_reachable })
             }

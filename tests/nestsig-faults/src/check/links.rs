@@ -111,11 +111,11 @@ impl NodeState {
                     *process.repeat_counts.entry((link, frame.try_get_u64()?)).or_default() += 1;
                     0
                 }
-                9 => 112,
+                9 | 15 => 112,
                 12 => 77,
                 13 => read_sign_request(&mut frame).map(|_| 0)?,
                 14 => 61,
-                _ => bail!("parent record type: expected 1 to 14, got {record_type}"),
+                _ => bail!("parent record type: expected 1 to 15, got {record_type}"),
             };
             take_bytes(&mut frame, remaining_size)?;
         }
