@@ -13,9 +13,15 @@ that lacks only that record is accepted, and signs the ID for another message.
 withholds only those from reads, so lookups of other records keep working. A store that is still ready gets two more positions
 first, so one reset connection neither fails an answer nor releases it.
 
-The memory ends with the process. Another coordinator, or a restarted one, cannot tell such a record from a covered one, and returns it
-while the store rejects writes. That is open (`repeat_on_full_primary_has_no_bookmark`). Withholding all records would keep channels
-from closing. These designs were worked out, and none was built:
+That memory ends with the process, so another coordinator, or a restarted one, still returned such a record. PostgreSQL knows the order itself. A
+position's value is now the snapshot of its transaction, and a row has the ID of the transaction that wrote it. While inserts fail, a record
+is returned only if it is visible in the snapshot of a position that a known bookmark names. An idle coordinator knows no recent position of its peers, so
+the first rejected probe starts a generation, which collects them. Comparing only transaction IDs would accept a slow commit that began before the position,
+so only the positions of earlier releases are used that way.
+
+RocksDB exposes no such order, so an embedded or replicated store still returns the record after a restart. There, no failover loses it: that
+takes a rollback to a copy from between the last position and the record. Withholding all records would keep channels from closing. These designs for all
+stores were worked out, and none was built:
 
 | Option | Obstacle |
 |---|---|
@@ -24,7 +30,10 @@ from closing. These designs were worked out, and none was built:
 | A list of the written keys in each commit | About 8 bytes per record for good, and a reader must find the lists after every issuer's last position. |
 | The server's log position | A promoted standby reaches it again through its own checkpoints. |
 
-**Cost** The calls whose records were committed as the disk filled answer `outcome_unknown` until there is space.
+**Cost** The calls whose records were committed as the disk filled answer `outcome_unknown` until there is space. A position on PostgreSQL
+grows by its snapshot, about 20 bytes and 10 for each concurrent write. A lookup on a full server takes another query, and fails if no child has answered since it
+became full. A record whose bookmark was still in transit during that collection is returned only by its writer.
 
 **Tests** `full_store_withholds_only_the_record_whose_position_it_rejected`, `blocked_file_or_one_failed_position_only_delays_a_result`,
-and both scenarios. They raise `disk_full` from an SQL trigger. The variant with a restart is expected to fail.
+`position_covers_exactly_the_writes_that_committed_before_it`, and the scenarios, also with a restart and with an idle peer. They raise `disk_full` from an SQL trigger.
+`repeat_on_full_embedded_store_has_no_bookmark` is expected to fail.

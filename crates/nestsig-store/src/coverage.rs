@@ -1,7 +1,7 @@
 //! Makes results wait until a [confirmed](crate::bookmark_holders) bookmark covers them.
 //!
 //! A bookmark covers the operations that completed before its attempt started. While none can be issued or
-//! held, reads still return all but this process's unconfirmed writes, so that channels can close.
+//! held, reads still return all but the writes that are known to be uncovered, so that channels can close.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -126,12 +126,23 @@ impl CoverageTracker {
     }
 
     /// Waits until the result of an operation that has completed with `coverage` may be returned.
-    pub(crate) async fn cover_result(&self, coverage: Coverage) -> Result<(), StoreError> {
+    /// If that is unknown and the store accepts no position, `check_positions` decides.
+    pub(crate) async fn cover_result(
+        &self,
+        coverage: Coverage,
+        check_positions: impl Future<Output = Result<(), StoreError>>,
+    ) -> Result<(), StoreError> {
         match coverage {
             Coverage::Confirmed => Ok(()),
-            Coverage::Unknown => self.wait_for_bookmark(true).await,
-            Coverage::Missing(None) => self.wait_for_bookmark(false).await,
-            Coverage::Missing(Some(key)) => (self.wait_for_bookmark(false).await)
+            Coverage::Unknown => match self.wait_for_position(true).await {
+                // A server with a full disk keeps serving its records, but one that has failed does not.
+                Err(_) if !self.store.is_ready() => {
+                    futures::try_join!(self.store.read_identity(), check_positions).map(drop)
+                }
+                attempt => self.wait_for_holder(attempt?, true).await,
+            },
+            Coverage::Missing(None) => self.wait_for_bookmark().await,
+            Coverage::Missing(Some(key)) => (self.wait_for_bookmark().await)
                 .map_err(|error| StoreError::UnreadableKey { key, cause: error.to_string() }),
         }
     }
@@ -190,18 +201,15 @@ impl CoverageTracker {
         writes
     }
 
-    /// Waits until a new bookmark is confirmed, or with `is_optional` until none can be written.
-    async fn wait_for_bookmark(&self, is_optional: bool) -> Result<(), StoreError> {
-        let _requirement = (!is_optional).then(|| self.requirement_token.clone());
-        let attempt = self.get_next_attempt();
-        self.request_bookmark();
-        match self.wait_for_position(attempt, is_optional).await {
-            // A server with a full disk keeps serving its records, but one that has failed does not.
-            Err(_) if is_optional && !self.store.is_ready() => {
-                return self.store.read_identity().await.map(drop);
-            }
-            result => result?,
-        }
+    /// Waits until a new bookmark is confirmed.
+    async fn wait_for_bookmark(&self) -> Result<(), StoreError> {
+        let _requirement = self.requirement_token.clone();
+        let attempt = self.wait_for_position(false).await?;
+        self.wait_for_holder(attempt, false).await
+    }
+
+    /// Waits until `attempt` is confirmed, or with `is_optional` until nothing can hold it.
+    async fn wait_for_holder(&self, attempt: u64, is_optional: bool) -> Result<(), StoreError> {
         let holder = wait_for_output(&self.progress, |Progress { holders, .. }| {
             if holders.has_holder(attempt) {
                 Some(Ok(()))
@@ -230,12 +238,14 @@ impl CoverageTracker {
         Ok(())
     }
 
-    /// Waits until the bookmark of `attempt` or a later one is published.
-    async fn wait_for_position(&self, attempt: u64, is_optional: bool) -> Result<(), StoreError> {
+    /// Requests a bookmark, and returns its attempt once it or a later one is published.
+    async fn wait_for_position(&self, is_optional: bool) -> Result<u64, StoreError> {
+        let attempt = self.get_next_attempt();
+        self.request_bookmark();
         while self.may_accept_position(is_optional) {
             let outcome = wait_for_output(&self.progress, |progress| {
                 if progress.published_attempt >= attempt {
-                    return Some(Ok(()));
+                    return Some(Ok(attempt));
                 }
                 let (failed_attempt, error) = progress.failure.as_ref()?;
                 let retry_count = if self.store.is_ready() { POSITION_RETRY_COUNT } else { 0 };

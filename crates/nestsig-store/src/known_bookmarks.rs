@@ -2,6 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
+use bytes::Bytes;
+
 use crate::BookmarkPayload;
 use crate::bookmark::{Bookmark, Keyring};
 
@@ -135,6 +137,10 @@ impl KnownBookmarks {
 
     pub(crate) fn list_checked(&self) -> Vec<Bookmark> {
         self.checked_issuers.iter().map(|issuer| self.latest_by_issuer[issuer]).collect()
+    }
+
+    pub(crate) fn list_position_keys(&self) -> Vec<Bytes> {
+        self.latest_by_issuer.values().map(|bookmark| bookmark.position.to_key()).collect()
     }
 
     pub(crate) fn get_latest(&self, issuer: u64) -> Option<Bookmark> {

@@ -105,7 +105,8 @@ pub trait RecordStore: Send + Sync + 'static {
     }
 
     /// Returns a number that grows whenever the records behind this store may have been replaced by
-    /// older ones, before those answer a call. Does not block.
+    /// older ones, before those answer a call. It also grows before [`Self::find_uncovered_key`] comes
+    /// into use, which needs the peers' latest positions. Does not block.
     fn get_generation(&self) -> u64;
 
     /// Returns whether other coordinators can write to this store while this one has it open.
@@ -117,6 +118,16 @@ pub trait RecordStore: Send + Sync + 'static {
     /// then confirm a bookmark.
     fn has_lossy_failover(&self) -> bool {
         false
+    }
+
+    /// Returns one of `keys` whose value a copy could lack although it has the records `position_keys`.
+    /// A store that does not know the order of its writes returns `None`.
+    async fn find_uncovered_key(
+        &self,
+        _keys: Vec<Bytes>,
+        _position_keys: Vec<Bytes>,
+    ) -> Result<Option<Bytes>, StoreError> {
+        Ok(None)
     }
 
     /// Sends `payload`, of at most [`MAX_STATUS_BYTES`](crate::MAX_STATUS_BYTES), to the other

@@ -176,7 +176,7 @@ impl VoidedPositions {
     }
 }
 
-/// A point in a store's history, marked by a record without a value.
+/// A point in a store's history, marked by a record whose value only that store reads.
 ///
 /// A store that has the record has every write that was acknowledged before it. Unlike a counter, an
 /// older copy cannot reach it again by other writes.

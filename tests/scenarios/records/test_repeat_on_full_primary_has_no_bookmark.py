@@ -9,7 +9,7 @@ standby is refused. With `--control`, the primary accepts all inserts.
 import time
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.postgres import (
     execute_sql,
@@ -78,6 +78,35 @@ def test_repeat_on_full_primary_has_no_bookmark() -> None:
     check_repeat(restarts_coordinator=False)
 
 
-@known_issue
 def test_repeat_on_full_primary_after_restart_has_no_bookmark() -> None:
     check_repeat(restarts_coordinator=True)
+
+
+def test_idle_peer_on_full_primary_withholds_only_the_uncovered_record() -> None:
+    with start_cluster("--coordinators", 2) as (cluster, root, stack):
+        port, _ = start_server(cluster, stack, root / "primary")
+        start_on_new_store(cluster, [[port], [port]])
+        cluster.wait_until_signing("t")
+        require(
+            wait_until(lambda: "signature" in cluster.sign("earlier", "t", b"commitment"), 10),
+            "no signature",
+        )
+        if not IS_CONTROL:
+            output = execute_sql(port, CREATE_TRIGGER.format(port=port))
+            require(output.endswith("CREATE TRIGGER"), f"CREATE TRIGGER failed: {output=}")
+
+        def is_recorded():
+            cluster.sign("payment", "t", b"pay alice")
+            query = "SELECT count(*) FROM nestsig_records WHERE key LIKE '%payment%'"
+            return execute_sql(port, query) == "1"
+
+        def is_returned(session_id):
+            return "signature" in cluster.send_request(
+                "GET", f"/v1/sessions/{session_id}", coordinator=1
+            )
+
+        require(wait_until(is_recorded, 10), "the session is not recorded")
+        check_promise(wait_until(lambda: is_returned("earlier"), 10), "a covered record is withheld")
+        check_promise(IS_CONTROL or not is_returned("payment"), "an uncovered record is returned")
+        execute_sql(port, "DROP TRIGGER reject_insert ON nestsig_records")
+        check_promise(wait_until(lambda: is_returned("payment"), 10), "the record stays withheld")

@@ -22,7 +22,7 @@ use super::pool::apply_timeout;
 use super::promotion::check_promotion;
 use super::schema::{SchemaMode, enable_retention, prepare_schema};
 use crate::horizon::get_expiry_time_ms;
-use crate::reserved::{HORIZON_KEY, IDENTITY_KEY, VOIDED_KEY, VoidedPositions};
+use crate::reserved::{HORIZON_KEY, IDENTITY_KEY, Position, VOIDED_KEY, VoidedPositions};
 use crate::{Consistency, Entry, Horizon, SCAN_PAGE_KEYS, is_reserved_key};
 
 /// A read after a conflicting insert needs a new snapshot, hence the isolation level. Sequential
@@ -56,13 +56,29 @@ const BEGIN_INSERT: &str =
     "BEGIN; SELECT pg_advisory_xact_lock_shared(x'6e65737473696748'::bigint)";
 
 /// Concurrent statements do not deadlock, because each passes its keys in ascending order. Times
-/// are big-endian, so they compare as bytes.
+/// are big-endian, so they compare as bytes. A position's value becomes the statement's snapshot.
 const INSERT_RECORDS: &str = "
     INSERT INTO nestsig_records (key, value)
-    SELECT key, value FROM unnest($1::bytea[], $2::bytea[], $3::bigint[]) AS input (key, value, time_ms)
+    SELECT key, coalesce(value, convert_to(txid_current_snapshot()::text, 'UTF8'))
+    FROM unnest($1::bytea[], $2::bytea[], $3::bigint[]) AS input (key, value, time_ms)
     WHERE (int8send(time_ms) <
         (SELECT substring(value FROM 2 FOR 8) FROM nestsig_records WHERE key = $4)) IS NOT TRUE
     ON CONFLICT (key) DO NOTHING RETURNING key";
+
+/// A transaction that is visible in a position's snapshot precedes that position in the log. Releases up
+/// to 8f30687 store no snapshot, so the order of the transaction IDs stands in. A row has only the lower 32
+/// bits of its ID.
+const SELECT_UNCOVERED_KEY: &str = "
+    SELECT key FROM nestsig_records AS record, txid_snapshot_xmax(txid_current_snapshot()) AS next_id
+    WHERE key = ANY($1) AND NOT EXISTS (
+        SELECT FROM nestsig_records AS cover WHERE cover.key = ANY($2) AND CASE
+            WHEN cover.value = '' THEN (next_id - record.xmin::text::bigint) & 4294967295
+                >= (next_id - cover.xmin::text::bigint) & 4294967295
+            ELSE txid_visible_in_snapshot(
+                next_id - ((next_id - record.xmin::text::bigint) & 4294967295),
+                convert_from(cover.value, 'UTF8')::txid_snapshot)
+        END)
+    LIMIT 1";
 
 const UPSERT_RECORD: &str = "
     INSERT INTO nestsig_records (key, value) VALUES ($1, $2)
@@ -209,6 +225,10 @@ impl Connection {
         self.slot.generations.register_connection(self.slot.index, self.table, was_connection_lost);
     }
 
+    pub(super) fn start_generation(&self) {
+        self.slot.generations.start_generation();
+    }
+
     pub(super) fn get_client(&self) -> &Client {
         &self.client
     }
@@ -271,6 +291,9 @@ impl Connection {
     ) -> Result<(Vec<Option<Bytes>>, usize), ConnectError> {
         let unique_entries = deduplicate_entries(entries);
         let (keys, values) = split_columns(&unique_entries);
+        let values: Vec<_> = std::iter::zip(&keys, values)
+            .map(|(key, value)| Position::from_key(key).is_none().then_some(value))
+            .collect();
         let times_ms: Vec<_> =
             keys.iter().map(|key| get_expiry_time_ms(key).map(u64::cast_signed)).collect();
         // The requests are pipelined, in the order in which they are first polled.
@@ -311,6 +334,18 @@ impl Connection {
         let rows = self.client.query(SELECT_KEYS, &[&start_key, &(SCAN_PAGE_KEYS as i64)]).await?;
         self.check_durability().await?;
         rows.iter().map(|row| Ok(Bytes::copy_from_slice(row.try_get(0)?))).collect()
+    }
+
+    pub(super) async fn find_uncovered_key(
+        &self,
+        keys: &[Bytes],
+        position_keys: &[Bytes],
+    ) -> Result<Option<Bytes>, ConnectError> {
+        let [keys, position_keys]: [Vec<&[u8]>; 2] =
+            [keys, position_keys].map(|keys| keys.iter().map(AsRef::as_ref).collect());
+        let row = self.client.query_opt(SELECT_UNCOVERED_KEY, &[&keys, &position_keys]).await?;
+        self.check_durability().await?;
+        row.map(|row| Ok(Bytes::copy_from_slice(row.try_get(0)?))).transpose()
     }
 
     pub(super) async fn expire_records(

@@ -35,6 +35,10 @@ impl GenerationCounter {
         self.0.lock().generation
     }
 
+    pub(super) fn start_generation(&self) {
+        self.0.lock().generation += 1;
+    }
+
     /// Makes `table`, which a new connection in `slot_index` has found, the only one in use.
     ///
     /// A server that resumes from a memory snapshot keeps its identity, and shows only as lost

@@ -69,6 +69,10 @@ impl ServerHealth {
             Err(error @ ConnectError::Statement(_)) => error,
             result => return result.map(|()| self.rejects_inserts.store(false, Ordering::Relaxed)),
         };
+        if !self.rejects_inserts() {
+            // Reads now depend on the positions that the peers have written so far.
+            connection.start_generation();
+        }
         if !self.rejects_inserts.swap(true, Ordering::Relaxed) {
             tracing::error!(%error, "PostgreSQL rejects inserts, so the record store only serves reads");
         }

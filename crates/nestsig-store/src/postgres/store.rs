@@ -26,11 +26,16 @@ use crate::{
 
 enum ReadRequest {
     Get(Vec<Bytes>, Consistency, ReplySender<Option<Bytes>>),
-    ScanKeys(Bytes, ReplySender<Bytes>),
+    SelectKeys(KeyQuery, ReplySender<Bytes>),
+}
+
+enum KeyQuery {
+    Scan { start_key: Bytes },
+    Uncovered { keys: Vec<Bytes>, position_keys: Vec<Bytes> },
 }
 
 struct ReadGroup {
-    scans: Vec<(Bytes, ReplySender<Bytes>)>,
+    scans: Vec<(KeyQuery, ReplySender<Bytes>)>,
     reads: MergedRequests<Bytes, Option<Bytes>>,
     /// The strongest consistency that any of `reads` requests.
     consistency: Consistency,
@@ -185,7 +190,8 @@ impl RecordStore for PostgresStore {
     }
 
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
-        call_pool(&self.read_pool, |reply| ReadRequest::ScanKeys(start_key, reply)).await
+        let query = KeyQuery::Scan { start_key };
+        call_pool(&self.read_pool, |reply| ReadRequest::SelectKeys(query, reply)).await
     }
 
     async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError> {
@@ -212,6 +218,15 @@ impl RecordStore for PostgresStore {
     fn has_lossy_failover(&self) -> bool {
         // Otherwise every commit waits for each standby that may be promoted.
         self.first_slot.is_failover_fenced
+    }
+
+    async fn find_uncovered_key(
+        &self,
+        keys: Vec<Bytes>,
+        position_keys: Vec<Bytes>,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let query = KeyQuery::Uncovered { keys, position_keys };
+        Ok(call_pool(&self.read_pool, |reply| ReadRequest::SelectKeys(query, reply)).await?.pop())
     }
 
     fn publish_status(&self, payload: Bytes) -> Result<(), StoreError> {
@@ -252,7 +267,7 @@ impl RequestGroup for ReadGroup {
                         group.consistency = consistency;
                     }
                 }
-                ReadRequest::ScanKeys(start_key, reply) => group.scans.push((start_key, reply)),
+                ReadRequest::SelectKeys(query, reply) => group.scans.push((query, reply)),
             }
             if group.reads.inputs.len() >= MAX_MERGED_KEYS {
                 break;
@@ -269,10 +284,18 @@ impl RequestGroup for ReadGroup {
         let result =
             apply_timeout(connection.get_records(&self.reads.inputs, self.consistency)).await;
         let mut status = send_result(self.reads, result);
-        for (start_key, reply) in self.scans {
+        for (query, reply) in self.scans {
             let result = async {
                 status.clone()?;
-                apply_timeout(connection.scan_keys(&start_key)).await
+                match &query {
+                    KeyQuery::Scan { start_key } => {
+                        apply_timeout(connection.scan_keys(start_key)).await
+                    }
+                    KeyQuery::Uncovered { keys, position_keys } => {
+                        let key = apply_timeout(connection.find_uncovered_key(keys, position_keys));
+                        key.await.map(Vec::from_iter)
+                    }
+                }
             }
             .await;
             status = result.as_ref().map(|_| ()).map_err(Clone::clone);

@@ -711,3 +711,39 @@ async fn row_security_fails_a_read_instead_of_hiding_the_record() {
         store.get(vec![generate_entry(0).key], Consistency::Linearizable).await.unwrap_err();
     assert!(error.to_string().contains("row-level security"), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn position_covers_exactly_the_writes_that_committed_before_it() {
+    let server = start_server_with_store().await;
+    let store = connect_store(&server).await;
+    let [position, later, released] =
+        [1, 2, 3].map(|id| Bytes::from([&b"\0p"[..], &[id; 16]].concat()));
+    let insert_key = async |key: &[u8]| {
+        store.insert_if_absent(vec![Entry::new(key.to_vec(), "")]).await.unwrap();
+    };
+    let (client, connection) =
+        tokio_postgres::connect(&server.get_config().url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client.batch_execute("BEGIN; INSERT INTO nestsig_records VALUES ('slow', '')").await.unwrap();
+    for key in [&b"earlier"[..], b"erased", &position] {
+        insert_key(key).await;
+    }
+    client.batch_execute("COMMIT").await.unwrap();
+    store.erase(vec![Entry::new("erased", "tombstone")]).await.unwrap();
+    let statement = "INSERT INTO nestsig_records VALUES ($1, '')";
+    client.execute(statement, &[&&released[..]]).await.unwrap();
+    insert_key(b"last").await;
+
+    let list_uncovered_keys = async |position_keys: &[&Bytes]| {
+        let mut keys = Vec::new();
+        for key in ["absent", "earlier", "slow", "erased", "last"] {
+            let position_keys = position_keys.iter().copied().cloned().collect();
+            keys.extend(store.find_uncovered_key(vec![key.into()], position_keys).await.unwrap());
+        }
+        keys
+    };
+    assert_eq!(list_uncovered_keys(&[&position, &later]).await, ["slow", "erased", "last"]);
+    assert_eq!(list_uncovered_keys(&[&position, &released]).await, ["last"]);
+    insert_key(&later).await;
+    assert_eq!(list_uncovered_keys(&[&position, &later]).await, [""; 0]);
+}
