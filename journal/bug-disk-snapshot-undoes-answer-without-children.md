@@ -2,14 +2,24 @@
 
 **Found by** a model, while fixing [the order of answers and bookmarks](store-answer-after-bookmark.md) (area records).
 
-**Scripts** `disk_snapshot_undoes_answer_without_children`.
+**Scripts** `disk_snapshot_undoes_erasure_without_children`, `disk_snapshot_undoes_failure_without_children`.
 
 **Symptom** While no signer is reachable, a coordinator confirms an erasure or records a failure. Its directory is then rolled back, with
 `bookmark_file`, before a link returns. With all signers reachable again, it returns the erased signature, or signs the failed ID.
 
 **Cause** If every child is silent, an answer relies on `bookmark_file` alone, so nothing outside the coordinator's machine knows of the record.
 
-**Fix** Open. None was attempted. Waiting for a child, as with `failover_is_fenced`, would prevent it, but a tree whose children are all down could
-then record no failure and confirm no erasure. Keeping the file on a volume outside the snapshot avoids it.
+**Fix** An erasure now needs a child, on every store. It does not start while all are silent, and if they fall silent meanwhile, its coordinator
+withholds the tombstone until one has confirmed a bookmark. Refusing only the start would not do, since an idle child is found silent only by the
+erasure's own bookmark, and the repeat would read the tombstone. A peer or a restarted coordinator that has no child either still returns such a tombstone.
 
-**Tests** The scenario, which is expected to fail.
+A failure cannot be fixed without giving up promise 4. Take a snapshot while the children are unreachable. In one execution nothing follows, and the coordinator
+restarts. In the other a session fails, and the snapshot is restored. Both disks and all children are then in the same state, so the intact store of the first
+and the older one of the second are accepted alike. The failure must therefore not be answered. But silence is the usual evidence for a failure, and
+a tree with one child, or one process for all its top-level groups, would never record one. Other inserts share their commits with failures, and keep relying on the file too.
+Keeping the file on a volume outside the snapshot avoids the loss.
+
+**Cost** While no child that keeps bookmarks is reachable, `EraseSession` answers `outcome_unknown`.
+
+**Tests** `file_confirms_no_erasure_while_a_child_that_keeps_bookmarks_is_silent`, and both scenarios. The second is expected to fail. The first
+used to require that the erasure is confirmed without children, which no correct coordinator can do. It now requires that a confirmed one lasts.

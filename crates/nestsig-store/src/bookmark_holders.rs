@@ -2,7 +2,8 @@
 //!
 //! A bookmark is *confirmed* once a child holds it and the coordinator's file is synced. Either suffices
 //! while the other is unavailable, except that no file replaces the children of a store with a lossy
-//! failover: that loses records without any further fault, and the next coordinator lacks the file.
+//! failover: that loses records without any further fault, and the next coordinator lacks the file. Nor does it
+//! replace them for an erasure, which can wait, unlike the failure of a session whose children are all silent.
 //!
 //! Bookmarks are numbered by the attempt that issued them, from 1, and each implies the earlier ones.
 
@@ -27,11 +28,22 @@ pub(crate) enum MissingHolder {
 impl From<MissingHolder> for StoreError {
     fn from(missing: MissingHolder) -> Self {
         let detail = match missing {
-            MissingHolder::Child => "a failover could lose the result unnoticed",
+            MissingHolder::Child => "a failover or rollback could undo the result unnoticed",
             MissingHolder::ChildAndFile => "bookmark_file cannot be written",
         };
         Self::Unavailable(format!("no child that keeps bookmarks is reachable, and {detail}"))
     }
+}
+
+/// Selects the holders that confirm a write. Those of an erasure also suffice for an insert.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum WriteKind {
+    Insert,
+    Erasure,
+}
+
+impl WriteKind {
+    pub(crate) const ALL: [Self; 2] = [Self::Insert, Self::Erasure];
 }
 
 #[derive(Default)]
@@ -41,7 +53,8 @@ pub(crate) struct BookmarkHolders {
     child_attempt: u64,
     file_attempt: u64,
     has_file_failed: bool,
-    confirmed_attempt: u64,
+    /// By [`WriteKind`].
+    confirmed_attempts: [u64; 2],
 }
 
 impl BookmarkHolders {
@@ -74,37 +87,40 @@ impl BookmarkHolders {
 
     /// Confirms what a child holds, because the file's write is overdue.
     pub(crate) fn skip_file(&mut self) {
-        self.confirmed_attempt = self.confirmed_attempt.max(self.child_attempt);
+        self.confirmed_attempts = self.confirmed_attempts.map(|last| last.max(self.child_attempt));
     }
 
     /// Returns the last confirmed attempt, or 0.
-    pub(crate) fn get_confirmed_attempt(&self) -> u64 {
-        self.confirmed_attempt
+    pub(crate) fn get_confirmed_attempt(&self, kind: WriteKind) -> u64 {
+        self.confirmed_attempts[kind as usize]
     }
 
     /// Returns whether `attempt` waits at most for the file.
-    pub(crate) fn has_holder(&self, attempt: u64) -> bool {
-        self.child_attempt.max(self.confirmed_attempt) >= attempt
+    pub(crate) fn has_holder(&self, kind: WriteKind, attempt: u64) -> bool {
+        self.child_attempt.max(self.get_confirmed_attempt(kind)) >= attempt
     }
 
-    pub(crate) fn find_missing_holder(&self) -> Option<MissingHolder> {
-        match (self.status.is_reachable, self.needs_child()) {
+    pub(crate) fn find_missing_holder(&self, kind: WriteKind) -> Option<MissingHolder> {
+        match (self.status.is_reachable, self.needs_child(kind)) {
             (true, _) => None,
             (false, true) => Some(MissingHolder::Child),
             (false, false) => self.has_file_failed.then_some(MissingHolder::ChildAndFile),
         }
     }
 
-    fn needs_child(&self) -> bool {
-        self.status.is_reachable || self.has_lossy_failover && self.status.has_holders == Some(true)
+    fn needs_child(&self, kind: WriteKind) -> bool {
+        let is_file_sufficient = kind == WriteKind::Insert && !self.has_lossy_failover;
+        self.status.is_reachable || !is_file_sufficient && self.status.has_holders == Some(true)
     }
 
     fn update_confirmation(&mut self) {
-        let attempt = match (self.has_file_failed, self.needs_child()) {
-            (true, _) => self.child_attempt,
-            (false, true) => self.child_attempt.min(self.file_attempt),
-            (false, false) => self.file_attempt,
-        };
-        self.confirmed_attempt = self.confirmed_attempt.max(attempt);
+        for kind in WriteKind::ALL {
+            let attempt = match (self.has_file_failed, self.needs_child(kind)) {
+                (true, _) => self.child_attempt,
+                (false, true) => self.child_attempt.min(self.file_attempt),
+                (false, false) => self.file_attempt,
+            };
+            self.confirmed_attempts[kind as usize] = self.get_confirmed_attempt(kind).max(attempt);
+        }
     }
 }

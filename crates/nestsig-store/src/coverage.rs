@@ -13,7 +13,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::bookmark_check::RecordReader;
-use crate::bookmark_holders::{BookmarkHolders, MissingHolder};
+use crate::bookmark_holders::{BookmarkHolders, MissingHolder, WriteKind};
 use crate::unconfirmed_writes::UnconfirmedWrites;
 use crate::{Consistency, HolderStatus, Horizon, RecordStore, StoreError};
 
@@ -32,7 +32,7 @@ pub(crate) enum Coverage {
     /// Another process has written it, and probably has confirmed a bookmark.
     Unknown,
     /// This process has written it. A read names the key, so that its other keys can be read without it.
-    Missing(Option<Bytes>),
+    Missing(WriteKind, Option<Bytes>),
 }
 
 /// Attempts to issue a bookmark are numbered from 1.
@@ -51,7 +51,8 @@ pub(crate) struct CoverageTracker {
     progress: watch::Sender<Progress>,
     bookmark_request: Notify,
     started_attempt: AtomicU64,
-    unconfirmed_writes: Mutex<UnconfirmedWrites>,
+    /// By [`WriteKind`].
+    unconfirmed_writes: [Mutex<UnconfirmedWrites>; 2],
     /// Each waiting result that fails without a bookmark holds a clone.
     requirement_token: Arc<()>,
 }
@@ -75,16 +76,18 @@ impl CoverageTracker {
     /// Runs `write`, which inserts or erases `entries`, unless no bookmark could be confirmed for it.
     pub(crate) async fn track_write<T>(
         &self,
+        kind: WriteKind,
         entries: &[(Bytes, Bytes)],
         write: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
-        let missing_holder = self.progress.borrow().holders.find_missing_holder();
+        let missing_holder = self.progress.borrow().holders.find_missing_holder(kind);
         missing_holder.map_or(Ok(()), Err)?;
         let new_entries = self.find_new_entries(entries).await;
-        let hashes =
-            self.lock_unconfirmed_writes().start_write(new_entries.as_deref().unwrap_or(entries));
+        let hashes = self
+            .lock_unconfirmed_writes(kind)
+            .start_write(new_entries.as_deref().unwrap_or(entries));
         let result = write.await;
-        self.unconfirmed_writes.lock().finish_write(&hashes, self.get_next_attempt());
+        self.lock_unconfirmed_writes(kind).finish_write(&hashes, self.get_next_attempt());
         result
     }
 
@@ -110,12 +113,15 @@ impl CoverageTracker {
     ) -> Coverage {
         let knows_all_writes = !self.store.is_shared() && {
             let progress = self.progress.borrow();
-            progress.holders.get_confirmed_attempt() >= progress.first_attempt
+            progress.holders.get_confirmed_attempt(WriteKind::Insert) >= progress.first_attempt
         };
-        let writes = self.lock_unconfirmed_writes();
+        let [inserts, erasures] = WriteKind::ALL.map(|kind| self.lock_unconfirmed_writes(kind));
         let coverages = keys.iter().zip(values).map(|(key, value)| match value {
-            Some(value) if writes.contains_entry(key, value) => {
-                Coverage::Missing(Some(key.clone()))
+            Some(value) if erasures.contains_entry(key, value) => {
+                Coverage::Missing(WriteKind::Erasure, Some(key.clone()))
+            }
+            Some(value) if inserts.contains_entry(key, value) => {
+                Coverage::Missing(WriteKind::Insert, Some(key.clone()))
             }
             Some(_) if !knows_all_writes => Coverage::Unknown,
             // Retention advances the horizon without the gate.
@@ -139,10 +145,10 @@ impl CoverageTracker {
                 Err(_) if !self.store.is_ready() => {
                     futures::try_join!(self.store.read_identity(), check_positions).map(drop)
                 }
-                attempt => self.wait_for_holder(attempt?, true).await,
+                attempt => self.wait_for_holder(WriteKind::Insert, attempt?, true).await,
             },
-            Coverage::Missing(None) => self.wait_for_bookmark().await,
-            Coverage::Missing(Some(key)) => (self.wait_for_bookmark().await)
+            Coverage::Missing(kind, None) => self.wait_for_bookmark(kind).await,
+            Coverage::Missing(kind, Some(key)) => (self.wait_for_bookmark(kind).await)
                 .map_err(|error| StoreError::UnreadableKey { key, cause: error.to_string() }),
         }
     }
@@ -194,27 +200,32 @@ impl CoverageTracker {
         self.started_attempt.load(Ordering::SeqCst) + 1
     }
 
-    fn lock_unconfirmed_writes(&self) -> MutexGuard<'_, UnconfirmedWrites> {
-        let confirmed_attempt = self.progress.borrow().holders.get_confirmed_attempt();
-        let mut writes = self.unconfirmed_writes.lock();
+    fn lock_unconfirmed_writes(&self, kind: WriteKind) -> MutexGuard<'_, UnconfirmedWrites> {
+        let confirmed_attempt = self.progress.borrow().holders.get_confirmed_attempt(kind);
+        let mut writes = self.unconfirmed_writes[kind as usize].lock();
         writes.remove_confirmed(confirmed_attempt);
         writes
     }
 
     /// Waits until a new bookmark is confirmed.
-    async fn wait_for_bookmark(&self) -> Result<(), StoreError> {
+    async fn wait_for_bookmark(&self, kind: WriteKind) -> Result<(), StoreError> {
         let _requirement = self.requirement_token.clone();
         let attempt = self.wait_for_position(false).await?;
-        self.wait_for_holder(attempt, false).await
+        self.wait_for_holder(kind, attempt, false).await
     }
 
     /// Waits until `attempt` is confirmed, or with `is_optional` until nothing can hold it.
-    async fn wait_for_holder(&self, attempt: u64, is_optional: bool) -> Result<(), StoreError> {
+    async fn wait_for_holder(
+        &self,
+        kind: WriteKind,
+        attempt: u64,
+        is_optional: bool,
+    ) -> Result<(), StoreError> {
         let holder = wait_for_output(&self.progress, |Progress { holders, .. }| {
-            if holders.has_holder(attempt) {
+            if holders.has_holder(kind, attempt) {
                 Some(Ok(()))
             } else {
-                holders.find_missing_holder().map(Err)
+                holders.find_missing_holder(kind).map(Err)
             }
         });
         match timeout(CONFIRMATION_TIMEOUT, holder).await {
@@ -226,7 +237,7 @@ impl CoverageTracker {
             }
         }
         let confirmation = wait_for_output(&self.progress, |Progress { holders, .. }| {
-            (holders.get_confirmed_attempt() >= attempt).then_some(())
+            (holders.get_confirmed_attempt(kind) >= attempt).then_some(())
         });
         if timeout(FILE_TIMEOUT, confirmation).await.is_err() {
             self.update_holders(BookmarkHolders::skip_file);

@@ -1,16 +1,15 @@
 """Expected: a disk snapshot of the coordinator that lacks an answered record is refused.
 
-While no signer is reachable, the coordinator confirms an erasure or records a failure. It then
+While no signer is reachable, a client erases a session or lets one fail. The coordinator then
 returns from an earlier disk snapshot, with its bookmark file, and all signers are reachable. With
 `--control`, it signs one session before the rollback, which gives the signers a later bookmark.
+Promise 4 requires the failure, but the erasure may stay unconfirmed.
 """
 
 import shutil
 import signal
 import time
 from pathlib import Path
-
-import pytest
 
 from support.api import get_error_code
 from support.assertions import IS_CONTROL, check_promise, known_issue, require
@@ -20,9 +19,7 @@ from support.link_proxy import LinkProxy
 from support.processes import restart_with_log, stop_process
 
 
-@known_issue
-@pytest.mark.parametrize("expected_code", ["erased", "failed"])
-def test_disk_snapshot_undoes_answer_without_children(expected_code: str) -> None:
+def check_rollback(expected_code):
     with create_two_signer_cluster() as cluster:
         [coordinator], proxy = cluster.find_processes("coordinator"), LinkProxy(cluster)
         directory = Path(coordinator["data_dir"])
@@ -35,24 +32,41 @@ def test_disk_snapshot_undoes_answer_without_children(expected_code: str) -> Non
         proxy.set_mode(links, "refuse")
         time.sleep(2)
         shutil.copytree(directory, directory.with_name("snapshot"))
-        if expected_code == "erased":
-            cluster.send_request("DELETE", "/v1/sessions/payment")
-        require(
-            wait_until(
-                lambda: get_error_code(cluster.sign("payment", "t", b"m")) == expected_code, 8
-            ),
-            f"the session does not answer {expected_code}",
-        )
+
+        def has_final_answer():
+            return (
+                expected_code == "erased"
+                and cluster.send_request("DELETE", "/v1/sessions/payment").get("erased")
+            ) or get_error_code(cluster.sign("payment", "t", b"m")) == expected_code
+
+        is_answered = wait_until(has_final_answer, 8)
         if IS_CONTROL:
             proxy.set_mode(links, "pass")
             cluster.wait_until_signing("t")
+            is_answered = wait_until(has_final_answer, 8)
+        require(
+            is_answered or (expected_code == "erased" and not IS_CONTROL),
+            f"the session does not answer {expected_code}",
+        )
 
         stop_process(coordinator, signal.SIGKILL)
         shutil.rmtree(directory)
         directory.with_name("snapshot").rename(directory)
         proxy.set_mode(links, "pass")
         restart_with_log(cluster, coordinator)
+        is_signed = wait_until(lambda: "signature" in cluster.sign("payment", "t", b"m"), 10)
         check_promise(
-            not wait_until(lambda: "signature" in cluster.sign("payment", "t", b"m"), 10),
+            not (is_answered and is_signed),
             f"an ID that has answered {expected_code} returns a signature",
         )
+        if is_signed:
+            check_promise(wait_until(has_final_answer, 8), "the erasure fails with the signers")
+
+
+def test_disk_snapshot_undoes_erasure_without_children() -> None:
+    check_rollback("erased")
+
+
+@known_issue
+def test_disk_snapshot_undoes_failure_without_children() -> None:
+    check_rollback("failed")

@@ -312,6 +312,30 @@ async fn file_replaces_silent_children_unless_a_failover_is_lossy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn file_confirms_no_erasure_while_a_child_that_keeps_bookmarks_is_silent() {
+    let without_holders = HolderStatus { has_holders: Some(false), is_reachable: false };
+    for status in [SILENT, without_holders] {
+        let store = Arc::new(Deployment::default());
+        let gate = store.start_gate().await;
+        store.are_children_unreachable.store(true, Ordering::SeqCst);
+        let erase_payment = || async {
+            store.records.lock().insert("payment".into(), "tombstone".into());
+            gate.set_holder_status(status);
+            store.read_payment().await
+        };
+        let result =
+            gate.run_erasure(&[("payment".into(), "tombstone".into())], erase_payment).await;
+        for result in [result, store.read_through(&gate).await] {
+            assert_eq!(result.is_err(), status == SILENT, "{result:?}");
+        }
+
+        store.are_children_unreachable.store(false, Ordering::SeqCst);
+        gate.set_holder_status(REACHABLE);
+        assert_eq!(store.read_through(&gate).await, Ok(vec![Some("tombstone".into())]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn blocked_file_or_one_failed_position_only_delays_a_result() {
     for fault in [None, Some(Fault::Reset), Some(Fault::Hang)] {
         let store = Arc::new(Deployment::default());
