@@ -19,9 +19,10 @@ is returned only if it is visible in the snapshot of a position that a known boo
 the first rejected probe starts a generation, which collects them. Comparing only transaction IDs would accept a slow commit that began before the position,
 so only the positions of earlier releases are used that way.
 
-RocksDB exposes no such order, so an embedded or replicated store still returns the record after a restart. There, no failover loses it: that
-takes a rollback to a copy from between the last position and the record. Withholding all records would keep channels from closing. These designs for all
-stores were worked out, and none was built:
+An embedded store had the same bug, with a rollback in place of the failover. Its values have addresses that grow, so its position holds the next address.
+That leaves two cases open. A tombstone has no address. The members of a replicated store each have their own addresses, which a replicated position
+cannot hold. No failover loses those writes: that takes a rollback to a copy from between the last position and the write. Withholding all records
+would keep channels from closing. These designs for all stores were worked out, and none was built:
 
 | Option | Obstacle |
 |---|---|
@@ -36,4 +37,5 @@ became full. A record whose bookmark was still in transit during that collection
 
 **Tests** `full_store_withholds_only_the_record_whose_position_it_rejected`, `blocked_file_or_one_failed_position_only_delays_a_result`,
 `position_covers_exactly_the_writes_that_committed_before_it`, and the scenarios, also with a restart and with an idle peer. They raise `disk_full` from an SQL trigger.
-`repeat_on_full_embedded_store_has_no_bookmark` is expected to fail.
+The embedded store has `position_covers_only_the_records_that_precede_it_also_after_a_reopen` and `repeat_on_full_embedded_store_has_no_bookmark`.
+`erasure_on_full_embedded_store_has_no_bookmark` is expected to fail.

@@ -105,8 +105,8 @@ pub trait RecordStore: Send + Sync + 'static {
     }
 
     /// Returns a number that grows whenever the records behind this store may have been replaced by
-    /// older ones, before those answer a call. It also grows before [`Self::find_uncovered_key`] comes
-    /// into use, which needs the peers' latest positions. Does not block.
+    /// older ones, before those answer a call. If [`Self::find_uncovered_key`] needs the peers' latest
+    /// positions, it also grows when writes begin to fail. Does not block.
     fn get_generation(&self) -> u64;
 
     /// Returns whether other coordinators can write to this store while this one has it open.
@@ -121,7 +121,7 @@ pub trait RecordStore: Send + Sync + 'static {
     }
 
     /// Returns one of `keys` whose value a copy could lack although it has the records `position_keys`.
-    /// A store that does not know the order of its writes returns `None`.
+    /// It omits a key if the store does not know the order of these writes.
     async fn find_uncovered_key(
         &self,
         _keys: Vec<Bytes>,

@@ -244,7 +244,7 @@ async fn read_on_blocking_pool(
     run_disk_read(database, move |engine| engine.get_records(&keys)).await
 }
 
-async fn run_disk_read<T: Send + 'static>(
+pub(super) async fn run_disk_read<T: Send + 'static>(
     database: Arc<Database>,
     read_engine: impl FnOnce(&Engine) -> Result<T, StoreError> + Send + 'static,
 ) -> Result<T, StoreError> {

@@ -20,6 +20,7 @@ mod maintenance;
 mod open_error;
 mod options;
 mod orphaned_values;
+mod positions;
 mod purge;
 mod recovery;
 mod store;

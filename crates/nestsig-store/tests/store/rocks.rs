@@ -3,6 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use nestsig_store::rocks::{Database, Durability, RECORDS_COLUMN_FAMILY};
 use nestsig_store::testing::{check_expiry, generate_entry, read_files, run_conformance_suite};
 use nestsig_store::{Consistency, Entry, OpenError, RecordStore, RocksConfig, RocksStore};
@@ -158,4 +159,22 @@ fn reopens_after_the_write_marker_wraps_around() {
     }
     Database::open(&config, &[]).unwrap().purge().unwrap();
     Database::open(&config, &[]).unwrap();
+}
+
+#[tokio::test]
+async fn position_covers_only_the_records_that_precede_it_also_after_a_reopen() {
+    let directory = tempdir().unwrap();
+    let store = open_store(directory.path());
+    let positions = [1, 2].map(|id| Bytes::from([&b"\0p"[..], &[id; 16]].concat()));
+    for (key, position) in ["first", "second"].into_iter().zip(&positions) {
+        store.insert_if_absent(vec![Entry::new(key, vec![7; 64])]).await.unwrap();
+        store.insert_if_absent(vec![Entry::new(position.clone(), "")]).await.unwrap();
+    }
+    drop(store);
+    let store = open_store(directory.path());
+    let keys = Vec::from(["absent", "first", "second"].map(Bytes::from));
+    for (count, expected) in [(0, None), (1, Some("second".into())), (2, None)] {
+        let actual = store.find_uncovered_key(keys.clone(), positions[..count].into()).await;
+        assert_eq!(actual, Ok(expected));
+    }
 }
