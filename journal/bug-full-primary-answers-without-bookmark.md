@@ -17,7 +17,7 @@ That memory ends with the process, so another coordinator, or a restarted one, s
 position's value is now the snapshot of its transaction, and a row has the ID of the transaction that wrote it. While inserts fail, a record
 is returned only if it is visible in the snapshot of a position that a known bookmark names. An idle coordinator knows no recent position of its peers, so
 the first rejected probe starts a generation, which collects them. Comparing only transaction IDs would accept a slow commit that began before the position,
-so only the positions of earlier releases are used that way.
+so only the positions of earlier releases are used that way. A [shrunk reservation](bug-repeated-release-on-full-disk-hides-record.md) is exempt.
 
 An embedded store had the same bug, with a rollback in place of the failover. Its values have addresses that grow, so its position holds the next address.
 That leaves two cases open. A tombstone has no address. The members of a replicated store each have their own addresses, which a replicated position

@@ -106,7 +106,9 @@ def test_idle_peer_on_full_primary_withholds_only_the_uncovered_record() -> None
             )
 
         require(wait_until(is_recorded, 10), "the session is not recorded")
-        check_promise(wait_until(lambda: is_returned("earlier"), 10), "a covered record is withheld")
+        check_promise(
+            wait_until(lambda: is_returned("earlier"), 10), "a covered record is withheld"
+        )
         check_promise(IS_CONTROL or not is_returned("payment"), "an uncovered record is returned")
         execute_sql(port, "DROP TRIGGER reject_insert ON nestsig_records")
         check_promise(wait_until(lambda: is_returned("payment"), 10), "the record stays withheld")
