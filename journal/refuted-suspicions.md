@@ -11,6 +11,7 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | `sign --json` omits a generated session ID from its error, so `outcome_unknown` cannot be resolved. | The JSON lacks it, but standard error names it. |
 | The manual's remedy for a corrupt block was never run. | A full backup fails, but an earlier one and a new `store backup --base` restored all 40,517 records. |
 | A call that ends just after a child's return is recorded as failed. | Of 270 sessions that started directly after a partition, with timeouts of 100 to 490 ms and round trips of 40 to 200 ms, none was recorded. A call that started earlier did lack the child for longer than its verdict needs, and promise 4 lets it fail. |
+| A member with an empty directory but an old `bookmark_file` has its status accepted, and may stop healthy coordinators. | With its own earlier file it caught up, and with another deployment's it refused only itself. In both runs its peers signed all 40 sessions, and still recorded a failure. A status carries no bookmark, the file is never sent, and a coordinator that refuses its store issues none. |
 
 ## Decided by reading
 
