@@ -15,6 +15,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::consensus::{self, Decodable};
+use bitcoin::psbt::Input;
 use bitcoin::psbt::raw::Key;
 use bitcoin::{
     OutPoint, Psbt, Sequence, TapSighashType, Transaction, TxIn, TxOut, VarInt, absolute,
@@ -45,6 +46,9 @@ const VERSION_2_OUTPUT_TYPES: RangeInclusive<u8> = OUT_AMOUNT..=OUT_SCRIPT;
 pub(super) struct VersionedPsbt {
     pub(super) psbt: Psbt,
     is_version_2: bool,
+    /// Each input as it was read, with its map. The `bitcoin` crate would compress the keys of
+    /// `PSBT_IN_BIP32_DERIVATION`, so an unchanged input is written from that map.
+    original_inputs: Vec<(Input, FieldMap)>,
     /// The encoded output maps. A signer changes none of them, but the `bitcoin` crate would reorder
     /// the leaves of `PSBT_OUT_TAP_TREE`.
     output_maps: Vec<u8>,
@@ -116,21 +120,27 @@ impl VersionedPsbt {
             let amount = output.value.to_sat().cast_signed();
             ensure!(amount >= 0, "output {index}: expected an amount of at least 0, got {amount}");
         }
-        Ok(Self { psbt, is_version_2, output_maps })
+        let original_inputs = psbt.inputs.iter().cloned().zip(inputs).collect();
+        Ok(Self { psbt, is_version_2, original_inputs, output_maps })
     }
 
     /// Returns the binary form.
     pub(super) fn serialize(&self) -> Result<Vec<u8>> {
-        let mut bytes = Psbt { outputs: Vec::new(), ..self.psbt.clone() }.serialize();
-        bytes.extend(&self.output_maps);
-        if !self.is_version_2 {
-            return Ok(bytes);
+        let bytes = self.psbt.serialize();
+        let mut rest = &bytes[MAGIC.len()..];
+        let mut global = FieldMap::decode(&mut rest)?;
+        if self.is_version_2 {
+            global.0.remove(&[GLOBAL_UNSIGNED_TX][..]);
+            global.0.insert(vec![GLOBAL_VERSION], consensus::serialize(&2_u32));
         }
-        let mut body = &bytes[MAGIC.len()..];
-        let mut global = FieldMap::decode(&mut body)?;
-        global.0.remove(&[GLOBAL_UNSIGNED_TX][..]);
-        global.0.insert(vec![GLOBAL_VERSION], consensus::serialize(&2_u32));
-        Ok(global.encode_psbt(body))
+        let mut body = Vec::new();
+        for (input, (original, original_map)) in self.psbt.inputs.iter().zip(&self.original_inputs)
+        {
+            let map = FieldMap::decode(&mut rest)?;
+            body.extend(if input == original { original_map } else { &map }.encode());
+        }
+        body.extend(&self.output_maps);
+        Ok(global.encode_psbt(&body))
     }
 }
 
@@ -250,9 +260,12 @@ impl FieldMap {
 
     /// Returns the PSBT with this global map and the input and output maps in `body`.
     fn encode_psbt(&self, body: &[u8]) -> Vec<u8> {
-        let fields =
-            self.0.iter().flat_map(|(key, value)| [key, value]).flat_map(consensus::serialize);
-        [MAGIC, &Vec::from_iter(fields), &[0], body].concat()
+        [MAGIC, &self.encode(), body].concat()
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let fields = self.0.iter().flat_map(|(key, value)| [key, value]);
+        fields.flat_map(consensus::serialize).chain([0]).collect()
     }
 }
 

@@ -1,3 +1,5 @@
+use bitcoin::secp256k1::constants::{GENERATOR_X, GENERATOR_Y};
+
 use super::*;
 
 /// Returns a version 2 PSBT with one input and one output. `fields` are inserted by map index.
@@ -16,7 +18,7 @@ fn build_version_2(fields: &[(usize, &[u8], &[u8])]) -> Vec<u8> {
     for &(index, key, value) in required_fields.iter().chain(fields) {
         maps[index].0.insert(key.into(), value.into());
     }
-    [MAGIC, &maps.map(|map| map.encode_psbt(&[]).split_off(MAGIC.len())).concat()].concat()
+    [MAGIC, &maps.map(|map| map.encode()).concat()].concat()
 }
 
 fn build_both_versions() -> [Vec<u8>; 2] {
@@ -51,6 +53,14 @@ fn leaves_of_an_output_tree_keep_their_order() {
         let bytes = build_version_2(&[(2, &[OUT_TAP_TREE], &leaves)]);
         assert_eq!(VersionedPsbt::parse(bytes.clone()).unwrap().serialize().unwrap(), bytes);
     }
+}
+
+#[test]
+fn uncompressed_key_of_an_unsigned_input_is_preserved() {
+    const IN_BIP32_DERIVATION: u8 = 0x06;
+    let key = [&[IN_BIP32_DERIVATION, 4][..], &GENERATOR_X, &GENERATOR_Y].concat();
+    let bytes = build_version_2(&[(1, &key, &[0; 4])]);
+    assert_eq!(VersionedPsbt::parse(bytes.clone()).unwrap().serialize().unwrap(), bytes);
 }
 
 #[test]
