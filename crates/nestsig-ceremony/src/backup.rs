@@ -148,13 +148,17 @@ impl NodeDirectory {
                 }
                 Ok(())
             })?;
-            let config = SignerConfig::load(&config_path)?;
+            // A key must be restored even if its configuration breaks a rule that is newer than the backup.
+            let config: SignerConfig = files::read_toml(&config_path)?;
+            if let Err(error) = config.validate() {
+                warnings.push(format!("correct config.toml before the signer starts: {error:#}"));
+            }
             if options.is_replica {
                 directory.create_request_file(&config.node.name, &[])?;
                 warnings.push("the replica has a new TLS key: install a certificate for its tls.csr".into());
             } else {
-                files::create_secret_file(&config.tls.key, backup.tls_key.as_bytes())?;
-                files::create_public_file(&config.tls.certificate, &backup.tls_certificate)?;
+                files::create_secret_file(&directory.join(file_names::TLS_KEY), backup.tls_key.as_bytes())?;
+                files::create_public_file(&directory.join(file_names::TLS_CERTIFICATE), &backup.tls_certificate)?;
             }
             Ok(warnings)
         })
