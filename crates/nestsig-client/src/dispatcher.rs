@@ -51,6 +51,8 @@ pub(crate) struct Submission {
 
 struct PendingCall {
     submission: Box<Submission>,
+    /// Selects among equally good coordinators.
+    turn: usize,
     deadline: Instant,
     /// When an unanswered session also goes to a second coordinator, since one that is cut off
     /// from a subtree still answers heartbeats.
@@ -85,6 +87,8 @@ struct Router {
     coordinators: Coordinators,
     /// How many more calls may be repeated or released before the next tick.
     repeat_budget: u64,
+    /// How many turns an `outcome_unknown` has ended early.
+    skipped_turn_count: usize,
 }
 
 impl Router {
@@ -101,7 +105,7 @@ impl Router {
         let is_overdue = call.overdue_at.is_some_and(|overdue_at| overdue_at <= now);
         if copy_count < 1 + u32::from(is_overdue)
             && self.repeat_budget > 0
-            && let Some(index) = self.select_coordinator(tag, call)
+            && let Some(index) = self.select_coordinator(call)
             && !self.coordinators.is_backing_off(index)
         {
             self.repeat_budget -= 1;
@@ -112,18 +116,29 @@ impl Router {
         Decision::Keep
     }
 
-    fn select_coordinator(&self, tag: u64, call: &PendingCall) -> Option<usize> {
+    fn select_coordinator(&self, call: &PendingCall) -> Option<usize> {
         // These answers are one coordinator's view, so successive calls should reach the same one.
         let is_sticky =
             matches!(call.submission.request, Request::GetNonceEpoch(_) | Request::GetStatus(_));
         let (turn, excluded) = match call.submission.route {
-            Route::Any => ((!is_sticky).then_some((tag / TURN_LENGTH) as usize), call.sent_to),
+            Route::Any => ((!is_sticky).then_some(call.turn), call.sent_to),
             Route::Turn(turn) => (Some(turn), call.sent_to),
             Route::Only(index) => (None, call.sent_to | !(1 << index)),
         };
         // Any call may be a repeat, which only reads its record.
         let select_reader = || self.coordinators.select_reader(excluded | call.rejected_by);
         self.coordinators.select_best(excluded, turn).or_else(select_reader)
+    }
+
+    fn get_turn(&self, tag: u64) -> usize {
+        (tag / TURN_LENGTH) as usize + self.skipped_turn_count
+    }
+
+    /// Ends the turn of the coordinator at `index` if it would get the call `next_tag`. It may be cut off
+    /// from a subtree, and the caller's own repeat can follow its backoff.
+    fn end_turn(&mut self, index: usize, next_tag: u64) {
+        let selected_index = self.coordinators.select_best(0, Some(self.get_turn(next_tag)));
+        self.skipped_turn_count += usize::from(selected_index == Some(index));
     }
 
     fn send_call(&mut self, index: usize, tag: u64, call: &mut PendingCall) {
@@ -145,7 +160,7 @@ pub(crate) struct Dispatcher {
 impl Dispatcher {
     pub(crate) fn new(coordinator_count: usize, options: &ClientOptions, seed: u64) -> Self {
         let coordinators = Coordinators::new(coordinator_count, options.silence_timeout, seed);
-        let router = Router { coordinators, repeat_budget: TURN_LENGTH };
+        let router = Router { coordinators, repeat_budget: TURN_LENGTH, skipped_turn_count: 0 };
         Self { router, calls: BTreeMap::new(), next_tag: 0, first_tag_of_tick: 0 }
     }
 
@@ -165,6 +180,7 @@ impl Dispatcher {
         let mut call = PendingCall {
             overdue_at: uses_fresh_nonces(&submission.request).then_some(now + timeout / 2),
             submission,
+            turn: self.router.get_turn(tag),
             deadline: now + timeout,
             sent_to: 0,
             was_sent: false,
@@ -172,7 +188,7 @@ impl Dispatcher {
             was_held: self.router.coordinators.get_available_mask() == 0,
             unknown_outcome: None,
         };
-        if let Some(index) = self.router.select_coordinator(tag, &call) {
+        if let Some(index) = self.router.select_coordinator(&call) {
             self.router.send_call(index, tag, &mut call);
         }
         self.calls.insert(tag, call);
@@ -255,7 +271,8 @@ impl Dispatcher {
             }
             ErrorCode::Overloaded => coordinators.start_backoff(index, now),
             ErrorCode::OutcomeUnknown => {
-                coordinators.start_backoff(index, now);
+                self.router.end_turn(index, self.next_tag);
+                self.router.coordinators.start_backoff(index, now);
                 // The first call has had the most time to find the subtree that is late.
                 if call.unknown_outcome.as_ref().is_none_or(|first| first.culprits.is_empty()) {
                     call.unknown_outcome = Some(error.clone().into());

@@ -480,3 +480,16 @@ fn recorded_error_and_result_of_a_read_wait_for_no_other_copy() {
         assert_eq!(answer_second_copy(request, code).1.try_recv(), Ok(Err(code)));
     }
 }
+
+#[test]
+fn callers_repeats_rotate_over_the_coordinators_that_leave_them_unknown() {
+    let mut scenario = Scenario::new(3);
+    for (tag, index) in [0, 1, 2, 0].into_iter().enumerate() {
+        let outcome = scenario.submit_reserved_session();
+        assert_eq!(scenario.sent.last().unwrap().0, index);
+        scenario.advance_time(DEFAULT_TIMEOUT_MS.into());
+        scenario.deliver_reply(index, tag as u64, Err(ErrorCode::OutcomeUnknown));
+        assert_eq!(outcome.try_recv(), Ok(Err(ErrorCode::OutcomeUnknown)));
+        scenario.advance_time(1000);
+    }
+}

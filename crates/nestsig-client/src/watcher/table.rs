@@ -16,6 +16,8 @@ struct Entry {
     is_queued: bool,
     /// Advances after each query without a state, so that its repeat goes to another coordinator.
     turn: usize,
+    /// Consecutive rejections of its queries. They count once every coordinator has had a turn.
+    rejection_count: usize,
     /// The name of its tree in the latest reply that had one.
     tree: Option<Arc<str>>,
 }
@@ -47,7 +49,8 @@ impl NonceTable {
         if !self.entries.contains_key(nonce_id) && !self.lost_ids.contains(nonce_id) {
             let turn = (self.insertion_count / TURN_LENGTH) as usize;
             self.insertion_count += 1;
-            self.entries.insert(nonce_id.into(), Entry { is_queued: true, turn, tree: None });
+            let entry = Entry { is_queued: true, turn, rejection_count: 0, tree: None };
+            self.entries.insert(nonce_id.into(), entry);
             self.queue.push_back(nonce_id.into());
         }
     }
@@ -110,12 +113,14 @@ impl NonceTable {
     ) -> bool {
         let Some(entry) = self.entries.get_mut(nonce_id) else { return true };
         self.rejections.remove(nonce_id);
+        let is_rejected = result.as_ref().is_err_and(is_permanent);
+        entry.rejection_count = if is_rejected { entry.rejection_count + 1 } else { 0 };
         let state = result.unwrap_or_else(|mut error| {
             // For example after the store was restored from a backup. No session can use it.
             if matches!(error.code(), ErrorCode::NotFound | ErrorCode::Expired) {
                 return NonceState::Lost;
             }
-            if is_permanent(&error) {
+            if entry.rejection_count >= self.poll_errors.len() {
                 error.message = format!("reservation {nonce_id:?}: {}", error.message);
                 self.rejections.insert(nonce_id.into(), error);
             }
@@ -226,6 +231,7 @@ mod tests {
         let rejection = Err(Error::new(ErrorCode::InvalidRequest, "invalid"));
         table.take_queries(2);
         table.record_query("a/b", rejection.clone());
+        table.record_query("a/b", rejection.clone());
         table.record_query("lost", Ok(NonceState::Lost));
         table.track_nonce("lost");
         assert_eq!(table.take_result(), Some(Ok(vec!["lost".into()])));
@@ -236,6 +242,16 @@ mod tests {
         table.record_query("a/b", rejection);
         table.untrack_nonce("a/b");
         assert_eq!((table.take_queries(2).len(), table.take_result()), (0, None));
+    }
+
+    #[test]
+    fn rejection_that_another_coordinator_does_not_share_is_not_reported() {
+        let mut table = create_table(&["a"]);
+        for result in [Ok(NonceState::Unknown), Ok(NonceState::Live)] {
+            table.record_query("a", Err(Error::new(ErrorCode::Unauthorized, "")));
+            assert_eq!(table.take_result(), None);
+            table.record_query("a", result);
+        }
     }
 
     #[test]
