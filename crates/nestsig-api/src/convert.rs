@@ -178,7 +178,7 @@ fn convert_answer(answer: Answer) -> Response {
                 ReservationState::Released => (v1::NonceState::Released, None),
             };
             Response::NonceStatus(v1::NonceStatus {
-                funding_key: copy_bytes(reservation.funding_key),
+                funding_key: reservation.get_funding_key().map(copy_bytes).unwrap_or_default(),
                 public_nonce: copy_bytes(reservation.public_nonce),
                 state: state.into(),
                 session_id,

@@ -254,9 +254,15 @@ impl Client {
 
     /// Returns the verified, recorded outcome of the signing `request`, and never starts it. The
     /// record of another request is `conflict`. With a `nonce_id`, it also queries that reservation,
-    /// whose nonce the result must have unless retention has deleted it.
+    /// whose nonce the result must have unless retention has deleted it or the client may not query it.
+    /// A counterparty session has a `signature` only if it is recorded as complete.
     pub async fn look_up_session(&self, request: &Request) -> Result<Session> {
-        let expectation = self.create_expectation(request)?;
+        let mut request = request.clone();
+        if let Request::SignWithCounterparty(request) = &mut request {
+            // A lookup does not complete a record.
+            request.counterparty_partial_signature = None;
+        }
+        let expectation = self.create_expectation(&request)?;
         // The coordinator may have given the tree's name to other children since the record.
         let pinned_key = expectation.as_ref().and_then(|expectation| expectation.derive_key());
         let mut lookup = Request::GetSession(self.build_lookup(request.clone(), pinned_key));
@@ -307,8 +313,11 @@ impl Client {
         // The query's `not_found` must not read as that of the session.
         let status = match async { execute_typed!(self, query, NonceStatus) }.await {
             Ok(status) => status,
-            // The session's record can outlast the reservation, and has been compared by `nonce_id`.
-            Err(error) if error.code() == ErrorCode::Expired => return Ok(()),
+            // The coordinator has compared the session's record by `nonce_id`. That record can outlast
+            // the reservation, and a client may have access to it alone.
+            Err(error) if matches!(error.code(), ErrorCode::Expired | ErrorCode::Unauthorized) => {
+                return Ok(());
+            }
             Err(error) => {
                 let message =
                     format!("cannot compare the result with nonce_id {nonce_id:?}: {error}");

@@ -44,7 +44,9 @@ fn check_format(request: &Request, response: &Response) -> Result<(), String> {
             check_length("public_nonce", 66, &reservation.public_nonce)
         }
         (Request::GetNonce(_) | Request::ReleaseNonce(_), Response::NonceStatus(status)) => {
-            check_length("funding_key", 33, &status.funding_key)?;
+            if status.tree.is_some() || !status.funding_key.is_empty() {
+                check_length("funding_key", 33, &status.funding_key)?;
+            }
             check_length("public_nonce", 66, &status.public_nonce)
         }
         (Request::GetNonceEpoch(_), Response::NonceEpoch(_))

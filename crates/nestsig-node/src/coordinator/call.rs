@@ -140,6 +140,13 @@ pub struct Reservation {
     pub public_nonce: [u8; 66],
 }
 
+impl Reservation {
+    /// Returns `funding_key`, unless it is zero: the nonce has signed, and only its tree can derive the key.
+    pub fn get_funding_key(&self) -> Option<[u8; 33]> {
+        Some(self.funding_key).filter(|key| *key != [0; _])
+    }
+}
+
 /// The state of a reservation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReservationState {

@@ -193,7 +193,7 @@ impl ReservationRecord {
 
     /// Returns the funding key, unless it must be derived from `tree_key` and `channel`.
     pub fn get_funding_key(&self) -> Option<KeyBytes> {
-        Some(self.reservation.funding_key).filter(|key| *key != [0; _])
+        self.reservation.get_funding_key()
     }
 
     /// Returns the record without its parts, for a reservation that can no longer sign.

@@ -73,7 +73,10 @@ impl Task for ReservationCall {
             return Ok(None);
         };
         let create_answer = |state| {
-            let reservation = restore_reservation(tree.as_deref(), &record)?;
+            let reservation = match &tree {
+                Some(tree) => restore_reservation(Some(tree), &record)?,
+                None => record.reservation,
+            };
             let tree_name = tree.as_ref().map(|tree| tree.name.clone());
             Ok(Answer::ReservationState(reservation, state, (tree_name, record.channel)))
         };
