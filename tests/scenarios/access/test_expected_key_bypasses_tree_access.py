@@ -6,7 +6,7 @@ signature of a tree that its `trees` lacks. With `--control`, the repeats omit t
 """
 
 from support.api import describe_answer, sign_as
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.config import append_text, get_config_path
 from support.identities import create_client_tls
@@ -43,7 +43,6 @@ def test_expected_key_bypasses_tree_access():
     check_promise("error" in answer, f"a client without access to `vault` got {answer}")
 
 
-@known_issue
 def test_expected_key_replaces_selected_key():
     with Cluster(TOPOLOGY) as cluster:
         fields = sign_in_vault(cluster, cluster.tls)

@@ -1,11 +1,13 @@
 """Expected: a request for another channel never gets a session's signature, and its error says that
 the ID is recorded.
 
-The session's tree is removed, and the coordinator restarts, so that it no longer has the tree's
-key. With `--control`, the tree stays.
+The session's tree is removed, and the coordinator restarts. Unless `has_history`, it no longer has
+the tree's key. With `--control`, the tree stays.
 """
 
 import re
+
+import pytest
 
 from support.api import get_error_code
 from support.assertions import IS_CONTROL, check_promise, require
@@ -14,7 +16,8 @@ from support.config import get_config_path
 from support.processes import reload_config, restart_and_wait
 
 
-def test_removed_tree_answers_other_request():
+@pytest.mark.parametrize("has_history", [True, False])
+def test_removed_tree_answers_other_request(has_history):
     topology = write_topology(["a", "b", "c"], {}, {"old": ["a", "b", "c"], "t": ["a", "b"]})
     with Cluster(topology) as cluster:
         [coordinator] = cluster.find_processes("coordinator")
@@ -23,6 +26,8 @@ def test_removed_tree_answers_other_request():
         if not IS_CONTROL:
             text = re.sub(r"(?m)^old = .*\n", "", get_config_path(coordinator).read_text())
             require(reload_config(coordinator, text), "the reload failed")
+        if not has_history:
+            get_config_path(coordinator).with_name("store.bookmark.trees").unlink()
         restart_and_wait(cluster, coordinator)
 
         other_key = cluster.compute_public_key("old", 2).hex()

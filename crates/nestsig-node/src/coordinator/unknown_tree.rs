@@ -94,9 +94,10 @@ impl Task for UnknownTreeReservation {
         if *record.tree != **tree_name || record.channel != *channel || record.is_unreserved() {
             return Err(report_conflict(nonce_id, &record));
         }
-        let removed_tree =
-            trees.get_removed_tree(tree_name).filter(|tree| tree.key_bytes == record.tree_key);
-        let reservation = restore_reservation(renamed_tree.as_deref().or(removed_tree), &record)?;
+        let mut former_trees = trees.list_former_trees(tree_name).iter();
+        let former_tree = former_trees.find(|tree| tree.key_bytes == record.tree_key);
+        let tree = renamed_tree.as_ref().or(former_tree);
+        let reservation = restore_reservation(tree.map(Arc::as_ref), &record)?;
         Ok(Some(Answer::Reservation(reservation)))
     }
 }

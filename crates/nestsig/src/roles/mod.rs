@@ -9,6 +9,7 @@ mod group;
 mod record_store;
 mod replication_metrics;
 mod store_bookmarks;
+mod tree_history;
 mod unreadable_keys;
 
 use std::path::PathBuf;
