@@ -9,6 +9,11 @@ no line.
 
 **Cause** The line waits in memory only.
 
-**Fix** Open. Withholding every result was rejected, because it would keep channels from closing. Nothing else was attempted.
+**Fix** One rule for every call: a result is withheld unless its line is durable in the log or the spool. The table of IDs without a line is gone. It could
+not survive a restart, and no other file is writable in that state.
 
-**Tests** The scenario, which is expected to fail.
+**Cost** While both files fail, lookups and repeats on that coordinator answer `outcome_unknown`, so its channels close through another one. On a
+full disk that starts after about 12,000 results, which fill the spool's reserved space.
+
+**Tests** The scenario, and `client_access::signature_is_withheld_while_neither_the_log_nor_its_spool_accepts_its_line`. Both expected the lookup to succeed,
+and now expect it to succeed once the log works.

@@ -16,8 +16,7 @@ process queues the spool's lines first. The wait ends at the call's deadline. If
 is not known to lack a line, and a withheld one gets a second line. Rejected: keeping lines in the store, which is read-only on the
 same full disk, and rebuilding them from it, since it does not know who read a record.
 
-**What remains** While both files fail, a lookup's own line is only in memory. If the coordinator also restarts then, it no longer
-knows which sessions in progress at the failure lack a line. Withholding every result would keep channels from closing.
+That exception [lost lines too](bug-failed-spool-loses-audit-lines.md), and is gone.
 
 **Cost** A file of 4 MiB and one thread per coordinator with an audit log. A crash between a write to the log and the clearing of
 the spool duplicates lines.

@@ -58,16 +58,6 @@ pub struct AuditEntry {
 struct Hex<T: AsRef<[u8]>>(#[serde(with = "hex")] T);
 
 impl AuditEntry {
-    /// Returns the call's session ID.
-    pub fn get_session_id(&self) -> Option<&str> {
-        self.session_id.as_deref()
-    }
-
-    /// Returns whether the call has started an attempt, unlike a lookup or a repeat.
-    pub fn has_attempts(&self) -> bool {
-        !self.attempt_ids.is_empty()
-    }
-
     pub(crate) fn for_call(identity: &Identity, request: &Request) -> Self {
         let (call, message) = match request {
             Request::GetKey(_) => ("get_key", None),

@@ -3,10 +3,9 @@
 //! A session's result is returned once its line is durable, in the log or else in the [`AuditSpool`].
 //! Lines stay queued until the log has them, and a new process first queues those of the spool.
 //!
-//! If neither file accepts a line in time, the result is returned only if its ID already has a line, so
-//! that channels can still close.
+//! If neither file accepts a line in time, the result is withheld.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,8 +40,6 @@ struct Queue {
     first_index: usize,
     /// The highest index that was passed to the spool, until the log has that line.
     last_spooled_index: Option<usize>,
-    /// The session IDs that were attempted and have no durable line, with the index of the queued one.
-    unlogged_ids: HashMap<String, usize>,
 }
 
 #[derive(Default)]
@@ -70,18 +67,9 @@ impl CallLog {
         Box::new(move |entry, result| {
             let index = self.queue_entry(entry, result.is_some());
             let Some(HeldResult { deadline, finish_call }) = result else { return };
-            let (call_log, has_attempts) = (self.clone(), entry.has_attempts());
-            let session_id = entry.get_session_id().unwrap_or_default().to_owned();
-            runtime.spawn(async move {
-                if let Some(index) = index
-                    && call_log.persist_line(index, deadline).await
-                {
-                    call_log.queue.lock().unlogged_ids.remove(&session_id);
-                    return finish_call(true);
-                }
-                let is_unlogged = call_log.queue.lock().unlogged_ids.contains_key(&session_id);
-                finish_call(!has_attempts && !is_unlogged);
-            });
+            let Some(index) = index else { return finish_call(false) };
+            let call_log = self.clone();
+            runtime.spawn(async move { finish_call(call_log.persist_line(index, deadline).await) });
         })
     }
 
@@ -108,9 +96,6 @@ impl CallLog {
         };
         let index = queue.get_end_index();
         queue.lines.push_back((line, false));
-        if let Some(session_id) = entry.get_session_id().filter(|_| entry.has_attempts()) {
-            queue.unlogged_ids.insert(session_id.into(), index);
-        }
         self.line_notify.notify_one();
         Some(index)
     }
@@ -195,7 +180,6 @@ impl CallLog {
         queue.lines.drain(..line_count);
         queue.first_index += line_count;
         let written_count = queue.first_index;
-        queue.unlogged_ids.retain(|_, index| *index >= written_count);
         if let Some(index) = queue.last_spooled_index {
             self.spool.remove_lines(written_count);
             queue.last_spooled_index = (index >= written_count).then_some(index);

@@ -177,7 +177,7 @@ async fn signature_is_withheld_while_neither_the_log_nor_its_spool_accepts_its_l
     let request = SignRequest { timeout_ms: Some(2000), ..build_request("main") };
     assert_eq!(client.sign(request.clone()).await.unwrap_err().code(), ErrorCode::OutcomeUnknown);
     client.get_session(&request.session_id).await.unwrap_err();
-    assert_eq!(client.get_session(&logged.session_id).await.unwrap(), session);
+    client.get_session(&logged.session_id).await.unwrap_err();
 
     fs::create_dir(&directory).unwrap();
     wait_until_signing(&client, "main").await;
@@ -185,4 +185,5 @@ async fn signature_is_withheld_while_neither_the_log_nor_its_spool_accepts_its_l
     let last_line = text.lines().rfind(|line| line.contains(&request.session_id)).unwrap();
     assert!(last_line.contains("outcome_unknown"), "{last_line}");
     client.get_session(&request.session_id).await.unwrap();
+    assert_eq!(client.get_session(&logged.session_id).await.unwrap(), session);
 }
