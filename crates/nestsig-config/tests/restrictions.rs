@@ -209,3 +209,24 @@ fn failed_reload_only_restricts_a_coordinator() {
         permissions
     });
 }
+
+#[test]
+fn failed_reload_that_swaps_two_trees_leaves_a_client_only_a_key_that_both_files_grant() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let write_config = |client_trees: &str, tree_lines: &str| {
+        let header = COORDINATOR_LINES.split("[[clients]]").next().unwrap();
+        let client =
+            format!("[[clients]]\nname = 'first'\ncalls = ['sign']\ntrees = {client_trees}");
+        let parts =
+            [NAME_LINE, COMMON_LINES, header, &client, "[trees]", tree_lines, CHILDREN_LINES];
+        fs::write(&file, parts.join("\n").replace('@', &"00".repeat(31))).unwrap();
+    };
+    for (client_trees, expected_count) in [("['t']", 0), ("['t', 'u']", 1)] {
+        write_config("['t']", "t = ['a', 'b']\nu = ['a', 'c']");
+        let mut config = CoordinatorConfig::load(file.path()).unwrap();
+        write_config(client_trees, "t = ['a', 'c']\nu = ['a', 'b']");
+        config.restrict_access(&mut ValidSettings::read(file.path(), &"node".parse().unwrap()));
+        assert_eq!(config.clients[0].trees.as_ref().map(Vec::len), Some(expected_count));
+        assert_eq!(config.trees.len(), 2);
+    }
+}

@@ -12,7 +12,7 @@ use super::client::{ClientConfig, TreeAliases};
 use super::common::{
     ChildConfig, NodeConfig, TlsFiles, ensure_unique, resolve_paths, validate_children,
 };
-use super::restrictions::{RoleConfig, ValidSettings, parse_field, parse_value};
+use super::restrictions::{RoleConfig, ValidSettings, parse_entries, parse_field, parse_value};
 use super::store::StoreConfig;
 use crate::error::{FileContext, Result, ensure, invalid};
 use crate::{FormatVersion, HexBytes, Name, SecretBytes, files};
@@ -112,16 +112,19 @@ impl RoleConfig for CoordinatorConfig {
     }
 
     fn restrict_access(&mut self, settings: &mut ValidSettings) {
-        self.restrict_trees(settings);
-        self.restrict_clients(settings);
+        let keeping_names = self.restrict_trees(settings);
+        self.restrict_clients(settings, &keeping_names);
     }
 }
 
 impl CoordinatorConfig {
     /// Removes each tree whose key no entry of `[trees]` has. An invalid entry keeps the key that its
-    /// name has now.
-    fn restrict_trees(&mut self, settings: &mut ValidSettings) {
-        let Some(entries) = settings.get_or_default::<toml::Table>("trees") else { return };
+    /// name has now. Returns, for each remaining tree, the names of the entries that have its key.
+    fn restrict_trees(&mut self, settings: &mut ValidSettings) -> HashMap<Name, Vec<String>> {
+        let mut keeping_names = HashMap::new();
+        let Some(entries) = settings.get_or_default::<toml::Table>("trees") else {
+            return keeping_names;
+        };
         let new_children: Vec<_> = settings.get_or_default("children").unwrap_or_default();
         let keys: HashMap<Name, HexBytes<33>> = (new_children.iter())
             .filter_map(|child| parse_field(child, "name").zip(parse_field(child, "key")))
@@ -131,19 +134,29 @@ impl CoordinatorConfig {
             let found: BTreeSet<_> = children.iter().filter_map(|child| keys.get(child)).collect();
             (found.len() == children.len().max(2)).then_some(found)
         };
-        let kept_child_keys: BTreeSet<_> = (entries.iter())
-            .filter_map(|(name, children)| {
-                let child_keys = parse_value(children).as_ref().and_then(find_child_keys);
-                (settings.require_value("trees", child_keys))
-                    .or_else(|| find_child_keys(self.trees.get(&name.parse::<Name>().ok()?)?))
-            })
-            .collect();
-        self.trees.retain(|_, children| {
-            find_child_keys(children).is_some_and(|found| kept_child_keys.contains(&found))
+        let mut names_by_keys: HashMap<_, Vec<_>> = HashMap::new();
+        for (name, children) in &entries {
+            let child_keys = parse_value(children).as_ref().and_then(find_child_keys);
+            let child_keys = (settings.require_value("trees", child_keys))
+                .or_else(|| find_child_keys(self.trees.get(&name.parse::<Name>().ok()?)?));
+            if let Some(child_keys) = child_keys {
+                names_by_keys.entry(child_keys).or_default().push(name.clone());
+            }
+        }
+        self.trees.retain(|tree, children| {
+            let names = find_child_keys(children).and_then(|found| names_by_keys.get(&found));
+            keeping_names.extend(names.map(|names| (tree.clone(), names.clone())));
+            names.is_some()
         });
+        keeping_names
     }
 
-    fn restrict_clients(&mut self, settings: &mut ValidSettings) {
+    /// A client keeps a tree only if its entry grants that tree's key, whose name may have changed.
+    fn restrict_clients(
+        &mut self,
+        settings: &mut ValidSettings,
+        keeping_names: &HashMap<Name, Vec<String>>,
+    ) {
         let Some(entries) = settings.get_or_default::<Vec<toml::Value>>("clients") else { return };
         let mut entries_by_name: HashMap<Option<Name>, Vec<_>> = HashMap::new();
         for entry in &entries {
@@ -152,7 +165,18 @@ impl CoordinatorConfig {
         }
         self.clients.retain_mut(|client| {
             let entries = entries_by_name.get(&Some(client.name.clone()));
-            entries.into_iter().flatten().for_each(|entry| client.restrict_access(entry));
+            for entry in entries.into_iter().flatten() {
+                client.restrict_access(entry);
+                let granted_names =
+                    parse_entries::<String>(entry, "trees").map(BTreeSet::from_iter);
+                if let Some((trees, granted_names)) = client.trees.as_mut().zip(granted_names) {
+                    trees.retain(|tree| {
+                        (keeping_names.get(tree)).is_none_or(|names| {
+                            names.iter().any(|name| granted_names.contains(name))
+                        })
+                    });
+                }
+            }
             entries.is_some()
         });
     }
