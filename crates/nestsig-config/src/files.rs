@@ -101,9 +101,11 @@ pub fn create_secret_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()>
 }
 
 /// Replaces the regular file that `path` leads to, and keeps its mode and owner. `contents` must include
-/// each secret that is still needed.
+/// each secret that is still needed. It deletes the temporary copies that killed commands have left.
 pub fn replace_secret_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
-    write_atomically(&resolve_file(path)?, contents.as_ref(), PRIVATE_FILE_MODE, true).in_file(path)
+    let file = resolve_file(path)?;
+    remove_temporary_files(&file).in_file(path)?;
+    write_atomically(&file, contents.as_ref(), PRIVATE_FILE_MODE, true).in_file(path)
 }
 
 /// Creates a file with mode 0644. Fails if `path` exists.
@@ -281,6 +283,7 @@ fn stage_file(
 ) -> io::Result<NamedTempFile> {
     let directory = get_parent_directory(path);
     let mut file = tempfile::Builder::new()
+        .prefix(&get_temporary_prefix(path))
         .permissions(Permissions::from_mode(mode))
         .tempfile_in(directory)?;
     if overwrite && path.exists() {
@@ -291,6 +294,23 @@ fn stage_file(
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     Ok(file)
+}
+
+/// Returns how the temporary names for `path` start. They must not exceed the limit of a file name.
+fn get_temporary_prefix(path: &Path) -> String {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    format!(".tmp-{}~", &name[..name.floor_char_boundary(200)])
+}
+
+fn remove_temporary_files(path: &Path) -> io::Result<()> {
+    let prefix = get_temporary_prefix(path);
+    for entry in fs::read_dir(get_parent_directory(path))? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(&prefix) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 fn commit_file(file: NamedTempFile, path: &Path, overwrite: bool) -> io::Result<()> {

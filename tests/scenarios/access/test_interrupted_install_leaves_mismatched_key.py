@@ -59,6 +59,8 @@ def test_interrupted_install_leaves_mismatched_key():
             run_setup_command(*install)
             key_count = (directory / "tls.key").read_text().count("BEGIN")
             check_promise(key_count == 1, f"{key_count} keys remain after step {step}")
+            copies = [path.name for path in directory.glob(".*") if "KEY-" in path.read_text()]
+            check_promise(not copies, f"{copies} have private keys after step {step}")
             if status == 0:
                 break
         require(IS_CONTROL or step >= 4, f"the command has only {step} steps")
