@@ -10,7 +10,7 @@ import shutil
 
 from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
-from support.deployment import Deployment
+from support.deployment import Deployment, read_blocks
 
 
 def test_stolen_signer_key_survives_runbook():
@@ -41,3 +41,16 @@ def test_stolen_signer_key_survives_runbook():
         "after the runbook, the stolen key froze the signer "
         f"({freeze_output.splitlines()[0]!r}); sign: {sign_output.splitlines()[-1]!r}",
     )
+
+
+def test_repeated_step_drops_stolen_certificate():
+    """Expected: a repeat of the first block keeps the certificates that were appended after it."""
+    with Deployment() as deployment:
+        deployment.run_section("deployment", "The ceremony")
+        [owner], script = read_blocks("runbook", "A stolen TLS key")[0]
+        require(deployment.run_script(owner, script)[0] == 0, "the block fails")
+        stolen_path = deployment.root / "public/stolen.crt"
+        appended = (deployment.root / "bob/signer/tls.crt").read_text()
+        stolen_path.write_text(stolen_path.read_text() + appended)
+        require(deployment.run_script(owner, script)[0] == 0, "the repeated block fails")
+        check_promise(appended in stolen_path.read_text(), "the appended certificate is gone")
