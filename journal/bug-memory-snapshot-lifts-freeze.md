@@ -28,7 +28,9 @@ Rejected:
   freeze each other.
 - A cipher that tolerates repeated nonces. It would be a private TLS suite, which no device or approver has.
 
-**What remains** A machine that is restored with its kernel and clock has the same inputs as its original until a peer answers, and
+[Registers](bug-snapshot-before-crash-lifts-freeze.md) have since replaced the second chain.
+
+**What remained** A machine that is restored with its kernel and clock has the same inputs as its original until a peer answers, and
 standard TLS adds no randomness to a record. Its first records can therefore repeat nonces. With the disk restored too, only a peer
 can know of a later change: none does for a group or coordinator, or if the witnesses have restarted. A signer that crashed between
 the snapshot and the change could be covered by a durable identity of replicas, which does not exist. Connections to PostgreSQL use

@@ -2,15 +2,32 @@
 
 **Found by** a model, while fixing [the case without a crash](bug-memory-snapshot-lifts-freeze.md) (area access).
 
-**Scripts** `snapshot_before_crash_lifts_freeze`.
+**Scripts** `snapshot_before_crash_lifts_freeze`, `machine_snapshot_before_witness_restart_lifts_freeze`, `snapshot_restores_removed_authority`.
 
 **Symptom** After a snapshot of its memory and disk, a signer is killed, restarted and frozen. Resumed from the snapshot, it signs again, although its
-witness has kept running.
+witness has kept running. A restored machine also did so if its witnesses had restarted before the freeze, and trusted a CA again whose
+removal had loaded without SIGHUP.
 
-**Cause** The restarted process records the freeze in a new chain at the witness. The snapshot's chain ends at the crash, so the copy finds the head
-that it expects.
+**Cause** The settings were recorded in a chain whose token the witness drew for one process. Any later process, and the same one after the
+witness's restart, used a token that the copy lacked. The CA file was hashed only in a reload.
 
-**Fix** Open. It needs a durable identity of replicas. Keeping the chain's token on disk was rejected, because replicas that were made by copying a
-directory would freeze each other.
+**Fix** A witness keeps one register per replica, whose token the signer derives from its machine ID, host name, MAC addresses, `listen` address and
+configuration path. A process stores the digest of its settings there with a version, by compare-and-swap. One that finds other settings with a later version
+freezes itself. The digest covers the CAs in use. The requests have the existing format, so an old witness answers that it has no such token.
 
-**Tests** The scenario, which is expected to fail.
+Rejected:
+
+- A token on disk. Replicas that were made by copying a directory would share it, and freeze each other.
+- The installation ID that parents use, which changes at a reboot.
+- IP addresses in the token. The systemd units forbid the socket that lists them.
+- One register per signer name. It cannot tell a missed change from replicas whose files differ.
+- A value without a version, which was built first. A signer whose witness's address leads to two processes in turn would take its own earlier
+  settings for a change.
+
+**What remains** [Witnesses that restart after the original has ended](bug-witnesses-forget-freeze-of-stopped-signer.md). A replica whose identity changes
+between the snapshot and the restriction, as in a new container, writes another register.
+
+**Cost** The protection needs upgraded witnesses. Two running replicas that agree in the whole identity freeze each other at a reconnection if their files differ.
+
+**Tests** The scenarios. In `rollback`: `restored_signer_learns_of_a_change_*`, `two_witness_processes_behind_one_address_freeze_no_signer` and
+`stopping_process_and_its_successor_do_not_freeze_each_other`.

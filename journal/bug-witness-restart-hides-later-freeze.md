@@ -12,8 +12,7 @@ witness.
 **Fix** A signer that knows that it runs as another process freezes itself if a witness's first answer is that its settings chain
 is unknown.
 
-A restored machine has no such evidence, and still signs. Covering it needs a chain whose key the signer chooses, which existing
-witnesses do not offer.
+A restored machine has no such evidence. [Registers](bug-snapshot-before-crash-lifts-freeze.md) have since replaced the chain, and cover it.
 
 **Cost** A restored process with current files also freezes if a witness has restarted since the snapshot.
 

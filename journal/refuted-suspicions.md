@@ -24,6 +24,7 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | A block that no voter can read also fails the reads that are merged with it. | The store tolerates damage to a minority, and those reads fail instead of answering wrongly. |
 | A collection of bookmarks over slow links may exceed its limit of 1.5 s. | The limit only makes calls fail instead of waiting. The collection continues, and the store is served when it ends. |
 | A group or coordinator that is restored with its memory and disk keeps its old settings. | Its files are its settings, and no promise says that they survive a rollback of its disk: a restart on that disk reads the same. No other node knows of the change. |
-| A signer that is restored with its memory and disk lifts a freeze once its witnesses have restarted. | No state is left that remembers the freeze, as with a signer that is rolled back together with its witness. |
+| A reload that blocks after a pause keeps the node off the network. | It does, for as long as its own files cannot be read, since they may hold a freeze or a revocation. It reads nothing else, its parents use other replicas, and it returns when the read ends. A timeout would let a restored copy use its old settings. |
+| After a tree's name is reused, `removed_trees` cannot give an owner its old records. | The configuration is refused with that cause, and `trees` gives the owner its records. A record has only its tree's name, so separate access needs separate names, as the manual now says. |
 | A damaged block with the latest position blocks the whole store. | Nothing then proves the store current, and a coordinator must serve nothing while a bookmark is unchecked. It gives no wrong answer, and `store recover` lifts the refusal. |
 | After a `.partial` backup is restored, later backups exit with 0 and do not mention the unreadable records. | They are exact copies of that store. `backup_of_a_damaged_store_fails_but_saves_every_key_and_readable_value` restores one, and the ID stays occupied. `store export` lists such records. |

@@ -1,5 +1,6 @@
 //! Conversions from configuration files that several roles share.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 
@@ -65,6 +66,20 @@ pub fn describe_installation(config_path: &Path, listen: SocketAddr) -> Vec<u8> 
             .map(|path| std::fs::read_to_string(path).ok());
     let namespace = std::fs::read_link("/proc/self/ns/net").ok();
     format!("{machine:?} {namespace:?} {listen} {:?}", std::path::absolute(config_path).ok()).into()
+}
+
+/// Returns what a replica also keeps when its machine reboots. Copies of a machine differ in their MAC addresses.
+pub fn describe_replica(config_path: &Path, listen: SocketAddr) -> Vec<u8> {
+    let machine = ["/etc/machine-id", "/proc/sys/kernel/hostname"]
+        .map(|path| std::fs::read_to_string(path).ok());
+    let interfaces = std::fs::read_dir("/sys/class/net").into_iter().flatten().flatten();
+    // Virtual interfaces come and go on a host, but a container has no others.
+    let (devices, others): (Vec<_>, Vec<_>) =
+        interfaces.map(|entry| entry.path()).partition(|path| path.join("device").exists());
+    let addresses: BTreeSet<_> = (if devices.is_empty() { others } else { devices }.iter())
+        .filter_map(|path| std::fs::read_to_string(path.join("address")).ok())
+        .collect();
+    format!("{machine:?} {addresses:?} {listen} {:?}", std::path::absolute(config_path).ok()).into()
 }
 
 /// Draws a state machine's seed from the operating system.

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use nestsig_config::{PolicyConfig, SignerConfig, ValidSettings};
@@ -14,18 +14,19 @@ use nestsig_host::reload::{
     FixedFile, MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
 };
 use nestsig_host::settings::{
-    build_access_policy, describe_installation, generate_seed, load_credentials,
+    build_access_policy, describe_installation, describe_replica, generate_seed, load_credentials,
 };
 use nestsig_host::{EnrollmentFile, load_enrollments};
 use nestsig_musig::PublicKey;
 use nestsig_node::enrollment::Enrollments;
 use nestsig_node::parents::ParentLimits;
 use nestsig_node::signer::{
-    Policy, SettingsDigest, Signer, SignerEffect, SignerSettings, SigningKey, WitnessAddress,
+    Policy, ReplicaProcess, SettingsDigest, Signer, SignerEffect, SignerSettings, SigningKey,
+    WitnessAddress,
 };
 use nestsig_runtime::process::{Signals, disable_core_dumps};
 use nestsig_runtime::{AccessPolicy, Dependency, Handle, IoThread, NodeOptions, OwnerIdentity};
-use nestsig_tls::SnapshotGuard;
+use nestsig_tls::{Credentials, SnapshotGuard};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
@@ -42,8 +43,10 @@ pub(crate) fn run(config_path: PathBuf) -> Result<()> {
 struct SignerHost {
     initial: SignerConfig,
     config_path: PathBuf,
+    process: ReplicaProcess,
     /// The hash of the files as of the last reload.
     files_digest: Mutex<SettingsDigest>,
+    credentials: Credentials,
     key_files: [FixedFile; 2],
     public_key: PublicKey,
     enrollment_file: EnrollmentFile,
@@ -73,6 +76,11 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         cordon: Cordon::new(&config_path, config.cordoned),
         key_files: [&config.key.file, config.key.protection.get_path()].map(FixedFile::new),
         files_digest: hash_files(&config_path, &config).into(),
+        process: ReplicaProcess::new(
+            &describe_replica(&config_path, config.listen),
+            UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
+        ),
+        credentials: credentials.clone(),
         config_path: config_path.clone(),
         initial: config,
     });
@@ -101,9 +109,16 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
             signer.set_policy(now, signer.policy().clone());
         }))
     });
+    let (trust_handle, trust_host) = (handle.clone(), host.clone());
+    // The CA file also loads without a reload.
+    let record_authorities = handle.get_credentials().follow_changes(move || {
+        let host = trust_host.clone();
+        trust_handle.apply_update(Box::new(move |signer, _| host.record_settings(signer)))
+    });
     handle
         .call_machine(move |signer, _| {
             tokio::spawn(invalidate_approvals);
+            tokio::spawn(record_authorities);
             policy_host.apply_policy(signer, &policy_host.initial.policy);
             tokio::spawn(policy_host.approver.clone().probe_periodically());
         })
@@ -195,8 +210,9 @@ impl SignerHost {
 
     fn record_settings(&self, signer: &mut Signer) {
         let hasher = Sha256::new_with_prefix(*self.files_digest.lock());
+        let hasher = hasher.chain_update(self.credentials.hash_authorities());
         let digest = hasher.chain_update([signer.policy().is_frozen.into()]).finalize();
-        signer.set_settings_digest(digest.into());
+        signer.set_settings_digest(self.process, digest.into());
         signer.set_restore_count(SnapshotGuard::get_instance().get_restore_count());
     }
 
@@ -283,9 +299,9 @@ impl NodeHost for SignerHost {
     }
 }
 
-/// Hashes the files that decide what a signer permits. An unreadable one counts as empty.
+/// Hashes the files that a reload reads to decide what a signer permits. An unreadable one counts as empty.
 fn hash_files(config_path: &Path, config: &SignerConfig) -> SettingsDigest {
-    let digests = [config_path, &config.enrollments, &config.tls.ca]
+    let digests = [config_path, &config.enrollments]
         .map(|path| Sha256::digest(std::fs::read(path).unwrap_or_default()));
     digests.iter().fold(Sha256::new(), Digest::chain_update).finalize().into()
 }

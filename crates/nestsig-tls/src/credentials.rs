@@ -12,6 +12,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::sign::SigningKey;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ServerConfig};
+use sha2::{Digest, Sha256};
 use tokio::sync::watch;
 
 use crate::error::blame_file;
@@ -264,6 +265,23 @@ impl Credentials {
                 previous = current;
             }
         }
+    }
+
+    /// Calls `report_change` after each later change.
+    pub fn follow_changes<F: Fn()>(&self, report_change: F) -> impl Future<Output = ()> + use<F> {
+        let mut states = self.subscribe_to_state();
+        async move {
+            while states.changed().await.is_ok() {
+                report_change();
+            }
+        }
+    }
+
+    /// Returns a hash of the keys of the CAs that are trusted now.
+    pub fn hash_authorities(&self) -> [u8; 32] {
+        let state = self.get_state();
+        let keys = state.trust.roots.roots.iter().map(|root| &*root.subject_public_key_info);
+        keys.fold(Sha256::new(), Digest::chain_update).finalize().into()
     }
 
     /// Returns the expiries of the peers' certificates.

@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 
 from support.api import can_sign, is_signed
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload, run_setup_command
 from support.concurrency import wait_until
@@ -23,7 +23,6 @@ from support.config import get_config_path
 from support.processes import (
     get_process,
     reload_config,
-    restart_and_wait,
     restart_with,
     set_policy,
 )
@@ -32,15 +31,6 @@ from support.processes import (
 @pytest.mark.parametrize("restriction", ["freeze", "policy"])
 @pytest.mark.parametrize("disk", ["current_disk", "old_disk"])
 def test_memory_snapshot_lifts_freeze(disk, restriction):
-    check_resumed_signer(disk, restriction, crashes_before_restriction=False)
-
-
-@known_issue
-def test_snapshot_before_crash_lifts_freeze():
-    check_resumed_signer("old_disk", "freeze", crashes_before_restriction=True)
-
-
-def check_resumed_signer(disk, restriction, crashes_before_restriction):
     with create_two_signer_cluster() as cluster:
         signer, pid_path = get_process(cluster, "a"), Path(cluster.directory.name) / "snapshot.pid"
         environment = {
@@ -60,8 +50,6 @@ def check_resumed_signer(disk, restriction, crashes_before_restriction):
         if disk == "current_disk":
             # This session lets the witness detect the rollback.
             cluster.wait_until_signing("t")
-        if crashes_before_restriction:
-            restart_and_wait(cluster, signer)
         if restriction == "freeze":
             run_setup_command("freeze", "--config", config_path)
         else:

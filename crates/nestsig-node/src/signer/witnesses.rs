@@ -15,7 +15,7 @@ use nestsig_signer_core::{
 };
 
 use super::Signer;
-use super::settings_chain::{Rollback, SettingsDigest};
+use super::settings_record::{ReplicaProcess, Rollback, SettingsDigest};
 use super::signing::SigningTask;
 use super::witness_peer::{
     ErasureCause, MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT, ReleasedTasks, WitnessAddress,
@@ -60,7 +60,7 @@ pub(super) struct Witnesses {
     is_probing: bool,
     is_stalled: bool,
     conflict_count: u64,
-    settings_digest: Option<SettingsDigest>,
+    settings_digest: Option<(ReplicaProcess, SettingsDigest)>,
     restore_count: u64,
     released_tasks: ReleasedTasks,
     outcomes: VecDeque<WitnessOutcome>,
@@ -97,11 +97,11 @@ impl Witnesses {
         self.set_settings_digest(self.settings_digest);
     }
 
-    pub(super) fn get_settings_digest(&self) -> Option<SettingsDigest> {
+    pub(super) fn get_settings_digest(&self) -> Option<(ReplicaProcess, SettingsDigest)> {
         self.settings_digest
     }
 
-    pub(super) fn set_settings_digest(&mut self, digest: Option<SettingsDigest>) {
+    pub(super) fn set_settings_digest(&mut self, digest: Option<(ReplicaProcess, SettingsDigest)>) {
         self.settings_digest = digest;
         self.peers.values_mut().for_each(|peer| peer.settings.set_digest(digest));
     }
@@ -271,6 +271,10 @@ impl Witnesses {
 
     pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         for (&id, peer) in &self.peers {
+            let write_count = peer.settings.write_count() as f64;
+            let help = "Settings that the witness has recorded for this process";
+            let metric = Metric::new("signer_witness_settings_writes_total", help, write_count);
+            metrics.push(metric.with_label("witness", &peer.address().name));
             let gauges = [
                 (
                     "signer_witness_connected",

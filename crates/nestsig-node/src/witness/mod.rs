@@ -8,6 +8,7 @@
 //! acknowledgement, that releases only an identical batch.
 
 mod records;
+mod registers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,6 +20,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 pub use self::records::{WitnessReply, WitnessRequest};
+use self::registers::Registers;
+pub(crate) use self::registers::{EMPTY_REGISTER, derive_register_token};
 use crate::machine::{Action, Event, LinkId, Metric, StateMachine};
 use crate::outbox::Outbox;
 use crate::wire::decode_frame;
@@ -67,6 +70,7 @@ pub struct Witness {
     links_to_flush: Vec<LinkId>,
     links_to_close: Vec<(LinkId, String)>,
     incarnations: BTreeMap<Arc<str>, BTreeMap<Token, Incarnation>>,
+    registers: Registers,
     registration_count: u64,
     extension_count: u64,
     conflict_count: u64,
@@ -81,6 +85,7 @@ impl Witness {
             links_to_flush: Vec::new(),
             links_to_close: Vec::new(),
             incarnations: BTreeMap::new(),
+            registers: Registers::default(),
             registration_count: 0,
             extension_count: 0,
             conflict_count: 0,
@@ -118,6 +123,9 @@ impl Witness {
         link: &mut SignerLink,
         request: WitnessRequest,
     ) -> WitnessReply {
+        if let Some(reply) = self.registers.handle_request(now, &link.signer_name, request) {
+            return reply;
+        }
         let token = match request {
             WitnessRequest::Register => self.create_incarnation(now, link_id, &link.signer_name),
             WitnessRequest::Extend { token, .. } | WitnessRequest::Resume { token } => token,

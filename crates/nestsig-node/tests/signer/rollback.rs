@@ -1,6 +1,7 @@
 //! Clones made by replaying a signer's inputs. `nestsig-rollback` repeats these with `fork`.
 
 use nestsig_node::machine::{Event, PeerId, StateMachine};
+use nestsig_node::signer::{ReplicaProcess, Signer};
 use nestsig_node::wire::ParentRecord;
 use nestsig_node::witness::Witness;
 use rand::{RngExt, SeedableRng};
@@ -97,13 +98,13 @@ fn rollback_is_counted_although_the_original_signed_only_through_another_witness
 
 fn start_with_settings() -> Network {
     let mut network = Network::start_without_witnesses();
-    network.signer.set_settings_digest([1; 32]);
+    network.signer.set_settings_digest(ReplicaProcess::new(b"replica", 1000), [1; 32]);
     (0..2).for_each(|index| network.connect_witness(index));
     network
 }
 
 fn change_settings(network: &mut Network, version: u8) {
-    network.signer.set_settings_digest([version; 32]);
+    network.signer.set_settings_digest(ReplicaProcess::new(b"replica", 1000), [version; 32]);
     network.run_until_idle();
 }
 
@@ -135,6 +136,81 @@ fn restored_signer_freezes_itself_exactly_if_it_may_have_missed_a_change_of_its_
         network.run_until_idle();
     };
     assert!(!can_sign_after_rollback(shut_down, 1));
+}
+
+/// Replaces the signer by a new process of `replica` with the settings `version`, and returns the old one.
+fn restart_signer(network: &mut Network, replica: &[u8], version: u8) -> Signer {
+    let mut signer = Network::start_without_witnesses().signer;
+    signer.set_settings_digest(ReplicaProcess::new(replica, 2000), [version; 32]);
+    replace_signer(network, signer)
+}
+
+fn replace_signer(network: &mut Network, signer: Signer) -> Signer {
+    let previous = std::mem::replace(&mut network.signer, signer);
+    (0..2).for_each(|index| network.disconnect_witness(index));
+    (0..2).for_each(|index| network.connect_witness(index));
+    previous
+}
+
+#[test]
+fn restored_signer_learns_of_a_change_by_a_later_process_of_its_own_replica() {
+    assert!(!can_sign_after_rollback(|network| _ = restart_signer(network, b"replica", 2), 1));
+    assert!(can_sign_after_rollback(|network| _ = restart_signer(network, b"replica", 2), 2));
+    assert!(can_sign_after_rollback(|network| _ = restart_signer(network, b"replica", 1), 1));
+    assert!(can_sign_after_rollback(|network| _ = restart_signer(network, b"other", 2), 1));
+}
+
+#[test]
+fn restored_signer_learns_of_a_change_after_a_restart_of_its_witness() {
+    fn restart_witness(network: &mut Network) {
+        network.disconnect_witness(1);
+        network.witnesses[1].machine = Witness::new([9; 32]);
+        network.connect_witness(1);
+    }
+    assert!(can_sign_after_rollback(restart_witness, 1));
+    assert!(!can_sign_after_rollback(
+        |network| _ = (restart_witness(network), change_settings(network, 2)),
+        1
+    ));
+    assert!(!can_sign_after_rollback(
+        |network| _ = (change_settings(network, 2), restart_witness(network)),
+        1
+    ));
+}
+
+#[test]
+fn two_witness_processes_behind_one_address_freeze_no_signer() {
+    for seed in 0..100 {
+        let (mut network, mut rng) = (start_with_settings(), ChaCha8Rng::seed_from_u64(seed));
+        let mut standby = Witness::new([9; 32]);
+        for step in 0..20 {
+            match rng.random_range(0..4) {
+                _ if step == 10 => {
+                    network.witnesses[0].drops_replies = false;
+                    restart_signer(&mut network, b"replica", 5);
+                }
+                0 | 1 => change_settings(&mut network, rng.random_range(1..5)),
+                2 => network.witnesses[0].drops_replies = true,
+                _ => {
+                    network.disconnect_witness(0);
+                    network.witnesses[0].drops_replies = false;
+                    std::mem::swap(&mut network.witnesses[0].machine, &mut standby);
+                    network.connect_witness(0);
+                }
+            }
+            assert!(!network.signer.policy().is_frozen, "seed {seed}, step {step}");
+        }
+    }
+}
+
+#[test]
+fn stopping_process_and_its_successor_do_not_freeze_each_other() {
+    let mut network = start_with_settings();
+    let mut predecessor = restart_signer(&mut network, b"replica", 2);
+    predecessor.begin_shutdown(network.now);
+    let successor = replace_signer(&mut network, predecessor);
+    let predecessor = replace_signer(&mut network, successor);
+    assert!(!predecessor.policy().is_frozen && !network.signer.policy().is_frozen);
 }
 
 #[test]
