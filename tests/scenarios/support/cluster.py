@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import select
 import signal
 import subprocess
 import tempfile
@@ -80,9 +81,14 @@ class Cluster:
         ]
 
     def kill_process(self, process):
-        os.kill(process["pid"], signal.SIGKILL)
-        process["pid"] = None
-        time.sleep(0.2)
+        """Return once the process has exited, and so has released its ports and locks."""
+        with open(os.pidfd_open(process["pid"]), "rb", buffering=0) as descriptor:
+            os.kill(process["pid"], signal.SIGKILL)
+            process["pid"] = None
+            time.sleep(0.2)
+            poller = select.poll()
+            poller.register(descriptor, select.POLLIN)
+            require(poller.poll(30_000), "the process has not exited after SIGKILL")
 
     def restart_process(self, process):
         process["pid"] = self.spawn(process["command"]).pid
