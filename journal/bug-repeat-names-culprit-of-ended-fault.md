@@ -17,6 +17,7 @@ The harness saw a healthy group named 8 s after the start of the last fault. Its
 - A further repeat on the same coordinator named whichever child owed a reply to any other session.
 
 **Fix** A trace that finds no delay clears the culprit, and one that was never sent has no result. A trace gets at least a quarter of the call's time, or 500 ms.
+The first one starts at least 50 ms after its attempt: in `burst_waits_for_a_rate_limit`, one that followed within a millisecond named a healthy leaf.
 The run that waits shares its finding, also "none", with the present and later repeats of its session, for at most 3 s. An attempt that is answered in the first half
 of its call clears the culprit too, since a call that then expires has waited for the store.
 

@@ -38,6 +38,10 @@ impl Waiter for Applicant {
         (self.demand.origin.opened_at, self.demand.origin.round_deadline)
     }
 
+    fn get_wait_start(&self) -> Instant {
+        self.demand.ready_at
+    }
+
     fn is_first(&self) -> bool {
         self.demand.is_first
     }

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::attempt::SessionRequest;
+use super::blame::{LeaderState, RoundWait};
 use super::call::{Answer, CallError, Culprit, ErrorCode, Responder, TaskId};
 use super::task::Task;
 use super::timer_batches::TimerBatches;
@@ -233,26 +234,38 @@ impl TaskTable {
         }
     }
 
-    /// Answers the calls whose deadlines have passed. A follower has no round, and names what its leader has
-    /// shared, or else what `find_culprit` returns.
+    /// Answers the calls whose deadlines have passed. A follower has no round, and names what `find_culprit`
+    /// makes of its leader's state. `list_waits` returns the unfinished rounds of each task.
     pub(super) fn expire_calls(
         &mut self,
         now: Instant,
-        find_culprit: impl Fn(&SessionRequest) -> Option<Culprit>,
+        list_waits: impl Fn() -> Vec<(TaskId, RoundWait)>,
+        find_culprit: impl Fn(&SessionRequest, LeaderState) -> Option<Culprit>,
     ) {
         self.deadlines.drop_unneeded(|id| self.entries.find_index(id).is_some());
+        let mut leader_waits = None;
         while let Some(ids) = self.deadlines.pop_due_batch(now) {
             for id in ids {
                 let message =
                     "the record store confirmed no outcome; repeat the call with the same ID";
-                let culprit = self.entries.get_mut(id).and_then(|entry| {
-                    let Role::Follower(hash) = entry.role else { return None };
-                    let Some((shared, expires_at)) = self.shared_culprits.get(&hash) else {
-                        return find_culprit(entry.task.get_session_request()?);
+                let mut culprit = None;
+                if let Some(Role::Follower(hash)) = self.entries.get_mut(id).map(|entry| entry.role)
+                {
+                    let waits =
+                        leader_waits.get_or_insert_with(|| self.index_leader_waits(list_waits()));
+                    let shared =
+                        self.shared_culprits.get(&hash).filter(|(_, expiry)| now < *expiry);
+                    let leader = LeaderState {
+                        wait: waits.get(&hash).copied(),
+                        shared_culprit: shared.map(|(culprit, _)| culprit.clone()),
                     };
-                    entry.culprits.clear();
-                    shared.clone().filter(|_| now < *expires_at)
-                });
+                    culprit = self.entries.get_mut(id).and_then(|entry| {
+                        if leader.shared_culprit.is_some() {
+                            entry.culprits.clear();
+                        }
+                        find_culprit(entry.task.get_session_request()?, leader)
+                    });
+                }
                 let error = match culprit {
                     None => CallError::new(ErrorCode::OutcomeUnknown, message),
                     culprit => CallError::report_lateness(culprit),
@@ -285,6 +298,18 @@ impl TaskTable {
             Metric::new("answers_total", "Answers to clients.", *count as f64)
                 .with_label("code", code)
         }));
+    }
+
+    /// Returns the longest of each leader's `waits`, by the hash of its session.
+    fn index_leader_waits(&mut self, waits: Vec<(TaskId, RoundWait)>) -> FxHashMap<u64, RoundWait> {
+        let mut longest = FxHashMap::default();
+        for (id, wait) in waits {
+            if let Some(Role::Leader(hash)) = self.entries.get_mut(id).map(|entry| entry.role) {
+                let known: &mut RoundWait = longest.entry(hash).or_insert(wait);
+                *known = wait.min(*known);
+            }
+        }
+        longest
     }
 
     fn answer_pending_call(

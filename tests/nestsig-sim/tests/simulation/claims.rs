@@ -75,6 +75,25 @@ fn check_that_outlasts_its_bookings_is_repeated() {
 }
 
 #[test]
+fn sessions_that_waited_in_their_checks_are_not_rejected() {
+    let mut spec = create_spec().with_replicas(WITNESS, 2);
+    spec.limits.max_reserved_nonces = 1024;
+    spec.link_delays.insert("desk".into(), Duration::from_millis(40));
+    let simulation = &mut start_simulation(spec);
+    let calls =
+        Vec::from_iter((0..600).map(|id| create_reserved_session(simulation, &format!("n{id}"))));
+    simulation.inject_fault(WITNESS, 0, Fault::Partition);
+    run_sessions(simulation, "custody", 50, 3000);
+    let indexes = Vec::from_iter(
+        calls.into_iter().map(|call| simulation.submit_call(call, LONG_FAULT_DURATION).unwrap()),
+    );
+    run_sessions(simulation, "custody", 50, 11_000);
+    simulation.clear_faults(WITNESS, 0);
+    run_sessions(simulation, "custody", 50, 5000);
+    assert_answers(&simulation.wait_for_calls(indexes[0]..indexes[0] + indexes.len()), &["ok"], ());
+}
+
+#[test]
 fn session_waits_for_a_closed_link_at_any_level() {
     for name in ["desk", "region", "team-1"] {
         let simulation = &mut start_simulation(create_spec());

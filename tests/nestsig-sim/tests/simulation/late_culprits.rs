@@ -68,6 +68,28 @@ fn second_repeat_names_no_child_that_is_busy_with_other_sessions() {
 }
 
 #[test]
+fn repeat_behind_a_check_names_the_child_that_delays_it() {
+    let mut spec = create_spec();
+    let timeout = Duration::from_secs(60);
+    let policy = Policy { approver_timeout: Some(timeout), ..Policy::default() };
+    spec.policies.insert("team-1".into(), policy);
+    spec.link_delays.insert("ops".into(), Duration::from_millis(100));
+    let simulation = &mut start_simulation(spec);
+    let call = create_reserved_session(simulation, "n");
+    // The approval takes at least a tenth of this.
+    simulation.inject_fault("team-1", 0, Fault::SlowJobs(Duration::from_secs(50)));
+    simulation.submit_call(call.clone(), timeout);
+    simulation.run_for(Duration::from_millis(100));
+    simulation.clear_faults("team-1", 0);
+    for rate_per_s in [1, 50] {
+        let index = simulation.submit_to_replica(0, call.clone());
+        run_sessions(simulation, "small", rate_per_s, 2100);
+        let entries = simulation.wait_for_calls(index..index + 1);
+        assert_answers(&entries, &["outcome_unknown desk:late"], rate_per_s);
+    }
+}
+
+#[test]
 fn last_retry_of_a_check_keeps_the_path_of_a_refusal() {
     let mut spec = create_distant_spec(150, false);
     let policy = Policy { max_signatures_per_second: NonZeroU32::new(1), ..Policy::default() };
