@@ -10,7 +10,7 @@ In one trial, repeats that started after the recovery named no node.
 
 The harness saw a healthy group named 8 s after the start of the last fault. Its history was not kept, so that may have another cause.
 
-**Cause** Three, each reproduced in the simulator. The last two fit the harness's healthy group.
+**Cause** Three. The simulator showed the first two, and reading the third. The last two fit the harness's healthy group.
 
 - A trace that found a delay set the call's culprit, and a later one that found none did not clear it.
 - The last trace got only the rest of the call's time, down to 50 ms, and so expired at a healthy, distant child.
