@@ -9,6 +9,13 @@ with a purge delay of 1 s. An index that is still in the block cache hides the d
 
 **Cause** A purge rewrites the whole file, and can give up only a corrupt block of values.
 
-**Fix** Open. None was attempted. An earlier backup and a new `store backup --base` restore every record.
+**Fix** Open. An attempt replaced the corrupt partition of the index with an empty block, as for a block of values. The scenario passed, but the purge then
+deleted every block that the partition had listed: 3,183 intact values in a store of 50,000, of which no byte was left. No call could read them before
+either, but their last copy is worth more than a timely purge, so the attempt was withdrawn.
+
+A safe version must first save those blocks. Their offsets are only in the neighbouring partitions, which RocksDB's C API does not expose, so it needs a
+parser of the table format. Saving the whole file would keep the erased signature.
+
+An earlier backup and a new `store backup --base` restore every record into a store without the erased values.
 
 **Tests** The scenario, which is expected to fail.

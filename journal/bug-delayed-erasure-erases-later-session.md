@@ -10,6 +10,21 @@ arrives, and the confirmed session answers `erased`.
 **Cause** An erasure's `not_found` records nothing, so the repeat does not decide the earlier copy, although repeating is how a client resolves an
 unknown outcome.
 
-**Fix** Open. The related entry lists three designs, of which none was built. The manual advises against signing under such an ID.
+**Fix** Open for a delay before the coordinator reads the call. [A delay after that](bug-slow-read-erases-later-session.md) is fixed.
+
+A coordinator cannot tell these executions apart, since the released call has only an ID and a timeout:
+
+1. An erasure is sent on connection A and delayed. One on connection B answers `not_found`, the ID is signed, and the first arrives. It must have no effect.
+2. Connection A is idle. An erasure on B answers `not_found`, the ID is signed, and the client then sends an erasure on A. It must erase the session.
+
+So every fix refuses the signing or the last erasure of the second execution, which has no fault.
+
+| Design | Result |
+|---|---|
+| An erasure without a session occupies the ID, as a release does | Built. The late copy is harmless, but the ID answers `conflict` for good, so the scenario fails at "no signature". Every program that the bug can hit signs after such an erasure, and would then always fail. |
+| The call names the record that the client has read | Not built. It needs a new field, the permission `get-session` and a fifth call per channel update, and protects no existing HTTP client. |
+| A `not_found` marks the ID, and its later erasure counts only on a connection that was opened after the coordinator saw the record | Not built. It is sound, and costs such a client one `outcome_unknown`. It needs a new type of record, a write for each `not_found`, and a way to end one client's connection and streams. A fault in it would keep a revoked signature readable. |
+
+The manual advises against signing under an ID whose erasure had an unknown outcome.
 
 **Tests** The scenario, which is expected to fail.

@@ -10,7 +10,14 @@ the clock is corrected, a new UUIDv7 answers `expired`.
 **Cause** The retention clock starts at the store's first position, whose time is the system's. The horizon then passes the true time, and never moves
 back.
 
-**Fix** Open. Requiring a client's UUIDv7 as evidence was rejected, because a store without such IDs would never answer `expired`. Nothing else was
-attempted.
+**Fix** Open. Until the correction, a coordinator cannot tell this execution from one with a correct clock, in which the horizon must advance so that an old ID
+answers `expired`. Afterwards it cannot tell the correction from a clock that was wrongly set back, after which that ID must still be refused.
+
+An attempt started the clock only at a client's first UUIDv7. That ID is then signed however old it is, against the released manual, and
+`older_store_signs_expired_id` failed for that reason. A store without such IDs never deleted a position. A client on the coordinator's machine would
+still confirm the wrong clock. The attempt was withdrawn.
+
+What remains is a horizon that advances on demand, and only past the IDs that clients have used. It was not built: a lookup would have to write, also on a
+full disk, and positions would need a horizon of their own, which the bookmark checks of earlier releases do not know.
 
 **Tests** The scenario, which is expected to fail.
