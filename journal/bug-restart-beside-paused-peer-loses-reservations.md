@@ -22,4 +22,4 @@ Telling them apart takes a stored membership, and a command with which the opera
 **Cost** While a peer is silent, a coordinator answers `unknown` for a reservation whose holder stopped before that coordinator's own start, or was removed from its `addresses`. On PostgreSQL it reads
 `pg_locks` twice a second meanwhile.
 
-**Tests** Both scenarios, and `store_without_a_status_is_a_silent_peer_until_it_disconnects`. The case `disconnection` is expected to fail.
+**Tests** Both scenarios, `silent_peer_or_one_without_tags_is_no_evidence_about_an_issuer_that_was_never_met` and `store_without_a_status_is_a_silent_peer_until_it_disconnects`. The case `disconnection` is expected to fail.

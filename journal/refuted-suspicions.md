@@ -28,3 +28,4 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | After a tree's name is reused, `removed_trees` cannot give an owner its old records. | The configuration is refused with that cause, and `trees` gives the owner its records. A record has only its tree's name, so separate access needs separate names, as the manual now says. |
 | A damaged block with the latest position blocks the whole store. | Nothing then proves the store current, and a coordinator must serve nothing while a bookmark is unchecked. It gives no wrong answer, and `store recover` lifts the refusal. |
 | After a `.partial` backup is restored, later backups exit with 0 and do not mention the unreadable records. | They are exact copies of that store. `backup_of_a_damaged_store_fails_but_saves_every_key_and_readable_value` restores one, and the ID stays occupied. `store export` lists such records. |
+| After a store's restore, a group's unconfirmed cancellation may hit a nonce ID that is reserved again. | A cancellation is sent only for an ID that has ended. The restore must have lost that record, and the client must reserve an ID that it has already released or used. An accepted loss may change what an ID answers. |

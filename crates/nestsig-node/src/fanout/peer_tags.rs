@@ -207,3 +207,27 @@ impl ReplicaSet {
 fn compute_checksum(tags: &[ReplicaTag]) -> ReplicaTag {
     tags.iter().copied().map(u32::from_be_bytes).fold(0, u32::wrapping_add).to_be_bytes()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fanout::ChildConfig;
+
+    #[test]
+    fn silent_peer_or_one_without_tags_is_no_evidence_about_an_issuer_that_was_never_met() {
+        let key = nestsig_musig::SecretKey::from_bytes(&[1; 32]).unwrap().public_key();
+        let (addresses, heartbeat_timeout) = (vec!["address".into()], Duration::from_secs(1));
+        let config = ChildConfig { name: "child".into(), key, addresses, heartbeat_timeout };
+        for (tags, has_silent_peer, expected) in
+            [(&[[1; _]][..], false, true), (&[[1; _]], true, false), (&[], false, false)]
+        {
+            let (now, mut replicas) = (Instant::now(), ReplicaSet::default());
+            let child_id = replicas.configure_children([(&config, Vec::new())].into_iter())[0];
+            replicas.has_peers = true;
+            let lists = vec![(now, tags.iter().copied().collect())];
+            replicas.set_tags_of_peers(now, lists, has_silent_peer);
+            replicas.peer_tags.update_completeness(now + STATUS_COLLECTION_DURATION);
+            assert_eq!(replicas.is_issuer_unknown_to_peers(child_id, [2; _]), expected, "{tags:?}");
+        }
+    }
+}
