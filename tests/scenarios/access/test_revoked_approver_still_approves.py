@@ -17,7 +17,7 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import create_two_signer_cluster
 from support.commands import run_setup_command
-from support.processes import get_process, reload_process, set_policy
+from support.processes import get_process, reload_process, set_policy, suspend_process
 
 
 def test_revoked_approver_still_approves():
@@ -28,7 +28,7 @@ def test_revoked_approver_still_approves():
         cluster.wait_until_signing("t")
         [body] = create_completions(cluster, 1)
         if not IS_CONTROL:
-            os.kill(sibling["pid"], signal.SIGSTOP)
+            suspend_process(sibling)
             first = send_long_request(cluster, "PUT", "/v1/counterparty-sessions/s0", body)
             os.kill(sibling["pid"], signal.SIGCONT)
             require("error" in first, "the first session was signed")

@@ -13,6 +13,7 @@ import time
 from support.assertions import IS_CONTROL, check_promise, require
 from support.config import get_store_directory
 from support.deployment import Deployment, read_blocks
+from support.processes import wait_for_store_check
 
 STOP_SCRIPT = (
     'kill "$(cat coordinator.pid)"; '
@@ -32,6 +33,7 @@ def test_runbook_recovers_wrong_store():
                 "operator", f"{STOP_SCRIPT}\n{script}\n{START_SCRIPT}\nsleep 1.5"
             )
             require(status == 0, f"{output}")
+            wait_for_store_check(deployment.get_process("operator", 9103))
 
         def sign_payment(message):
             return deployment.run_script(

@@ -34,11 +34,7 @@ async def run_load(cluster):
 def test_abrupt_load_is_rejected_indefinitely():
     with Cluster(write_small_topology()) as cluster:
         proxy = LinkProxy(cluster)
-        proxy.set_mode(
-            [proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "outer"))],
-            "pass",
-            225,
-        )
+        proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "outer"), 225)
         time.sleep(4)
         cluster.wait_until_signing("t")
         answers_per_second = asyncio.run(run_load(cluster))

@@ -39,8 +39,9 @@ def test_burst_outlasts_rate_limit_queue():
             get_process(cluster, "a"), f'kind = "rules"\nmax_signatures_per_second = {RATE_LIMIT}'
         )
         proxy = LinkProxy(cluster)
-        address = proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "a"))
-        proxy.set_mode([address], "pass", delay_ms=100)
+        proxy.route_child(
+            get_process(cluster, "coordinator"), get_process(cluster, "a"), delay_ms=100
+        )
         time.sleep(2)
         answers, records = asyncio.run(
             run_load(cluster, create_completions(cluster, SESSION_COUNT))

@@ -20,8 +20,7 @@ from support.processes import get_process
 def test_check_records_returned_holder():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         signer, proxy = get_process(cluster, "a"), LinkProxy(cluster)
-        address = proxy.route_child(get_process(cluster, "coordinator"), signer)
-        proxy.set_mode([address], "pass", 200)
+        proxy.route_child(get_process(cluster, "coordinator"), signer, 200)
         time.sleep(3)
         for _ in range(3):
             cluster.wait_until_signing("t")

@@ -21,11 +21,7 @@ from support.processes import get_process, read_metric
 def test_corrupt_distant_replicas_are_retried():
     with Cluster(write_small_topology(), "--signer-replicas", 2) as cluster:
         proxy, coordinator, results = LinkProxy(cluster), get_process(cluster, "coordinator"), []
-        proxy.set_mode(
-            [proxy.route_child(coordinator, get_process(cluster, "outer"))],
-            "pass",
-            10 if IS_CONTROL else 75,
-        )
+        proxy.route_child(coordinator, get_process(cluster, "outer"), 10 if IS_CONTROL else 75)
         time.sleep(2)
         cluster.wait_until_signing("t")
         warm_up = count_answers(

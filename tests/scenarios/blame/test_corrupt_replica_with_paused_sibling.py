@@ -7,14 +7,12 @@ instead.
 """
 
 import asyncio
-import os
-import signal
 
 from support.api import count_answers
 from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
-from support.processes import get_process
+from support.processes import get_process, suspend_process
 
 
 def test_corrupt_replica_with_paused_sibling():
@@ -22,7 +20,7 @@ def test_corrupt_replica_with_paused_sibling():
         cluster.wait_until_signing("t")
         cluster.inject_fault("a", "--replica", 0, "corrupt", "--probability", 1)
         sibling = get_process(cluster, "a", 1)
-        cluster.kill_process(sibling) if IS_CONTROL else os.kill(sibling["pid"], signal.SIGSTOP)
+        cluster.kill_process(sibling) if IS_CONTROL else suspend_process(sibling)
         outcomes = count_answers(
             asyncio.run(send_at_rate(create_clients(cluster)[0], 20, create_sessions("s", 40)))
         )

@@ -45,11 +45,7 @@ async def run_load(cluster, bodies):
 def test_draining_group_rejects_calls():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         proxy = LinkProxy(cluster)
-        proxy.set_mode(
-            [proxy.route_child(get_process(cluster, "outer"), get_process(cluster, "c"))],
-            "pass",
-            25,
-        )
+        proxy.route_child(get_process(cluster, "outer"), get_process(cluster, "c"), 25)
         time.sleep(2)
         cluster.wait_until_signing("t")
         outcomes = count_answers(

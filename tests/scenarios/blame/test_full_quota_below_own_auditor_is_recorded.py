@@ -7,9 +7,7 @@ key. The script needs the `fault-injection` build.
 """
 
 import asyncio
-import os
 import re
-import signal
 import time
 from pathlib import Path
 
@@ -20,7 +18,7 @@ from support.commands import run_nestsig
 from support.concurrency import start_thread
 from support.config import get_config_path
 from support.http2 import create_clients, create_sessions, send_at_rate
-from support.processes import get_process
+from support.processes import get_process, reload_process
 
 
 def test_full_quota_below_own_auditor_is_recorded():
@@ -39,7 +37,7 @@ def test_full_quota_below_own_auditor_is_recorded():
                     path.read_text(),
                 )
             )
-            os.kill(process["pid"], signal.SIGHUP)
+            reload_process(process)
         cluster.kill_process(signer)
         config_text = re.sub(
             r"(?ms)^\[nonces].*?(?=^\[|\Z)", "", get_config_path(signer).read_text()

@@ -7,9 +7,8 @@ session with a timeout of 1 s starts. With `--control`, the link is not reset.
 import time
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, require
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
-from support.concurrency import wait_until
 from support.processes import get_process
 from support.tcp_proxy import insert_proxies
 
@@ -17,7 +16,6 @@ from support.tcp_proxy import insert_proxies
 def test_handshake_counts_as_silence():
     with create_two_signer_cluster() as cluster:
         [proxy] = insert_proxies(get_process(cluster, "coordinator"), "a")
-        require(wait_until(lambda: proxy.sockets, 10), "the link does not use the proxy")
         proxy.one_way_delay_s = 0.15
         time.sleep(3)
         cluster.wait_until_signing("t")

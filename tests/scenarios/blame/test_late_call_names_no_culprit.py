@@ -28,11 +28,7 @@ def run_load(cluster, prefix):
 def test_late_call_names_no_culprit():
     with Cluster(write_small_topology()) as cluster:
         proxy, leaf, answers = LinkProxy(cluster), get_process(cluster, "c"), []
-        proxy.set_mode(
-            [proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "outer"))],
-            "pass",
-            50,
-        )
+        proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "outer"), 50)
         time.sleep(2)
         for index in range(8):
             cluster.wait_until_signing("t")

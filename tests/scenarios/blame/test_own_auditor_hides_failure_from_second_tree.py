@@ -7,9 +7,7 @@ per second for 8 s. At least 90% of each tree's sessions must be recorded as `fa
 """
 
 import asyncio
-import os
 import re
-import signal
 import time
 from pathlib import Path
 
@@ -18,7 +16,7 @@ from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_topology
 from support.commands import run_nestsig
 from support.http2 import create_clients, create_sessions, send_at_rate
-from support.processes import get_process
+from support.processes import get_process, reload_process
 
 TREES, SESSION_COUNT = {"t": ["a", "g"], "u": ["d", "g"]}, 160
 
@@ -47,7 +45,7 @@ def test_own_auditor_hides_failure_from_second_tree():
                     path.read_text(),
                 )
             )
-            os.kill(process["pid"], signal.SIGHUP)
+            reload_process(process)
         cluster.kill_process(get_process(cluster, "c"))
         time.sleep(2)
         answers_by_tree = dict(zip(TREES, asyncio.run(run_load(cluster)), strict=False))

@@ -16,7 +16,7 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread
-from support.processes import get_process, read_metric
+from support.processes import get_process, read_metric, suspend_process
 
 
 def test_paused_group_blames_healthy_child():
@@ -32,7 +32,7 @@ def test_paused_group_blames_healthy_child():
             key=lambda p: read_metric(p, r'nestsig_issued_nonces.*kind="reserved"'),
         )
         if not IS_CONTROL:
-            os.kill(signer["pid"], signal.SIGSTOP)
+            suspend_process(signer)
             print(
                 "while c is paused:",
                 describe_answer(cluster.sign("short", "t", b"", timeout_ms=400)),
@@ -44,7 +44,7 @@ def test_paused_group_blames_healthy_child():
                 "the tree did not sign after c resumed",
             )
             time.sleep(0.05)
-        os.kill(group["pid"], signal.SIGSTOP)
+        suspend_process(group)
         results = []
         for index, body in enumerate(bodies):
             results.append(

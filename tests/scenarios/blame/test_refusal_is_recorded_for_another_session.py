@@ -6,8 +6,6 @@ Meanwhile another session asks for channel 500, which `c` refuses. That refusal 
 first session. With --control there is no other session.
 """
 
-import os
-import signal
 import socket
 import time
 
@@ -16,12 +14,12 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.concurrency import start_thread
 from support.config import get_config_path, replace_text
-from support.processes import get_process
+from support.processes import get_process, reload_process
 
 
 def set_policy(process, old, new):
     replace_text(get_config_path(process), old, new)
-    os.kill(process["pid"], signal.SIGHUP)
+    reload_process(process)
     time.sleep(0.5)
 
 

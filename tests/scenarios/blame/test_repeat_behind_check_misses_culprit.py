@@ -34,7 +34,7 @@ def test_repeat_behind_check_misses_culprit() -> None:
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         proxy = LinkProxy(cluster)
         coordinator, signer = get_process(cluster, "coordinator"), get_process(cluster, "a")
-        proxy.set_mode([proxy.route_child(coordinator, get_process(cluster, "outer"))], "pass", 50)
+        proxy.route_child(coordinator, get_process(cluster, "outer"), 50)
         witnesses = tomllib.loads(get_config_path(signer).read_text())["witnesses"]
         links = {entry["name"]: proxy.route_link(signer, entry["address"]) for entry in witnesses}
         require(reload_process(signer), "`a` has rejected its configuration")

@@ -44,8 +44,9 @@ async def run_load(cluster, proxy, link):
 def test_repeated_partition_rejects_calls():
     with Cluster(write_small_topology()) as cluster:
         proxy = LinkProxy(cluster)
-        link = proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "outer"))
-        proxy.set_mode([link], "pass", ONE_WAY_DELAY_MS)
+        link = proxy.route_child(
+            get_process(cluster, "coordinator"), get_process(cluster, "outer"), ONE_WAY_DELAY_MS
+        )
         time.sleep(2)
         cluster.wait_until_signing("t")
         outcomes = count_answers(asyncio.run(run_load(cluster, proxy, link)))

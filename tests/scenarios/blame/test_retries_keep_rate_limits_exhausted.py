@@ -9,8 +9,6 @@ paused.
 
 import asyncio
 import collections
-import os
-import signal
 import time
 
 from support.api import get_error_code
@@ -19,7 +17,7 @@ from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.config import get_config_path, replace_text
 from support.http2 import create_clients, create_sessions, send_at_rate
-from support.processes import get_process, pause_process, read_metric
+from support.processes import get_process, pause_process, read_metric, reload_process
 
 RATE, DURATION_S = 70, 30
 
@@ -51,7 +49,7 @@ def test_retries_keep_rate_limits_exhausted():
                 'kind = "allow-all"',
                 'kind = "rules"\nmax_signatures_per_second = 100',
             )
-            os.kill(signer["pid"], signal.SIGHUP)
+            reload_process(signer)
         time.sleep(1)
         sessions, claims, *_ = asyncio.run(run_load(cluster, create_completions(cluster, 20)))
         attempt_count = read_metric(get_process(cluster, "coordinator"), "nestsig_attempts_total")

@@ -8,9 +8,8 @@ All packets from the group `g` to the signer `b` are dropped for about 2 s, and 
 import time
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, require
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_topology
-from support.concurrency import wait_until
 from support.processes import get_process
 from support.tcp_proxy import drop_packets, insert_proxies
 
@@ -18,7 +17,6 @@ from support.tcp_proxy import drop_packets, insert_proxies
 def test_short_call_after_partition_is_recorded():
     with Cluster(write_topology(list("abc"), {"g": ["b", "c"]}, {"t": ["a", "g"]})) as cluster:
         [proxy] = insert_proxies(get_process(cluster, "g"), "b")
-        require(wait_until(lambda: proxy.sockets, 10), "the link does not use the proxy")
         for index in range(12):
             cluster.wait_until_signing("t")
             with drop_packets([proxy.listener, *proxy.sockets]):

@@ -31,11 +31,7 @@ async def run_load(cluster, prefix):
 def test_stall_leaves_tree_unable_to_sign():
     with Cluster(write_small_topology()) as cluster:
         proxy = LinkProxy(cluster)
-        proxy.set_mode(
-            [proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "outer"))],
-            "pass",
-            100,
-        )
+        proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "outer"), 100)
         time.sleep(2)
         cluster.wait_until_signing("t")
         for index in range(3):

@@ -32,11 +32,7 @@ async def run_rounds(cluster):
 def test_stall_rejects_calls_after_pause():
     with Cluster(write_small_topology()) as cluster:
         proxy = LinkProxy(cluster)
-        proxy.set_mode(
-            [proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "outer"))],
-            "pass",
-            5,
-        )
+        proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "outer"), 5)
         time.sleep(1)
         cluster.wait_until_signing("t")
         outcomes = count_answers(asyncio.run(run_rounds(cluster)))

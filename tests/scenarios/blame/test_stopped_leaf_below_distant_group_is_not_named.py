@@ -21,8 +21,11 @@ from support.processes import get_process
 def test_stopped_leaf_below_distant_group_is_not_named():
     with Cluster(write_small_topology()) as cluster:
         proxy = LinkProxy(cluster)
-        link = proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "outer"))
-        proxy.set_mode([link], "pass", 10 if IS_CONTROL else 40)
+        proxy.route_child(
+            get_process(cluster, "coordinator"),
+            get_process(cluster, "outer"),
+            10 if IS_CONTROL else 40,
+        )
         time.sleep(2)
         cluster.wait_until_signing("t")
         warm_up = count_answers(

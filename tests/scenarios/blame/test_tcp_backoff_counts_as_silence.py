@@ -9,9 +9,8 @@ link stays open. A session with a timeout of 300 ms starts when the partition en
 import time
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, require
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
-from support.concurrency import wait_until
 from support.processes import get_process
 from support.tcp_proxy import drop_packets, insert_proxies
 
@@ -19,7 +18,6 @@ from support.tcp_proxy import drop_packets, insert_proxies
 def test_tcp_backoff_counts_as_silence():
     with create_two_signer_cluster() as cluster:
         [proxy] = insert_proxies(get_process(cluster, "coordinator"), "a")
-        require(wait_until(lambda: proxy.sockets, 10), "the link does not use the proxy")
         for duration_ms in (1300, 1500, 1700, 1900):
             cluster.wait_until_signing("t")
             with drop_packets([proxy.listener, *proxy.sockets[::2]]):

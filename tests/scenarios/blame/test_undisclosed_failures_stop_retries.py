@@ -9,9 +9,7 @@ coordinator's audit key.
 
 import asyncio
 import itertools
-import os
 import re
-import signal
 import time
 from pathlib import Path
 
@@ -21,7 +19,7 @@ from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_topology
 from support.commands import run_nestsig
 from support.http2 import create_clients, create_sessions, send_at_rate
-from support.processes import get_process, set_policy
+from support.processes import get_process, reload_process, set_policy
 
 RATE, SESSION_COUNT = 80, 800
 
@@ -52,7 +50,7 @@ def test_undisclosed_failures_stop_retries():
                     path.read_text(),
                 )
             )
-            os.kill(process["pid"], signal.SIGHUP)
+            reload_process(process)
         time.sleep(1)
         server, policy = start_approver(cluster, approve_request)
         set_policy(get_process(cluster, "c"), policy)

@@ -14,14 +14,14 @@ import nestsig
 from support.api import describe_answer
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
-from support.processes import find_leader_index
+from support.processes import suspend_process, wait_for_leader
 
 
 def test_answered_erasure_erases_later_session():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         cluster.wait_until_signing("t")
         coordinators = cluster.find_processes("coordinator")
-        leader_index = find_leader_index(coordinators)
+        leader_index = wait_for_leader(coordinators)
         follower_index = (leader_index + 1) % 3
         settings = nestsig.Cluster.load(cluster.cluster_file)
         # A new client sends its first calls to the first coordinator.
@@ -30,7 +30,7 @@ def test_answered_erasure_erases_later_session():
         with nestsig.Client(nestsig.Cluster(urls, *files, settings.trees)) as client:
             time.sleep(1)
             if not IS_CONTROL:
-                os.kill(coordinators[follower_index]["pid"], signal.SIGSTOP)
+                suspend_process(coordinators[follower_index])
             try:
                 client.erase_session("payment")
                 require(False, "an unknown session was erased")

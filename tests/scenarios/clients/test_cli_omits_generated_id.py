@@ -13,13 +13,14 @@ import time
 from support.assertions import check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_nestsig
+from support.processes import suspend_process
 
 
 def test_cli_omits_generated_id():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         options = ["--cluster", cluster.cluster_file, "--tree", "t", "--json"]
-        os.kill(coordinator["pid"], signal.SIGSTOP)
+        suspend_process(coordinator)
         result = run_nestsig("sign", *options, "--message", "00", "--timeout-ms", 200)
         command = [BINARY, "nonce", "reserve", *options, "--channel", "1"]
         reservation = cluster.spawn(command, stderr=subprocess.PIPE, text=True)

@@ -5,16 +5,14 @@ Signer `b` of group `g` allows 10 signatures per second, and the PSBT has 40 inp
 runs must print it. With `--control` the group keeps the coordinator's audit key.
 """
 
-import os
 import re
-import signal
 import time
 from pathlib import Path
 
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.commands import run_nestsig
-from support.processes import set_rate_limit
+from support.processes import reload_process, set_rate_limit
 from support.psbt import build_psbt, run_psbt_sign
 
 
@@ -37,7 +35,7 @@ def test_psbt_stops_at_rate_limit_below_own_auditor():
                     path.read_text(),
                 )
             )
-            os.kill(process["pid"], signal.SIGHUP)
+            reload_process(process)
         psbt = build_psbt(cluster.compute_public_key("t", 5, b""), 40)
         time.sleep(1)
         require(

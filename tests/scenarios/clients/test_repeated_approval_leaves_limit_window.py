@@ -6,8 +6,6 @@ Expected: with `--daily-limit-sat 50000`, at most 50,000 sat are approved in any
 `--control` omits the failed session. A preload advances only the approver's monotonic clock.
 """
 
-import os
-import signal
 import struct
 import subprocess
 import time
@@ -19,6 +17,7 @@ from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
 from support.config import get_config_path
+from support.processes import reload_process
 from support.psbt import build_version_0, encode_output, generate_outpoint, sign_psbt
 
 LIMIT_SAT = 50_000
@@ -86,7 +85,7 @@ def test_repeated_approval_leaves_limit_window():
             require(not sign_spend(first_outpoint)[0], "a frozen signer signed")
             time.sleep(0.5)
             (Path(signer_b["data_dir"]) / "frozen").unlink()
-            os.kill(signer_b["pid"], signal.SIGHUP)
+            reload_process(signer_b)
         set_clock(23)
         signed, error = sign_spend(first_outpoint)
         require(signed, f"the first transaction is refused at hour 23: {error}")
@@ -99,6 +98,7 @@ def test_repeated_approval_leaves_limit_window():
             set_clock(47.1)
             wait_until(lambda: state_path.read_text() == "{}", 15)
             approver.kill()
+            approver.wait()
             set_approver(signer_a, start_example_approver(cluster, LIMIT_SAT))
             check_promise(sign_spend(generate_outpoint())[0], "the limit is not free at hour 47")
     check_promise(

@@ -6,9 +6,7 @@ coordinators one after another, 3 s apart. With `--control` the operator reloads
 opposite order.
 """
 
-import os
 import re
-import signal
 import time
 import tomllib
 
@@ -17,6 +15,7 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path
+from support.processes import reload_process
 from support.python_client import LossCollector, create_client
 
 NONCE_IDS = [f"n{index}" for index in range(900)]
@@ -42,7 +41,7 @@ def test_watcher_misses_replica_removal():
                 if child["name"] == "a"
             ]
             path.write_text(re.sub(rf'"{addresses[0]}",\s*', "", path.read_text()))
-            os.kill(coordinator["pid"], signal.SIGHUP)
+            reload_process(coordinator)
             time.sleep(3)
         wait_until(lambda: len(collector.lost_ids) == len(NONCE_IDS), 20)
         reported_ids = set(collector.lost_ids)

@@ -8,7 +8,6 @@ Expected: the backup has every record that was durable at its start, or the comm
 """
 
 import json
-import shutil
 import time
 from pathlib import Path
 
@@ -16,7 +15,7 @@ from support.api import is_signed
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_nestsig, run_setup_command
-from support.config import get_config_path, get_store_directory
+from support.config import copy_live_directory, get_config_path, get_store_directory
 from support.processes import reload_config
 
 
@@ -30,7 +29,7 @@ def test_backup_reads_stale_directory():
             )
             cluster.wait_until_signing("t")
             time.sleep(1.5)
-            shutil.copytree(get_store_directory(coordinator), root / "large-volume")
+            copy_live_directory(get_store_directory(coordinator), root / "large-volume")
             if not IS_CONTROL:
                 text = (
                     get_config_path(coordinator)

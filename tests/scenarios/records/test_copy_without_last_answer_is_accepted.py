@@ -5,7 +5,6 @@ from directly before that session. Each attempt has 100 ms for this; after a ref
 starts from the current store. With `--control`, the crash comes 1 s after the answer.
 """
 
-import contextlib
 import shutil
 import signal
 import time
@@ -13,15 +12,14 @@ from pathlib import Path
 
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
-from support.concurrency import wait_until
 from support.config import (
+    copy_live_directory,
     get_store_directory,
 )
 from support.processes import (
-    is_ready,
-    read_metric,
     restart_with_log,
     stop_process,
+    wait_for_store_check,
 )
 
 ATTEMPT_COUNT = 2 if IS_CONTROL else 15
@@ -41,14 +39,10 @@ def test_copy_without_last_answer_is_accepted():
             while bookmark_path.read_bytes() == bookmark:
                 require(time.monotonic() < deadline, "no bookmark was issued")
 
-        def is_store_checked():
-            with contextlib.suppress(OSError):
-                return is_ready(coordinator) or read_metric(coordinator, "nestsig_store_refused")
-
         for index in range(ATTEMPT_COUNT):
             session_id = f"payment-{index}"
             start_bookmark_interval()
-            shutil.copytree(store, older_store)
+            copy_live_directory(store, older_store)
             require("signature" in cluster.sign(session_id, "t", b"pay alice"), "no signature")
             if IS_CONTROL:
                 time.sleep(1)
@@ -56,7 +50,7 @@ def test_copy_without_last_answer_is_accepted():
             store.rename(current_store)
             older_store.rename(store)
             restart_with_log(cluster, coordinator)
-            require(wait_until(is_store_checked, 15), "the copy is neither accepted nor refused")
+            wait_for_store_check(coordinator)
             check_promise(
                 "signature" not in cluster.sign(session_id, "t", b"pay bob"),
                 f"the confirmed ID {session_id} got a second signature, for another message",

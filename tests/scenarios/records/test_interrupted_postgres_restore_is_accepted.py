@@ -9,7 +9,7 @@ restore completes.
 
 from support.api import count_signatures, sign_sessions
 from support.assertions import IS_CONTROL, check_promise, require
-from support.bench import finish_bench, start_bench
+from support.bench import sign_at_least
 from support.commands import BINARY, run_command
 from support.concurrency import wait_until
 from support.config import get_config_path
@@ -28,15 +28,8 @@ def test_interrupted_postgres_restore_is_accepted():
     with start_cluster() as (cluster, root, stack):
         [coordinator] = cluster.find_processes("coordinator")
         config, backup = get_config_path(coordinator), root / "records.backup"
-        sessions = sorted(
-            (
-                entry
-                for entry in finish_bench(start_bench(cluster, "t", 2000, 4))
-                if entry.get("signature")
-            ),
-            key=lambda entry: entry["session_id"],
-        )
-        require(len(sessions) > 4000, f"only {len(sessions)} sessions were signed")
+        sessions = sign_at_least(cluster, 4001, rate=2000, duration_s=4)
+        sessions.sort(key=lambda entry: entry["session_id"])
         cluster.kill_process(coordinator)
         require(
             run_command("store", "backup", "--config", config, "--output", backup)[0] == 0,

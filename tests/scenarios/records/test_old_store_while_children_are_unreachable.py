@@ -18,6 +18,7 @@ from support.api import get_error_code
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
+from support.config import copy_live_directory
 from support.processes import restart_with_log
 
 
@@ -28,7 +29,7 @@ def test_old_store_while_children_are_unreachable(variant):
         directory, children = Path(coordinator["data_dir"]), cluster.find_processes("signer")
         require("signature" in cluster.sign("revoked", "t", b"old commitment"), "no signature")
         time.sleep(1)
-        shutil.copytree(directory, directory.with_name("snapshot"))
+        copy_live_directory(directory, directory.with_name("snapshot"))
         cluster.send_request("DELETE", "/v1/sessions/revoked")
         require("signature" in cluster.sign("payment", "t", b"pay alice"), "no signature")
         time.sleep(1)

@@ -16,7 +16,7 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
-from support.processes import is_ready, restart_with_log
+from support.processes import is_ready, restart_with_log, suspend_process
 
 
 def test_older_store_signs_expired_id():
@@ -24,7 +24,7 @@ def test_older_store_signs_expired_id():
         [coordinator] = cluster.find_processes("coordinator")
         store = get_store_directory(coordinator)
         time.sleep(2)
-        os.kill(coordinator["pid"], signal.SIGSTOP)
+        suspend_process(coordinator)
         shutil.copytree(store, store.with_name("copy"))
         os.kill(coordinator["pid"], signal.SIGCONT)
         time.sleep(4)

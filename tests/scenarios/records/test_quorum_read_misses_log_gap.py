@@ -17,7 +17,7 @@ from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory, set_store_options
 from support.disk_faults import FaultyDisk
-from support.processes import find_leader_index, is_ready, read_log_tail
+from support.processes import is_ready, read_log_tail, wait_for_leader
 
 
 def test_quorum_read_misses_log_gap():
@@ -28,13 +28,7 @@ def test_quorum_read_misses_log_gap():
             disk.stop_process()
             set_store_options(disk.process, log_retention_s=1)
             disk.start_process()
-        require(
-            wait_until(
-                lambda: all(map(is_ready, members)) and find_leader_index(members) is not None, 20
-            ),
-            "no leader",
-        )
-        leader = find_leader_index(members)
+        leader = wait_for_leader(members)
         full, restored = (index for index in range(3) if index != leader)
         store = get_store_directory(members[restored])
         disks[restored].stop_process()

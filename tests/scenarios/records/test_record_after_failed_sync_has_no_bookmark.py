@@ -16,7 +16,7 @@ from support.api import get_error_code
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
-from support.config import get_store_directory
+from support.config import copy_live_directory, get_store_directory
 from support.disk_faults import FaultyDisk
 from support.processes import read_metric
 
@@ -29,7 +29,7 @@ def test_record_after_failed_sync_has_no_bookmark():
         disk.start_process()
         cluster.wait_until_signing("t")
         time.sleep(2)
-        shutil.copytree(store, store.with_name("old-copy"))
+        copy_live_directory(store, store.with_name("old-copy"))
         if not IS_CONTROL:
             disk.set_faults(sync_errno=errno.EIO, path_filter=".log")
         print(

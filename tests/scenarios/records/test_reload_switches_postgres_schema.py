@@ -8,8 +8,6 @@ second schema. One of two coordinators gets that schema in its URL, and SIGHUP. 
 sessions, and then the server ends all connections. With `--control` the URL does not change.
 """
 
-import os
-import signal
 import time
 
 from support.api import count_signatures, sign_sessions
@@ -21,6 +19,7 @@ from support.postgres import (
     start_server,
     write_url_file,
 )
+from support.processes import reload_process
 
 
 def test_reload_switches_postgres_schema():
@@ -41,7 +40,7 @@ def test_reload_switches_postgres_schema():
         write_url_file(
             coordinator, [port], query="" if IS_CONTROL else "?options=-csearch_path%3Dstaged"
         )
-        os.kill(coordinator["pid"], signal.SIGHUP)
+        reload_process(coordinator)
         session_ids = [f"payment-{index}" for index in range(20)]
         require(
             count_signatures(sign_sessions(cluster, session_ids, b"first")) == 20,

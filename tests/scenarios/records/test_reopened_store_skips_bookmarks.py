@@ -10,7 +10,6 @@ the replacement.
 """
 
 import errno
-import shutil
 import signal
 import time
 from pathlib import Path
@@ -21,7 +20,7 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
-from support.config import get_config_path, get_store_directory
+from support.config import copy_live_directory, get_config_path, get_store_directory
 from support.disk_faults import FaultyDisk
 from support.processes import is_ready
 
@@ -51,7 +50,7 @@ def test_reopened_store_skips_bookmarks(variant):
         )
         time.sleep(1)
         for store in stores:
-            shutil.copytree(store, store.with_name("snapshot"))
+            copy_live_directory(store, store.with_name("snapshot"))
         cluster.send_request("DELETE", "/v1/sessions/revoked")
         require("signature" in cluster.sign("payment", "t", b"pay alice"), "no signature")
         time.sleep(2)

@@ -13,7 +13,7 @@ import time
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
-from support.config import get_store_directory
+from support.config import copy_live_directory, get_store_directory
 from support.disk_faults import FaultyDisk
 from support.processes import is_ready, read_metric, restart_with_log
 
@@ -28,7 +28,7 @@ def test_running_member_accepts_stale_majority():
         time.sleep(1)
         stores = list(map(get_store_directory, members[1:]))
         for store in stores:
-            shutil.copytree(store, store.with_name("snapshot"))
+            copy_live_directory(store, store.with_name("snapshot"))
         disk.set_faults(is_full=True)
         require(wait_until(lambda: not is_ready(members[0]), 5), "member 0 is ready on a full disk")
         require(

@@ -16,11 +16,10 @@ from support.concurrency import wait_until
 from support.config import get_config_path, get_listen_address, replace_text
 from support.link_proxy import LinkProxy
 from support.processes import (
-    find_leader_index,
     get_process,
-    is_ready,
     read_metric,
     reload_process,
+    wait_for_leader,
 )
 
 RESERVED_NONCES = r'nestsig_issued_nonces.*kind="reserved"'
@@ -41,8 +40,7 @@ def test_added_replica_behind_partition_loses_reservations() -> None:
             replace_text(get_config_path(member), f"{new_entry}, ", "")
         for member in members:
             cluster.restart_process(member)
-        require(wait_until(lambda: all(map(is_ready, members)), 20), "the store is not ready")
-        first, second = set(range(3)) - {find_leader_index(members)}
+        first, second = set(range(3)) - {wait_for_leader(members)}
         # Coordinators exchange statuses every 50 ms, and no metric shows their arrival.
         time.sleep(1)
         if not IS_CONTROL:

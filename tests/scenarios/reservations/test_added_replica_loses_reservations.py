@@ -7,8 +7,6 @@ be `live` and must sign: no process restarted and no address was removed. With `
 query follows the last reload.
 """
 
-import os
-import signal
 import time
 import tomllib
 
@@ -18,6 +16,7 @@ from support.channels import build_completion, count_states, reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.commands import run_nestsig
 from support.config import get_config_path
+from support.processes import reload_process
 
 NONCE_IDS = [f"n{index}" for index in range(100)]
 
@@ -26,7 +25,7 @@ def test_added_replica_loses_reservations():
     def reload_coordinators(indexes, texts):
         for index in indexes:
             get_config_path(coordinators[index]).write_text(texts[index])
-            os.kill(coordinators[index]["pid"], signal.SIGHUP)
+            reload_process(coordinators[index])
         time.sleep(1.5)
 
     with create_two_signer_cluster(

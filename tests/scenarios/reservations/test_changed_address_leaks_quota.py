@@ -6,8 +6,6 @@ that fill its quota. The operator then configures the working address and reload
 With `--control`, the previous address works again instead.
 """
 
-import os
-import signal
 import time
 
 from support.api import count_answers, describe_answer
@@ -17,7 +15,7 @@ from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path, get_listen_address, replace_text
 from support.link_proxy import LinkProxy
-from support.processes import get_process, read_metric
+from support.processes import get_process, read_metric, reload_process
 
 QUOTA = 100
 
@@ -43,7 +41,7 @@ def test_changed_address_leaks_quota():
             proxy.set_mode([old_address], "pass")
         else:
             replace_text(get_config_path(coordinator), old_address, get_listen_address(signer))
-            os.kill(coordinator["pid"], signal.SIGHUP)
+            reload_process(coordinator)
         cluster.wait_until_signing("t")
         count_held = lambda: read_metric(signer, r'nestsig_issued_nonces\{.*kind="reserved"')  # noqa: E731
         wait_until(lambda: count_held() == 0, 10)

@@ -9,8 +9,6 @@ of 5 s start 30 ms after it has closed. Each must be signed, at once or when it 
 import asyncio
 import collections
 import contextlib
-import os
-import signal
 import threading
 import time
 import tomllib
@@ -27,6 +25,7 @@ from support.assertions import IS_CONTROL, check_promise
 from support.channels import build_completion, reserve_nonces
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path, replace_text
+from support.processes import reload_process
 from support.tcp_proxy import find_free_port
 
 NONCE_IDS = [f"n{index}" for index in range(20)]
@@ -98,7 +97,7 @@ def test_closed_group_link_consumes_reservations():
         )
         relay = Relay(tomllib.loads(get_config_path(child).read_text())["listen"])
         replace_text(get_config_path(parent), relay.address, f"127.0.0.1:{relay.port}")
-        os.kill(parent["pid"], signal.SIGHUP)
+        reload_process(parent)
         time.sleep(2)
         cluster.wait_until_signing("t")
         reservations = reserve_nonces(cluster, "t", NONCE_IDS)

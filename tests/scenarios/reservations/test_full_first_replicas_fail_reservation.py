@@ -11,7 +11,8 @@ from support.api import describe_answer
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions, reserve_nonce
 from support.cluster import Cluster, write_topology
-from support.commands import run_command
+from support.commands import run_setup_command
+from support.concurrency import wait_until
 from support.config import get_config_path
 from support.processes import get_process, read_metric
 
@@ -30,10 +31,16 @@ def test_full_first_replicas_fail_reservation():
         cluster.wait_until_signing("t")
         second_replicas = [get_process(cluster, name, 1) for name in SIGNERS]
         config_paths = list(map(get_config_path, second_replicas))
-        require(run_command("cordon", "--config", *config_paths)[0] == 0, "cordon failed")
-        time.sleep(0.5)
+
+        def run_cordon_command(command, cordoned_count):
+            run_setup_command(command, "--config", *config_paths)
+            coordinator, metric = get_process(cluster, "coordinator"), "nestsig_child_cordoned"
+            is_known = wait_until(lambda: read_metric(coordinator, metric) == cordoned_count, 10)
+            require(is_known, f"the coordinator does not report {cordoned_count} cordons")
+
+        run_cordon_command("cordon", len(SIGNERS))
         create_completions(cluster, QUOTA - IS_CONTROL)
-        require(run_command("uncordon", "--config", *config_paths)[0] == 0, "uncordon failed")
+        run_cordon_command("uncordon", 0)
         time.sleep(1)
         held_count = max(
             read_metric(replica, r'nestsig_issued_nonces\{.*kind="reserved"')

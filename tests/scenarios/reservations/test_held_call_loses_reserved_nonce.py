@@ -69,10 +69,7 @@ async def run_sessions(settings, proxy):
 def test_held_call_loses_reserved_nonce():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         link_proxy = LinkProxy(cluster)
-        link = link_proxy.route_child(
-            get_process(cluster, "coordinator"), get_process(cluster, "a")
-        )
-        link_proxy.set_mode([link], "pass", 100)
+        link_proxy.route_child(get_process(cluster, "coordinator"), get_process(cluster, "a"), 100)
         time.sleep(2)
         cluster.wait_until_signing("t")
         proxy = TcpProxy(parse_port(urlparse(cluster.info["coordinators"][0]["grpc_url"]).netloc))

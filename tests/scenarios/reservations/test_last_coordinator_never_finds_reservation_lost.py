@@ -8,10 +8,8 @@ coordinator. Within 20 s, the reservation must be `lost` and its session `nonce_
 """
 
 import contextlib
-import os
 import re
 import shutil
-import signal
 import tempfile
 import time
 from pathlib import Path
@@ -23,7 +21,7 @@ from support.cluster import Cluster, write_topology
 from support.concurrency import wait_until
 from support.config import get_config_path, get_listen_address
 from support.postgres import start_on_new_store, start_server
-from support.processes import read_metric
+from support.processes import read_metric, reload_process
 
 TOPOLOGY = write_topology(["a", "b"], {}, {"t": ["a", "b"]})
 
@@ -58,7 +56,7 @@ def test_last_coordinator_never_finds_reservation_lost():
             require(count == 1, "the configuration does not list the holder once")
             path.write_text(text)
             if coordinator["pid"]:
-                os.kill(coordinator["pid"], signal.SIGHUP)
+                reload_process(coordinator)
         cluster.wait_until_signing("t")
 
         def get_state():

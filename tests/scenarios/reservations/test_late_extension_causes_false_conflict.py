@@ -9,8 +9,6 @@ With `--control`, the relay delivers it before the new link opens.
 
 import asyncio
 import contextlib
-import os
-import signal
 import threading
 import time
 import tomllib
@@ -20,7 +18,7 @@ from support.channels import count_states, reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
-from support.processes import read_metric
+from support.processes import read_metric, reload_process
 
 NONCE_IDS = [f"n{index}" for index in range(100)]
 ONE_WAY_DELAY_S = 0.1
@@ -69,7 +67,7 @@ def test_late_extension_causes_false_conflict():
             replace_text(
                 get_config_path(signer), witness["address"], f"127.0.0.1:{relay_ports[index]}"
             )
-        os.kill(signer["pid"], signal.SIGHUP)
+        reload_process(signer)
         time.sleep(2.5)
         cluster.wait_until_signing("t")
         reserve_nonces(cluster, "t", NONCE_IDS)

@@ -7,8 +7,6 @@ if necessary by a repeat. With --control the leaf is not paused.
 """
 
 import asyncio
-import os
-import signal
 import time
 
 from support.api import count_answers
@@ -17,7 +15,7 @@ from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.config import get_config_path, replace_text
 from support.http2 import create_clients, send_at_rate
-from support.processes import get_process, pause_process
+from support.processes import get_process, pause_process, reload_process
 
 RATE, DURATION_S = 45, 5
 
@@ -40,7 +38,7 @@ def test_pause_releases_claims_above_rate_limit():
             'kind = "allow-all"',
             'kind = "rules"\nmax_signatures_per_second = 50',
         )
-        os.kill(signer["pid"], signal.SIGHUP)
+        reload_process(signer)
         time.sleep(1)
         counts = count_answers(
             asyncio.run(run_load(cluster, create_completions(cluster, RATE * DURATION_S)))

@@ -16,7 +16,7 @@ import nestsig
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states
 from support.cluster import create_two_signer_cluster
-from support.processes import read_metric
+from support.processes import read_metric, suspend_process
 
 NONCE_IDS = [f"n{index}" for index in range(20)]
 
@@ -46,7 +46,7 @@ def test_release_overtakes_reservation():
         with nestsig.Client(nestsig.Cluster.load(cluster.cluster_file)) as client:
             client.reserve_nonce("first", tree="t", channel=1)
             client.release_nonce("first")
-            os.kill(coordinator["pid"], signal.SIGSTOP)
+            suspend_process(coordinator)
             timer = threading.Timer(1.5, os.kill, [coordinator["pid"], signal.SIGCONT])
             timer.start()
             reservations = collections.Counter(

@@ -7,15 +7,13 @@ second tree with the same children.
 """
 
 import collections
-import os
-import signal
 import time
 
 from support.assertions import IS_CONTROL, check_promise
 from support.channels import build_completion, reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, replace_text
-from support.processes import read_metric
+from support.processes import read_metric, reload_process
 
 NONCE_IDS = [f"n{index}" for index in range(20)]
 
@@ -32,7 +30,7 @@ def test_removed_tree_name_strands_reservations():
             '\nt = ["a", "b"]',
             '\nrenamed = ["a", "b"]' + '\nt = ["a", "b"]' * (IS_CONTROL),
         )
-        os.kill(coordinator["pid"], signal.SIGHUP)
+        reload_process(coordinator)
         time.sleep(1)
         tree, outcomes = "renamed" if cluster.get_key("renamed") else "t", collections.Counter()
         for nonce_id in NONCE_IDS[:10]:

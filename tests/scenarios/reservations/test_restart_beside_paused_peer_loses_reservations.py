@@ -14,7 +14,12 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import complete_session, count_states, create_completions
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, get_listen_address
-from support.processes import find_leader_index, read_metric, reload_config, restart_and_wait
+from support.processes import (
+    read_metric,
+    reload_config,
+    restart_and_wait,
+    wait_for_leader,
+)
 
 
 def test_restart_beside_paused_peer_loses_reservations():
@@ -27,7 +32,7 @@ def test_restart_beside_paused_peer_loses_reservations():
             cluster.find_processes("signer", "b"),
             key=lambda p: read_metric(p, r'nestsig_issued_nonces.*kind="reserved"'),
         )
-        leader_index = find_leader_index(coordinators)
+        leader_index = wait_for_leader(coordinators)
         last_index, query_index = (leader_index + 1) % 5, (leader_index + 2) % 5
         last, pattern = coordinators[last_index], rf'"{re.escape(get_listen_address(holder))}",?'
         for coordinator in coordinators:

@@ -17,7 +17,7 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import create_two_signer_cluster
 from support.concurrency import start_thread, wait_until
-from support.processes import get_process
+from support.processes import get_process, read_metric, suspend_process
 from support.tcp_proxy import insert_proxies
 
 
@@ -26,25 +26,30 @@ def test_verdict_hides_conflict_of_used_nonce(first_session):
     def send_session(session_id, body):
         return send_long_request(cluster, "PUT", f"/v1/counterparty-sessions/{session_id}", body)
 
+    def count_held_nonces():
+        return read_metric(get_process(cluster, "a"), r'nestsig_issued_nonces.*kind="reserved"')
+
     def is_consumed():
         path = f"/v1/nonces/{consumed_body['nonce_id']}?timeout_ms=100"
         return cluster.send_request("GET", path).get("state") == "consumed"
 
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [proxy] = insert_proxies(get_process(cluster, "coordinator"), "b")
-        require(wait_until(lambda: proxy.sockets, 10), "the link does not use the proxy")
         cluster.wait_until_signing("t")
         released_body, consumed_body, short_body, *bodies = create_completions(
             cluster, 4 if IS_CONTROL else 102
         )
+        held_count = count_held_nonces()
         # With a delay, `b` is paused after the claim and before the signing request arrives.
         proxy.one_way_delay_s = 0.3 if first_session == "pending" else 0
         join_first = start_thread(send_session, "first", consumed_body)
         if first_session == "signed":
             join_first()
-        require(wait_until(is_consumed, 5), "the first session does not claim its nonce")
-        os.kill(get_process(cluster, "b")["pid"], signal.SIGSTOP)
+        # `a` signs just after the claim. A query would wait for `b`, and use up half of the delay.
+        has_signed = wait_until(lambda: count_held_nonces() < held_count, 5, interval_s=0.005)
+        suspend_process(get_process(cluster, "b"))
         proxy.one_way_delay_s = 0
+        require(has_signed and wait_until(is_consumed, 5), "the first session has no claim")
         # This session expires first, which yields a verdict on `b`.
         joiners = [join_first, start_thread(send_session, "short", short_body)]
         time.sleep(0.2)

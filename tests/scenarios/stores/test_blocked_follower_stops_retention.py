@@ -14,7 +14,11 @@ from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import set_store_options
 from support.disk_faults import FaultyDisk
-from support.processes import find_leader_index, is_ready, read_log_tail, read_metric
+from support.processes import (
+    read_log_tail,
+    read_metric,
+    wait_for_leader,
+)
 
 TIMEOUT_S = 70
 
@@ -27,13 +31,7 @@ def test_blocked_follower_stops_retention():
             disk.stop_process()
             set_store_options(disk.process, log_retention_s=2)
             disk.start_process()
-        require(
-            wait_until(
-                lambda: all(map(is_ready, members)) and find_leader_index(members) is not None, 20
-            ),
-            "no leader",
-        )
-        leader = find_leader_index(members)
+        leader = wait_for_leader(members)
         follower = disks[(leader + 1) % 3]
         if IS_CONTROL:
             follower.stop_process()

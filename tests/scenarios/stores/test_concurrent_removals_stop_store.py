@@ -7,19 +7,18 @@ import secrets
 import signal
 import time
 
-from support.assertions import IS_CONTROL, check_promise, require
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
 from support.concurrency import wait_until
 from support.config import get_config_path
-from support.processes import find_leader_index, is_ready
+from support.processes import wait_for_leader
 
 
 def test_concurrent_removals_stop_store():
     with create_two_signer_cluster("--coordinators", 4) as cluster:
         members = cluster.find_processes("coordinator")
-        require(wait_until(lambda: all(map(is_ready, members)), 20), "the members are not ready")
-        leader = find_leader_index(members)
+        leader = wait_for_leader(members)
         silent_id, *removed_ids = (member_id for member_id in range(4) if member_id != leader)
         # Each command waits 2 s for this member, and then uses the others' earlier states.
         os.kill(members[silent_id]["pid"], signal.SIGSTOP)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from support.api import create_uuid7, get_error_code
 from support.assertions import IS_CONTROL, check_promise, require
-from support.bench import finish_bench, start_bench
+from support.bench import sign_at_least
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path, get_store_directory
@@ -23,12 +23,7 @@ def test_corrupt_block_fails_unrelated_sessions():
     with create_two_signer_cluster("--erasure-purge-delay-s", 1) as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         # Start-up verifies the first 4 MiB of values, so the store must be larger.
-        signed = [
-            entry
-            for entry in finish_bench(start_bench(cluster, "t", 3000, 15))
-            if entry.get("signature")
-        ]
-        require(len(signed) > 36_000, f"only {len(signed)} sessions were signed")
+        signed = sign_at_least(cluster, 36_001, rate=3000, duration_s=15)
         cluster.kill_process(coordinator)
         restart_with_log(cluster, coordinator)
         cluster.wait_until_signing("t")

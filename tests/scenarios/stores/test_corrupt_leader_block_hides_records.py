@@ -12,11 +12,17 @@ import time
 
 from support.api import get_error_code
 from support.assertions import IS_CONTROL, check_promise, require
-from support.bench import finish_bench, start_bench
+from support.bench import sign_at_least
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
-from support.processes import find_leader_index, is_ready, read_log_tail, restart_with_log
+from support.processes import (
+    find_leader_index,
+    is_ready,
+    read_log_tail,
+    restart_with_log,
+    wait_for_leader,
+)
 
 
 def test_corrupt_leader_block_hides_records():
@@ -24,24 +30,13 @@ def test_corrupt_leader_block_hides_records():
         members = cluster.find_processes("coordinator")
         require(wait_until(lambda: all(map(is_ready, members)), 20), "the members are not ready")
         # Start-up verifies the first 4 MiB of values, so the store must be larger.
-        signed = [
-            entry
-            for entry in finish_bench(start_bench(cluster, "t", 4000, 12))
-            if entry.get("signature")
-        ]
-        require(len(signed) > 36_000, f"only {len(signed)} sessions were signed")
+        signed = sign_at_least(cluster, 36_001, rate=4000, duration_s=12)
         for member in members:  # Recovery writes the records to table files.
             cluster.kill_process(member)
             restart_with_log(cluster, member)
-            require(
-                wait_until(
-                    lambda: all(map(is_ready, members)) and find_leader_index(members) is not None,
-                    20,
-                ),
-                "no leader",
-            )
+            wait_for_leader(members)
         time.sleep(1)
-        leader = find_leader_index(members)
+        leader = wait_for_leader(members)
         damaged, entry = (leader + (IS_CONTROL)) % 3, None
         tables = {
             path: path.read_bytes() for path in get_store_directory(members[damaged]).glob("*.sst")

@@ -15,7 +15,7 @@ from support.bench import start_bench
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.disk_faults import FaultyDisk
-from support.processes import find_leader_index, is_ready
+from support.processes import is_ready, wait_for_leader
 
 STALL_S = 2
 MAX_ELECTION_S = 3
@@ -32,8 +32,7 @@ def test_ended_disk_stall_delays_election():
         start_bench(cluster, "t", 100, 60)
         for _ in range(3):
             time.sleep(1)
-            leader_index = find_leader_index(members)
-            require(leader_index is not None, "no leader")
+            leader_index = wait_for_leader(members)
             follower_indexes = [index for index in range(3) if index != leader_index]
             if not IS_CONTROL:
                 for index in follower_indexes:

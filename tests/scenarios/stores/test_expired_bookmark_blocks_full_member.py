@@ -15,7 +15,7 @@ from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
 from support.disk_faults import FaultyDisk
 from support.link_proxy import LinkProxy
-from support.processes import find_leader_index, is_ready
+from support.processes import is_ready, wait_for_leader
 
 
 def test_expired_bookmark_blocks_full_member():
@@ -39,13 +39,7 @@ def test_expired_bookmark_blocks_full_member():
             disks.append(FaultyDisk(cluster, member))
             disks[-1].stop_process()
             disks[-1].start_process()
-        require(
-            wait_until(
-                lambda: all(map(is_ready, members)) and find_leader_index(members) is not None, 20
-            ),
-            "no leader",
-        )
-        leader = find_leader_index(members)
+        leader = wait_for_leader(members)
         full = (leader + 1) % 3
         require("signature" in cluster.sign("payment", "t", b"m", leader), "no signature")
         time.sleep(1)

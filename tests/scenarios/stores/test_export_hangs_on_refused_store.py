@@ -13,8 +13,8 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
 from support.concurrency import wait_until
-from support.config import get_config_path, get_store_directory
-from support.processes import read_metric, restart_with_log
+from support.config import copy_live_directory, get_config_path, get_store_directory
+from support.processes import read_metric, restart_with_log, wait_for_store_check
 
 TIMEOUT_S = 20
 
@@ -25,7 +25,7 @@ def test_export_hangs_on_refused_store():
         store, config = get_store_directory(coordinator), get_config_path(coordinator)
         require("signature" in cluster.sign("earlier", "t", b"m"), "no signature")
         time.sleep(1)
-        shutil.copytree(store, store.with_name("copy"))
+        copy_live_directory(store, store.with_name("copy"))
         require("signature" in cluster.sign("later", "t", b"m"), "no signature")
         time.sleep(1)
         cluster.kill_process(coordinator)
@@ -34,6 +34,7 @@ def test_export_hangs_on_refused_store():
             store.with_name("copy").rename(store)
         restart_with_log(cluster, coordinator)
         time.sleep(2)
+        wait_for_store_check(coordinator)
         require(
             read_metric(coordinator, "nestsig_store_refused") == (not IS_CONTROL),
             "unexpected nestsig_store_refused",

@@ -18,7 +18,7 @@ from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
 from support.config import get_config_path
-from support.processes import find_leader_index, is_ready
+from support.processes import is_ready, wait_for_leader
 
 
 def test_full_member_blocks_healthy_majority():
@@ -47,14 +47,7 @@ def test_full_member_blocks_healthy_majority():
     try:
         with create_two_signer_cluster("--coordinators", 3, "--store-dir", volumes.name) as cluster:
             members = cluster.find_processes("coordinator")
-            require(
-                wait_until(
-                    lambda: all(map(is_ready, members)) and find_leader_index(members) is not None,
-                    20,
-                ),
-                "no leader",
-            )
-            leader = find_leader_index(members)
+            leader = wait_for_leader(members)
             followers = [index for index in range(3) if index != leader]
             stop_event = threading.Event()
             if not IS_CONTROL:

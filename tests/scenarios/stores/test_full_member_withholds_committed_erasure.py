@@ -41,7 +41,10 @@ def test_full_member_withholds_committed_erasure() -> None:
             "the full member does not answer lookups",
         )
         erasure = cluster.send_request("DELETE", SESSION_PATH, None, 1 if IS_CONTROL else 0)
-        require(is_erased(1), f"the erasure is not committed, and answers {erasure}")
+        require(
+            wait_until(lambda: is_erased(1), 10),
+            f"the erasure is not committed, and answers {erasure}",
+        )
         check_promise(
             wait_until(lambda: is_erased(0), 8),
             f"the erasure answers {erasure}, and 8 s later a lookup answers "

@@ -17,7 +17,7 @@ from support.commands import BINARY, run_command
 from support.concurrency import wait_until
 from support.config import get_config_path, get_store_directory
 from support.disk_faults import FaultyDisk
-from support.processes import find_leader_index, is_ready, read_log_tail
+from support.processes import is_ready, read_log_tail, wait_for_leader
 
 
 def test_remove_counts_member_without_records():
@@ -36,7 +36,7 @@ def test_remove_counts_member_without_records():
         )
         disk.set_faults(sync_delay_ms=60_000, path_filter="store/0")
         cluster.wait_until_signing("t")
-        leader, config = find_leader_index(members[:2]), get_config_path(members[0])
+        leader, config = wait_for_leader(members[:2]), get_config_path(members[0])
         listing = run_command("store", "members", "--config", config)[1]
         print(listing)
         require("catching_up" in listing, "member 2 has caught up")

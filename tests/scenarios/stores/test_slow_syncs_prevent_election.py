@@ -19,7 +19,7 @@ from support.commands import run_command
 from support.concurrency import wait_until
 from support.config import get_config_path
 from support.disk_faults import FaultyDisk
-from support.processes import find_leader_index, is_ready
+from support.processes import wait_for_leader
 
 
 @pytest.mark.parametrize("variant", ["default", "one-slow", "restart"])
@@ -30,13 +30,7 @@ def test_slow_syncs_prevent_election(variant):
         for disk in disks:
             disk.stop_process()
             disk.start_process()
-        require(
-            wait_until(
-                lambda: all(map(is_ready, members)) and find_leader_index(members) is not None, 20
-            ),
-            "no leader",
-        )
-        leader = find_leader_index(members)
+        leader = wait_for_leader(members)
         followers = [index for index in range(3) if index != leader]
         delay_ms = 20 if IS_CONTROL else 600 if variant == "one-slow" else 200
         for index in followers[:1] if variant == "one-slow" else range(3):

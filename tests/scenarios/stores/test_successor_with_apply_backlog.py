@@ -14,12 +14,11 @@ import threading
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, require
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
-from support.concurrency import wait_until
 from support.config import set_store_options
 from support.disk_faults import FaultyDisk
-from support.processes import find_leader_index, is_ready
+from support.processes import find_leader_index, wait_for_leader
 
 
 def test_successor_with_apply_backlog():
@@ -32,14 +31,7 @@ def test_successor_with_apply_backlog():
             set_store_options(disk.process, log_retention_s=10)
             disk.start_process()
         for round_index in range(8):
-            require(
-                wait_until(
-                    lambda: all(map(is_ready, members)) and find_leader_index(members) is not None,
-                    20,
-                ),
-                "no leader",
-            )
-            leader = find_leader_index(members)
+            leader = wait_for_leader(members)
             slow, healthy = random.sample([index for index in range(3) if index != leader], 2)
             disks[slow].set_faults(sync_delay_ms=0 if IS_CONTROL else 10_000, path_filter="store/0")
             results, stop_event = [], threading.Event()

@@ -9,6 +9,7 @@ same tear in the log. With `--control` the file ends at that page boundary inste
 
 import os
 import re
+import signal
 
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
@@ -16,7 +17,7 @@ from support.commands import run_command
 from support.concurrency import wait_until
 from support.config import get_config_path, get_store_directory
 from support.disk_faults import FaultyDisk
-from support.processes import read_log_tail
+from support.processes import read_log_tail, suspend_process
 
 PAGE_BYTES = 4096
 
@@ -45,7 +46,11 @@ def test_torn_manifest_tail_blocks_start():
             cluster.sign(f"erased-{index}", "t", b"m")
             cluster.send_request("DELETE", f"/v1/sessions/erased-{index}")
             if wait_until(find_unsynced_boundary, 1):
-                break
+                # The sync may end before a signal arrives.
+                suspend_process(coordinator)
+                if find_unsynced_boundary():
+                    break
+                os.kill(coordinator["pid"], signal.SIGCONT)
         disk.stop_process()
         require(
             find_unsynced_boundary(), "no unsynced append to the manifest crosses a page boundary"

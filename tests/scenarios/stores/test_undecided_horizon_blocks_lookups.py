@@ -13,7 +13,7 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.disk_faults import FaultyDisk
-from support.processes import find_leader_index, is_ready
+from support.processes import is_ready, wait_for_leader
 
 
 def test_undecided_horizon_blocks_lookups():
@@ -24,13 +24,7 @@ def test_undecided_horizon_blocks_lookups():
         for disk in disks:
             disk.stop_process()
             disk.start_process()
-        require(
-            wait_until(
-                lambda: all(map(is_ready, members)) and find_leader_index(members) is not None, 20
-            ),
-            "no leader",
-        )
-        leader = find_leader_index(members)
+        leader = wait_for_leader(members)
         session_ids = {"UUIDv7": create_uuid7(), "other ID": "payment"}
         require(
             all(

@@ -3,16 +3,17 @@
 import hashlib
 import os
 import re
-import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 
+from support.assertions import require
 from support.commands import BINARY
 from support.config import get_config_path
 from support.identities import create_identity
+from support.processes import reload_process
 from support.protobuf import decode_fields, encode_field
 
 APPROVER_BINARY = BINARY.with_name("nestsig-example-approver")
@@ -74,5 +75,5 @@ def set_approver(process, address):
     path = get_config_path(process)
     policy = f'[policy]\nkind = "approver"\nname = "b"\naddress = "{address}"\n'
     path.write_text(re.sub(r"(?ms)^\[policy\].*?(?=^\[|\Z)", "", path.read_text()) + "\n" + policy)
-    os.kill(process["pid"], signal.SIGHUP)
+    require(reload_process(process), "the policy is invalid")
     time.sleep(1.5)

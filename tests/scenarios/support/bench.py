@@ -5,6 +5,7 @@ import json
 import secrets
 from pathlib import Path
 
+from support.assertions import require
 from support.commands import BINARY
 
 
@@ -35,6 +36,17 @@ def finish_bench(bench):
     process, history_path = bench
     process.wait()
     return [json.loads(line) for line in history_path.read_text().splitlines()]
+
+
+def sign_at_least(cluster, min_count, rate, duration_s):
+    """Repeat a run on the tree `t` until `min_count` sessions are signed. Return their entries."""
+    entries = []
+    while len(entries) < min_count:
+        history = finish_bench(start_bench(cluster, "t", rate, duration_s))
+        signed_entries = [entry for entry in history if entry.get("signature")]
+        require(signed_entries, f"no session was signed: {count_outcomes(history)}")
+        entries += signed_entries
+    return entries
 
 
 def count_outcomes(history):

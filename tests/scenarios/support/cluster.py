@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import json
 import os
-import select
 import signal
 import subprocess
 import tempfile
@@ -19,7 +18,7 @@ from support.assertions import require
 from support.commands import BINARY, run_setup_command
 from support.concurrency import wait_until
 from support.identities import load_tls_context
-from support.processes import is_running
+from support.processes import is_running, stop_process
 
 
 class Cluster:
@@ -43,7 +42,8 @@ class Cluster:
 
     def __enter__(self):
         supervisor = self.spawn(self.command)
-        wait_until(lambda: self.cluster_file.exists() or supervisor.poll() is not None, 25)
+        # `dev up` has its own timeout of 120 s.
+        wait_until(lambda: self.cluster_file.exists() or supervisor.poll() is not None, 125)
         require(
             self.cluster_file.exists(),
             f"dev up wrote no cluster.json (exit status {supervisor.returncode})",
@@ -81,14 +81,8 @@ class Cluster:
         ]
 
     def kill_process(self, process):
-        """Return once the process has exited, and so has released its ports and locks."""
-        with open(os.pidfd_open(process["pid"]), "rb", buffering=0) as descriptor:
-            os.kill(process["pid"], signal.SIGKILL)
-            process["pid"] = None
-            time.sleep(0.2)
-            poller = select.poll()
-            poller.register(descriptor, select.POLLIN)
-            require(poller.poll(30_000), "the process has not exited after SIGKILL")
+        stop_process(process, signal.SIGKILL)
+        time.sleep(0.1)
 
     def restart_process(self, process):
         process["pid"] = self.spawn(process["command"]).pid

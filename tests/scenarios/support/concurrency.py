@@ -4,12 +4,12 @@ import threading
 import time
 
 
-def wait_until(predicate, timeout_s):
+def wait_until(predicate, timeout_s, interval_s=0.05):
     deadline = time.monotonic() + timeout_s
     while not predicate():
         if time.monotonic() > deadline:
             return False
-        time.sleep(0.05)
+        time.sleep(interval_s)
     return True
 
 

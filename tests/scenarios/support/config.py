@@ -1,9 +1,12 @@
 """Reads and edits the files of a node."""
 
+import contextlib
+import shutil
 import tomllib
 from pathlib import Path
 
 from support.assertions import require
+from support.concurrency import wait_until
 
 
 def get_config_path(process):
@@ -20,6 +23,22 @@ def get_store_directory(process):
 def get_listen_address(process):
     config = tomllib.loads(get_config_path(process).read_text())
     return config.get("listen") or config["store"]["listen"]
+
+
+def copy_live_directory(source, destination):
+    """Copy the files of a running node as they were at one moment, as a disk snapshot does."""
+
+    def list_file_sizes():
+        return {path: path.stat().st_size for path in source.rglob("*")}
+
+    def try_copy():
+        shutil.rmtree(destination, ignore_errors=True)
+        with contextlib.suppress(FileNotFoundError, shutil.Error):
+            sizes = list_file_sizes()
+            shutil.copytree(source, destination)
+            return list_file_sizes() == sizes
+
+    require(wait_until(try_copy, 15), f"{source} changed during every copy")
 
 
 def replace_text(path, old, new):

@@ -95,7 +95,8 @@ class Deployment:
             f"{' '.join(options)}",
         )
 
+    def get_process(self, owner, metrics_port):
+        return {"metrics_url": f"http://{self.get_host(owner)}:{metrics_port}/metrics"}
+
     def read_metric(self, owner, port, pattern):
-        return read_metric(
-            {"metrics_url": f"http://{self.get_host(owner)}:{port}/metrics"}, pattern
-        )
+        return read_metric(self.get_process(owner, port), pattern)

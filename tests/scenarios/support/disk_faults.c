@@ -11,6 +11,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 /* The control file: sync delay in ms, errno of syncs, errno of writes, whether statvfs reports no space, and a path filter. */
 static volatile struct { int sync_delay_ms, sync_errno, write_errno, is_full; char path_filter[64]; } *control;
@@ -33,6 +34,11 @@ static int read_store_path(int fd, char *path) {
     return !strncmp(path, store_directory, prefix_length) && (path[prefix_length] == '/' || !path[prefix_length]);
 }
 static int matches_filter(const char *path) { return strstr(path, (const char *)control->path_filter) != 0; }
+static long read_time_ms(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec * 1000 + time.tv_nsec / 1000000;
+}
 static int sync_file(int fd, long number) {
     char path[512], line[800], content[32] = {0};
     struct stat status;
@@ -40,7 +46,7 @@ static int sync_file(int fd, long number) {
     if (getenv("FAULT_KILL_AT_SYNC") && __sync_add_and_fetch(&sync_count, 1) == atoi(getenv("FAULT_KILL_AT_SYNC"))) kill(getpid(), 9);
     fstat(fd, &status);
     if (strstr(path, "NESTSIG_WATERMARK")) { int copy = open(path, O_RDONLY); pread(copy, content, 32, 0); close(copy); }
-    for (int elapsed_ms = 0; matches_filter(path) && elapsed_ms < control->sync_delay_ms; elapsed_ms++) usleep(950);
+    for (long start_ms = read_time_ms(); matches_filter(path) && read_time_ms() - start_ms < control->sync_delay_ms;) usleep(950);
     if (control->sync_errno && matches_filter(path)) { errno = control->sync_errno; return -1; }
     int length = snprintf(line, 700, "%s %ld ", path + strlen(store_directory), (long)status.st_size);
     for (int index = 0; index < 32; index++) length += sprintf(line + length, "%02x", content[index] & 255);

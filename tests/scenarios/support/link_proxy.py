@@ -1,13 +1,13 @@
 """A proxy in a separate process, whose delays do not depend on the scenario's load."""
 
 import json
-import os
-import signal
 import subprocess
 import sys
 from pathlib import Path
 
+from support.assertions import require
 from support.config import get_config_path, get_listen_address, replace_text
+from support.processes import reload_process, wait_for_link
 
 
 class LinkProxy:
@@ -41,10 +41,14 @@ class LinkProxy:
         replace_text(get_config_path(source), f'"{target_address}"', f'"{address}"')
         return address
 
-    def route_child(self, parent, child):
-        """Route the link from the process `parent` to the process `child`, and reload `parent`."""
+    def route_child(self, parent, child, delay_ms=0):
+        """Route the link from the process `parent` to the process `child`, with `delay_ms` in each
+        direction. Return the address of the proxy once that link is open.
+        """
         address = self.route_link(parent, get_listen_address(child))
-        os.kill(parent["pid"], signal.SIGHUP)
+        self.set_mode([address], "pass", delay_ms)
+        require(reload_process(parent), f"the reload of {parent['name']} failed")
+        wait_for_link(parent, address)
         return address
 
     def set_mode(self, addresses, mode, delay_ms=0):

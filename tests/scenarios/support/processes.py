@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import re
+import select
 import signal
 import time
 import urllib.request
@@ -55,6 +56,16 @@ def read_metric(process, pattern):
     )
 
 
+def wait_for_store_check(coordinator):
+    """Wait until `coordinator` is ready or has refused its store."""
+
+    def is_store_checked():
+        with contextlib.suppress(OSError):
+            return is_ready(coordinator) or read_metric(coordinator, "nestsig_store_refused")
+
+    require(wait_until(is_store_checked, 15), "the store is neither accepted nor refused")
+
+
 def read_log_tail(process, line_count=5):
     return "\n".join(
         (Path(process["data_dir"]) / "process.log").read_text().splitlines()[-line_count:]
@@ -69,10 +80,47 @@ def find_leader_index(members):
     return None
 
 
+def wait_for_leader(members):
+    """Return the leader's index, once all `members` are ready."""
+    leader_index = None
+
+    def has_leader():
+        nonlocal leader_index
+        leader_index = find_leader_index(members) if all(map(is_ready, members)) else None
+        return leader_index is not None
+
+    require(wait_until(has_leader, 20), "the members have no leader, or one is not ready")
+    return leader_index
+
+
+def wait_for_link(parent, address):
+    pattern = rf'nestsig_child_connected.*address="{re.escape(address)}"'
+    is_open = wait_until(lambda: read_metric(parent, pattern), 15)
+    require(is_open, f"{parent['name']} has no open link to {address}")
+
+
 def stop_process(process, signal_number=signal.SIGTERM):
+    """Return once every thread has exited, so that the ports and file locks are free."""
+    pidfd, poller = os.pidfd_open(process["pid"]), select.poll()
+    poller.register(pidfd, select.POLLIN)
     os.kill(process["pid"], signal_number)
-    require(wait_until(lambda: not is_running(process), 15), f"{process['name']} did not stop")
+    has_exited = poller.poll(15_000)
+    os.close(pidfd)
+    require(has_exited, f"{process['name']} did not stop")
+    process["pid"] = None
     time.sleep(0.1)
+
+
+def suspend_process(process):
+    """Send SIGSTOP, and return once every thread has stopped."""
+    os.kill(process["pid"], signal.SIGSTOP)
+
+    def is_suspended():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            paths = Path(f"/proc/{process['pid']}/task").glob("*/status")
+            return all("State:\tT" in path.read_text() for path in paths)
+
+    require(wait_until(is_suspended, 15, interval_s=0.001), f"{process['name']} did not pause")
 
 
 async def pause_process(process, delay_s, duration_s):
@@ -143,5 +191,5 @@ def set_rate_limit(cluster, signer_name, signatures_per_second):
                 path.read_text(),
             )
         )
-        os.kill(signer["pid"], signal.SIGHUP)
+        require(reload_process(signer), "the policy is invalid\n" + read_log_tail(signer))
     time.sleep(1.5)

@@ -2,19 +2,21 @@
 
 import contextlib
 import ctypes
-import os
 import queue
-import signal
 import socket
 import struct
 import threading
 import time
 import tomllib
 
+from support.assertions import require
 from support.concurrency import start_thread
 from support.config import get_config_path, replace_text
+from support.processes import reload_process, wait_for_link
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RET = 26, 27, 6
+# In a scenario's network namespace, neither the kernel, `dev up` nor the manual assigns these.
+FREE_PORTS = iter(range(2000, 3000))
 
 
 @contextlib.contextmanager
@@ -32,9 +34,7 @@ def drop_packets(sockets):
 
 
 def find_free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    return next(FREE_PORTS)
 
 
 def parse_port(address):
@@ -82,6 +82,9 @@ class TcpProxy:
             self.sockets = [
                 connection for connection in self.sockets if connection.fileno() >= 0
             ] + list(pair)
+            if self.mode == "drop":
+                # `set_mode` has run since the first check, and may have missed this pair.
+                self.close_connections()
             for connection in pair:
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             for source, destination in (pair, pair[::-1]):
@@ -117,7 +120,9 @@ class TcpProxy:
 
 
 def insert_proxies(coordinator, child_name):
-    """Route the links from one coordinator to `child_name` through proxies, and return them."""
+    """Route the links from one coordinator to `child_name` through proxies, and return the proxies
+    once the links are open.
+    """
     path = get_config_path(coordinator)
     [addresses] = [
         child["addresses"]
@@ -127,5 +132,7 @@ def insert_proxies(coordinator, child_name):
     proxies = [TcpProxy(parse_port(address)) for address in addresses]
     for address, proxy in zip(addresses, proxies, strict=True):
         replace_text(path, f'"{address}"', f'"{proxy.address}"')
-    os.kill(coordinator["pid"], signal.SIGHUP)
+    require(reload_process(coordinator), f"the reload of {coordinator['name']} failed")
+    for proxy in proxies:
+        wait_for_link(coordinator, proxy.address)
     return proxies
