@@ -205,8 +205,12 @@ fn reservation_follows_the_key_of_its_tree_and_not_the_name() {
         simulation.reconfigure_cluster(|spec| spec.topology = topology.parse().unwrap());
         assert_eq!(query_state(simulation, 0, "unused"), expected_state);
         match simulation.execute_call(Call::GetNonce { nonce_id: "used".into() }) {
-            Ok(Answer::ReservationState(actual, ..)) => assert_eq!(actual, expected),
-            result => assert_eq!(expected_state, ReservationState::Unknown, "{result:?}"),
+            Ok(Answer::ReservationState(actual, ReservationState::Consumed(_), _)) => {
+                let has_tree = expected_state != ReservationState::Unknown;
+                assert_eq!(actual.get_funding_key(), has_tree.then_some(expected.funding_key));
+                assert_eq!(actual.public_nonce, expected.public_nonce);
+            }
+            result => panic!("expected a consumed reservation, got {result:?}"),
         }
     }
     simulation.reconfigure_cluster(|spec| *spec = create_spec());
