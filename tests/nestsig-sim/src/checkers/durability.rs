@@ -176,7 +176,7 @@ impl Simulation {
             Ok(Answer::Reservation(reservation)) => {
                 read_reservation(self.now) == Some(*reservation)
             }
-            Ok(Answer::ReservationState(reservation, state, _)) => {
+            Ok(Answer::ReservationState(reservation, state, (tree, _))) => {
                 let is_state_durable = match state {
                     ReservationState::Consumed(id) => {
                         read_consumer(self.now) == Some(Consumption::Session(id.as_str().into()))
@@ -189,7 +189,13 @@ impl Simulation {
                     }
                     _ => read_consumer(submitted_at).is_none(),
                 };
-                is_state_durable && read_reservation(self.now) == Some(*reservation)
+                let may_omit_key = tree.is_none() && matches!(state, ReservationState::Consumed(_));
+                is_state_durable
+                    && read_reservation(self.now).is_some_and(|recorded| {
+                        let funding_key = reservation.get_funding_key();
+                        recorded.public_nonce == reservation.public_nonce
+                            && funding_key.map_or(may_omit_key, |key| key == recorded.funding_key)
+                    })
             }
             Ok(_) => false,
             Err(error) => {
