@@ -135,6 +135,7 @@ async fn first_replica_with_an_empty_directory_gets_the_key_of_another() {
     let arguments = ["--signer-replicas", "2"];
     let mut cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
     let signer_keys = cluster.file().signer_keys.clone();
+    cluster.kill_process("alice", 0).await.unwrap();
     std::fs::remove_dir_all(&cluster.get_process("alice", 0).unwrap().data_dir).unwrap();
     cluster.restart_cluster(SMALL_TOPOLOGY, &arguments).await.unwrap();
     assert_eq!(cluster.file().signer_keys, signer_keys);

@@ -9,8 +9,8 @@ use nestsig_harness::{Cluster, run_command};
 use nestsig_proto::v1::{Culprit, ErrorCode};
 
 use crate::support::{
-    BINARY, SMALL_TOPOLOGY, build_request, reload_process, replace_text, start_cluster,
-    wait_until_signing,
+    BINARY, SMALL_TOPOLOGY, build_request, reload_process, replace_text, sign_expecting_failure,
+    start_cluster, wait_until_signing,
 };
 use crate::workspace::Workspace;
 
@@ -80,8 +80,7 @@ async fn reload_adds_and_removes_a_parent_with_the_name_of_its_group() {
         wait_until_signing(&client, "main").await;
         replace_text(&config_path, "parents = ['pair']", "parents = ['other']");
         assert!(reload_process(&cluster, "pair", 0).await);
-        let request = SignRequest { timeout_ms: Some(2000), ..build_request("main") };
-        let error = client.sign(request).await.unwrap_err();
+        let error = sign_expecting_failure(&client, "main").await;
         let [culprit] = &error.culprits[..] else { panic!("expected one culprit: {error}") };
         assert_eq!(culprit.path, ["pair"]);
         // With the group's key, the former parent connects as the owner, so the group is not silent.

@@ -6,7 +6,9 @@ use nestsig_client::SignRequest;
 use nestsig_harness::{Cluster, fetch_text, run_command, wait_until};
 use nix::sys::signal::Signal;
 
-use crate::support::{BINARY, SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster};
+use crate::support::{
+    BINARY, SMALL_TOPOLOGY, build_request, sign_and_verify, sign_expecting_failure, start_cluster,
+};
 
 /// Replaces alice's configuration, sends SIGHUP and returns whether the reload succeeded.
 async fn reload_alice(cluster: &Cluster, config: &str) -> bool {
@@ -113,7 +115,7 @@ async fn metrics_show_latency_errors_by_client_and_the_build() {
     sign_and_verify(&client, &request).await;
     client.sign(SignRequest { message: "other".into(), ..request }).await.unwrap_err();
     cluster.kill_process("alice", 0).await.unwrap();
-    client.sign(SignRequest { timeout_ms: Some(2000), ..build_request("main") }).await.unwrap_err();
+    sign_expecting_failure(&client, "main").await;
     let version = run_command(std::process::Command::new(BINARY).arg("--version")).unwrap();
     let commit = version.split(['(', ',']).nth(1).unwrap();
     for (name, labels) in [

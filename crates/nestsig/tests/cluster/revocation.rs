@@ -9,7 +9,7 @@ use nestsig_tls::Listener;
 
 use crate::support::{
     BINARY, SMALL_TOPOLOGY, assert_culprit, assert_unavailable, build_request, replace_text,
-    sign_and_verify, start_cluster,
+    sign_and_verify, sign_expecting_failure, start_cluster,
 };
 
 fn get_directory(cluster: &Cluster, name: &str, replica: usize) -> PathBuf {
@@ -34,10 +34,6 @@ async fn disconnect_peer(cluster: &Cluster, name: &str, replica: usize, peer_dir
     wait_until("a connection is closed", has_closed).await.unwrap();
 }
 
-fn build_short_request() -> SignRequest {
-    SignRequest { timeout_ms: Some(2000), ..build_request("main") }
-}
-
 #[tokio::test]
 async fn revoked_parent_loses_its_link_even_if_the_rest_of_the_reload_fails() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
@@ -45,7 +41,7 @@ async fn revoked_parent_loses_its_link_even_if_the_rest_of_the_reload_fails() {
     sign_and_verify(&client, &build_request("main")).await;
     std::fs::remove_file(get_directory(&cluster, "alice", 0).join("tls.key")).unwrap();
     disconnect_peer(&cluster, "alice", 0, &get_directory(&cluster, "coordinator", 0)).await;
-    assert_culprit(&client.sign(build_short_request()).await.unwrap_err(), "alice", "timeout");
+    assert_culprit(&sign_expecting_failure(&client, "main").await, "alice", "timeout");
 }
 
 #[tokio::test]
@@ -55,7 +51,7 @@ async fn revoked_client_loses_its_stream() {
     sign_and_verify(&client, &build_request("main")).await;
     let client_directory = cluster.file().client_tls.certificate.parent().unwrap();
     disconnect_peer(&cluster, "coordinator", 0, client_directory).await;
-    client.sign(build_short_request()).await.unwrap_err();
+    client.sign(SignRequest { timeout_ms: Some(2000), ..build_request("main") }).await.unwrap_err();
     let session_count = cluster.read_metric("coordinator", 0, "nestsig_sessions_total", &[]).await;
     assert_eq!(session_count.unwrap(), 1.0);
 }

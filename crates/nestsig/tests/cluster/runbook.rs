@@ -1,12 +1,14 @@
 //! Follows `docs/runbook.md` on the deployment of `docs/deployment.md`.
 
-use nestsig_client::{Client, SignRequest};
+use nestsig_client::Client;
 use nestsig_config::{CoordinatorConfig, HexBytes};
 use nestsig_harness::fetch_text;
 use nestsig_tls::{CredentialFiles, Credentials, Target};
 
 use crate::deployment_guide::{Deployment, GUIDE, connect_client};
-use crate::support::{assert_culprit, build_request, sign_and_verify, wait_until_signing};
+use crate::support::{
+    assert_culprit, build_request, sign_and_verify, sign_expecting_failure, wait_until_signing,
+};
 
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
 
@@ -36,8 +38,7 @@ async fn assert_repeat_keeps_records(deployment: &mut Deployment, heading: &str)
 async fn owners_handle_a_slow_leaf_a_full_disk_and_a_stolen_key() {
     let (mut deployment, client) = start_deployment().await;
     deployment.workspace.run_script("bob", "kill -STOP $(cat signer.pid)").unwrap();
-    let request = SignRequest { timeout_ms: Some(2000), ..build_request("custody") };
-    assert_culprit(&client.sign(request).await.unwrap_err(), "compliance/bob", "timeout");
+    assert_culprit(&sign_expecting_failure(&client, "custody").await, "compliance/bob", "timeout");
     let output = deployment.run_blocks(RUNBOOK, "A slow leaf");
     assert!(output.contains(r#"{culprit="compliance/bob",reason="timeout"} 1"#), "{output}");
     assert!(output.contains(&format!("address=\"{}:7101\"", deployment.hosts["bob"])), "{output}");

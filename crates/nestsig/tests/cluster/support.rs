@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use nestsig_client::{Client, Culprit, Error, ErrorCode, Session, SignRequest};
 use nestsig_harness::{Cluster, Signal, wait_until};
+use nestsig_store::testing::wait_for_value;
 
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_nestsig");
 
@@ -55,6 +56,22 @@ pub(crate) async fn sign_and_verify(client: &Client, request: &SignRequest) -> S
 pub(crate) async fn wait_until_signing(client: &Client, tree: &str) {
     let is_signing = || async { client.sign(build_request(tree)).await.is_ok() };
     wait_until("signing resumes", is_signing).await.unwrap();
+}
+
+/// Returns the error of a session on `tree` with a timeout of 2 s. That leaves 200 ms for recording
+/// the verdict `timeout`. After a slower sync, the error comes from a lookup.
+pub(crate) async fn sign_expecting_failure(client: &Client, tree: &str) -> Error {
+    let request = SignRequest { timeout_ms: Some(2000), ..build_request(tree) };
+    let error = client.sign(request.clone()).await.unwrap_err();
+    let has_verdict = error.culprits.iter().any(|culprit| culprit.reason == "timeout");
+    if error.code() != ErrorCode::OutcomeUnknown || !has_verdict {
+        return error;
+    }
+    wait_for_value("the verdict is recorded", async || {
+        let error = client.get_session(&request.session_id).await.unwrap_err();
+        (error.code() == ErrorCode::Failed).then_some(error)
+    })
+    .await
 }
 
 /// Asserts that `error` is a recorded failure with one culprit.
