@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::Api;
 use crate::clients::Client;
+use crate::quota::Lease;
 
 /// The most queries in the coordinator at once. A status call counts as all of them.
 pub(crate) const MAX_CONCURRENT_QUERY_COUNT: u32 = 32;
@@ -84,10 +85,12 @@ impl QueryRunner {
         Ok(crate::service::receive_response(receiver).await)
     }
 
+    /// A denied `poll_lease` prevents only the wait, so the limit on long polls hides no change.
     pub(crate) async fn wait_for_epoch_change(
         &self,
         request: GetNonceEpochRequest,
         deadline: Instant,
+        poll_lease: Option<Result<Lease, Error>>,
     ) -> Result<Response, Error> {
         let queries = &self.client.queries;
         let must_return =
@@ -97,7 +100,13 @@ impl QueryRunner {
             let Response::NonceEpoch(current) = &response else { return Ok(response) };
             let entry = (current.epoch.clone(), Instant::now() + EPOCH_POLL_INTERVAL);
             queries.epochs.lock().insert(request.tree.clone(), entry);
-            if Some(&current.epoch) != request.known_epoch.as_ref() || must_return() {
+            if Some(&current.epoch) != request.known_epoch.as_ref() {
+                return Ok(response);
+            }
+            if let Some(Err(rejection)) = poll_lease {
+                return Err(rejection);
+            }
+            if must_return() {
                 return Ok(response);
             }
             while !must_return() && !queries.claim_epoch_query(&request.tree, &current.epoch) {

@@ -304,11 +304,11 @@ impl Batch<'_> {
         let runner = QueryRunner { api: self.api.clone(), client: client.clone(), connection_id };
         if let Request::GetNonceEpoch(mut request) = request {
             let deadline = compute_poll_deadline(&request)?;
-            let poll_lease = self.origin.polls.acquire(1)?;
+            let can_wait = request.known_epoch.is_some() && request.wait_ms != Some(0);
+            let poll_lease = can_wait.then(|| self.origin.polls.acquire(1));
             request.known_epoch = request.known_epoch.map(copy_bytes);
             self.spawn_query(lease, respond, async move {
-                let _poll_lease = poll_lease;
-                runner.wait_for_epoch_change(request, deadline).await
+                runner.wait_for_epoch_change(request, deadline, poll_lease).await
             });
         } else {
             self.spawn_query(lease, respond, async move { runner.run_query(request).await });

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use self::table::{NonceTable, Query, is_permanent};
 use crate::dispatcher::Route;
-use crate::{Client, Error, GetNonceEpochRequest, Reservation, ReserveNonceRequest};
+use crate::{Client, Error, ErrorCode, GetNonceEpochRequest, Reservation, ReserveNonceRequest};
 
 /// The reservations queried at once: half of the burst that a coordinator admits. A query that it
 /// rejects is repeated later.
@@ -24,6 +24,8 @@ const QUERY_BATCH_SIZE: usize = 2_048;
 /// The longest delay of a new reservation's query. One that is untracked earlier needs none.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_WAIT_MS: u32 = 1_000;
+/// The polls without a wait that follow an `overloaded` one. They are not limited as long polls are.
+const SHORT_POLL_COUNT: u32 = 60;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Tracks reservations. It queries each one once, and again whenever the nonce epoch of its tree
@@ -80,7 +82,8 @@ impl NonceWatcher {
         self.scanner.has_queries.notify_one();
     }
 
-    /// Stops tracking a reservation that was consumed or released.
+    /// Stops tracking a reservation that was consumed or released. Otherwise it is reported as lost
+    /// if retention deletes it before the next query.
     pub fn untrack_nonce(&self, nonce_id: &str) {
         self.scanner.lock_table().untrack_nonce(nonce_id);
     }
@@ -188,10 +191,14 @@ impl Scanner {
     /// or has not been reloaded, does not change with the others. The rejection of a name that had
     /// an epoch, or none yet, counts as a change.
     async fn poll_epoch(self: Arc<Self>, tree: String, coordinator_index: usize) {
-        let mut request =
-            GetNonceEpochRequest { tree, known_epoch: None, wait_ms: Some(POLL_WAIT_MS) };
-        let mut previous_view = None;
+        let mut request = GetNonceEpochRequest { tree, known_epoch: None, wait_ms: None };
+        let (mut previous_view, mut short_poll_count) = (None, 0);
         loop {
+            request.wait_ms = Some(POLL_WAIT_MS);
+            if short_poll_count > 0 {
+                (request.wait_ms, short_poll_count) = (Some(0), short_poll_count - 1);
+                tokio::time::sleep(Duration::from_millis(POLL_WAIT_MS.into())).await;
+            }
             let result = self.client.poll_nonce_epoch(request.clone(), coordinator_index).await;
             if request.tree == self.tree {
                 self.lock_table().record_poll(coordinator_index, result.as_ref().err().cloned());
@@ -200,7 +207,10 @@ impl Scanner {
             request.known_epoch = match result {
                 Ok(reply) => Some(reply.epoch),
                 Err(error) if is_permanent(&error) => None,
-                Err(_) => {
+                Err(error) => {
+                    if error.code() == ErrorCode::Overloaded {
+                        short_poll_count = SHORT_POLL_COUNT;
+                    }
                     tokio::time::sleep(RETRY_DELAY).await;
                     continue;
                 }

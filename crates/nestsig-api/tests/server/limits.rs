@@ -166,8 +166,15 @@ async fn long_polls_are_freed_when_their_client_leaves() {
         send_batch(&server, v1::call::Request::GetNonceEpoch(poll.clone()), 1_025).await;
     assert_eq!(replies.message().await.unwrap().unwrap().replies[0].tag, 1_024);
     let read_epoch =
-        || server.client.get_nonce_epoch(GetNonceEpochRequest { wait_ms: Some(0), ..poll.clone() });
+        || server.client.get_nonce_epoch(GetNonceEpochRequest { wait_ms: Some(1), ..poll.clone() });
     assert_eq!(read_epoch().await.unwrap_err().code(), ErrorCode::Overloaded);
+    for immediate_poll in [
+        GetNonceEpochRequest { wait_ms: Some(0), ..poll.clone() },
+        GetNonceEpochRequest { known_epoch: None, ..poll.clone() },
+        GetNonceEpochRequest { known_epoch: Some(vec![2; 16].into()), ..poll.clone() },
+    ] {
+        assert_eq!(server.client.get_nonce_epoch(immediate_poll).await.unwrap().epoch, [1; 16][..]);
+    }
 
     drop(replies);
     let wait_for_admission = async { while read_epoch().await.is_err() {} };
