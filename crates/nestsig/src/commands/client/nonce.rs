@@ -1,6 +1,6 @@
 //! `nestsig nonce`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::Write;
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ use super::{CommonArguments, print_warning, warn_unless_pinned};
 
 /// How often a watch checks whether it still has a reservation that can be lost.
 const END_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The reservations that one such check queries.
+const END_CHECK_BATCH_SIZE: usize = 256;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -84,7 +86,7 @@ pub(super) fn run(mut command: Command) -> Result<()> {
             nonce_ids.iter().for_each(|nonce_id| watcher.track_nonce(nonce_id));
             tokio::select! {
                 lost_ids = watcher.wait_for_losses() => arguments.print_losses(lost_ids?)?,
-                () = wait_until_ended(&client, &nonce_ids) => {
+                () = wait_until_ended(&client, &watcher, nonce_ids.into()) => {
                     bail!("every reservation was consumed or released, so none can be lost")
                 }
             }
@@ -98,14 +100,23 @@ pub(super) fn run(mut command: Command) -> Result<()> {
     })
 }
 
-/// Waits until every reservation is consumed or released. Neither changes a nonce epoch, and both
-/// are final, so it is enough to poll the first reservation that is in another state.
-async fn wait_until_ended(client: &Client, nonce_ids: &[String]) {
-    for nonce_id in nonce_ids {
-        while !matches!(
-            client.get_nonce(nonce_id).await.map(|status| status.state()),
-            Ok(NonceState::Consumed | NonceState::Released)
-        ) {
+/// Waits until every reservation is consumed or released, which changes no nonce epoch. It untracks
+/// each one that is, because `watcher` would take its deletion by retention for a loss.
+async fn wait_until_ended(
+    client: &Client,
+    watcher: &NonceWatcher,
+    mut nonce_ids: VecDeque<String>,
+) {
+    while !nonce_ids.is_empty() {
+        let batch = Vec::from_iter(nonce_ids.drain(..nonce_ids.len().min(END_CHECK_BATCH_SIZE)));
+        let unchecked_count = nonce_ids.len();
+        for (result, nonce_id) in client.get_nonces(batch.clone()).await.into_iter().zip(batch) {
+            match result.map(|status| status.state()) {
+                Ok(NonceState::Consumed | NonceState::Released) => watcher.untrack_nonce(&nonce_id),
+                _ => nonce_ids.push_back(nonce_id),
+            }
+        }
+        if nonce_ids.len() > unchecked_count {
             tokio::time::sleep(END_CHECK_INTERVAL).await;
         }
     }
