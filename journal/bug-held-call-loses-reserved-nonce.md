@@ -11,7 +11,7 @@
 
 **Fix** The attempt has its own timeout, and runs on after its call is answered (see [the
 design](bug-closed-group-link-consumes-reservations.md)). It is sent only with 4 s left. Otherwise the run checks and claims again. A round
-that names nobody is recorded as `interrupted` with an empty path. A minimum timeout in the client would not have covered a pause.
+that names nobody is recorded as [`interrupted`](bug-interruption-names-counterparty.md). A minimum timeout in the client would not have covered a pause.
 
 **Cost** An attempt that never ends is recorded after 8 s instead of 1.8 s. Until then its calls may name only the top-level child.
 

@@ -66,11 +66,7 @@ impl std::error::Error for Error {}
 
 impl fmt::Display for Culprit {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let node = match (&self.path[..], &*self.reason) {
-            ([], "interrupted") => "coordinator".into(),
-            ([], _) => "counterparty".into(),
-            (path, _) => path.join("/"),
-        };
+        let node = if self.path.is_empty() { "counterparty".into() } else { self.path.join("/") };
         write!(formatter, "{node}: {}", self.reason)
     }
 }

@@ -186,7 +186,7 @@ pub enum CulpritReason {
     Reported(Reason),
     /// The call waited for it, and there is no evidence of a fault.
     Late,
-    /// It has used its part of the reserved nonce for an earlier run of the session, which left no record.
+    /// Its part of the reserved nonce went to an attempt whose coordinator stopped or was paused.
     Interrupted,
     /// It has sealed its finding to another auditor, or sent a malformed report.
     Undisclosed,

@@ -29,10 +29,6 @@ impl Case<'_> {
                 reason != "late" || call.error_code.as_deref() != Some("failed"),
                 "a failure needs a verdict"
             );
-            if reason == "interrupted" && path.is_empty() {
-                self.check_expired_attempt()?;
-                continue;
-            }
             let name = path.last().context("an honest counterparty is blamed")?;
             let paths = self.list_paths()?;
             ensure!(paths.contains(&path), "the tree has no path {path:?}");
@@ -189,19 +185,5 @@ impl Case<'_> {
                 fault.role == Role::Coordinator
                     && (fault.is_stop() || fault.is_pause_of(LINK_TIMEOUT_MS - self.starved_ms))
             })
-    }
-
-    /// Checks the only cause of an empty path: a coordinator was paused until its attempt had expired.
-    fn check_expired_attempt(&self) -> Result<()> {
-        let expiry = self.first_start_ms + ATTEMPT_TIMEOUT_MS..=self.call.get_end_ms();
-        let is_pause =
-            |fault: &Fault| fault.role == Role::Coordinator && fault.kind == FaultKind::Pause;
-        ensure!(
-            self.may_use_reservation()
-                && (self.starved_ms >= LINK_TIMEOUT_MS
-                    || !expiry.is_empty() && self.may_have_fault(expiry, is_pause)),
-            "the path is empty, but no coordinator was paused until its attempt had expired"
-        );
-        Ok(())
     }
 }

@@ -319,9 +319,9 @@ fn interruption_needs_a_stop_or_long_pause_of_a_coordinator() {
         run.assert_violations(&[&named], &[Reservation, Blame]);
     }
     let unknown = build_reserved_call().with_error("outcome_unknown");
-    let calls = [&unknown, &unnamed.with_start(18_000)];
-    build_run("coordinator", Pause, 10_005, 19_000).assert_violations(&calls, &[]);
-    build_run("coordinator", Pause, 10_005, 14_000).assert_violations(&calls, &[Blame]);
+    let run = build_run("coordinator", Pause, 10_005, 19_000);
+    run.assert_violations(&[&unknown, &named.with_start(18_000)], &[]);
+    run.assert_violations(&[&unknown, &unnamed.with_start(18_000)], &[Blame]);
 }
 
 #[test]
