@@ -111,24 +111,37 @@ pub async fn serve_nodes<H: NodeHost>(
     tracing::warn!("this build accepts fault injection on its metrics port: use it only for tests");
 
     let snapshot_guard = SnapshotGuard::start();
+    let mut reload_nodes = async |generation: Option<u64>| {
+        if generation.is_some() {
+            tracing::warn!("reloading after a pause, a step of the clock or a snapshot");
+        }
+        reload_status.reload_nodes(nodes).instrument(create_unlimited_span()).await;
+        generation.inspect(|generation| snapshot_guard.admit_generation(*generation));
+    };
     loop {
-        let new_generation = tokio::select! {
+        tokio::select! {
             request = signals.receive_request() => match request {
-                SignalRequest::Reload => None,
+                SignalRequest::Reload => reload_nodes(None).await,
                 SignalRequest::Shutdown => break,
             },
-            generation = snapshot_guard.wait_for_resumption() => {
-                tracing::warn!("reloading after a pause, a step of the clock or a snapshot");
-                Some(generation)
-            }
-        };
-        reload_status.reload_nodes(nodes).instrument(create_unlimited_span()).await;
-        new_generation.inspect(|generation| snapshot_guard.admit_generation(*generation));
+            generation = snapshot_guard.wait_for_resumption() => reload_nodes(Some(generation)).await,
+        }
     }
     tracing::info!("shutting down");
-    stop_intake.await;
-    futures::future::join_all(monitor.nodes.iter().map(Handle::shut_down)).await;
-    Ok(())
+    let drain_nodes = async {
+        stop_intake.await;
+        futures::future::join_all(monitor.nodes.iter().map(Handle::shut_down)).await;
+    };
+    // No connection is written between a resumption and its reload.
+    let follow_resumptions = async {
+        loop {
+            reload_nodes(Some(snapshot_guard.wait_for_resumption().await)).await;
+        }
+    };
+    tokio::select! {
+        () = drain_nodes => Ok(()),
+        result = follow_resumptions => result,
+    }
 }
 
 fn collect_build_info(metrics: &mut Vec<Metric>) {
