@@ -30,6 +30,7 @@ enum Command {
 
 /// A handle to the file's thread, which executes the commands in order.
 pub(super) struct AuditSpool {
+    path: PathBuf,
     commands: mpsc::Sender<Command>,
     write_started_at: Arc<Mutex<Option<Instant>>>,
 }
@@ -53,7 +54,7 @@ impl AuditSpool {
         let result = writer.open_file().map(drop);
         writer.log_error(&result);
         let (commands, receiver) = mpsc::channel();
-        let spool = Self { commands, write_started_at: Arc::default() };
+        let spool = Self { path, commands, write_started_at: Arc::default() };
         let started_at = spool.write_started_at.clone();
         let thread = std::thread::Builder::new().name("audit-spool".into());
         thread.spawn(move || writer.execute_commands(&receiver, &started_at))?;
@@ -72,6 +73,14 @@ impl AuditSpool {
         let started_at = *self.write_started_at.lock();
         let is_blocked = started_at.is_some_and(|time| time.elapsed() > MAX_WRITE_DURATION);
         async move { !is_blocked && receiver.await == Ok(true) }
+    }
+
+    /// Returns the number of bytes that the file has reserved, or can add on its disk.
+    pub(super) async fn measure_capacity(&self) -> u64 {
+        let path = self.path.clone();
+        let result = tokio::task::spawn_blocking(move || nix::sys::statvfs::statvfs(&path)).await;
+        let Ok(Ok(disk)) = result else { return RESERVED_BYTES };
+        disk.blocks_available().saturating_mul(disk.fragment_size()).saturating_add(RESERVED_BYTES)
     }
 
     /// Removes the segments whose lines all have indexes below `end_index`.

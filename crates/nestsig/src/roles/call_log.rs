@@ -78,11 +78,17 @@ impl CallLog {
         self.progress.borrow().is_failing
     }
 
-    /// Makes the queued lines durable, unless both files fail.
+    /// Makes the queued lines durable, unless both files fail. On a full disk it drops the latest ones,
+    /// since the next process needs space in the spool to return any result.
     pub(super) async fn flush(&self) {
         let end_index = self.queue.lock().get_end_index();
         self.wait_for_log(end_index).await;
-        let _ = timeout(MAX_WRITE_DURATION, self.spool_lines(0, end_index)).await;
+        let spool_first_lines = async {
+            let max_byte_count = self.spool.measure_capacity().await / 2;
+            let end_index = self.queue.lock().find_end_index(max_byte_count);
+            self.spool_lines(0, end_index).await
+        };
+        let _ = timeout(MAX_WRITE_DURATION, spool_first_lines).await;
     }
 
     /// Returns the index of the entry's line, or `None` if the queue is full. Other answers, such as
@@ -192,5 +198,15 @@ impl CallLog {
 impl Queue {
     fn get_end_index(&self) -> usize {
         self.first_index + self.lines.len()
+    }
+
+    /// Returns the index after the first lines that together have at most `max_byte_count` bytes.
+    fn find_end_index(&self, max_byte_count: u64) -> usize {
+        let mut byte_count = 0;
+        let first_lines = self.lines.iter().take_while(|(line, _)| {
+            byte_count += line.len() as u64;
+            byte_count <= max_byte_count
+        });
+        self.first_index + first_lines.count()
     }
 }
