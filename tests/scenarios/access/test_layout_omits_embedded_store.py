@@ -61,6 +61,7 @@ def test_layout_omits_embedded_store():
                 "00",
             ]
             is_signed = wait_until(lambda: run_command(*arguments)[0] == 0, 5)
+            repeat = subprocess.run(script.args, env={**os.environ, "NESTSIG": str(BINARY)})
             log_tail = read_log_tail({"data_dir": root / "host/coordinator/coordinator.0"}, 1)
         finally:
             os.killpg(script.pid, signal.SIGKILL)
@@ -69,3 +70,4 @@ def test_layout_omits_embedded_store():
     check_promise(
         is_signed, f"start.sh exited with {status}, and the coordinator logged: {log_tail}"
     )
+    check_promise(repeat.returncode == 0, f"its repeat exited with {repeat.returncode}")

@@ -93,7 +93,7 @@ pub(crate) fn run(Arguments { output_dir, hosts, base_port, options }: Arguments
             let config_arguments = command[2..].join(" ");
             writeln!(
                 script,
-                r#"[ "${{1-}}" != --init-store ] || "$binary" store init {config_arguments}"#
+                r#"[ "${{1-}}" != --init-store ] || create_store {config_arguments}"#
             )?;
             eprintln!("On {}, run `start.sh --init-store` the first time.", process.host);
         }

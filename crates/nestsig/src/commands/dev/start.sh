@@ -8,6 +8,14 @@ cd "$(dirname "$0")"
 chmod -R go-rwx .
 binary=$(command -v "${NESTSIG:-nestsig}") || { echo "${NESTSIG:-nestsig}: not found" >&2; exit 1; }
 
+# Usage: create_store ARGUMENT...
+# It creates one store at most, so a repeat neither fails nor replaces a lost store.
+create_store() {
+    [ ! -e store-created ] || return 0
+    "$binary" store init "$@"
+    touch store-created
+}
+
 # Usage: start_process LOG_PATH ARGUMENT...
 # The process holds a lock on its log while it runs, and its ID is in process.pid beside the log.
 start_process() {
