@@ -13,8 +13,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The command fails after this many consecutive rounds without a signature.
 const MAX_FAILED_ROUND_COUNT: u32 = 5;
 
-/// Returns the session of each request, which is paired with its input's index. After a round that
-/// exceeded a limit, a round has only as many sessions as that one completed. A recorded failure is
+/// Returns the session of each request, which is paired with its input's index. A recorded failure is
 /// repeated under a new ID.
 pub(super) async fn run_sessions(
     client: &Client,
@@ -50,12 +49,18 @@ pub(super) async fn run_sessions(
                 }
             }
         }
+        round_size = compute_round_size(signed_count, is_limited);
         if is_limited {
-            round_size = signed_count.max(1);
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
     Ok(sessions.into_iter().flatten().collect())
+}
+
+/// Returns the size of the round after one that completed `signed_count` sessions. It grows again,
+/// because an outage cannot be told from a limit.
+fn compute_round_size(signed_count: usize, is_limited: bool) -> usize {
+    if is_limited { signed_count.max(1) } else { 2 * signed_count }
 }
 
 /// A group with its own auditor hides the reason, and a slow approver has another, so every error
@@ -63,4 +68,19 @@ pub(super) async fn run_sessions(
 fn is_over_limit(error: &Error) -> bool {
     matches!(error.code(), ErrorCode::Overloaded | ErrorCode::OutcomeUnknown)
         || error.culprits.iter().any(|culprit| culprit.reason == Reason::RateLimited.as_str())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rounds_shrink_to_a_limit_and_grow_after_an_outage() {
+        let mut round_size = 400;
+        let sizes = [0, 400, 400, 400, 5, 5].map(|limit: usize| {
+            round_size = compute_round_size(round_size.min(limit), round_size > limit);
+            round_size
+        });
+        assert_eq!(sizes, [1, 2, 4, 8, 5, 10]);
+    }
 }
