@@ -25,6 +25,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The record store of {{ $labels.instance }} lacks or contradicts acknowledged records"
+      - alert: NestsigStoreDamaged
+        expr: nestsig_store_damaged == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The record store of {{ $labels.instance }} has a corrupt block, and may keep erased signatures"
       - alert: NestsigFaultInjectionBuild
         expr: nestsig_build_info{fault_injection="true"}
         labels: { severity: warning }

@@ -123,6 +123,11 @@ impl Member {
         self.has_storage_failed.load(Ordering::Relaxed)
     }
 
+    pub(crate) fn is_damaged(&self) -> bool {
+        let storage = self.storage.lock();
+        storage.as_ref().is_some_and(|(storage, _)| storage.state_machine.database.is_damaged())
+    }
+
     /// Fails if the member has stopped because it contradicts the store.
     pub(crate) fn check_not_diverged(&self) -> Result<()> {
         let Some(reason) = self.fork_detector.get_divergence() else { return Ok(()) };

@@ -267,6 +267,7 @@ impl RecordStore for ReplicatedStore {
 
     fn get_metrics(&self) -> StoreMetrics {
         let mut metrics = self.member.metrics.lock().clone();
+        metrics.is_damaged = self.member.is_damaged();
         metrics.replication.get_or_insert_default().has_diverged =
             self.member.check_not_diverged().is_err();
         metrics

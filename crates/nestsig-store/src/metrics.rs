@@ -31,6 +31,8 @@ pub struct StoreMetrics {
     pub written_record_count: u64,
     /// Commits that failed.
     pub failed_sync_count: u64,
+    /// Whether a table file has a corrupt block, or a file holds one that was removed.
+    pub is_damaged: bool,
     /// Present for a member of a replicated store.
     pub replication: Option<ReplicationMetrics>,
 }

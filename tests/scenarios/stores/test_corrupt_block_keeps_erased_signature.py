@@ -14,6 +14,7 @@ from support.config import (
 )
 from support.processes import (
     is_ready,
+    read_metric,
     restart_and_wait,
 )
 
@@ -53,4 +54,10 @@ def test_corrupt_block_keeps_erased_signature():
         check_promise(
             is_purged,
             f"the signature is on disk 8 s after its erasure; ready: {is_ready(coordinator)}",
+        )
+        check_promise(
+            wait_until(
+                lambda: read_metric(coordinator, "nestsig_store_damaged") == (not IS_CONTROL), 15
+            ),
+            "nestsig_store_damaged does not tell whether a block is corrupt",
         )

@@ -184,6 +184,10 @@ impl RecordDatabase for MemoryDisk {
             .collect()
     }
 
+    fn is_damaged(&self) -> bool {
+        false
+    }
+
     fn has_client_records(&self) -> Result<bool> {
         Ok(!self.image.lock().records.is_empty())
     }

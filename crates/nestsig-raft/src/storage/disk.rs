@@ -92,6 +92,8 @@ pub(crate) trait RecordDatabase: Send + Sync {
 
     fn has_client_records(&self) -> Result<bool>;
 
+    fn is_damaged(&self) -> bool;
+
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>>;
 
     async fn read_records(&self, keys: Vec<Bytes>) -> Result<Values>;

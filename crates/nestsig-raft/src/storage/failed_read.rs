@@ -68,6 +68,10 @@ impl RecordDatabase for MonitoredRecords {
         })
     }
 
+    fn is_damaged(&self) -> bool {
+        self.database.is_damaged()
+    }
+
     fn has_client_records(&self) -> Result<bool> {
         self.database.has_client_records()
     }

@@ -141,6 +141,7 @@ fn spawn_tasks(engine: &Arc<Engine>, config: &RocksConfig) -> io::Result<Vec<Per
         let (engine, mut check_count) = (Arc::clone(engine), 0);
         let verify_tables = move || {
             let problems = verify_damaged_tables(&engine)?.join("; ");
+            engine.has_damage.store(!problems.is_empty(), Ordering::Relaxed);
             if !problems.is_empty() && check_count % DAMAGE_CHECKS_PER_REPORT == 0 {
                 tracing::error!(
                     problems,

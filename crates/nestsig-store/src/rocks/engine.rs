@@ -72,6 +72,8 @@ pub struct Engine {
     /// The number of RocksDB's background errors at the last check.
     background_error_count: AtomicU64,
     pub(super) damaged_tables: Mutex<Vec<LiveFile>>,
+    /// Whether the latest check of those tables and of the saved blocks has found a problem.
+    pub(super) has_damage: AtomicBool,
     pub(super) newest_log: NewestLog,
     pub(super) absent_keys: AbsentKeys,
     pub(super) column_family_names: Vec<String>,
@@ -131,6 +133,7 @@ impl Engine {
             write_failure: OnceLock::new(),
             background_error_count: AtomicU64::new(0),
             damaged_tables: list_damaged_tables(&rocksdb, directory).map_err(convert_error)?.into(),
+            has_damage: AtomicBool::new(false),
             newest_log: NewestLog::default(),
             absent_keys: AbsentKeys::new(),
             column_family_names,
@@ -170,6 +173,11 @@ impl Engine {
     /// Returns the RocksDB handle, for reads. Writes must use [`Self::create_batch`].
     pub fn as_raw(&self) -> &DB {
         &self.rocksdb
+    }
+
+    /// Returns whether a compaction has met a corrupt block that is still on the disk.
+    pub fn is_damaged(&self) -> bool {
+        self.has_damage.load(Ordering::Relaxed)
     }
 
     /// Returns [`RECORDS_COLUMN_FAMILY`] or one of the extra column families.

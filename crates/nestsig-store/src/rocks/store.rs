@@ -181,7 +181,8 @@ impl RecordStore for RocksStore {
     }
 
     fn get_metrics(&self) -> StoreMetrics {
-        self.state.metrics.lock().clone()
+        let is_damaged = self.state.database.read().as_ref().is_ok_and(|open| open.is_damaged());
+        StoreMetrics { is_damaged, ..self.state.metrics.lock().clone() }
     }
 
     async fn shutdown(&self) {
