@@ -10,7 +10,7 @@ stronger one, unless the design rules that out.
 | A late or refused reserved nonce | Fixed: a check precedes the claim, and a refusal there consumes nothing. |
 | Causes of `nonce_lost` | The schema's comments named only a restart, and now agree with the manual. |
 | An approver's error, and `quota_exceeded` | The error is temporary, and the schema says so. A full quota is retried only for pooled nonces. |
-| `expired` and kept records | A kept record is returned. A deleted reservation is `not_found`. |
+| `expired` and kept records | A kept record is returned. A deleted reservation is `not_found` to a session, and `expired` to the nonce calls. |
 | Empty stores and the number of members | An empty member copies the records. Stores have 1 to 9 members. |
 | A new audit key voids bookmarks | Fixed: only `store recover` does. |
 | A coordinator's restart loses no reservation | True of SIGTERM without another fault: 121 restarts under load lost none. SIGKILL lost the attempts that were already sent, until signers and groups [kept their replies](bug-killed-coordinator-loses-sent-attempts.md). |

@@ -12,6 +12,7 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | The manual's remedy for a corrupt block was never run. | A full backup fails, but an earlier one and a new `store backup --base` restored all 40,517 records. |
 | A call that ends just after a child's return is recorded as failed. | Of 270 sessions that started directly after a partition, with timeouts of 100 to 490 ms and round trips of 40 to 200 ms, none was recorded. A call that started earlier did lack the child for longer than its verdict needs, and promise 4 lets it fail. |
 | A member with an empty directory but an old `bookmark_file` has its status accepted, and may stop healthy coordinators. | With its own earlier file it caught up, and with another deployment's it refused only itself. In both runs its peers signed all 40 sessions, and still recorded a failure. A status carries no bookmark, the file is never sent, and a coordinator that refuses its store issues none. |
+| The alert rules have never been evaluated. | `scripts/lint` runs `promtool test rules`, which parses all and tests those that are more than a threshold. It passes. |
 
 ## Decided by reading
 
@@ -29,3 +30,6 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | A damaged block with the latest position blocks the whole store. | Nothing then proves the store current, and a coordinator must serve nothing while a bookmark is unchecked. It gives no wrong answer, and `store recover` lifts the refusal. |
 | After a `.partial` backup is restored, later backups exit with 0 and do not mention the unreadable records. | They are exact copies of that store. `backup_of_a_damaged_store_fails_but_saves_every_key_and_readable_value` restores one, and the ID stays occupied. `store export` lists such records. |
 | After a store's restore, a group's unconfirmed cancellation may hit a nonce ID that is reserved again. | A cancellation is sent only for an ID that has ended. The restore must have lost that record, and the client must reserve an ID that it has already released or used. An accepted loss may change what an ID answers. |
+| `GetNonce` and `ReleaseNonce` answer `expired` for a deleted reservation, not `not_found`. | So did 8f30687, as its manual said; its `not_found` is the answer of a session that names the nonce. A later sentence of the manual was wrong, and is corrected. |
+| An incomplete counterparty session answers `expired`, and later `conflict` to another request. | Once the horizon has passed, it can never be completed, so lookups and repeats answer `expired`. Until the sweep deletes its record, the ID is also recorded for another request. Both answers are true and final for the request, and neither signs. |
+| A reservation can go from `unknown` to `lost` within one epoch. | An epoch tells that reservations may have been lost, and `unknown` that the query must be repeated. The watchers do so, also that of 8f30687, and the manual now tells other pollers to. |
