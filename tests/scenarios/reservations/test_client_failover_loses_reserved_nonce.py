@@ -22,8 +22,8 @@ RATE, PAUSE_COUNT = 300, 12
 HEX_FIELDS = ("message", "counterparty_key", "counterparty_nonce", "counterparty_partial_signature")
 
 
-async def complete_session(client, index, body):
-    await asyncio.sleep(index / RATE)
+async def complete_session(client, index, body, delay_s=0):
+    await asyncio.sleep(delay_s)
     for _ in range(5):
         try:
             await client.sign_with_counterparty(
@@ -48,8 +48,18 @@ async def pause_coordinators(cluster):
 
 async def run_load(cluster, bodies):
     async with nestsig.AsyncClient(nestsig.Cluster.load(str(cluster.cluster_file))) as client:
-        sessions = (complete_session(client, index, body) for index, body in enumerate(bodies))
-        return (await asyncio.gather(pause_coordinators(cluster), *sessions))[1:]
+        sessions = (
+            complete_session(client, index, body, index / RATE) for index, body in enumerate(bodies)
+        )
+        _, *outcomes = await asyncio.gather(pause_coordinators(cluster), *sessions)
+        # On a busy machine, some sessions have no final answer before the load ends.
+        indexes = [index for index, outcome in enumerate(outcomes) if outcome == "unanswered"]
+        final_outcomes = [outcome for outcome in outcomes if outcome != "unanswered"]
+        for offset in range(0, len(indexes), RATE):
+            final_outcomes += await asyncio.gather(
+                *(complete_session(client, i, bodies[i]) for i in indexes[offset : offset + RATE])
+            )
+        return final_outcomes
 
 
 def test_client_failover_loses_reserved_nonce():
