@@ -48,8 +48,12 @@ impl Traffic {
 pub(super) struct ProcessState {
     /// Issued nonces that no signing request or release has named.
     unused_nonce_ids: HashSet<u128>,
-    /// The link and ID of each unanswered request that was the first to name its nonce.
-    first_uses: HashSet<(u64, u64)>,
+    /// Issued nonces that a signing request has named, each with the digest of its first partial signature.
+    used_nonces: HashMap<u128, Option<[u8; 32]>>,
+    /// The nonces that a takeover's check has named, so that their kept reply may be sent again.
+    taken_over_nonce_ids: HashSet<u128>,
+    /// By link and request ID, the nonce of each unanswered request that may get a partial signature.
+    pending_requests: HashMap<(u64, u64), u128>,
     /// The digest of the partial signature or nonce that answered each link and request ID.
     replies: HashMap<(u64, u64), [u8; 32]>,
     /// The unanswered `Repeat` records for each link and request ID.
@@ -57,6 +61,13 @@ pub(super) struct ProcessState {
 }
 
 impl ProcessState {
+    /// Returns whether `signature` is the only partial signature under the used nonce `nonce_id`.
+    fn record_signature(&mut self, nonce_id: u128, signature: &[u8]) -> bool {
+        let digest = Sha256::digest(signature).into();
+        let first_digest = self.used_nonces.get_mut(&nonce_id);
+        first_digest.is_some_and(|first_digest| *first_digest.get_or_insert(digest) == digest)
+    }
+
     /// Returns whether `reply` answered `request` before, and the parent asked for it again.
     fn consume_repeat(&mut self, request: (u64, u64), reply: [u8; 32]) -> bool {
         self.replies.insert(request, reply) == Some(reply)
@@ -68,8 +79,8 @@ impl ProcessState {
 
 /// The state of one node, over all its replicas and restarts.
 ///
-/// If no public nonce is issued twice, and only the first request that names a nonce gets a partial
-/// signature, no secret nonce signs twice. A repeated reply must equal the first byte for byte.
+/// If no public nonce is issued twice, and all partial signatures under one nonce are equal byte for byte,
+/// no secret nonce signs twice. Only the first request that names a nonce gets one, or a takeover's.
 #[derive(Default)]
 pub(super) struct NodeState {
     pub(super) is_signer: bool,
@@ -94,10 +105,14 @@ impl NodeState {
                 4 | 10 | 11 => {
                     let hint_size = 64 * usize::from(record_type.saturating_sub(9));
                     frame = frame.get(hint_size..).context("the hint is truncated")?;
-                    let (request_id, nonce_id) = read_sign_request(&mut frame)?;
+                    let (mut header, nonce_id) = read_sign_request(&mut frame)?;
                     self.traffic.sign_request_count += 1;
-                    if process.unused_nonce_ids.remove(&nonce_id) {
-                        process.first_uses.insert((link, request_id));
+                    let is_first_use = process.unused_nonce_ids.remove(&nonce_id);
+                    if is_first_use {
+                        process.used_nonces.insert(nonce_id, None);
+                    }
+                    if is_first_use || process.taken_over_nonce_ids.contains(&nonce_id) {
+                        process.pending_requests.insert((link, header.get_u64()), nonce_id);
                     }
                     0
                 }
@@ -113,7 +128,14 @@ impl NodeState {
                 }
                 9 | 15 => 112,
                 12 => 77,
-                13 => read_sign_request(&mut frame).map(|_| 0)?,
+                13 => {
+                    let (header, nonce_id) = read_sign_request(&mut frame)?;
+                    // The attempt ID follows the request ID and the timeout.
+                    if header[12..].starts_with(b"take") {
+                        process.taken_over_nonce_ids.insert(nonce_id);
+                    }
+                    0
+                }
                 14 => 61,
                 _ => bail!("parent record type: expected 1 to 15, got {record_type}"),
             };
@@ -166,8 +188,10 @@ impl NodeState {
                     }
                 }
                 ChildRecordType::PartialSignature | ChildRecordType::Failure => {
-                    let is_first_use = process.first_uses.remove(&(link, request_id));
-                    if !is_first_use && record_type == ChildRecordType::PartialSignature {
+                    let nonce_id = process.pending_requests.remove(&(link, request_id));
+                    if record_type == ChildRecordType::PartialSignature
+                        && !nonce_id.is_some_and(|id| process.record_signature(id, fields))
+                    {
                         let description = format!(
                             "request {request_id} on link {link} was signed with a used or unknown nonce"
                         );
@@ -181,9 +205,9 @@ impl NodeState {
     }
 }
 
-/// Returns the request ID and the nonce ID.
-fn read_sign_request(frame: &mut &[u8]) -> Result<(u64, u128)> {
-    let request_id = take_bytes(frame, 61)?.get_u64();
+/// Returns the header and the nonce ID.
+fn read_sign_request<'a>(frame: &mut &'a [u8]) -> Result<(&'a [u8], u128)> {
+    let header = take_bytes(frame, 61)?;
     let nonce_id = frame.try_get_u128()?;
     // The selector's channel, Merkle root and counterparty.
     for (presence_tag, size) in [(1, 4), (2, 32), (1, 192)] {
@@ -196,7 +220,7 @@ fn read_sign_request(frame: &mut &[u8]) -> Result<(u64, u128)> {
         let size = frame.try_get_u32()? as usize;
         take_bytes(frame, size)?;
     }
-    Ok((request_id, nonce_id))
+    Ok((header, nonce_id))
 }
 
 fn take_bytes<'a>(frame: &mut &'a [u8], size: usize) -> Result<&'a [u8]> {

@@ -334,6 +334,35 @@ fn plant_capture_violations(options: &CheckOptions) {
         });
         assert_eq!(check_entries(&path, &[&entries[..], &exchange].concat()), expected);
     }
+    // So does a takeover's check, but no other check.
+    for (attempt_prefix, signature_byte, expected) in [
+        (b"take", 1, &[][..]),
+        (b"take", 2, &[Check::NonceReuse]),
+        (b"rest", 1, &[Check::NonceReuse]),
+    ] {
+        let encode_request = |record_type: u8, id_byte: u8| {
+            let header = [&[id_byte; 12][..], attempt_prefix, &[0; 45]].concat();
+            (CaptureKind::Received, [&[record_type][..], &header, &[7; 16], &[0; 15]].concat())
+        };
+        let encode_reply = |id_byte: u8, signature_byte: u8| {
+            (CaptureKind::Released, [&[3][..], &[id_byte; 8], &[signature_byte; 32]].concat())
+        };
+        let exchange = [
+            (CaptureKind::Released, [&[2][..], &[7; 184]].concat()),
+            encode_request(4, 1),
+            encode_reply(1, 1),
+            encode_request(13, 2),
+            encode_request(4, 3),
+            encode_reply(3, signature_byte),
+        ]
+        .map(|(kind, frame)| CaptureEntry {
+            kind,
+            link,
+            payload: frame.into(),
+            unix_time_us: 0,
+        });
+        assert_eq!(check_entries(&path, &[&entries[..], &exchange].concat()), expected);
+    }
     assert_eq!(check_entries(&path, &append_release(&[5; 921])), [Check::Uniformity]);
     assert_eq!(check_entries(&path, &append_release(&[5; 923])), [Check::Uniformity]);
     assert_eq!(check_entries(&path, &entries[..1]), [Check::Coverage]);
