@@ -44,3 +44,18 @@ Replicated channel updates now take 28 of the 32 threads, and their slowest sess
 carry their request in the check, and are validated before it. No fix was timed alone.
 
 Not measured: held rates, a synchronous standby, audit logs, approvers and the watcher's further queries.
+
+## With kept replies and exchanged bookmarks
+
+`8f30687` and `4005f42` ran in the same way, with the same three layouts. No run missed a session. Steal time reached 9% in the second pair, which has the worst figures of both commits.
+
+| Load | p99 before, ms | p99 after, ms | CPU per session before and after, ms |
+|---|---|---|---|
+| Embedded | 22.7 (22.4 to 23.3) | 26.3 (25.9 to 30.4) | 3.28; 3.35 |
+| Embedded, channel updates | 72 (69 to 73) | 143 (107 to 158) | 4.23; 4.66 |
+| Replicated | 31.1 (30.9 to 32.2) | 34.6 (34.3 to 43.2) | 3.95; 4.27 |
+| Replicated, channel updates | 216 (160 to 277) | 560 (405 to 817) | 6.07; 6.92 |
+| PostgreSQL | 28.5 (28.1 to 37.7) | 31.2 (30.7 to 34.7) | 3.32; 3.51 |
+| PostgreSQL, channel updates | 74 (73 to 82) | 146 (146 to 214) | 4.41; 5.00 |
+
+The slowest session took 880 ms.

@@ -4,19 +4,19 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 
 | Area | Lead |
 |---|---|
-| Bookmarks | A member with an empty directory but an old `bookmark_file` has its status accepted, and may stop healthy coordinators. |
-| Stores | An unreadable entry in the log of cancellations may stall its scan. After a `.partial` backup is restored, later backups exit with 0 and do not mention the unreadable records. |
-| Reservations | After a store's restore, a group's unconfirmed cancellation may hit a nonce ID that is reserved again. |
-| Reservations | A peer of `8f30687` may list no replica tags. Two machines that resume from one memory snapshot share an installation ID. Two witnesses with one name may exchange their incarnations when both move. |
-| Reservations | Children that mix replicas with and without tags, and devices that announce checks without tags, are untested. |
-| Overload | With 9 sessions/s at a rate limit of 10 and an approver of 3.5 s on another signer, 15 of 126 answered `rate_limited`. The checks' bookings are the likely cause. |
-| Overload | An approver of 1 s signed 54 of 1,400 sessions at 100/s, and all at 40/s. The tester's harness may have been overloaded. |
-| Overload | A reserved nonce's time in its check may count as waiting for a window, and give a false `overloaded`. |
-| Blame | Once, six repeats named a healthy group as `late` after their coordinator had stopped, perhaps through [a known bug](bug-repeat-names-culprit-of-ended-fault.md). The fault harness accepts any `late` path in such a session, which is more than the manual permits. |
-| Blame | The last retry of a check may replace a culprit's whole path by an ancestor's. |
-| Access | A CA file that loads without SIGHUP is not recorded at the witnesses. A restored machine whose witnesses have restarted lifts a later freeze. |
-| Access | A killed `certificate install` may leave a temporary file with both keys. Repeating step 1 of "A stolen TLS key" overwrites what was appended to `stolen.crt`. |
-| Reloads | A reload that blocks after a pause may keep the node off the network. A failed one that swaps two trees' names may leave a client the old key. |
-| Clients | Without pins, `--recorded-only --expected-public-key` ignores the tree and channel. After a tree's name is reused, `removed_trees` cannot give an owner its old records. |
+| Bookmarks | A coordinator that moves to a full copy sends no Exchange. Replicas that miss the collection's 1 s are not awaited for one. More than 64 exchanges during a coordinator's pause may reset its links. |
+| Bookmarks | After `pg_dump` into a new cluster, old positions' snapshots may cover every record. A peer may confirm another's unconfirmed erasure through its file alone. |
+| Stores | A corrupt block in the log of changes makes `backup --base` fail, which the manual's table omits. The scan of cancellations behind a corrupt block has no test. |
+| Stores | `nestsig_store_damaged` is tested only on an embedded store. A coordinator that is upgraded beside a full volume may get no audit spool. |
+| Reservations | Two machines that resume from one memory snapshot share an installation ID. Devices that announce checks without tags are untested. |
+| Reservations | A reload, a reservation and a query within the first second of a partition between two coordinators may record `lost`. |
+| Reservations | A repeated `ReserveNonce` did not return its reservation once the tree's name had other children. Each abandoned claim may add 8 to 60 s to every later repeat. |
+| Reservations | During upgrades from `8f30687`, testers' checkers flagged lost completions and culprits that end at an ancestor. Those that were traced came from old coordinators. |
+| Overload | At 300 sessions/s with reserved nonces, over a link of 200 ms, with paused coordinators and too few cores, 6 to 78% had no final answer after five calls. Later repeats signed all. |
+| Blame | Healthy children were named as `late`, unrecorded, after a coordinator's pause, during store faults and during the removal of an address. |
+| Blame | A build that only started sealing jobs before its flush had one session of 36 ms, against a limit of 15, in `no_session_fails_when_any_one_process_is_lost`. |
+| Access | A replica whose identity changes between a snapshot and a restriction misses the restriction. So may one whose predecessor's clock was ahead, after a witness's restart. |
+| Access | Two running replicas with one machine ID, host name, MAC addresses, `listen` address and configuration path freeze each other if their files differ. |
+| Checkers | The fault harness accepts `interrupted` after any stop of a coordinator, although nodes now keep their replies. No test reaches the culprit of a paused coordinator's expired attempt. |
 | Checkers | The simulator still accepts rejections after a stall, any pause as the cause of `interrupted`, any witness's fault for any signer, and `unavailable` or `refused` without a cause under overlapping faults. It does not simulate the replay of cancellations. |
 | Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |
