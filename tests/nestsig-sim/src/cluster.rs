@@ -34,6 +34,8 @@ pub struct ClusterSpec {
     pub self_audited_groups: BTreeSet<String>,
     /// The signers that ask an external approver.
     pub approver_signers: BTreeSet<String>,
+    /// The time that each of these signers' approvers takes, for any number of requests at once. It is no fault.
+    pub approver_delays: BTreeMap<String, Duration>,
     /// The policy of each signer that does not allow every request.
     pub policies: BTreeMap<String, Policy>,
     /// The signers and groups that announce no capability, like a device or an older version.
@@ -54,6 +56,7 @@ impl ClusterSpec {
             replica_counts: BTreeMap::new(),
             self_audited_groups: BTreeSet::new(),
             approver_signers: BTreeSet::new(),
+            approver_delays: BTreeMap::new(),
             policies: BTreeMap::new(),
             unannounced_nodes: BTreeSet::new(),
             link_delays: BTreeMap::new(),

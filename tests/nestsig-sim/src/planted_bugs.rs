@@ -60,8 +60,6 @@ pub enum PlantedBug {
     TruncatedCulpritPath,
     /// A coordinator names another child of the top node than the culprit's.
     WrongCulpritPath,
-    /// A coordinator gives every culprit the reason `timeout`.
-    TimeoutForEveryReason,
     /// A coordinator gives every lost nonce the reason `interrupted`.
     LossAsInterruption,
     /// A coordinator that resumes from a pause answers its expired calls 300 ms later.
@@ -70,6 +68,12 @@ pub enum PlantedBug {
     SpuriousRejections,
     /// A coordinator answers `overloaded` while any coordinator is unreachable.
     RejectionsWithoutPeer,
+    /// A coordinator answers `overloaded` for 300 ms after it resumes from a pause.
+    RejectionsAfterPause,
+    /// A coordinator gives every culprit this reason.
+    FixedReason(Reason),
+    /// A coordinator answers each signed session as `late` for the first signer of its tree.
+    SpuriousLateness,
 }
 
 impl Simulation {
@@ -82,10 +86,7 @@ impl Simulation {
     }
 
     fn is_active_witness(&self, id: ProcessId, socket: Socket) -> bool {
-        let metrics = self.processes[id].driver.iter().flat_map(|driver| driver.collect_metrics());
-        let mut gauges = metrics.filter(|metric| metric.name == "signer_witness_active");
-        gauges
-            .position(|gauge| gauge.value == 1.0)
+        self.find_active_witness(id)
             .is_some_and(|index| socket == Socket::Outbound(PeerId(index as u32)))
     }
 
@@ -210,8 +211,26 @@ impl Simulation {
                     && process.driver.is_some()
                     && !process.faults.is_reachable()
             }),
+            PlantedBug::RejectionsAfterPause => {
+                self.now < self.processes[self.calls[index].coordinator].resumed_at + PLANTED_DELAY
+            }
             _ => false,
         };
+        if let (PlantedBug::SpuriousLateness, Ok(_), Some(tree)) =
+            (bug, &result, self.calls[index].get_tree())
+        {
+            let mut paths = self.cluster.paths[tree].iter();
+            let signer = paths.find(|(name, _)| self.cluster.roles[*name] == Role::Signer);
+            let culprits = Vec::from_iter(signer.map(|(_, path)| Culprit {
+                path: path.clone(),
+                reason: CulpritReason::Late,
+                sealed_report: None,
+            }));
+            *result = Err(CallError {
+                culprits,
+                ..CallError::new(ErrorCode::OutcomeUnknown, "planted lateness")
+            });
+        }
         if is_rejected {
             *result = Err(CallError::new(ErrorCode::Overloaded, "planted rejection"));
         }
@@ -225,7 +244,7 @@ impl Simulation {
                         .find(|other| other.first() != path.first());
                     *path = other.map_or(Vec::new(), |other| other[..1].to_vec());
                 }
-                PlantedBug::TimeoutForEveryReason => *reason = Reason::Timeout.into(),
+                PlantedBug::FixedReason(fixed) => *reason = fixed.into(),
                 PlantedBug::LossAsInterruption if error.code == ErrorCode::NonceLost => {
                     *reason = CulpritReason::Interrupted
                 }

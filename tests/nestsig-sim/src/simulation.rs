@@ -149,6 +149,11 @@ impl Simulation {
         }
     }
 
+    /// Returns the virtual time.
+    pub fn get_time(&self) -> Duration {
+        self.now
+    }
+
     /// Advances virtual time by `duration`.
     pub fn run_for(&mut self, duration: Duration) {
         self.run_until(duration, |_| false);

@@ -111,6 +111,7 @@ impl Simulation {
         self.print_trace(|| format!("store fault {fault:?}"));
         self.store.fault = fault;
         self.checkers.store_faults.set_active(self.now, fault.is_some());
+        self.checkers.slow_disks.set_active(self.now, fault == Some(StoreFault::SlowDisk));
         if let Some(fault) = fault {
             self.increment_count(format!("fault {fault:?}"));
         }

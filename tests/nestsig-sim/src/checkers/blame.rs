@@ -1,11 +1,16 @@
 //! Promise 4: a call ends by its deadline, and a failure names the responsible subtree.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use nestsig_node::coordinator::call::{Call, CallError, Culprit, ErrorCode};
 use nestsig_node::coordinator::records::SessionRecord;
 
-use crate::{COORDINATOR, CallIndex, Fault, Simulation};
+use super::reservations::MIN_STALL_DURATION;
+use crate::{COORDINATOR, CallIndex, Simulation};
+
+/// The keepalives of a link survive any shorter pause.
+const MIN_LINK_CLOSING_PAUSE: Duration = Duration::from_secs(3);
 
 impl Simulation {
     pub(super) fn check_deadline(&self, index: CallIndex) {
@@ -60,8 +65,8 @@ impl Simulation {
         }
     }
 
-    /// Returns whether a coordinator that got the session of the call `index` stopped, was paused or lacked
-    /// its store before that session was recorded.
+    /// Returns whether a coordinator that got the session of the call `index` left it unrecorded: it stopped, was
+    /// paused until its links closed, or was paused or lacked its store when an attempt could have expired.
     fn has_unrecorded_run(&self, index: CallIndex) -> bool {
         let Call::Sign(call) = &self.calls[index].call else { return false };
         let recorded_at =
@@ -69,12 +74,19 @@ impl Simulation {
         self.list_calls_with_same_id(index).iter().any(|entry| {
             let (period, coordinator) =
                 (entry.submitted_at..=recorded_at, &self.processes[entry.coordinator]);
-            let is_paused = (self.checkers.faults.list_faults(&period).iter())
-                .any(|period| period.fault == Fault::Pause && period.is_fault_of(coordinator));
+            let expiry = entry.submitted_at + MIN_STALL_DURATION..=recorded_at;
+            let has_interrupting_pause = (self.checkers.faults.list_faults(&period).iter())
+                .filter(|fault| fault.is_fault_of(coordinator))
+                .filter_map(|fault| fault.get_pause())
+                .any(|pause| {
+                    let resumed_at = recorded_at.min(*pause.end());
+                    *pause.start() + MIN_LINK_CLOSING_PAUSE <= resumed_at
+                        || expiry.contains(&resumed_at)
+                });
             !period.is_empty()
-                && (is_paused
+                && (has_interrupting_pause
                     || self.has_stopped_by(entry.coordinator, recorded_at)
-                    || self.checkers.store_faults.was_active(&period))
+                    || !expiry.is_empty() && self.checkers.store_faults.was_active(&expiry))
         })
     }
 

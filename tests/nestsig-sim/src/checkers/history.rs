@@ -9,13 +9,14 @@ use bytes::Bytes;
 use nestsig_node::machine::Event;
 use nestsig_node::wire::{ParentRecord, decode_frame};
 
+use super::witnesses::WitnessSet;
 use crate::cluster::Role;
 use crate::driver::{Input, Output};
 use crate::process::{Process, ProcessId};
-use crate::{CallIndex, Fault, Simulation};
+use crate::{CallIndex, Fault, Simulation, WITNESS};
 
 /// The time in which a repaired node reconnects, registers at a witness and supplies nonces.
-const RECOVERY_DURATION: Duration = Duration::from_millis(500);
+pub(super) const RECOVERY_DURATION: Duration = Duration::from_millis(500);
 /// The time in which keepalives close a dead link. It also exceeds the longest drain.
 const LINK_EXPIRY_DURATION: Duration = Duration::from_secs(5);
 
@@ -37,6 +38,16 @@ pub(super) struct FaultPeriod {
 impl FaultPeriod {
     pub(super) fn is_fault_of(&self, process: &Process) -> bool {
         self.name == process.name && self.replica == process.replica
+    }
+
+    pub(super) fn is_fault_of_any(&self, witnesses: &WitnessSet) -> bool {
+        self.name == WITNESS && witnesses.contains(&self.replica)
+    }
+
+    /// Returns from when until when the process was paused, if this is a pause.
+    pub(super) fn get_pause(&self) -> Option<Period> {
+        let ends_at = self.ends_at.map_or(Duration::MAX, |time| time - RECOVERY_DURATION);
+        (self.fault == Fault::Pause).then_some(self.started_at..=ends_at)
     }
 }
 
@@ -117,6 +128,9 @@ impl Simulation {
         let traffic = &mut self.checkers.traffic;
         match input {
             Input::Submit(index, ..) => _ = traffic.acceptance_times.insert(*index, self.now),
+            Input::SetStoreReady(is_ready) => {
+                self.checkers.unready_stores.entry(id).or_default().set_active(self.now, !is_ready)
+            }
             Input::Event(Event::OutboundClosed { peer }) => {
                 let address = self.processes[id].dialed_addresses.get(peer);
                 traffic.closed_links.extend(address.map(|address| (self.now, id, address.clone())));

@@ -5,13 +5,16 @@ mod blame;
 mod durability;
 mod history;
 mod nonces;
+mod rejections;
 mod reservations;
 mod resources;
 mod signatures;
 mod timeouts;
 mod uniformity;
+mod witnesses;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use nestsig_node::coordinator::call::{Answer, CallError};
@@ -32,8 +35,13 @@ pub(crate) struct Checkers {
     pub has_frame_edits: bool,
     pub faults: history::FaultHistory,
     pub store_faults: history::ConditionHistory,
+    pub slow_disks: history::ConditionHistory,
     pub capacity_limits: history::ConditionHistory,
     pub parent_views: uniformity::ParentViews,
+    /// For each signer process, when its active witness changed, and to which replica.
+    active_witnesses: BTreeMap<ProcessId, Vec<(Duration, Option<usize>)>>,
+    /// For each coordinator process, when it knew that its store was not ready.
+    unready_stores: BTreeMap<ProcessId, history::ConditionHistory>,
     traffic: history::TrafficHistory,
     nonces: nonces::NonceHistory,
     sessions: durability::SessionHistory,
@@ -56,6 +64,7 @@ impl Simulation {
         match result {
             Ok(answer) => self.check_signatures(index, answer),
             Err(error) => {
+                self.check_rejection_cause(index, error);
                 self.check_culprits(index, error);
                 self.check_culprit_causes(index, error);
             }

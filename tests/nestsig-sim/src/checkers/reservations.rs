@@ -12,12 +12,13 @@ use nestsig_node::coordinator::records::{
 };
 
 use super::history::Period;
+use super::witnesses::WitnessSet;
 use crate::cluster::Role;
 use crate::process::ProcessId;
-use crate::{CallEntry, CallIndex, Fault, Simulation, WITNESS};
+use crate::{CallEntry, CallIndex, Fault, Simulation};
 
 /// The shortest timeout of an attempt, less the margins of five levels.
-const MIN_STALL_DURATION: Duration = Duration::from_secs(7);
+pub(super) const MIN_STALL_DURATION: Duration = Duration::from_secs(7);
 
 impl Simulation {
     pub(super) fn check_reservation_loss(
@@ -27,14 +28,10 @@ impl Simulation {
     ) {
         let Some((nonce_id, lost_at)) = self.find_loss(index, result) else { return };
         let lifetime = self.find_reservation_call(nonce_id).submitted_at..=lost_at;
-        let attempt_id =
-            self.store.list_versions::<ReservationRecord>(nonce_id, Duration::MAX)[0].attempt_id;
-        let holders: Vec<_> = (0..self.processes.len())
-            .filter(|id| {
-                self.processes[*id].issued_nonces.reservation_attempts.contains(&attempt_id)
-            })
-            .collect();
-        if self.checkers.has_frame_edits || self.has_lost_part(&holders, &lifetime) {
+        let holders = self.list_holders(nonce_id);
+        let witnesses =
+            holders.iter().flat_map(|id| self.list_issuing_witnesses(*id, nonce_id)).collect();
+        if self.checkers.has_frame_edits || self.has_lost_part(&holders, &witnesses, &lifetime) {
             return;
         }
         let attempts = self.calls.iter().filter_map(|entry| match &entry.call {
@@ -49,9 +46,22 @@ impl Simulation {
             );
         };
         assert!(
-            self.is_attempt_interrupted(sender, &holders, &(sent_at..=lost_at)),
+            self.is_attempt_interrupted(sender, &holders, &witnesses, &(sent_at..=lost_at)),
             "reservations: call {index} returned {result:?}, but no holder of {nonce_id} restarted and nothing interrupted the attempt sent at {sent_at:?}"
         );
+    }
+
+    /// Lists the processes that were asked for a part of the reservation `nonce_id`, if that is recorded.
+    pub(super) fn list_holders(&self, nonce_id: &str) -> Vec<ProcessId> {
+        let versions = self.store.list_versions::<ReservationRecord>(nonce_id, Duration::MAX);
+        let Some(&ReservationRecord { attempt_id, .. }) = versions.first() else {
+            return Vec::new();
+        };
+        (0..self.processes.len())
+            .filter(|id| {
+                self.processes[*id].issued_nonces.reservation_attempts.contains(&attempt_id)
+            })
+            .collect()
     }
 
     pub(super) fn find_reservation_call(&self, nonce_id: &str) -> &CallEntry {
@@ -94,19 +104,24 @@ impl Simulation {
         is_lost.then_some((nonce_id, lost_at.unwrap_or(self.now)))
     }
 
-    fn has_lost_part(&self, holders: &[ProcessId], lifetime: &Period) -> bool {
+    fn has_lost_part(
+        &self,
+        holders: &[ProcessId],
+        witnesses: &WitnessSet,
+        lifetime: &Period,
+    ) -> bool {
         holders.iter().any(|id| self.has_stopped_by(*id, *lifetime.end()))
             || self.checkers.faults.list_faults(lifetime).iter().any(|period| {
                 let holder = (holders.iter().map(|id| &self.processes[*id]))
                     .find(|holder| period.is_fault_of(holder));
                 match period.fault {
-                    Fault::Crash | Fault::GracefulRestart => period.name == WITNESS,
+                    Fault::Crash | Fault::GracefulRestart => period.is_fault_of_any(witnesses),
                     Fault::MemoryClone | Fault::MemoryRollback | Fault::Dishonest(_) => {
                         holder.is_some()
                     }
                     // A witness takes a lost or repeated frame, which TLS rules out, for a rollback.
                     Fault::UnreliableLinks => {
-                        period.name == WITNESS
+                        period.is_fault_of_any(witnesses)
                             || holder.is_some_and(|holder| holder.role == Role::Signer)
                     }
                     _ => false,
@@ -118,6 +133,7 @@ impl Simulation {
         &self,
         sender: ProcessId,
         holders: &[ProcessId],
+        witnesses: &WitnessSet,
         attempt: &Period,
     ) -> bool {
         let (sent_at, lost_at) = (*attempt.start(), *attempt.end());
@@ -132,7 +148,7 @@ impl Simulation {
         has_closed_link
             || self.has_stopped_by(sender, lost_at)
             || self.checkers.faults.list_faults(attempt).iter().any(|period| {
-                let is_involved = period.name == WITNESS
+                let is_involved = period.is_fault_of_any(witnesses)
                     || participants.iter().any(|id| period.is_fault_of(&self.processes[*id]));
                 // TLS closes a link that drops or repeats a frame.
                 let corrupts_link =

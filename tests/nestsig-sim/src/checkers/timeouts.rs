@@ -8,12 +8,16 @@ use std::time::Duration;
 use nestsig_node::coordinator::call::{Call, CallError, Culprit, ErrorCode, SignCall};
 use nestsig_node::coordinator::records::SessionRecord;
 
-use super::history::{FaultPeriod, Period};
+use super::history::{FaultPeriod, Period, RECOVERY_DURATION};
+use super::witnesses::WitnessSet;
 use crate::cluster::{Role, format_address};
 use crate::{COORDINATOR, CallEntry, CallIndex, Fault, Simulation, WITNESS};
 
 /// With less, the random delays of a deep tree can exceed a call's time or a level's margin.
 const MIN_SUFFICIENT_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The reasons that a node gives for itself.
+const REFUSAL_REASONS: [&str; 3] = ["refused", "unavailable", "rate_limited"];
 
 /// Returns whether a parent with `fault` cannot tell it from a fault of its child.
 fn affects_links(fault: Fault) -> bool {
@@ -22,7 +26,7 @@ fn affects_links(fault: Fault) -> bool {
 }
 
 /// Returns whether `fault` delays requests while the process answers its heartbeats.
-fn is_slowdown(fault: Fault) -> bool {
+pub(super) fn is_slowdown(fault: Fault) -> bool {
     matches!(fault, Fault::SlowJobs(_) | Fault::HeldRequests(_) | Fault::SerialSigning(_))
 }
 
@@ -32,7 +36,11 @@ impl Simulation {
         for Culprit { path, reason, .. } in &error.culprits {
             let (Some(culprit), reason) = (path.last(), reason.as_str()) else { continue };
             let is_loss = error.code == ErrorCode::NonceLost;
-            if !(["timeout", "late"].contains(&reason) || is_loss && reason != "interrupted") {
+            let is_refusal = REFUSAL_REASONS.contains(&reason);
+            if !(["timeout", "late"].contains(&reason)
+                || is_refusal
+                || is_loss && reason != "interrupted")
+            {
                 continue;
             }
             // A repeated ID joins an earlier call, or returns the failure that it recorded.
@@ -50,7 +58,28 @@ impl Simulation {
                 _ => calls[0],
             };
             let period = first_call.submitted_at..=recorded_at.unwrap_or(self.now);
-            let faults = self.checkers.faults.list_faults(&period);
+            let list_faults =
+                |path: &[String]| self.list_relevant_faults(index, path, &period, is_loss);
+            let faults = list_faults(path);
+            if is_refusal {
+                let subtree =
+                    self.cluster.paths[tree].values().filter(|path| path.contains(culprit));
+                // A group without capabilities gets a query instead of a check, and its answer has no report.
+                let lacks_report = reason == "unavailable"
+                    && self.cluster.spec.unannounced_nodes.contains(culprit);
+                assert!(
+                    self.has_refusal_cause(path, reason, &faults)
+                        || reason == "unavailable" && self.lacks_address(index, path)
+                        || lacks_report
+                            && subtree.into_iter().any(|path| self.is_impaired(
+                                path,
+                                "late",
+                                &list_faults(path)
+                            )),
+                    "promise 4: call {index} blames {path:?} for {reason} without a cause: {error}"
+                );
+                continue;
+            }
             if self.is_impaired(path, reason, &faults)
                 || reason == "late" && self.lacks_address(index, path)
             {
@@ -61,7 +90,7 @@ impl Simulation {
             let mut subtree =
                 self.cluster.paths[tree].values().filter(|path| path.contains(culprit));
             assert!(
-                subtree.any(|path| self.is_impaired(path, reason, &faults))
+                subtree.any(|path| self.is_impaired(path, reason, &list_faults(path)))
                     || reason == "late" && lacks_time,
                 "promise 4: call {index} blames the healthy subtree {path:?} for {reason}: {error}"
             );
@@ -82,6 +111,50 @@ impl Simulation {
                 "promise 4: call {index} blames {path:?}, an ancestor of the faulty node, for {reason}: {error}"
             );
         }
+    }
+
+    /// Lists the faults during `period`, without those of witnesses that the last node of `path` did not need for the
+    /// call `index`. If that call `is_loss`, it needed only the one that issued its part.
+    fn list_relevant_faults(
+        &self,
+        index: CallIndex,
+        path: &[String],
+        period: &Period,
+        is_loss: bool,
+    ) -> Vec<&FaultPeriod> {
+        let (node, mut witnesses) = (&path[path.len() - 1], WitnessSet::new());
+        if let Call::Sign(SignCall { nonce_id: Some(nonce_id), .. }) = &self.calls[index].call {
+            let holders = self.list_holders(nonce_id).into_iter();
+            let holders = holders.filter(|id| self.processes[*id].name == *node);
+            witnesses.extend(holders.flat_map(|id| self.list_issuing_witnesses(id, nonce_id)));
+        }
+        if !is_loss {
+            let period = period.start().saturating_sub(RECOVERY_DURATION)..=*period.end();
+            witnesses.extend(self.list_used_witnesses(node, &period));
+        }
+        let mut faults = self.checkers.faults.list_faults(period);
+        faults.retain(|fault| fault.name != WITNESS || fault.is_fault_of_any(&witnesses));
+        faults
+    }
+
+    /// Returns whether the policy of the last node of `path`, or one of `faults`, makes it answer `reason`, which is
+    /// one of [`REFUSAL_REASONS`].
+    fn has_refusal_cause(&self, path: &[String], reason: &str, faults: &[&FaultPeriod]) -> bool {
+        let node = &path[path.len() - 1];
+        let policy = self.cluster.spec.policies.get(node).cloned().unwrap_or_default();
+        let is_configured = match reason {
+            "refused" => policy.is_frozen || policy.trees.is_some() || policy.channels.is_some(),
+            "rate_limited" => policy.max_signatures_per_second.is_some(),
+            _ => self.cluster.spec.approver_delays.contains_key(node),
+        };
+        let needs_witness = reason == "unavailable" && self.cluster.roles[node] == Role::Signer;
+        is_configured
+            || self.checkers.has_frame_edits
+            || faults.iter().any(|FaultPeriod { name, fault, .. }| match fault {
+                Fault::Freeze => name == node && reason == "refused",
+                // Any other fault of a signer can keep it from its witness or approver.
+                _ => needs_witness && (name == node || name == WITNESS),
+            })
     }
 
     /// Lists the calls that sign the session, or reserve the nonce, of the call `index`.
@@ -110,6 +183,7 @@ impl Simulation {
     /// Returns whether anything but the last node of `path` can have used up its time during `period`.
     fn is_delayed(&self, path: &[String], period: &Period, faults: &[&FaultPeriod]) -> bool {
         self.checkers.capacity_limits.was_active(period)
+            || !self.cluster.spec.approver_delays.is_empty()
             || self.checkers.store_faults.was_active(period)
             || !self.cluster.spec.link_delays.is_empty()
             || faults.iter().any(|FaultPeriod { name, fault, .. }| {

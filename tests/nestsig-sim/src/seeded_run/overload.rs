@@ -1,5 +1,6 @@
 //! The phase of a randomized run in which every signer and group is healthy, but short of CPU time.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use nestsig_node::coordinator::call::{DEFAULT_TIMEOUT, ErrorCode};
@@ -26,26 +27,22 @@ impl Simulation {
             false => Duration::from_millis(200 << self.rng.random_range(0..5)),
         };
         self.print_trace(|| format!("{rate_per_s}/s for {duration:?} with {:?}", self.capacities));
-        let stall_duration = self.schedule_stall(duration);
-        // A call is rejected only after it has waited half of its time. A stall leaves a backlog that takes
-        // half as long to serve.
-        let has_spare_capacity = rate_per_s < capacity_per_s && stall_duration < timeout / 4;
+        let stall = self.schedule_stall(duration);
         let calls = self.run_load(rate_per_s, duration, |simulation| {
             let call = simulation.create_new_session();
             simulation.submit_call(call, timeout);
         });
         self.run_for(DRAIN_DURATION);
-        for (entry, index) in self.wait_for_calls(calls.clone()).into_iter().zip(calls) {
+        for (entry, index) in self.wait_for_calls(calls.clone()).into_iter().zip(calls.clone()) {
             if let Some(Err(error)) = entry.result {
                 assert!(
                     matches!(error.code, ErrorCode::Overloaded | ErrorCode::OutcomeUnknown),
                     "promise 4: call {index} returned {error} although every node is healthy"
                 );
-                assert!(
-                    !has_spare_capacity,
-                    "availability: call {index} returned {error} at {rate_per_s}/s, below the capacity of {capacity_per_s}/s, with the timeout {timeout:?} and a stall of {stall_duration:?}"
-                );
             }
+        }
+        if rate_per_s < capacity_per_s {
+            self.check_spare_capacity(calls, capacity_per_s, stall);
         }
         if self.rng.random_ratio(3, 4) {
             self.clear_capacities();
@@ -53,8 +50,8 @@ impl Simulation {
         self.run_for(DRAIN_DURATION);
     }
 
-    /// Pauses or isolates a coordinator, or stops the store, in three runs of four. Returns for how long.
-    fn schedule_stall(&mut self, duration: Duration) -> Duration {
+    /// Pauses or isolates a coordinator, or stops the store, in three runs of four. Returns when.
+    fn schedule_stall(&mut self, duration: Duration) -> Range<Duration> {
         let starts_after = self.draw_delay(duration);
         let ends_after = starts_after + self.draw_delay(Duration::from_secs(4));
         let coordinator_count = self.cluster.spec.count_replicas(COORDINATOR);
@@ -72,6 +69,6 @@ impl Simulation {
             simulation.set_store_fault(None);
             simulation.clear_faults(COORDINATOR, replica);
         });
-        if kind < 3 { ends_after - starts_after } else { Duration::ZERO }
+        if kind < 3 { self.now + starts_after..self.now + ends_after } else { self.now..self.now }
     }
 }

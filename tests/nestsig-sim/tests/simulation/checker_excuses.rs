@@ -3,9 +3,11 @@
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::Call;
+use nestsig_node::coordinator::call::{Call, ErrorCode};
+use nestsig_node::report::Reason;
 use nestsig_sim::{
-    COORDINATOR, Fault, Options, PlantedBug, RecordDelay, Simulation, StoreFault, Timing, WITNESS,
+    COORDINATOR, Capacity, Fault, Options, PlantedBug, RecordDelay, Simulation, StoreFault, Timing,
+    WITNESS,
 };
 
 use crate::support::*;
@@ -94,8 +96,8 @@ fn slow_leaf_makes_no_other_subtree_late() {
 #[test]
 fn slow_leaf_or_stopped_witness_excuses_no_timeout() {
     let expected = "\"team-1\"] for timeout";
-    assert_not_excused(PlantedBug::TimeoutForEveryReason, expected, sign_with_slow_leaf);
-    assert_not_excused(PlantedBug::TimeoutForEveryReason, "healthy subtree", |simulation| {
+    assert_not_excused(PlantedBug::FixedReason(Reason::Timeout), expected, sign_with_slow_leaf);
+    assert_not_excused(PlantedBug::FixedReason(Reason::Timeout), "healthy subtree", |simulation| {
         sign_during_fault(simulation, WITNESS, Fault::Crash)
     });
 }
@@ -133,5 +135,115 @@ fn coordinator_crash_excuses_no_leak_after_a_release() {
         simulation.set_store_fault(None);
         _ = simulation.execute_call(Call::ReleaseNonce { nonce_id: "n".into() });
         simulation.check_quiescence();
+    });
+}
+
+#[test]
+fn short_pause_or_store_outage_excuses_no_interruption() {
+    let scenarios: [fn(&mut Simulation); 2] = [
+        |simulation| {
+            lose_nonce_after(simulation, |simulation| {
+                simulation.inject_fault(COORDINATOR, 0, Fault::Pause)
+            })
+        },
+        |simulation| {
+            lose_nonce_after(simulation, |simulation| {
+                simulation.set_store_fault(Some(StoreFault::SlowDisk))
+            })
+        },
+    ];
+    for scenario in scenarios {
+        assert_not_excused(PlantedBug::LossAsInterruption, "no interrupted run", scenario);
+    }
+}
+
+/// Signs with a lost reservation, and has `inject_fault` disturb the first 500 ms of that call.
+fn lose_nonce_after(simulation: &mut Simulation, inject_fault: fn(&mut Simulation)) {
+    simulation.execute_call(create_reservation_call()).expect("the nonce is reserved");
+    restart_node(simulation, "team-1");
+    let call = Call::Sign(simulation.create_counterparty_call("custody", 0, Some("n")));
+    let index = simulation.submit_to_replica(0, call);
+    inject_fault(simulation);
+    simulation.run_for(Duration::from_millis(500));
+    simulation.clear_faults(COORDINATOR, 0);
+    simulation.set_store_fault(None);
+    assert_culprit(
+        &simulation.wait_for_result(index),
+        ErrorCode::NonceLost,
+        LEAF_PATH,
+        "nonce_lost",
+    );
+}
+
+/// Adds a second witness, which no signer uses since the first is active.
+fn add_unused_witness(simulation: &mut Simulation) {
+    simulation.reconfigure_cluster(|spec| _ = spec.replica_counts.insert(WITNESS.into(), 2));
+    simulation.run_for(Duration::from_secs(1));
+}
+
+#[test]
+fn restart_of_an_unused_witness_excuses_no_loss() {
+    assert_not_excused(PlantedBug::ReleaseBeforeCheck, "no attempt was sent", |simulation| {
+        add_unused_witness(simulation);
+        simulation.execute_call(create_reservation_call()).unwrap();
+        simulation.inject_fault(WITNESS, 1, Fault::Crash);
+        sign_with_reservation(simulation);
+    });
+}
+
+#[test]
+fn pause_of_an_unused_witness_makes_no_signer_late() {
+    assert_not_excused(
+        PlantedBug::SpuriousLateness,
+        "[\"desk\", \"desk-1\"] for late",
+        |simulation| {
+            add_unused_witness(simulation);
+            simulation.inject_fault(WITNESS, 1, Fault::Pause);
+            let calls = run_sessions(simulation, "custody", 20, 200);
+            simulation.wait_for_calls(calls);
+        },
+    );
+}
+
+#[test]
+fn refusal_needs_a_cause_of_its_own_kind() {
+    let sign_with_frozen_leaf =
+        |simulation: &mut Simulation| sign_during_fault(simulation, "team-1", Fault::Freeze);
+    let assert_no_cause = |reason, scenario| {
+        assert_not_excused(PlantedBug::FixedReason(reason), "without a cause", scenario)
+    };
+    assert_no_cause(Reason::Unavailable, sign_with_frozen_leaf);
+    assert_no_cause(Reason::RateLimited, sign_with_frozen_leaf);
+    assert_no_cause(Reason::Refused, sign_with_slow_leaf);
+    assert_no_cause(Reason::Unavailable, |simulation| {
+        sign_during_fault(simulation, "team", Fault::Crash)
+    });
+    assert_not_excused(PlantedBug::TruncatedCulpritPath, "without a cause", sign_with_frozen_leaf);
+}
+
+#[test]
+fn long_pause_excuses_no_rejection_before_its_backlog_has_waited() {
+    assert_not_excused(PlantedBug::RejectionsAfterPause, "below the capacity", |simulation| {
+        simulation.set_cluster_capacity(Capacity::from_rate(300, 1));
+        simulation.run_for(Duration::from_secs(1));
+        let first = run_sessions(simulation, "custody", 150, 500).start;
+        let paused_at = simulation.get_time();
+        simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
+        run_sessions(simulation, "custody", 150, 1500);
+        simulation.clear_faults(COORDINATOR, 0);
+        let stall = paused_at..simulation.get_time();
+        let end = run_sessions(simulation, "custody", 150, 500).end;
+        simulation.check_spare_capacity(first..end, 300, stall);
+    });
+}
+
+#[test]
+fn pause_without_a_capacity_limit_excuses_no_rejection() {
+    assert_not_excused(PlantedBug::RejectionsAfterPause, "nothing was slow", |simulation| {
+        simulation.run_for(Duration::from_secs(1));
+        simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
+        let calls = run_sessions(simulation, "custody", 150, 1500);
+        simulation.clear_faults(COORDINATOR, 0);
+        simulation.wait_for_calls(calls);
     });
 }

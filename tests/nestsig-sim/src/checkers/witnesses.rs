@@ -1,0 +1,62 @@
+//! Which witnesses a signer depended on. The fault of any other witness explains nothing about that signer.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use nestsig_node::coordinator::records::ReservationRecord;
+
+use super::history::Period;
+use crate::Simulation;
+use crate::cluster::Role;
+use crate::process::ProcessId;
+
+/// Replica indexes of witnesses.
+pub(super) type WitnessSet = BTreeSet<usize>;
+
+impl Simulation {
+    /// Returns the replica index of the witness through which the process `id` issues nonces.
+    pub(crate) fn find_active_witness(&self, id: ProcessId) -> Option<usize> {
+        let metrics = self.processes[id].driver.as_ref()?.collect_metrics().into_iter();
+        metrics
+            .filter(|metric| metric.name == "signer_witness_active")
+            .position(|gauge| gauge.value == 1.0)
+    }
+
+    pub(crate) fn record_active_witness(&mut self, id: ProcessId) {
+        if self.processes[id].role != Role::Signer {
+            return;
+        }
+        let witness = self.find_active_witness(id);
+        let changes = self.checkers.active_witnesses.entry(id).or_default();
+        if changes.last().is_none_or(|(_, last)| *last != witness) {
+            changes.push((self.now, witness));
+        }
+    }
+
+    /// Lists the witnesses that were active for the process `id` at any time of `period`. Without an active
+    /// one, a signer depends on all.
+    fn list_active_witnesses(&self, id: ProcessId, period: &Period) -> WitnessSet {
+        let changes = self.checkers.active_witnesses.get(&id).map_or(&[][..], Vec::as_slice);
+        let start = changes.partition_point(|(time, _)| time < period.start()).saturating_sub(1);
+        let all = 0..self.cluster.spec.count_replicas(crate::WITNESS);
+        (changes[start..].iter().take_while(|(time, _)| time <= period.end()))
+            .flat_map(|(_, witness)| witness.map_or(all.clone(), |index| index..index + 1))
+            .collect()
+    }
+
+    /// Like [`Self::list_active_witnesses`], for every process of `signer` that ran during `period`.
+    pub(super) fn list_used_witnesses(&self, signer: &str, period: &Period) -> WitnessSet {
+        (0..self.processes.len())
+            .filter(|id| self.processes[*id].name == signer)
+            .filter(|id| !self.has_stopped_by(*id, *period.start()))
+            .flat_map(|id| self.list_active_witnesses(id, period))
+            .collect()
+    }
+
+    /// Lists the witnesses through which `holder` can have issued its part of the reservation `nonce_id`.
+    pub(super) fn list_issuing_witnesses(&self, holder: ProcessId, nonce_id: &str) -> WitnessSet {
+        let requested_at = self.find_reservation_call(nonce_id).submitted_at;
+        let recorded_at = self.store.find_creation_time::<ReservationRecord>(nonce_id);
+        self.list_active_witnesses(holder, &(requested_at..=recorded_at.unwrap_or(Duration::MAX)))
+    }
+}
