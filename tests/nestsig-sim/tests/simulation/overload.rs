@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
-use nestsig_sim::{COORDINATOR, CallEntry, Capacity, Fault, Simulation, StoreFault};
+use nestsig_node::signer::Policy;
+use nestsig_sim::{COORDINATOR, CallEntry, Capacity, ClusterSpec, Fault, Simulation, StoreFault};
 
 use crate::support::*;
 
@@ -305,5 +306,18 @@ fn subtree_that_takes_over_half_of_the_timeout_gets_its_whole_load() {
     spec.link_delays.insert("ops".into(), Duration::from_millis(450));
     let simulation = &mut start_simulation(spec);
     let calls = run_sessions(simulation, "custody", 100, 20_000);
+    simulation.check_success(calls.end - 500..calls.end);
+}
+
+/// See `journal/bug-slow-approver-limits-ordinary-sessions.md`.
+#[test]
+#[should_panic(expected = "expected success")]
+fn slow_approver_without_a_queue_gets_its_whole_load() {
+    let mut spec = ClusterSpec::new("signers = [\"a\", \"b\"]\n[trees]\nmain = [\"a\", \"b\"]");
+    let policy = Policy { approver_timeout: Some(DEFAULT_TIMEOUT), ..Policy::default() };
+    spec.policies.insert("b".into(), policy);
+    spec.approver_delays.insert("b".into(), Duration::from_secs(1));
+    let simulation = &mut start_simulation(spec);
+    let calls = run_sessions(simulation, "main", 100, 20_000);
     simulation.check_success(calls.end - 500..calls.end);
 }
