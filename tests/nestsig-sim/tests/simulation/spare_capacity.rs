@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nestsig_node::coordinator::HedgingPolicy;
 use nestsig_sim::{COORDINATOR, Capacity, ClusterSpec, Options, Simulation, Timing};
 
 use crate::support::*;
@@ -24,6 +25,35 @@ fn abrupt_load_at_half_of_the_capacity_is_not_rejected() {
 #[test]
 fn tail_probes_do_not_use_up_the_spare_capacity() {
     assert_abrupt_load_is_signed([50, 50, 100, 2500]);
+}
+
+/// See `journal/bug-hedges-use-up-spare-capacity.md`.
+#[test]
+#[should_panic(expected = "expected only [\"ok\"]")]
+fn hedges_at_signers_with_several_cores_do_not_use_up_the_spare_capacity() {
+    assert_short_calls_are_signed(HedgingPolicy::Adaptive);
+}
+
+#[test]
+fn signers_with_several_cores_sign_short_calls_without_hedges() {
+    assert_short_calls_are_signed(HedgingPolicy::Off);
+}
+
+fn assert_short_calls_are_signed(hedging: HedgingPolicy) {
+    for seed in 0..20 {
+        let spec = ClusterSpec { hedging, ..ClusterSpec::new(NESTED_TOPOLOGY) };
+        let timing = Timing { job: Duration::from_millis(3), ..Timing::default() };
+        let simulation = &mut Simulation::start(
+            spec.with_replicas(COORDINATOR, 3),
+            timing,
+            seed,
+            Options::default(),
+        );
+        simulation.set_cluster_capacity(Capacity::from_rate(140, 4));
+        let calls =
+            run_sessions_with_timeout(simulation, "main", 70, 2000, Duration::from_millis(200));
+        assert_answers(&simulation.wait_for_calls(calls), &["ok"], seed);
+    }
 }
 
 fn assert_abrupt_load_is_signed(timing_us: [u64; 4]) {
