@@ -66,7 +66,7 @@ pub enum PlantedBug {
     DelayedAnswersAfterPause,
     /// A coordinator answers `overloaded` as soon as any node has a limited capacity.
     SpuriousRejections,
-    /// A coordinator answers `overloaded` while any coordinator is unreachable.
+    /// A coordinator answers `outcome_unknown` while any coordinator is unreachable.
     RejectionsWithoutPeer,
     /// A coordinator answers `overloaded` for 300 ms after it resumes from a pause.
     RejectionsAfterPause,
@@ -232,7 +232,11 @@ impl Simulation {
             });
         }
         if is_rejected {
-            *result = Err(CallError::new(ErrorCode::Overloaded, "planted rejection"));
+            let code = match bug {
+                PlantedBug::RejectionsWithoutPeer => ErrorCode::OutcomeUnknown,
+                _ => ErrorCode::Overloaded,
+            };
+            *result = Err(CallError::new(code, "planted rejection"));
         }
         let (Err(error), Some(tree)) = (result, self.calls[index].get_tree()) else { return };
         for Culprit { path, reason, .. } in &mut error.culprits {
