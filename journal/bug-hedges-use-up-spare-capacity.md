@@ -1,6 +1,6 @@
 # Hedges use up the spare capacity of calls with a short timeout
 
-**Found by** the simulator's overload phase, in seeds 928 and 1041.
+**Found by** the simulator's overload phase, in seeds 928, 1041 and 1861.
 
 **Scripts** None. It has not been tried with real processes.
 

@@ -50,3 +50,10 @@ fn slow_signer_with_an_approver_loses_no_reservation() {
 fn restarted_coordinator_records_no_live_reservation_as_lost() {
     assert_eq!(run_seeds(1555..1556, 1, Options::default()).1, Vec::<String>::new());
 }
+
+/// See `journal/bug-simulator-overstates-group-capacity.md`.
+#[test]
+#[should_panic(expected = "below the capacity of 389/s")]
+fn group_with_one_core_has_its_nominal_capacity() {
+    assert_eq!(run_seeds(1731..1732, 1, Options::default()).1, Vec::<String>::new());
+}
