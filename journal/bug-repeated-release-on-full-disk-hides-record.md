@@ -20,10 +20,16 @@ The background update had the same fault: if it was committed as the disk filled
 ending was recorded before it, so the gate no longer tracks it.
 
 Reading the keys of every write in the gate was rejected. It adds a round trip to PostgreSQL to each session, for writes that are almost never repeats.
-Neither design helps a write that races with an identical one, and whose own position finds the disk full: it cannot know which of the two created the
-record. The manual's rule for a record that a process wrote and could not cover applies then.
 
-**Cost** One more linearizable read per release of a live reservation. It was not measured.
+Neither design helps two calls that both read before either writes, such as two erasures of one session. A test of the gate showed that the second one's
+failed position hid what the first had confirmed. The gate now remembers the hashes of at least the last 65,536 entries that its confirmed writes have
+returned, and never withholds those. Marking only the writes in progress would miss a second one that starts after the first has ended. It takes the returned
+value and not the requested one, since a write may have had no effect. If another coordinator confirmed the first write, the manual's rule for a record that a process
+wrote and could not cover applies.
+
+**Cost** One more linearizable read per release of a live reservation, one more hash per written entry, and at most about 5 MB. No time was measured.
 
 **Tests** The scenario, and `full_disk_after_shrink_hides_release` in its file. An SQL trigger stands in for the full disk. The scenario required the
 repeat to write. It now fills the disk if the repeat writes, and otherwise right afterwards, and also checks a further repeat.
+The race has `identical_write_whose_position_fills_the_disk_does_not_hide_a_confirmed_record` and
+`confirmed_write_that_had_no_effect_does_not_reveal_an_unconfirmed_record`.

@@ -91,6 +91,19 @@ impl CoverageTracker {
         result
     }
 
+    /// Records the `values` that a write of `entries` has returned under a confirmed bookmark.
+    pub(crate) fn confirm_write(
+        &self,
+        kind: WriteKind,
+        entries: &[(Bytes, Bytes)],
+        values: &[Option<Bytes>],
+    ) {
+        let mut writes = self.lock_unconfirmed_writes(kind);
+        for ((key, _), value) in entries.iter().zip(values) {
+            value.iter().for_each(|value| writes.confirm_entry(key, value));
+        }
+    }
+
     /// Returns the `entries` that a read-only store does not hold yet, or `None` if all must be tracked.
     /// Writing the others changes nothing, and tracking them would withhold them until there is space.
     async fn find_new_entries(&self, entries: &[(Bytes, Bytes)]) -> Option<Vec<(Bytes, Bytes)>> {

@@ -1,15 +1,19 @@
 //! The entries that this process may have written, and that no confirmed bookmark covers yet.
 //!
 //! A read that returns one must wait like the write itself. Entries are kept as hashes, since a value
-//! may hold a signature. A collision only makes a read wait.
+//! may hold a signature. Writing an entry again whose write was recently confirmed changes nothing, so that
+//! entry stays confirmed.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
 
 /// The table is not shrunk below this capacity.
 const MIN_CAPACITY: usize = 1024;
+/// At least this many confirmed entries are remembered. A caller repeats a write only if its read has
+/// preceded the first one.
+const CONFIRMED_ENTRY_COUNT: usize = 65_536;
 
 #[derive(Default)]
 struct WriteState {
@@ -21,6 +25,8 @@ struct WriteState {
 #[derive(Default)]
 pub(crate) struct UnconfirmedWrites {
     by_hash: HashMap<u64, WriteState>,
+    /// The hashes of the latest confirmed entries, and of those before them.
+    confirmed_hashes: [HashSet<u64>; 2],
     hasher: RandomState,
     confirmed_attempt: u64,
 }
@@ -54,8 +60,21 @@ impl UnconfirmedWrites {
         }
     }
 
+    /// Records that the store has returned `value` for `key`, and that a confirmed bookmark covers that.
+    pub(crate) fn confirm_entry(&mut self, key: &[u8], value: &[u8]) {
+        let hash = self.hash_entry(key, value);
+        let [latest, earlier] = &mut self.confirmed_hashes;
+        if latest.len() == CONFIRMED_ENTRY_COUNT {
+            std::mem::swap(latest, earlier);
+            latest.clear();
+        }
+        latest.insert(hash);
+    }
+
     pub(crate) fn contains_entry(&self, key: &[u8], value: &[u8]) -> bool {
-        self.by_hash.contains_key(&self.hash_entry(key, value))
+        let hash = self.hash_entry(key, value);
+        self.by_hash.contains_key(&hash)
+            && !self.confirmed_hashes.iter().any(|hashes| hashes.contains(&hash))
     }
 
     fn hash_entry(&self, key: &[u8], value: &[u8]) -> u64 {

@@ -380,6 +380,38 @@ async fn repeated_write_on_a_full_store_does_not_hide_a_confirmed_record() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn identical_write_whose_position_fills_the_disk_does_not_hide_a_confirmed_record() {
+    for (is_shared, is_concurrent) in [(false, false), (false, true), (true, false), (true, true)] {
+        let store = Arc::new(Deployment { is_shared, ..Deployment::default() });
+        let gate = store.start_gate().await;
+        let entries = [("payment".into(), "signature".into())];
+        let fill_disk = || async {
+            sleep(IDLE_DURATION).await;
+            store.position_faults.lock().push(Fault::FillDisk);
+            store.insert_payment().await
+        };
+        let repeat_write = async {
+            sleep(if is_concurrent { Duration::ZERO } else { IDLE_DURATION }).await;
+            gate.run_write(&entries, fill_disk).await
+        };
+        let (result, repeat_result) = tokio::join!(store.insert_through(&gate), repeat_write);
+        repeat_result.unwrap_err();
+        assert_eq!(store.read_through(&gate).await, Ok(result.unwrap()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirmed_write_that_had_no_effect_does_not_reveal_an_unconfirmed_record() {
+    let store = Arc::new(Deployment::default());
+    let gate = store.start_gate().await;
+    let entries = [("payment".into(), "signature".into())];
+    assert_eq!(gate.run_erasure(&entries, || store.read_payment()).await, Ok(vec![None]));
+    store.position_faults.lock().push(Fault::FillDisk);
+    store.insert_through(&gate).await.unwrap_err();
+    store.read_through(&gate).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
 async fn repeated_write_on_a_full_store_does_not_reveal_an_unconfirmed_record() {
     let store = Arc::new(Deployment::default());
     let gate = store.start_gate().await;
