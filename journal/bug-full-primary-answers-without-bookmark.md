@@ -19,10 +19,12 @@ is returned only if it is visible in the snapshot of a position that a known boo
 the first rejected probe starts a generation, which collects them. Comparing only transaction IDs would accept a slow commit that began before the position,
 so only the positions of earlier releases are used that way. A [shrunk reservation](bug-repeated-release-on-full-disk-hides-record.md) is exempt.
 
-An embedded store had the same bug, with a rollback in place of the failover. Its values have addresses that grow, so its position holds the next address.
-That leaves two cases open. A tombstone has no address. The members of a replicated store each have their own addresses, which a replicated position
-cannot hold. No failover loses those writes: that takes a rollback to a copy from between the last position and the write. Withholding all records
-would keep channels from closing. These designs for all stores were worked out, and none was built:
+An embedded store had the same bug, with a rollback in place of the failover. The first fix stored the next address of a value in each position. But a
+tombstone or another short value has no address, and after a reopen the next address can be below that of a position, so the first new record passed as covered.
+Each commit now lists the hashes of its keys, in a ring buffer of 1,024 commits. A record is uncovered if it is listed after the last known position.
+The backups' change log has the same keys, but only for 8 days after a backup, and in no order.
+
+Withholding all records would keep channels from closing. These designs for all stores were worked out, and none was built:
 
 | Option | Obstacle |
 |---|---|
@@ -34,8 +36,10 @@ would keep channels from closing. These designs for all stores were worked out, 
 **Cost** The calls whose records were committed as the disk filled answer `outcome_unknown` until there is space. A position on PostgreSQL
 grows by its snapshot, about 20 bytes and 10 for each concurrent write. A lookup on a full server takes another query, and fails if no child has answered since it
 became full. A record whose bookmark was still in transit during that collection is returned only by its writer.
+A list adds 8 bytes per record and about 30 per commit to the write-ahead log.
 
 **Tests** `full_store_withholds_only_the_record_whose_position_it_rejected`, `blocked_file_or_one_failed_position_only_delays_a_result`,
 `position_covers_exactly_the_writes_that_committed_before_it`, and the scenarios, also with a restart and with an idle peer. They raise `disk_full` from an SQL trigger.
 The embedded store has `position_covers_only_the_records_that_precede_it_also_after_a_reopen` and `repeat_on_full_embedded_store_has_no_bookmark`.
-`erasure_on_full_embedded_store_has_no_bookmark` is expected to fail.
+Its lists have `erasure_on_full_embedded_store_has_no_bookmark`, `position_covers_no_later_write_of_any_kind_also_after_a_reopen` and
+`position_covers_its_records_after_the_list_of_recent_commits_wraps_around`.

@@ -9,7 +9,7 @@ import errno
 import shutil
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
@@ -72,6 +72,5 @@ def test_repeat_on_full_embedded_store_has_no_bookmark() -> None:
     check_repeat(erases_session=False)
 
 
-@known_issue
 def test_erasure_on_full_embedded_store_has_no_bookmark() -> None:
     check_repeat(erases_session=True)

@@ -9,6 +9,7 @@ use rocksdb::{DB, WriteBatch};
 use super::layout::{
     LocatedValue, MIN_SEPARATE_VALUE_BYTES, VALUES_COLUMN_FAMILY, decode_pointer, encode_pointer,
 };
+use super::positions::stage_key_list;
 use super::purge::{PURGE_REQUEST_KEY, PurgeTarget};
 use super::{Durability, Engine, RECORDS_COLUMN_FAMILY};
 use crate::reserved::{FIRST_CLIENT_KEY, HORIZON_KEY, IDENTITY_KEY, VOIDED_KEY, VoidedPositions};
@@ -30,6 +31,8 @@ pub struct RecordBatch<'engine> {
     write_batch: WriteBatch,
     /// `None` for a deleted record.
     staged_values: HashMap<Bytes, Option<LocatedValue>>,
+    /// In the order of the writes, without deletions.
+    written_keys: Vec<Bytes>,
     purge_targets: BTreeSet<PurgeTarget>,
     horizon: Horizon,
 }
@@ -40,6 +43,7 @@ impl<'engine> RecordBatch<'engine> {
             engine,
             write_batch: WriteBatch::default(),
             staged_values: HashMap::new(),
+            written_keys: Vec::new(),
             purge_targets: BTreeSet::new(),
             horizon: *engine.horizon.lock(),
         }
@@ -153,6 +157,14 @@ impl<'engine> RecordBatch<'engine> {
         self.write_batch.put(PURGE_REQUEST_KEY, []);
     }
 
+    /// Stages the list for [`find_uncovered_key`](super::find_uncovered_key). It must be the last call
+    /// before the commit, and the writes must have the order of the store's history.
+    pub fn list_written_keys(&mut self) {
+        if !self.staged_values.is_empty() {
+            stage_key_list(self.engine, &mut self.write_batch, &self.written_keys);
+        }
+    }
+
     /// Returns the number of records that this batch changes.
     pub(crate) fn get_changed_record_count(&self) -> usize {
         self.staged_values.len()
@@ -192,6 +204,7 @@ impl<'engine> RecordBatch<'engine> {
         } else {
             self.write_batch.put_cf(records, &key, &value);
         }
+        self.written_keys.push(key.clone());
         self.stage_value(key, Some(LocatedValue { value, address }));
         Ok(())
     }

@@ -71,6 +71,10 @@ impl ChangeLog {
         self.0.lock().logs_keys = logs_keys;
     }
 
+    pub(super) fn get_next_number(&self) -> u64 {
+        self.0.lock().last_change.number + 1
+    }
+
     /// Adds the change of `keys` to `batch`, and passes it to `write_batch`.
     pub(super) fn write_change<'key>(
         &self,

@@ -36,5 +36,6 @@ pub use engine::{Durability, Engine};
 pub use layout::RECORDS_COLUMN_FAMILY;
 pub use open_error::OpenError;
 pub use options::RocksConfig;
+pub use positions::find_uncovered_key;
 pub use rocksdb;
 pub use store::RocksStore;

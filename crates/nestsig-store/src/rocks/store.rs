@@ -11,16 +11,14 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
-use super::database::run_disk_read;
 use super::database::scan_readable_keys;
 use super::directory::check_no_incomplete_restore;
 use super::engine::OpenMode;
-use super::positions::{encode_next_address, find_uncovered_key};
+use super::positions::find_uncovered_key;
 use super::watermark::contains_created_store;
 use super::writer::{SharedState, Writer};
 use super::{Database, Durability, OpenError, RocksConfig, read_records, scan_keys};
 use crate::merged_requests::{MAX_QUEUED_REQUESTS, ReplySender, WriteRequest};
-use crate::reserved::Position;
 use crate::{
     Consistency, Entry, Horizon, RecordStore, StoreError, StoreMetrics, VoidedPositions,
     validate_entries, validate_keys,
@@ -122,15 +120,9 @@ impl RecordStore for RocksStore {
 
     async fn insert_if_absent(
         &self,
-        mut entries: Vec<Entry>,
+        entries: Vec<Entry>,
     ) -> Result<Vec<Option<Bytes>>, StoreError> {
         validate_entries(&entries)?;
-        for entry in entries.iter_mut().filter(|entry| Position::from_key(&entry.key).is_some()) {
-            // A closed database fails the request, unless it reopens first.
-            if let Ok(database) = &*self.state.database.read() {
-                entry.value = encode_next_address(database);
-            }
-        }
         self.submit_request(|reply| WriteRequest::Insert(entries, reply)).await
     }
 
@@ -176,8 +168,7 @@ impl RecordStore for RocksStore {
         position_keys: Vec<Bytes>,
     ) -> Result<Option<Bytes>, StoreError> {
         let database = self.state.database.read().clone()?;
-        run_disk_read(database, move |engine| find_uncovered_key(engine, &keys, &position_keys))
-            .await
+        find_uncovered_key(database, keys, position_keys).await
     }
 
     fn get_metrics(&self) -> StoreMetrics {

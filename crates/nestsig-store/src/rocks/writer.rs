@@ -108,6 +108,7 @@ impl Writer {
         if let Some(failure) = &self.failure {
             return Err(failure.error.clone());
         }
+        batch.list_written_keys();
         let start_time = Instant::now();
         if let Err(error) = batch.commit(Durability::Synced) {
             tracing::error!(%error, "commit failed; writes fail until the record store is reopened");

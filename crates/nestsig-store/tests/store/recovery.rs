@@ -113,8 +113,9 @@ async fn damage_to_any_synced_log_record_stops_start_up() {
 #[tokio::test]
 async fn zeroed_log_block_between_intact_records_stops_start_up() {
     const BLOCK_BYTES: usize = 32_768;
-    // Record header, batch header, the record without its value, its pointer, and four counters.
-    const OVERHEAD_BYTES: usize = 7 + 12 + 14 + 14 + 24 + 23 + 22 + 30;
+    // Record header, batch header, the record without its value, its pointer, four counters,
+    // and the list of its key.
+    const OVERHEAD_BYTES: usize = 7 + 12 + 14 + 14 + 24 + 23 + 22 + 30 + 39;
     let directory = tempdir().unwrap();
     let store = open_store(directory.path());
     for key in ["a", "b", "c"] {
