@@ -2,7 +2,7 @@
 
 **Found by** a model, while fixing the related bug (area records).
 
-**Scripts** `full_primary_answers_without_bookmark`, `repeat_on_full_primary_has_no_bookmark`.
+**Scripts** `full_primary_answers_without_bookmark`, `repeat_on_full_primary_has_no_bookmark`, `full_replicated_store_answers_without_bookmark`.
 
 **Symptom** With `failover_is_fenced`, the primary stores a record and then rejects positions, as a full disk does. A lagging standby
 that lacks only that record is accepted, and signs the ID for another message.
@@ -24,6 +24,12 @@ tombstone or another short value has no address, and after a reopen the next add
 Each commit now lists the hashes of its keys, in a ring buffer of 1,024 commits. A record is uncovered if it is listed after the last known position.
 The backups' change log has the same keys, but only for 8 days after a backup, and in no order.
 
+A replicated store had it too, once all disks were full: a follower returned a signature that no position followed. Its members keep the same lists. A member
+that is not ready asks for them with its read of a quorum's disks, and takes the answer of the disk that has the current value, since only the last leader may have applied it.
+If the record is uncovered, it forwards a position, which succeeds while the others commit. A member of release 8f30687 has no lists, so its records count as covered. Searching the
+Raft log was rejected: it also has the repeated writes that changed nothing. The first version started a generation after a failed forward, to learn the peers' positions, and
+[periodic collections](bug-read-only-coordinator-has-old-bookmarks.md) replaced that.
+
 Withholding all records would keep channels from closing. These designs for all stores were worked out, and none was built:
 
 | Option | Obstacle |
@@ -35,8 +41,9 @@ Withholding all records would keep channels from closing. These designs for all 
 
 **Cost** The calls whose records were committed as the disk filled answer `outcome_unknown` until there is space. A position on PostgreSQL
 grows by its snapshot, about 20 bytes and 10 for each concurrent write. A lookup on a full server takes another query, and fails if no child has answered since it
-became full. A record whose bookmark was still in transit during that collection is returned only by its writer.
-A list adds 8 bytes per record and about 30 per commit to the write-ahead log.
+became full.
+A list adds 8 bytes per record and about 30 per commit to the write-ahead log. A lookup on a full member reads a quorum twice, and one of a record after its
+own last position also commits a position. No time was measured.
 
 **Tests** `full_store_withholds_only_the_record_whose_position_it_rejected`, `blocked_file_or_one_failed_position_only_delays_a_result`,
 `position_covers_exactly_the_writes_that_committed_before_it`, and the scenarios, also with a restart and with an idle peer. They raise `disk_full` from an SQL trigger.

@@ -19,8 +19,8 @@ use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
 use crate::history::History;
 use crate::member::Member;
-use crate::network::message::{MAX_OPERATION_ENTRIES, Request, Response};
-use crate::network::peers::run_with_timeout;
+use crate::network::message::{MAX_OPERATION_ENTRIES, Request, Response, build_sequence_error};
+use crate::network::peers::{Peers, run_with_timeout};
 use crate::runtime::run_blocking;
 use crate::storage::Storage;
 use crate::types::{Command, LogId, Membership, Values, is_quorum};
@@ -30,15 +30,18 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the disk of one member holds for some keys.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct DiskView {
     floor_log_id: Option<LogId>,
     applied_log_id: Option<LogId>,
     values: Values,
     log: LogView,
+    /// From [`Response::Coverage`].
+    #[serde(skip)]
+    uncovered_key: Option<Bytes>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct LogView {
     last_log_id: Option<LogId>,
     membership: Membership,
@@ -65,7 +68,7 @@ pub(crate) async fn read_view(
     // Read after the scan, so that it covers the entries that were purged meanwhile.
     let applied_log_id = state_machine.get_applied_log_id();
     let values = state_machine.read_records(keys).await?;
-    Ok(DiskView { floor_log_id, applied_log_id, values, log })
+    Ok(DiskView { floor_log_id, applied_log_id, values, log, uncovered_key: None })
 }
 
 fn scan_log(storage: &Storage, keys: &[Bytes]) -> Result<LogView> {
@@ -118,15 +121,40 @@ fn scan_log(storage: &Storage, keys: &[Bytes]) -> Result<LogView> {
 pub(crate) async fn read_from_quorum(member: &Member, keys: &[Bytes]) -> Result<Values> {
     let (start_time, mut values) = (Instant::now(), Values::new());
     for keys in keys.chunks(MAX_OPERATION_ENTRIES) {
-        values.extend(loop {
-            match poll_views(member, keys).await {
-                Err(_) if start_time.elapsed() < CALL_TIMEOUT => {}
-                result => break result?,
-            }
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        });
+        values.extend(read_current_view(member, keys, None, start_time).await?.values);
     }
     Ok(values)
+}
+
+/// Returns one of `keys` whose current value follows all `position_keys`.
+pub(crate) async fn find_uncovered_key_in_quorum(
+    member: &Member,
+    keys: &[Bytes],
+    position_keys: &[Bytes],
+) -> Result<Option<Bytes>> {
+    let start_time = Instant::now();
+    for keys in keys.chunks(MAX_OPERATION_ENTRIES) {
+        let view = read_current_view(member, keys, Some(position_keys), start_time).await?;
+        if view.uncovered_key.is_some() {
+            return Ok(view.uncovered_key);
+        }
+    }
+    Ok(None)
+}
+
+async fn read_current_view(
+    member: &Member,
+    keys: &[Bytes],
+    position_keys: Option<&[Bytes]>,
+    start_time: Instant,
+) -> Result<DiskView> {
+    loop {
+        match poll_views(member, keys, position_keys).await {
+            Err(_) if start_time.elapsed() < CALL_TIMEOUT => {}
+            result => return result,
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
 }
 
 /// Returns the first keys from `start_key` on, from the most current disk of a quorum.
@@ -153,21 +181,50 @@ pub(crate) async fn scan_from_quorum(member: &Member, start_key: &Bytes) -> Resu
     })
 }
 
-async fn poll_views(member: &Member, keys: &[Bytes]) -> Result<Values> {
+async fn request_view(
+    peers: &Peers,
+    member_id: MemberId,
+    keys: &[Bytes],
+    position_keys: Option<&[Bytes]>,
+) -> Result<DiskView> {
+    if let Some(position_keys) = position_keys {
+        let request =
+            Request::CheckCoverage { keys: keys.to_vec(), position_keys: position_keys.to_vec() };
+        match peers.send_request(member_id, request).await {
+            Ok(Response::Coverage { view, uncovered_key }) => {
+                return Ok(DiskView { uncovered_key, ..view });
+            }
+            // Release 8f30687 cannot decode that request.
+            Ok(_) | Err(ReplicationError::Invalid(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    match peers.send_request(member_id, Request::ReadDisk(keys.to_vec())).await? {
+        Response::DiskView(view) => Ok(view),
+        _ => Err(build_sequence_error("a disk's view")),
+    }
+}
+
+/// Returns a view that has the current value of each key.
+async fn poll_views(
+    member: &Member,
+    keys: &[Bytes],
+    position_keys: Option<&[Bytes]>,
+) -> Result<DiskView> {
     let (peers, history) = (&member.peers, member.fork_detector.history.lock().clone());
-    let request_view = |member_id| async move {
-        let call = peers.send_request(member_id, Request::ReadDisk(keys.to_vec()));
+    let start_call = |member_id| async move {
+        let call = request_view(peers, member_id, keys, position_keys);
         (member_id, run_with_timeout(VIEW_TIMEOUT, call).await)
     };
     let mut calls: FuturesUnordered<_> =
-        peers.get_addresses().into_keys().map(request_view).collect();
+        peers.get_addresses().into_keys().map(start_call).collect();
     let mut views = BTreeMap::new();
     loop {
-        let error = match resolve_values(&views, &history) {
-            Ok(values) => return Ok(values),
+        let error = match select_current_view(&views, &history) {
+            Ok(view) => return Ok(view),
             Err(error) => error,
         };
-        if let (member_id, Ok(Response::DiskView(view))) = calls.next().await.ok_or(error)?
+        if let (member_id, Ok(view)) = calls.next().await.ok_or(error)?
             && [view.values.len(), view.log.writes.len()] == [keys.len(); 2]
         {
             views.insert(member_id, view);
@@ -175,7 +232,10 @@ async fn poll_views(member: &Member, keys: &[Bytes]) -> Result<Values> {
     }
 }
 
-fn resolve_values(views: &BTreeMap<MemberId, DiskView>, history: &History) -> Result<Values> {
+fn select_current_view(
+    views: &BTreeMap<MemberId, DiskView>,
+    history: &History,
+) -> Result<DiskView> {
     let log = views.values().map(|view| &view.log).max_by_key(|log| log.last_log_id);
     // The old disk of a former only voter would be a quorum by itself.
     let log = log.filter(|log| history.is_prefix_of(log.last_log_id));
@@ -194,5 +254,5 @@ fn resolve_values(views: &BTreeMap<MemberId, DiskView>, history: &History) -> Re
     if is_undecided {
         return Err(ReplicationError::from_unavailable("a write of the key awaits a leader"));
     }
-    Ok(view.values.clone())
+    Ok(view.clone())
 }

@@ -91,6 +91,13 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
             receive_snapshot(&replica, vote, run_blocking(begin_merge).await?, requests).await?
         }
         Request::ReadDisk(keys) => Response::DiskView(member.read_disk(keys).await?),
+        Request::CheckCoverage { keys, position_keys } => {
+            let view = member.read_disk(keys.clone()).await?;
+            // It is read after the view, so it reflects every entry that the view has applied.
+            let database = member.get_storage_with_floor()?.0.state_machine.database;
+            let uncovered_key = database.find_uncovered_key(keys, position_keys).await?;
+            Response::Coverage { view, uncovered_key }
+        }
         Request::ReadLog { previous } => Response::LogEntries(member.read_log(previous).await?),
         Request::ScanDisk { start_key } => {
             let state_machine = member.get_storage_with_floor()?.0.state_machine;

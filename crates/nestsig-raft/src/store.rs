@@ -21,7 +21,7 @@ use crate::network::grpc::{GrpcTransport, serve_calls};
 use crate::network::message::{MAX_OPERATION_ENTRIES, Operation};
 use crate::network::{Handler, Transport};
 use crate::peer_status::send_statuses;
-use crate::quorum_read::{read_from_quorum, scan_from_quorum};
+use crate::quorum_read::{find_uncovered_key_in_quorum, read_from_quorum, scan_from_quorum};
 use crate::server::create_handler;
 use crate::storage::Storage;
 use crate::types::{Command, Values};
@@ -250,6 +250,14 @@ impl RecordStore for ReplicatedStore {
 
     fn get_generation(&self) -> u64 {
         self.member.peers.generations.get_generation()
+    }
+
+    async fn find_uncovered_key(
+        &self,
+        keys: Vec<Bytes>,
+        position_keys: Vec<Bytes>,
+    ) -> Result<Option<Bytes>, StoreError> {
+        Ok(find_uncovered_key_in_quorum(&self.member, &keys, &position_keys).await?)
     }
 
     fn publish_status(&self, payload: Bytes) -> Result<(), StoreError> {

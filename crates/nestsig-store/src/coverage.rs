@@ -19,7 +19,7 @@ use crate::{Consistency, HolderStatus, Horizon, RecordStore, StoreError};
 
 /// How often a result waits for another position, if a store that is ready has rejected one.
 const POSITION_RETRY_COUNT: u64 = 2;
-const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Exceeds the time after which a silent link closes.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a bookmark that a child holds waits for the file, whose volume may hang.
@@ -145,24 +145,26 @@ impl CoverageTracker {
     }
 
     /// Waits until the result of an operation that has completed with `coverage` may be returned.
-    /// If that is unknown and the store accepts no position, `check_positions` decides.
+    /// If that is unknown and the store accepts no position, `check_positions` finds an uncovered key.
     pub(crate) async fn cover_result(
         &self,
         coverage: Coverage,
-        check_positions: impl Future<Output = Result<(), StoreError>>,
+        check_positions: impl Future<Output = Result<Option<Bytes>, StoreError>>,
     ) -> Result<(), StoreError> {
         match coverage {
             Coverage::Confirmed => Ok(()),
             Coverage::Unknown => match self.wait_for_position(true).await {
                 // A server with a full disk keeps serving its records, but one that has failed does not.
                 Err(_) if !self.store.is_ready() => {
-                    futures::try_join!(self.store.read_identity(), check_positions).map(drop)
+                    match futures::try_join!(self.store.read_identity(), check_positions)? {
+                        (_, Some(key)) => self.cover_key(WriteKind::Insert, key).await,
+                        (_, None) => Ok(()),
+                    }
                 }
                 attempt => self.wait_for_holder(WriteKind::Insert, attempt?, true).await,
             },
             Coverage::Missing(kind, None) => self.wait_for_bookmark(kind).await,
-            Coverage::Missing(kind, Some(key)) => (self.wait_for_bookmark(kind).await)
-                .map_err(|error| StoreError::UnreadableKey { key, cause: error.to_string() }),
+            Coverage::Missing(kind, Some(key)) => self.cover_key(kind, key).await,
         }
     }
 
@@ -218,6 +220,12 @@ impl CoverageTracker {
         let mut writes = self.unconfirmed_writes[kind as usize].lock();
         writes.remove_confirmed(confirmed_attempt);
         writes
+    }
+
+    /// Like [`Self::wait_for_bookmark`], for a read of `key`.
+    async fn cover_key(&self, kind: WriteKind, key: Bytes) -> Result<(), StoreError> {
+        (self.wait_for_bookmark(kind).await)
+            .map_err(|error| StoreError::UnreadableKey { key, cause: error.to_string() })
     }
 
     /// Waits until a new bookmark is confirmed.

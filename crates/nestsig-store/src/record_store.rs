@@ -105,8 +105,8 @@ pub trait RecordStore: Send + Sync + 'static {
     }
 
     /// Returns a number that grows whenever the records behind this store may have been replaced by
-    /// older ones, before those answer a call. If [`Self::find_uncovered_key`] needs the peers' latest
-    /// positions, it also grows when writes begin to fail. Does not block.
+    /// older ones, before those answer a call. It may also grow to have the peers' latest
+    /// positions collected, when writes begin to fail or work again. Does not block.
     fn get_generation(&self) -> u64;
 
     /// Returns whether other coordinators can write to this store while this one has it open.

@@ -85,6 +85,11 @@ pub(crate) enum Request {
     ScanDisk {
         start_key: Bytes,
     },
+    /// Like `ReadDisk`, and also asks for one of `keys` that was written after all `position_keys`.
+    CheckCoverage {
+        keys: Vec<Bytes>,
+        position_keys: Vec<Bytes>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +109,10 @@ pub(crate) enum Response {
     DiskKeys {
         applied: Applied,
         keys: Vec<Bytes>,
+    },
+    Coverage {
+        view: DiskView,
+        uncovered_key: Option<Bytes>,
     },
 }
 

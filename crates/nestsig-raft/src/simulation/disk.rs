@@ -204,6 +204,10 @@ impl RecordDatabase for MemoryDisk {
         run_blocking(move || keys.iter().map(|key| image.lock().read_record(key)).collect()).await
     }
 
+    async fn find_uncovered_key(&self, _: Vec<Bytes>, _: Vec<Bytes>) -> Result<Option<Bytes>> {
+        unreachable!("the simulation has no coordinator, and so no positions")
+    }
+
     async fn prefetch_records(&self, _: Vec<Bytes>) {}
 
     fn write_changes(&self, changes: &[Change], durability: Durability) -> Result<Vec<Values>> {

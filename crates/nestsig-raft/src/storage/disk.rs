@@ -98,6 +98,13 @@ pub(crate) trait RecordDatabase: Send + Sync {
 
     async fn read_records(&self, keys: Vec<Bytes>) -> Result<Values>;
 
+    /// Returns one of `keys` that an entry has written after all `position_keys`.
+    async fn find_uncovered_key(
+        &self,
+        keys: Vec<Bytes>,
+        position_keys: Vec<Bytes>,
+    ) -> Result<Option<Bytes>>;
+
     /// Speeds up an insertion of `keys` that follows soon.
     async fn prefetch_records(&self, keys: Vec<Bytes>);
 

@@ -86,6 +86,14 @@ impl RecordDatabase for MonitoredRecords {
         result.inspect_err(|_| self.record_failure(Read::Records(keys)))
     }
 
+    async fn find_uncovered_key(
+        &self,
+        keys: Vec<Bytes>,
+        position_keys: Vec<Bytes>,
+    ) -> Result<Option<Bytes>> {
+        self.database.find_uncovered_key(keys, position_keys).await
+    }
+
     async fn prefetch_records(&self, keys: Vec<Bytes>) {
         self.database.prefetch_records(keys).await;
     }

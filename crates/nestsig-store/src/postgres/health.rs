@@ -67,7 +67,15 @@ impl ServerHealth {
     pub(super) async fn probe_insert(&self, connection: &Connection) -> Result<(), ConnectError> {
         let error = match apply_timeout(connection.execute_batch(PROBE_INSERT)).await {
             Err(error @ ConnectError::Statement(_)) => error,
-            result => return result.map(|()| self.rejects_inserts.store(false, Ordering::Relaxed)),
+            Err(error) => return Err(error),
+            Ok(()) => {
+                if self.rejects_inserts() {
+                    // The next exchange must follow a complete collection, and not a periodic one.
+                    connection.start_generation();
+                }
+                self.rejects_inserts.store(false, Ordering::Relaxed);
+                return Ok(());
+            }
         };
         if !self.rejects_inserts() {
             // Reads now depend on the positions that the peers have written so far.

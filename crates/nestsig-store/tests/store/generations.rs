@@ -437,6 +437,21 @@ async fn full_member_forwards_the_position_of_a_forwarded_write() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn read_only_gate_refuses_its_store_after_a_peer_has_moved_to_a_copy() {
+    let store = Arc::new(Deployment { is_shared: true, ..Deployment::default() });
+    let gate = store.start_gate().await;
+    store.is_full.store(true, Ordering::SeqCst);
+    sleep(IDLE_DURATION).await;
+    assert_eq!(store.read_through(&gate).await, Ok(vec![None]));
+
+    let copy = Arc::new(Deployment { records: store.copy_records().into(), ..Default::default() });
+    copy.insert_through(&*copy.start_gate().await).await.unwrap();
+    store.child_bookmarks.lock().extend(copy.child_bookmarks.lock().iter());
+    sleep(IDLE_DURATION).await;
+    store.assert_refused(&gate).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn covered_record_of_an_unshared_store_is_read_without_a_child_or_a_write() {
     let store = Arc::new(Deployment::default());
     let gate = store.start_gate().await;
