@@ -7,7 +7,7 @@ use std::time::Duration;
 use nestsig_node::coordinator::call::{CallError, ErrorCode};
 
 use super::history::FaultPeriod;
-use super::timeouts::is_slowdown;
+use super::timeouts::{MIN_SUFFICIENT_TIMEOUT, is_slowdown};
 use crate::{CallEntry, CallIndex, Fault, Simulation};
 
 /// A call waits for half of its tree's time before the first rejection, and the tree gets at least four fifths.
@@ -24,6 +24,7 @@ impl Simulation {
         let (entry, checkers, spec) = (&self.calls[index], &self.checkers, &self.cluster.spec);
         let period = entry.submitted_at..=self.now;
         let is_limited = checkers.capacity_limits.was_active(&period)
+            || entry.timeout < MIN_SUFFICIENT_TIMEOUT
             || checkers.slow_disks.was_active(&period)
             || !spec.approver_delays.is_empty()
             || !spec.link_delays.is_empty()

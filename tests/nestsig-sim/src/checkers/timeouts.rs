@@ -14,7 +14,7 @@ use crate::cluster::{Role, format_address};
 use crate::{COORDINATOR, CallEntry, CallIndex, Fault, Simulation, WITNESS};
 
 /// With less, the random delays of a deep tree can exceed a call's time or a level's margin.
-const MIN_SUFFICIENT_TIMEOUT: Duration = Duration::from_millis(250);
+pub(super) const MIN_SUFFICIENT_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The reasons that a node gives for itself.
 const REFUSAL_REASONS: [&str; 3] = ["refused", "unavailable", "rate_limited"];

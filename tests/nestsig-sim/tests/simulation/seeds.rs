@@ -57,3 +57,10 @@ fn restarted_coordinator_records_no_live_reservation_as_lost() {
 fn group_with_one_core_has_its_nominal_capacity() {
     assert_eq!(run_seeds(1731..1732, 1, Options::default()).1, Vec::<String>::new());
 }
+
+/// See `journal/bug-ended-fault-fails-reserved-attempt.md`.
+#[test]
+#[should_panic(expected = "nothing interrupted the attempt")]
+fn ended_fault_of_a_holder_spends_no_reservation() {
+    assert_eq!(run_seeds(2495..2496, 1, Options::default()).1, Vec::<String>::new());
+}
