@@ -2,7 +2,8 @@
 
 **Found by** a model, while fixing [the order of answers and bookmarks](store-answer-after-bookmark.md) (area records).
 
-**Scripts** `disk_snapshot_undoes_erasure_without_children`, `disk_snapshot_undoes_failure_without_children`.
+**Scripts** `disk_snapshot_undoes_erasure_without_children`, `disk_snapshot_undoes_failure_without_children`,
+`disk_snapshot_undoes_signature_of_lost_children`, `disk_snapshot_undoes_erasure_that_a_peer_returned`.
 
 **Symptom** While no signer is reachable, a coordinator confirms an erasure or records a failure. Its directory is then rolled back, with
 `bookmark_file`, before a link returns. With all signers reachable again, it returns the erased signature, or signs the failed ID.
@@ -19,7 +20,13 @@ and the older one of the second are accepted alike. The failure must therefore n
 a tree with one child, or one process for all its top-level groups, would never record one. Other inserts share their commits with failures, and keep relying on the file too.
 Keeping the file on a volume outside the snapshot avoids the loss.
 
+The last two scripts are expected to fail. In both, the children are lost after a write has started, and before its bookmark. The write is a signature in one, and
+in the other an erasure, which a peer then returns on the strength of its own file. Neither is a limit of the design, and no fix was built. The gate would have to
+know each value's kind, and demand a child for every signature and tombstone that is not known to be covered. That is every one on a shared store, so
+no lookup would return a commitment while the children are down, which is when a channel needs it. Asking the store for the order of the write and the last bookmark
+that a child has confirmed would avoid that.
+
 **Cost** While no child that keeps bookmarks is reachable, `EraseSession` answers `outcome_unknown`.
 
-**Tests** `file_confirms_no_erasure_while_a_child_that_keeps_bookmarks_is_silent`, and both scenarios. The second is expected to fail. The first
+**Tests** `file_confirms_no_erasure_while_a_child_that_keeps_bookmarks_is_silent`, and the scenarios. The second is expected to fail. The first
 used to require that the erasure is confirmed without children, which no correct coordinator can do. It now requires that a confirmed one lasts.

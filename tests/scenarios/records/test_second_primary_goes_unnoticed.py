@@ -4,7 +4,9 @@ Each scenario creates a second primary without fencing, and routes one of two co
 With `--control`, both coordinators use the same server.
 """
 
+import secrets
 import time
+from pathlib import Path
 
 from support.api import count_signatures, sign_sessions
 from support.assertions import IS_CONTROL, check_promise, known_issue, require
@@ -17,7 +19,7 @@ from support.postgres import (
     start_server,
     stop_postgres,
 )
-from support.processes import get_process, is_ready
+from support.processes import get_process, is_ready, restart_with_log, stop_process
 from support.tcp_proxy import TcpProxy
 
 NO_STANDBYS = "synchronous_standby_names = ''"
@@ -111,6 +113,26 @@ def test_copy_without_new_timeline_is_second_primary() -> None:
 def test_second_primary_of_separated_site_goes_unnoticed() -> None:
     """Each coordinator reaches only its own replica of each signer."""
     check_copy_without_new_timeline(separates_sites=True)
+
+
+@known_issue
+def test_second_primary_with_new_audit_key_goes_unnoticed() -> None:
+    """The coordinator that moves to the copy has a key that the original store has never had."""
+    with start_cluster("--coordinators", 2) as (cluster, root, stack):
+        primary_port, _ = start_server(cluster, stack, root / "primary")
+        route = TcpProxy(primary_port)
+        _, coordinator = start_on_new_store(cluster, [[primary_port], [route.port]])
+        cluster.wait_until_signing("t")
+        stop_process(coordinator)
+        standby_port, standby = start_server(cluster, stack, root / "copy", primary_port)
+        wait_for_replay(primary_port, standby_port)
+        stop_postgres(standby)
+        (root / "copy/standby.signal").unlink()
+        if not IS_CONTROL:
+            route.server_port, _ = start_server(cluster, stack, root / "copy")
+        (Path(coordinator["data_dir"]) / "audit.key").write_text(secrets.token_hex(32))
+        restart_with_log(cluster, coordinator)
+        check_single_signature(cluster)
 
 
 def test_cascading_standby_passes_as_synchronous_namesake() -> None:
