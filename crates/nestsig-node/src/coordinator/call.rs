@@ -304,6 +304,13 @@ impl CallError {
         Self::blame_culprits(ErrorCode::OutcomeUnknown, summary, Vec::from_iter(culprit))
     }
 
+    /// Reports the verdict of a check that follows an earlier claim of the session's reserved nonce.
+    pub(super) fn report_blocked_takeover(culprit: Culprit) -> Self {
+        let summary = "the session has claimed its reserved nonce, but a holder cannot sign now; \
+                       repeat the call with the same ID";
+        Self::blame_culprits(ErrorCode::OutcomeUnknown, summary, vec![culprit])
+    }
+
     /// Rejects a wrong counterparty partial signature. Nothing is recorded or consumed.
     pub fn blame_counterparty() -> Self {
         let message = "counterparty_partial_signature does not verify for this key, message and \

@@ -3,6 +3,9 @@
 //! A reserved nonce signs once, so its session is lost if the reply is. A node therefore keeps the reply until the
 //! parent cancels the nonce ID. A successor's check of the same request is answered live, and after such a check the
 //! identical signing request gets the same 32 bytes. No secret nonce is kept, and nothing is computed twice.
+//!
+//! The stopped parent's request may still be in transit, so a check counts whether it precedes or follows that request.
+//! The node decides on each answer from a kept reply, so a signer's current rules apply. A refusal keeps the reply.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -19,7 +22,8 @@ const MIN_REPLY_COUNT: usize = 32_768;
 
 pub(super) struct ReservedReply {
     request_digest: [u8; 32],
-    nonce_path_digest: [u8; 32],
+    /// `None` if only a successor's check has arrived.
+    nonce_path_digest: Option<[u8; 32]>,
     is_checked: bool,
     /// `None` while the request is in progress.
     pub(super) signature: Option<[u8; 32]>,
@@ -41,21 +45,17 @@ impl ReservedReplies {
     /// Notes the request that has consumed the nonce `key`.
     pub(super) fn start_request(
         &mut self,
-        (parent_index, nonce_id): ReservationKey,
+        key: ReservationKey,
         header: &RequestHeader,
         context: &SigningContext,
     ) {
-        let [newer, older] = self.replies.entry(parent_index).or_default();
-        if newer.len() >= MIN_REPLY_COUNT {
-            *older = std::mem::take(newer);
-        }
-        let reply = ReservedReply {
-            request_digest: digest_request(header, context),
-            nonce_path_digest: digest_nonce_path(context),
-            is_checked: false,
-            signature: None,
-        };
-        newer.insert(nonce_id, reply);
+        let request_digest = digest_request(header, context);
+        let is_checked =
+            self.get_reply(&key).is_some_and(|reply| reply.request_digest == request_digest);
+        let nonce_path_digest = Some(digest_nonce_path(context));
+        let reply =
+            ReservedReply { request_digest, nonce_path_digest, is_checked, signature: None };
+        self.insert_reply(key, reply);
     }
 
     /// Keeps the `signature` of the request that has consumed `key`, if it has one. Returns its waiting repeat.
@@ -71,29 +71,52 @@ impl ReservedReplies {
         self.repeats.remove(key)
     }
 
-    /// Notes a successor's check. Returns whether its request is the one that has consumed `key`, and has not failed.
+    /// Notes a successor's check of the nonce `key`, which `is_unused` or has been consumed.
     pub(super) fn record_check(
         &mut self,
+        key: ReservationKey,
+        header: &RequestHeader,
+        context: &SigningContext,
+        is_unused: bool,
+    ) {
+        let request_digest = digest_request(header, context);
+        if is_unused {
+            let reply = ReservedReply {
+                request_digest,
+                nonce_path_digest: None,
+                is_checked: true,
+                signature: None,
+            };
+            self.insert_reply(key, reply);
+        } else if let Some(reply) = self.get_reply_mut(&key) {
+            reply.is_checked |= reply.request_digest == request_digest;
+        }
+    }
+
+    /// Returns whether this request is the one that has consumed `key`, and has not failed.
+    pub(super) fn contains_request(
+        &self,
         key: &ReservationKey,
         header: &RequestHeader,
         context: &SigningContext,
     ) -> bool {
-        let reply = self.get_reply_mut(key);
-        let reply = reply.filter(|reply| reply.request_digest == digest_request(header, context));
-        reply.map(|reply| reply.is_checked = true).is_some()
+        self.get_reply(key).is_some_and(|reply| {
+            reply.nonce_path_digest.is_some()
+                && reply.request_digest == digest_request(header, context)
+        })
     }
 
     /// Returns the reply for a signing request that was checked, and equals the one that has consumed `key`.
     pub(super) fn find_checked_reply(
-        &mut self,
+        &self,
         key: &ReservationKey,
         header: &RequestHeader,
         context: &SigningContext,
     ) -> Option<&ReservedReply> {
-        self.get_reply_mut(key).map(|reply| &*reply).filter(|reply| {
+        self.get_reply(key).filter(|reply| {
             reply.is_checked
                 && reply.request_digest == digest_request(header, context)
-                && reply.nonce_path_digest == digest_nonce_path(context)
+                && reply.nonce_path_digest == Some(digest_nonce_path(context))
         })
     }
 
@@ -114,6 +137,18 @@ impl ReservedReplies {
         for generation in self.replies.get_mut(&parent_index).into_iter().flatten() {
             generation.extract_if(nonce_ids.clone(), |_, _| true).for_each(drop);
         }
+    }
+
+    fn insert_reply(&mut self, (parent_index, nonce_id): ReservationKey, reply: ReservedReply) {
+        let [newer, older] = self.replies.entry(parent_index).or_default();
+        if newer.len() >= MIN_REPLY_COUNT {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(nonce_id, reply);
+    }
+
+    fn get_reply(&self, (parent_index, nonce_id): &ReservationKey) -> Option<&ReservedReply> {
+        self.replies.get(parent_index)?.iter().find_map(|generation| generation.get(nonce_id))
     }
 
     fn get_reply_mut(

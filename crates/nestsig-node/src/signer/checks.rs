@@ -9,6 +9,7 @@
 //! 4. The request has [a booking](super::bookings) in the rate limit.
 //!
 //! If one of them fails later, or the request had no check, it waits until its deadline.
+//! A successor's check of a request that has already consumed the nonce needs only the first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -122,19 +123,27 @@ impl Signer {
     }
 
     fn evaluate_query(&mut self, now: Instant, query: Query, is_log_tested: bool) {
-        let Some(id) = self.parents.get_queried_nonce(&query).map(|nonce| nonce.incarnation_id())
-        else {
-            return self.parents.reject_query(now, query, Reason::NonceLost);
+        let id = self.parents.get_queried_nonce(&query).map(|nonce| nonce.incarnation_id());
+        let result = match (&query.request, id) {
+            (Some(request), Some(id)) => {
+                self.clear_request(now, &query, request, id, is_log_tested)
+            }
+            (Some(request), None) if self.parents.has_kept_reply(&query) => {
+                self.check_request_rules(request).map_err(Obstacle::Rule)
+            }
+            (None, Some(id)) => {
+                let is_live = self.witnesses.is_responsive(now, id);
+                let state = if is_live { NonceState::Live } else { NonceState::Unknown };
+                return self.parents.send_nonce_state(now, query, state);
+            }
+            (_, None) => Err(Obstacle::Failure(Reason::NonceLost)),
         };
-        let Some(request) = &query.request else {
-            let is_live = self.witnesses.is_responsive(now, id);
-            let state = if is_live { NonceState::Live } else { NonceState::Unknown };
-            return self.parents.send_nonce_state(now, query, state);
-        };
-        match self.clear_request(now, &query, request, id, is_log_tested) {
+        match result {
             Ok(()) => self.parents.send_nonce_state(now, query, NonceState::Live),
             Err(Obstacle::Rule(rule)) => {
-                self.replies.record_refused_check(request, rule);
+                if let Some(request) = &query.request {
+                    self.replies.record_refused_check(request, rule);
+                }
                 self.parents.reject_query(now, query, rule.get_reason());
             }
             Err(Obstacle::Failure(reason)) => self.parents.reject_query(now, query, reason),
@@ -142,6 +151,14 @@ impl Signer {
                 self.pending_checks.insert_check(dependency, query)
             }
         }
+    }
+
+    /// Returns the enrollment or local rule that now forbids `request`, other than the rate limit.
+    pub(super) fn check_request_rules(&self, request: &CheckedRequest) -> Result<(), Rule> {
+        let CheckedRequest { parent_name, header, context, .. } = request;
+        let enrollments = self.parents.enrollments();
+        (self.policy.check_rules(enrollments, parent_name, &header.tree_key, &context.selector))
+            .map_or(Ok(()), Err)
     }
 
     /// Obtains what `request`, which `check` carries, needs to sign with a nonce of the incarnation `id`.
@@ -153,13 +170,8 @@ impl Signer {
         id: IncarnationId,
         is_log_tested: bool,
     ) -> Result<(), Obstacle> {
-        let CheckedRequest { parent_name, header, nonce_id, context, .. } = request;
-        let enrollments = self.parents.enrollments();
-        let violated_rule =
-            self.policy.check_rules(enrollments, parent_name, &header.tree_key, &context.selector);
-        if let Some(rule) = violated_rule {
-            return Err(Obstacle::Rule(rule));
-        }
+        let CheckedRequest { header, nonce_id, .. } = request;
+        self.check_request_rules(request).map_err(Obstacle::Rule)?;
         if self.replies.probe_audit_log_failure(now) {
             return Err(Obstacle::Failure(Reason::Unavailable));
         }

@@ -282,3 +282,75 @@ fn repeat_of_a_request_in_progress_shares_its_outcome() {
         assert_eq!(read_metric(&network.signer, "parent_requests", ""), 0.0);
     }
 }
+
+#[test]
+fn kept_reply_is_withheld_while_a_rule_forbids_its_request() {
+    for policy in [
+        Policy { is_frozen: true, ..Policy::default() },
+        Policy { trees: Some(Vec::new()), ..Policy::default() },
+        Policy { channels: Some(Vec::new()), ..Policy::default() },
+    ] {
+        let mut network = Network::start();
+        let request = create_reserved_request(&mut network);
+        network.send_sign_request(request.clone());
+        assert!(network.run_takeover_check(&request));
+
+        network.signer.set_policy(network.now, policy);
+        let repeat_id = send_repeat(&mut network, &request);
+        assert_eq!(network.get_reply(repeat_id), Some(REFUSED));
+        assert!(!network.run_takeover_check(&request));
+
+        network.signer.set_policy(network.now, Policy::default());
+        assert!(network.run_takeover_check(&request));
+        let repeat_id = send_repeat(&mut network, &request);
+        assert_eq!(network.get_reply(repeat_id), Some(Reply::Signed));
+        assert_eq!(read_metric(&network.signer, "signer_partial_signatures_total", ""), 1.0);
+        assert_eq!(read_metric(&network.signer, "parent_requests", ""), 0.0);
+    }
+}
+
+#[test]
+fn takeover_check_before_the_first_request_allows_only_its_own_repeat() {
+    for (is_same_request, expected) in [(true, Reply::Signed), (false, NONCE_LOST)] {
+        let mut network = Network::start();
+        let request = create_reserved_request(&mut network);
+        let mut checked = network.create_repeat(&request);
+        if !is_same_request {
+            checked.context.message = Bytes::from("another message");
+        }
+        assert!(network.run_takeover_check(&checked));
+        network.send_sign_request(request.clone());
+        for request in [&checked, &request] {
+            let repeat_id = send_repeat(&mut network, request);
+            assert_eq!(network.get_reply(repeat_id).as_ref(), Some(&expected));
+        }
+        assert_eq!(read_metric(&network.signer, "signer_partial_signatures_total", ""), 1.0);
+    }
+}
+
+#[test]
+fn pending_takeover_check_passes_after_the_first_request_has_used_the_nonce() {
+    let mut network = start_with_policy(Some(APPROVER_TIMEOUT), 0);
+    let request = create_reserved_request(&mut network);
+    let check_id = network.start_takeover_check(&request);
+    network.send_sign_request(request.clone());
+    assert_eq!(network.get_reply(check_id), None);
+    for id in Vec::from_iter(network.approval_requests.iter().map(|call| call.id)) {
+        network.signer.handle_approval(id, Approval::Approved);
+    }
+    network.run_until_idle();
+    assert_eq!(network.get_reply(check_id), Some(LIVE));
+    let repeat_id = send_repeat(&mut network, &request);
+    assert_eq!(network.get_reply(repeat_id), Some(Reply::Signed));
+}
+
+#[test]
+fn takeover_check_does_not_make_a_released_nonce_live() {
+    let mut network = Network::start();
+    let request = create_reserved_request(&mut network);
+    assert!(network.run_takeover_check(&request));
+    network.send_records(&[ParentRecord::Release { nonce_id: request.nonce_id }]);
+    assert!(!network.run_takeover_check(&request));
+    let repeat_id = send_repeat(&mut network, &request);
+    assert_eq!(network.get_reply(repeat_id), Some(NONCE_LOST));
+}

@@ -252,6 +252,36 @@ fn repeat_signs_after_a_crash_of_the_coordinator_at_any_step() {
 }
 
 #[test]
+fn verdict_of_a_takeover_check_leaves_the_session_to_a_later_repeat() {
+    for (name, fault, reason) in [
+        ("desk", Fault::Pause, "timeout"),
+        ("compliance", Fault::Pause, "timeout"),
+        ("compliance", Fault::Freeze, "refused"),
+    ] {
+        let mut spec = ClusterSpec::new(
+            &TOPOLOGY
+                .replace(r#"custody = ["ops", "desk"]"#, r#"custody = ["compliance", "desk"]"#),
+        );
+        spec.link_delays.insert("team-1".into(), ROUND_TRIP);
+        let simulation = &mut start_simulation(spec);
+        let call = create_reserved_session(simulation, "n");
+        run_until_checked(simulation, &call);
+        simulation.run_for(ROUND_TRIP / 2);
+        simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+        simulation.clear_faults(COORDINATOR, 0);
+        simulation.run_for(Duration::from_secs(2));
+        simulation.inject_fault(name, 0, fault);
+        let result = simulation.execute_call(call.clone());
+        assert_culprit(&result, ErrorCode::OutcomeUnknown, name, reason);
+        simulation.run_for(LONG_FAULT_DURATION);
+        simulation.clear_faults(name, 0);
+        simulation.run_for(LONG_FAULT_DURATION);
+        simulation.execute_call(call).unwrap();
+        simulation.check_quiescence();
+    }
+}
+
+#[test]
 fn repeat_signs_after_a_shutdown_during_a_stalled_attempt() {
     for coordinator_count in [1, 2] {
         let simulation = &mut start_simulation(create_distant_spec(coordinator_count));
