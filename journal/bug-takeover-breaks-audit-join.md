@@ -15,6 +15,9 @@ which holds only the ID's first half. The record's format is fixed, so the secon
 release 8f30687 only the first 16 digits match. Sending the successor's attempt
 under the earlier ID was rejected, since cancellations and traces could then no longer tell the two apart.
 
+With the same cause, a takeover that waited for the earlier attempt traced only its own, and so named a top-level group for a late leaf. It now traces the earlier
+attempt until no node delays that.
+
 **Cost** None was measured. A repeat that only waits for a live peer also lists that peer's attempt.
 
-**Tests** The scenario.
+**Tests** The scenario, and `takeover_names_the_leaf_that_delays_the_earlier_attempt_or_its_own`.

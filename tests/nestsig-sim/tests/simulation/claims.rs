@@ -282,6 +282,24 @@ fn verdict_of_a_takeover_check_leaves_the_session_to_a_later_repeat() {
 }
 
 #[test]
+fn takeover_names_the_leaf_that_delays_the_earlier_attempt_or_its_own() {
+    for is_sent in [true, false] {
+        let simulation = &mut start_simulation(create_distant_spec(1));
+        let call = create_reserved_session(simulation, "n");
+        simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(7)));
+        simulation.set_store_fault((!is_sent).then_some(StoreFault::LostAcknowledgements));
+        execute_on_replica(simulation, 0, &call).unwrap_err();
+        simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+        simulation.set_store_fault(None);
+        simulation.clear_faults(COORDINATOR, 0);
+        let result = simulation.execute_call(call.clone());
+        assert_culprit(&result, ErrorCode::OutcomeUnknown, LEAF_PATH, "late");
+        simulation.run_for(LONG_FAULT_DURATION);
+        simulation.execute_call(call).unwrap();
+    }
+}
+
+#[test]
 fn repeat_signs_after_a_shutdown_during_a_stalled_attempt() {
     for coordinator_count in [1, 2] {
         let simulation = &mut start_simulation(create_distant_spec(coordinator_count));
