@@ -78,6 +78,7 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         files_digest: hash_files(&config_path, &config).into(),
         process: ReplicaProcess::new(
             &describe_replica(&config_path, config.listen),
+            generate_seed()?[..8].try_into()?,
             UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
         ),
         credentials: credentials.clone(),
@@ -310,6 +311,7 @@ fn convert_witnesses(config: &SignerConfig) -> Vec<WitnessAddress> {
     let addresses = config.witnesses.iter().map(|witness| WitnessAddress {
         name: witness.name.as_str().into(),
         address: witness.address.as_str().into(),
+        pin: witness.pin.0,
     });
     addresses.collect()
 }

@@ -60,6 +60,7 @@ fn main() -> Result<()> {
         witnesses: vec![WitnessAddress {
             name: witness.name,
             address: witness_address.to_string().into(),
+            pin: [0; 32],
         }],
     };
     let options = NodeOptions {

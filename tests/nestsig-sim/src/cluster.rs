@@ -195,8 +195,11 @@ impl Cluster {
     }
 
     pub(crate) fn create_signer_settings(&self, name: &str) -> SignerSettings {
-        let witnesses = (self.list_addresses(WITNESS).into_iter())
-            .map(|address| WitnessAddress { name: WITNESS.into(), address: address.into() });
+        let witnesses = (self.list_addresses(WITNESS).into_iter()).map(|address| WitnessAddress {
+            name: WITNESS.into(),
+            address: address.into(),
+            pin: [0; 32],
+        });
         let policy = self.spec.policies.get(name).cloned().unwrap_or_default();
         let approver_timeout =
             self.spec.approver_signers.contains(name).then(|| Duration::from_millis(500));

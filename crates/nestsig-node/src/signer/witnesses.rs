@@ -15,7 +15,9 @@ use nestsig_signer_core::{
 };
 
 use super::Signer;
-use super::settings_record::{ReplicaProcess, Rollback, SettingsDigest};
+use super::settings_record::{
+    ReplicaProcess, Rollback, STOPPED_DIGEST, SettingsDigest, SettingsHistory,
+};
 use super::signing::SigningTask;
 use super::witness_peer::{
     ErasureCause, MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT, ReleasedTasks, WitnessAddress,
@@ -60,7 +62,7 @@ pub(super) struct Witnesses {
     is_probing: bool,
     is_stalled: bool,
     conflict_count: u64,
-    settings_digest: Option<(ReplicaProcess, SettingsDigest)>,
+    settings_history: Option<Arc<SettingsHistory>>,
     restore_count: u64,
     released_tasks: ReleasedTasks,
     outcomes: VecDeque<WitnessOutcome>,
@@ -70,16 +72,25 @@ pub(super) struct Witnesses {
 impl Witnesses {
     /// Dials the new addresses, and ends the incarnations at the witnesses that `addresses` lacks.
     ///
-    /// A witness with a new address keeps its incarnation, as in any reconnection.
+    /// A witness with a new address or pin keeps its incarnation, as in any reconnection.
     pub(super) fn configure(&mut self, mut addresses: Vec<WitnessAddress>) {
-        let mut changed_ids = Vec::from_iter(self.peers.keys().copied());
-        changed_ids.retain(|id| {
-            addresses.extract_if(.., |new| new == self.peers[id].address()).count() == 0
-        });
-        for id in changed_ids {
+        // Witnesses may share a name, so all closer matches are assigned first.
+        let predicates: [fn(&WitnessAddress, &WitnessAddress) -> bool; 4] = [
+            |old, new| old == new,
+            |old, new| old.name == new.name && old.pin == new.pin,
+            |old, new| old.name == new.name && old.address == new.address,
+            |old, new| old.name == new.name,
+        ];
+        let mut matches = BTreeMap::from_iter(self.peers.keys().map(|&id| (id, None)));
+        for is_match in predicates {
+            for (id, new_address) in matches.iter_mut().filter(|(_, new)| new.is_none()) {
+                let old = self.peers[id].address();
+                *new_address = addresses.extract_if(.., |new| is_match(old, new)).next();
+            }
+        }
+        matches.retain(|id, new_address| new_address.as_ref() != Some(self.peers[id].address()));
+        for (id, new_address) in matches {
             self.link_actions.push(Action::Disconnect { peer: id });
-            let name = &self.peers[&id].address().name;
-            let new_address = addresses.extract_if(.., |new| new.name == *name).next();
             if new_address.is_none() {
                 self.erase_nonces(id, ErasureCause::WitnessRemoved);
             }
@@ -94,16 +105,27 @@ impl Witnesses {
         for address in addresses {
             self.dial_peer(WitnessPeer::new(address));
         }
-        self.set_settings_digest(self.settings_digest);
+        self.distribute_history();
     }
 
-    pub(super) fn get_settings_digest(&self) -> Option<(ReplicaProcess, SettingsDigest)> {
-        self.settings_digest
+    /// Only the first call's `process` is used.
+    pub(super) fn set_settings_digest(&mut self, process: ReplicaProcess, digest: SettingsDigest) {
+        let create_history = || Arc::new(SettingsHistory::new(process, digest));
+        Arc::make_mut(self.settings_history.get_or_insert_with(create_history)).set_digest(digest);
+        self.distribute_history();
     }
 
-    pub(super) fn set_settings_digest(&mut self, digest: Option<(ReplicaProcess, SettingsDigest)>) {
-        self.settings_digest = digest;
-        self.peers.values_mut().for_each(|peer| peer.settings.set_digest(digest));
+    pub(super) fn record_shutdown(&mut self) {
+        if let Some(history) = &mut self.settings_history {
+            Arc::make_mut(history).set_digest(STOPPED_DIGEST);
+        }
+        self.distribute_history();
+    }
+
+    fn distribute_history(&mut self) {
+        for peer in self.peers.values_mut() {
+            peer.settings.set_history(self.settings_history.clone());
+        }
     }
 
     pub(super) fn set_restore_count(&mut self, restore_count: u64) {
@@ -295,7 +317,7 @@ impl Witnesses {
 
     /// Inserts `peer` under a new ID, so that no event of a previous link reaches it.
     fn dial_peer(&mut self, peer: WitnessPeer) -> PeerId {
-        let (id, WitnessAddress { name, address }) =
+        let (id, WitnessAddress { name, address, .. }) =
             (PeerId(self.peer_count), peer.address().clone());
         self.peer_count += 1;
         self.peers.insert(id, peer);

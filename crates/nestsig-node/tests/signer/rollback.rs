@@ -98,13 +98,15 @@ fn rollback_is_counted_although_the_original_signed_only_through_another_witness
 
 fn start_with_settings() -> Network {
     let mut network = Network::start_without_witnesses();
-    network.signer.set_settings_digest(ReplicaProcess::new(b"replica", 1000), [1; 32]);
+    network.signer.set_settings_digest(ReplicaProcess::new(b"replica", [1; 8], 1000), [1; 32]);
     (0..2).for_each(|index| network.connect_witness(index));
     network
 }
 
 fn change_settings(network: &mut Network, version: u8) {
-    network.signer.set_settings_digest(ReplicaProcess::new(b"replica", 1000), [version; 32]);
+    network
+        .signer
+        .set_settings_digest(ReplicaProcess::new(b"replica", [1; 8], 1000), [version; 32]);
     network.run_until_idle();
 }
 
@@ -141,7 +143,7 @@ fn restored_signer_freezes_itself_exactly_if_it_may_have_missed_a_change_of_its_
 /// Replaces the signer by a new process of `replica` with the settings `version`, and returns the old one.
 fn restart_signer(network: &mut Network, replica: &[u8], version: u8) -> Signer {
     let mut signer = Network::start_without_witnesses().signer;
-    signer.set_settings_digest(ReplicaProcess::new(replica, 2000), [version; 32]);
+    signer.set_settings_digest(ReplicaProcess::new(replica, [2; 8], 2000), [version; 32]);
     replace_signer(network, signer)
 }
 
@@ -201,6 +203,60 @@ fn two_witness_processes_behind_one_address_freeze_no_signer() {
             assert!(!network.signer.policy().is_frozen, "seed {seed}, step {step}");
         }
     }
+}
+
+#[test]
+fn copy_from_before_the_first_write_learns_of_a_change() {
+    let is_copy_frozen = |run_original: fn(&mut Network), restore_count| {
+        let (mut network, mut copy) = (start_with_settings(), Network::start_without_witnesses());
+        change_settings(&mut copy, 1);
+        run_original(&mut network);
+        copy.signer.set_restore_count(restore_count);
+        replace_signer(&mut network, copy.signer);
+        network.signer.policy().is_frozen
+    };
+    for restore_count in [0, 1] {
+        assert!(!is_copy_frozen(|_| {}, restore_count));
+        assert!(is_copy_frozen(|network| change_settings(network, 2), restore_count));
+    }
+    assert!(is_copy_frozen(|network| _ = restart_signer(network, b"replica", 2), 1));
+    assert!(is_copy_frozen(|network| network.witnesses[0].machine = Witness::new([9; 32]), 1));
+}
+
+#[test]
+fn copy_learns_of_a_return_to_the_settings_that_it_last_recorded() {
+    let [mut network, copy] = [(); 2].map(|()| {
+        let mut network = start_with_settings();
+        (0..2).for_each(|index| network.disconnect_witness(index));
+        change_settings(&mut network, 2);
+        network
+    });
+    (0..2).for_each(|index| network.connect_witness(index));
+    change_settings(&mut network, 1);
+    replace_signer(&mut network, copy.signer);
+    assert!(network.signer.policy().is_frozen);
+}
+
+#[test]
+fn predecessor_with_a_later_clock_freezes_no_signer() {
+    let (mut network, mut signer) =
+        (start_with_settings(), Network::start_without_witnesses().signer);
+    signer.set_settings_digest(ReplicaProcess::new(b"replica", [2; 8], 10), [2; 32]);
+    replace_signer(&mut network, signer);
+    assert!(!network.signer.policy().is_frozen);
+}
+
+#[test]
+fn own_former_settings_at_another_witness_freeze_no_signer() {
+    let mut network = start_with_settings();
+    network.disconnect_witness(0);
+    (2..5).for_each(|version| change_settings(&mut network, version));
+    network.disconnect_witness(1);
+    change_settings(&mut network, 5);
+    network.witnesses[0].machine =
+        std::mem::replace(&mut network.witnesses[1].machine, Witness::new([9; 32]));
+    network.connect_witness(0);
+    assert!(!network.signer.policy().is_frozen);
 }
 
 #[test]

@@ -142,7 +142,8 @@ fn removing_a_witness_loses_only_its_own_reservations() {
     let first = network.commit_nonce(true);
     network.disconnect_witness(0);
     let second = network.commit_nonce(true);
-    network.signer.set_witnesses(vec![WitnessAddress { name: "w1".into(), address: "w1".into() }]);
+    let remaining = WitnessAddress { name: "w1".into(), address: "w1".into(), pin: [0; 32] };
+    network.signer.set_witnesses(vec![remaining]);
     network.run_until_idle();
     let expected = [NonceState::Lost, NonceState::Live].map(Reply::State);
     assert_eq!([first, second].map(|nonce| network.query_nonce(nonce)), expected);

@@ -1,0 +1,115 @@
+"""Fault: a signer's memory and disk are saved while its witnesses are down, or still run 8f30687.
+The witnesses then start on the current release, and record a freeze. The snapshot is restored.
+
+Expected (docs/security.md, Snapshots): the copy freezes itself before a witness that has recorded
+the freeze releases a signature. With `--control`, the witnesses start before the snapshot.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from support.api import can_sign
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.cluster import create_two_signer_cluster
+from support.commands import BINARY, compile_preload, run_setup_command
+from support.concurrency import wait_until
+from support.config import get_config_path
+from support.processes import get_process, read_metric, restart_and_wait, restart_with
+
+WRITE_COUNT = "nestsig_signer_witness_settings_writes_total.*"
+needs_release = pytest.mark.skipif(
+    "NESTSIG_RELEASED_DIR" not in os.environ, reason="needs an earlier release"
+)
+
+
+@pytest.mark.parametrize(
+    ("witness_state", "library", "has_crashed"),
+    [
+        ("down", "memory_snapshot", False),
+        ("down", "memory_snapshot", True),
+        ("down", "machine_snapshot", False),
+        pytest.param("8f30687", "memory_snapshot", False, marks=needs_release),
+    ],
+)
+def test_snapshot_before_first_record_lifts_freeze(witness_state, library, has_crashed):
+    check_freeze_lasts(witness_state, library, has_crashed)
+
+
+@known_issue
+def test_machine_snapshot_before_first_record_lifts_later_process_freeze():
+    """The copy keeps its process ID and clocks, and takes its successor for its predecessor."""
+    check_freeze_lasts("down", "machine_snapshot", has_crashed=True)
+
+
+def check_freeze_lasts(witness_state, library, has_crashed):
+    with create_two_signer_cluster() as cluster:
+        signer, witnesses = get_process(cluster, "a"), cluster.find_processes("witness")
+        pid_path = Path(cluster.directory.name) / "snapshot.pid"
+        marker_path = get_config_path(signer).with_name("frozen")
+
+        def wait_for_writes(count_per_witness):
+            expected = count_per_witness * len(witnesses)
+            require(
+                wait_until(lambda: read_metric(signer, WRITE_COUNT) >= expected, 15),
+                f"the witnesses have not recorded {expected} settings",
+            )
+
+        def is_serving_metrics():
+            try:
+                return read_metric(signer, "nestsig_signer_witness_connected") >= 0
+            except OSError:
+                return False
+
+        def start_current_witnesses():
+            for witness in witnesses:
+                if witness["pid"]:
+                    cluster.kill_process(witness)
+                witness["command"][0] = BINARY
+                cluster.restart_process(witness)
+            cluster.wait_until_signing("t", 20)
+            wait_for_writes(1)
+
+        for witness in witnesses:
+            if witness_state == "down":
+                cluster.kill_process(witness)
+            else:
+                witness["command"][0] = Path(os.environ["NESTSIG_RELEASED_DIR"]) / "nestsig-8f30687"
+                restart_and_wait(cluster, witness)
+        environment = {
+            "LD_PRELOAD": str(compile_preload(library)),
+            "WORKLOAD_SNAPSHOT_PID": str(pid_path),
+        }
+        restart_with(cluster, signer, subprocess.DEVNULL, environment=environment)
+        require(wait_until(is_serving_metrics, 15), "the signer does not start")
+        if witness_state != "down":
+            cluster.wait_until_signing("t", 20)
+        if IS_CONTROL:
+            start_current_witnesses()
+        os.kill(signer["pid"], signal.SIGRTMIN + 1)
+        require(
+            wait_until(lambda: pid_path.exists() and pid_path.stat().st_size, 10),
+            "no snapshot was taken",
+        )
+        # The control's snapshot has links to the witnesses, which a restart closes.
+        if has_crashed or not IS_CONTROL:
+            start_current_witnesses()
+        if has_crashed:
+            restart_and_wait(cluster, signer)
+            wait_for_writes(1)
+        run_setup_command("freeze", "--config", get_config_path(signer))
+        wait_for_writes(2)
+
+        cluster.kill_process(signer)
+        marker_path.unlink()
+        signer["pid"] = int.from_bytes(pid_path.read_bytes(), sys.byteorder)
+        os.kill(signer["pid"], signal.SIGRTMIN + 2)
+        require(
+            wait_until(lambda: marker_path.exists() or can_sign(cluster, 1), 20),
+            "the copy neither signs nor freezes itself",
+        )
+        check_promise(marker_path.exists(), "the frozen signer signs again")
