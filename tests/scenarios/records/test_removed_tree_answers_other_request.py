@@ -27,7 +27,7 @@ def test_removed_tree_answers_other_request(has_history):
             text = re.sub(r"(?m)^old = .*\n", "", get_config_path(coordinator).read_text())
             require(reload_config(coordinator, text), "the reload failed")
         if not has_history:
-            get_config_path(coordinator).with_name("store.bookmark.trees").unlink()
+            get_config_path(coordinator).with_name("trees.store.bookmark").unlink()
         restart_and_wait(cluster, coordinator)
 
         other_key = cluster.compute_public_key("old", 2).hex()
