@@ -13,7 +13,7 @@ no line.
 not survive a restart, and no other file is writable in that state.
 
 **Cost** While both files fail, lookups and repeats on that coordinator answer `outcome_unknown`, so its channels close through another one. On a
-full disk that starts after about 12,000 results, which fill the spool's reserved space.
+full disk that starts after about 12,000 [distinct](bug-full-disk-exhausts-audit-spool.md) results, which fill the spool's reserved space.
 
 **Tests** The scenario, and `client_access::signature_is_withheld_while_neither_the_log_nor_its_spool_accepts_its_line`. Both expected the lookup to succeed,
 and now expect it to succeed once the log works.

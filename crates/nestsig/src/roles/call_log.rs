@@ -3,9 +3,10 @@
 //! A session's result is returned once its line is durable, in the log or else in the [`AuditSpool`].
 //! Lines stay queued until the log has them, and a new process first queues those of the spool.
 //!
-//! If neither file accepts a line in time, the result is withheld.
+//! If neither file accepts a line in time, the result is withheld. While the log fails and the queue exceeds half of
+//! the spool's capacity, an identical call's durable line suffices, so that polling cannot fill the spool.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,8 +39,14 @@ struct Queue {
     /// The lines that the log lacks, each with whether it was passed to the spool.
     lines: VecDeque<(Line, bool)>,
     first_index: usize,
+    /// The total length of `lines`.
+    byte_count: usize,
+    /// In bytes, as of the start of the log's latest failure.
+    spool_capacity: Option<u64>,
     /// The highest index that was passed to the spool, until the log has that line.
     last_spooled_index: Option<usize>,
+    /// The JSON, without a time, of the entries of the results that were returned since the log began to fail.
+    durable_entries: HashSet<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -53,6 +60,7 @@ impl CallLog {
         let (spool, lines) = AuditSpool::open(spool_path)?;
         let queue = Mutex::new(Queue {
             last_spooled_index: lines.len().checked_sub(1),
+            byte_count: lines.iter().map(|line| line.len()).sum(),
             lines: lines.into_iter().map(|line| (line, true)).collect(),
             ..Queue::default()
         });
@@ -65,11 +73,23 @@ impl CallLog {
     pub(super) fn create_sink(self: Arc<Self>) -> AuditSink {
         let runtime = tokio::runtime::Handle::current();
         Box::new(move |entry, result| {
-            let index = self.queue_entry(entry, result.is_some());
+            let needs_key = result.is_some() && self.is_failing();
+            let key = needs_key.then(|| serde_json::to_vec(entry).ok()).flatten();
+            let is_duplicate =
+                key.as_ref().is_some_and(|key| self.queue.lock().can_skip_spool(key));
+            let index = self.queue_entry(entry, result.is_some() && !is_duplicate);
             let Some(HeldResult { deadline, finish_call }) = result else { return };
-            let Some(index) = index else { return finish_call(false) };
+            let Some(index) = index.filter(|_| !is_duplicate) else {
+                return finish_call(is_duplicate);
+            };
             let call_log = self.clone();
-            runtime.spawn(async move { finish_call(call_log.persist_line(index, deadline).await) });
+            runtime.spawn(async move {
+                let is_durable = call_log.persist_line(index, deadline).await;
+                if let Some(key) = key.filter(|_| is_durable) {
+                    call_log.queue.lock().durable_entries.insert(key);
+                }
+                finish_call(is_durable);
+            });
         })
     }
 
@@ -91,8 +111,8 @@ impl CallLog {
         let _ = timeout(MAX_WRITE_DURATION, spool_first_lines).await;
     }
 
-    /// Returns the index of the entry's line, or `None` if the queue is full. Other answers, such as
-    /// rejections, cannot take the space of results.
+    /// Returns the index of the entry's line, or `None` if the queue is full. Other lines, such as
+    /// those of rejections, cannot take the space of lines that a result waits for.
     fn queue_entry(&self, entry: &AuditEntry, has_result: bool) -> Option<usize> {
         let (line, mut queue) = (encode_line(entry), self.queue.lock());
         let max_line_count = MAX_QUEUED_ENTRIES * if has_result { 2 } else { 1 };
@@ -101,6 +121,7 @@ impl CallLog {
             return None;
         };
         let index = queue.get_end_index();
+        queue.byte_count += line.len();
         queue.lines.push_back((line, false));
         self.line_notify.notify_one();
         Some(index)
@@ -165,26 +186,39 @@ impl CallLog {
             } else if self.write_lines(lines).await {
                 self.remove_lines(line_count);
             } else {
-                self.progress.send_modify(|progress| progress.is_failing = true);
+                self.mark_failing();
                 sleep(RETRY_INTERVAL).await;
             }
         }
     }
 
-    async fn write_lines(&self, lines: Vec<Line>) -> bool {
+    async fn write_lines(self: &Arc<Self>, lines: Vec<Line>) -> bool {
         let mut write = std::pin::pin!(self.log.append_lines(lines));
         if let Ok(is_written) = timeout(MAX_WRITE_DURATION, &mut write).await {
             return is_written;
         }
         tracing::error!("a write to the audit log exceeds {MAX_WRITE_DURATION:?}");
-        self.progress.send_modify(|progress| progress.is_failing = true);
+        self.mark_failing();
         write.await
+    }
+
+    fn mark_failing(self: &Arc<Self>) {
+        if !self.is_failing() {
+            let call_log = self.clone();
+            tokio::spawn(async move {
+                let capacity = call_log.spool.measure_capacity().await;
+                call_log.queue.lock().spool_capacity = Some(capacity);
+            });
+        }
+        self.progress.send_modify(|progress| progress.is_failing = true);
     }
 
     fn remove_lines(&self, line_count: usize) {
         let mut queue = self.queue.lock();
-        queue.lines.drain(..line_count);
+        let byte_count: usize = queue.lines.drain(..line_count).map(|(line, _)| line.len()).sum();
+        queue.byte_count -= byte_count;
         queue.first_index += line_count;
+        queue.durable_entries = HashSet::new();
         let written_count = queue.first_index;
         if let Some(index) = queue.last_spooled_index {
             self.spool.remove_lines(written_count);
@@ -196,6 +230,13 @@ impl CallLog {
 }
 
 impl Queue {
+    /// Returns whether space is short, and the entry with the JSON `key` already has a durable line.
+    fn can_skip_spool(&self, key: &[u8]) -> bool {
+        let is_half_full = self.lines.len() >= MAX_QUEUED_ENTRIES
+            || self.spool_capacity.is_some_and(|capacity| self.byte_count as u64 > capacity / 2);
+        is_half_full && self.durable_entries.contains(key)
+    }
+
     fn get_end_index(&self) -> usize {
         self.first_index + self.lines.len()
     }
