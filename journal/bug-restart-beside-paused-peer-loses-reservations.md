@@ -10,7 +10,7 @@
 
 **Fix** The store reports whether a coordinator that it counts has sent no status for 1 s: a member of a replicated store, or the holder of an advisory lock in
 PostgreSQL. Such a peer may have any replica. A coordinator then concludes a loss only for an issuer that it has met itself, at an address that it still has. A peer of 8f30687 has the same effect.
-Nonces of replicas without tags name no issuer, so there the coordinator must have had all of its peers' replicas when the silence began, and have removed none.
+Nonces of replicas without tags name no issuer, so [they stay `unknown`](bug-replica-added-beside-device-loses-reservations.md).
 
 Rejected: waiting 10 s after a start, which a longer pause defeats; and requiring every peer for every loss, with which one dead member hides every reboot.
 

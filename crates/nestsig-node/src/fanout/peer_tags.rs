@@ -7,7 +7,7 @@
 //!
 //! A *silent* peer is one that the store counts, but that sends no status. It may have any replica, so only an
 //! issuer that has answered at an address that this node still has is then known to be gone. Nonces name no issuer
-//! without tags. Those count if this node had every peer's replicas when the silence began, and has removed none.
+//! without tags, so those stay unknown.
 
 use std::time::{Duration, Instant};
 
@@ -31,7 +31,8 @@ pub(super) struct PeerTags {
     arrival_times: Vec<Instant>,
     /// The tags that only expired lists have had, each with the latest arrival of such a list.
     expired_tags: FxHashMap<ReplicaTag, Instant>,
-    /// Those of `expired_tags` that this node had no address for at their expiry.
+    /// Those of `expired_tags` that this node had no address for at their expiry. A wildcard is none of them: a
+    /// replica that has issued a nonce has answered, and no later list would withdraw the wildcard.
     lacked_tags: FxHashSet<ReplicaTag>,
     has_silent_peer: bool,
     /// Whether this node had every replica of its peers when last none of them was silent, and still has them.
@@ -82,9 +83,10 @@ impl ReplicaSet {
     ) {
         let mut lacked_tags = std::mem::take(&mut self.peer_tags.lacked_tags);
         if lists.len() < self.peer_tags.lists.len() && !self.has_listed_replicas() {
-            let own_tags = FxHashSet::from_iter(self.list_all_tags());
+            let wildcards = (0..self.count_children()).map(|id| self.compute_wildcard(ChildId(id)));
+            let ignored_tags = FxHashSet::from_iter(wildcards.chain(self.list_all_tags()));
             for (list, time) in self.peer_tags.lists.iter().zip(&self.peer_tags.arrival_times) {
-                let other_tags = list.difference(&own_tags);
+                let other_tags = list.difference(&ignored_tags);
                 lacked_tags.extend(other_tags.filter(|tag| !self.had_address_at(**tag, *time)));
             }
         }
@@ -126,16 +128,11 @@ impl ReplicaSet {
         let PeerTags { lists, expired_tags, is_complete, .. } = &self.peer_tags;
         // A peer of 8f30687 lists no tags.
         let lacks_list = self.peer_tags.has_silent_peer || lists.iter().any(FxHashSet::is_empty);
-        let is_identified = || {
-            self.has_address_of(tag)
-                || self.peer_tags.had_replicas_of_peers
-                    && self.digest_untagged_replicas(child_id).is_some()
-        };
         !self.has_peers
             || *is_complete
                 && lists.iter().all(excludes_issuer)
                 && expired_tags.get(&tag).is_none_or(|time| self.had_address_at(tag, *time))
-                && (!lacks_list || is_identified())
+                && (!lacks_list || self.has_address_of(tag))
     }
 
     /// Returns whether this node has every replica that a peer coordinator lists, or listed before it stopped.
@@ -213,11 +210,30 @@ mod tests {
     use super::*;
     use crate::fanout::ChildConfig;
 
+    fn create_config(addresses: Vec<String>) -> ChildConfig {
+        let key = nestsig_musig::SecretKey::from_bytes(&[1; 32]).unwrap().public_key();
+        let heartbeat_timeout = Duration::from_secs(1);
+        ChildConfig { name: "child".into(), key, addresses, heartbeat_timeout }
+    }
+
+    #[test]
+    fn expired_list_blocks_checkpoints_with_an_issuer_but_not_with_a_wildcard() {
+        for is_wildcard in [true, false] {
+            let (now, mut replicas) = (Instant::now(), ReplicaSet::default());
+            // Without addresses, this node lists no wildcard itself.
+            let config = create_config(Vec::new());
+            let child_id = replicas.configure_children([(&config, Vec::new())].into_iter())[0];
+            let tag = if is_wildcard { replicas.compute_wildcard(child_id) } else { [1; _] };
+            replicas.set_tags_of_peers(now, vec![(now, FxHashSet::from_iter([tag]))], false);
+            assert!(!replicas.has_replicas_of_peers());
+            replicas.set_tags_of_peers(now, Vec::new(), false);
+            assert_eq!(replicas.has_replicas_of_peers(), is_wildcard);
+        }
+    }
+
     #[test]
     fn silent_peer_or_one_without_tags_is_no_evidence_about_an_issuer_that_was_never_met() {
-        let key = nestsig_musig::SecretKey::from_bytes(&[1; 32]).unwrap().public_key();
-        let (addresses, heartbeat_timeout) = (vec!["address".into()], Duration::from_secs(1));
-        let config = ChildConfig { name: "child".into(), key, addresses, heartbeat_timeout };
+        let config = create_config(vec!["address".into()]);
         for (tags, has_silent_peer, expected) in
             [(&[[1; _]][..], false, true), (&[[1; _]], true, false), (&[], false, false)]
         {
