@@ -5,7 +5,8 @@
 //!
 //! A request may wait for another signer for seconds after its booking. Bookings therefore leave the backlog at
 //! the limit's rate, which admits such requests at that rate. At most [`BOOKING_LIFETIME`] of it is then booked
-//! beyond the backlog, since a coordinator repeats a check that took longer.
+//! beyond the backlog, since a coordinator repeats a check that took longer. A repeated check therefore keeps
+//! only a booking that is still in the backlog, and otherwise needs a new one.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -26,9 +27,17 @@ const POOLED_DEMAND_LIFETIME: Duration = Duration::from_secs(2);
 /// Paced bookings may be this early.
 const PACING_TOLERANCE: Duration = Duration::from_millis(500);
 
+#[derive(Clone, Copy)]
+struct Booking {
+    tree_key: KeyBytes,
+    /// When it leaves the backlog.
+    drained_at: Instant,
+    expires_at: Instant,
+}
+
 #[derive(Default)]
 pub(super) struct Bookings {
-    bookings: BTreeMap<NonceId, (Instant, KeyBytes)>,
+    bookings: BTreeMap<NonceId, Booking>,
     expiries: Timers<NonceId>,
     tree_counts: BTreeMap<KeyBytes, usize>,
     /// When the limit would have signed every booked request, had each arrived at once.
@@ -49,7 +58,11 @@ impl Bookings {
         while let Some(expired_id) = self.expiries.pop_expired(now) {
             self.remove_booking(&expired_id);
         }
-        if self.bookings.contains_key(&nonce_id) {
+        let expires_at = now + BOOKING_LIFETIME;
+        let booking = self.bookings.get(&nonce_id).copied();
+        self.remove_booking(&nonce_id);
+        if let Some(booking) = booking.filter(|booking| now < booking.drained_at) {
+            self.insert_booking(nonce_id, Booking { expires_at, ..booking });
             return true;
         }
         let tree_count = self.tree_counts.get(&tree_key).copied().unwrap_or_default();
@@ -70,10 +83,9 @@ impl Bookings {
             }
             self.next_paced_at = Some(paced_at + 2 * backlog.interval);
         }
-        self.drained_at = Some(now + total_time + backlog.interval);
-        self.bookings.insert(nonce_id, (now + BOOKING_LIFETIME, tree_key));
-        self.expiries.insert(now + BOOKING_LIFETIME, nonce_id);
-        self.tree_counts.insert(tree_key, tree_count + 1);
+        let drained_at = now + total_time + backlog.interval;
+        self.drained_at = Some(drained_at);
+        self.insert_booking(nonce_id, Booking { tree_key, drained_at, expires_at });
         true
     }
 
@@ -82,11 +94,19 @@ impl Bookings {
     }
 
     pub(super) fn remove_booking(&mut self, nonce_id: &NonceId) {
-        let Some((expires_at, tree_key)) = self.bookings.remove(nonce_id) else { return };
+        let Some(Booking { tree_key, expires_at, .. }) = self.bookings.remove(nonce_id) else {
+            return;
+        };
         self.expiries.remove(expires_at, *nonce_id);
         match self.tree_counts.get_mut(&tree_key) {
             Some(count @ 2..) => *count -= 1,
             _ => _ = self.tree_counts.remove(&tree_key),
         }
+    }
+
+    fn insert_booking(&mut self, nonce_id: NonceId, booking: Booking) {
+        self.bookings.insert(nonce_id, booking);
+        self.expiries.insert(booking.expires_at, nonce_id);
+        *self.tree_counts.entry(booking.tree_key).or_default() += 1;
     }
 }

@@ -178,6 +178,20 @@ fn requests_that_wait_for_another_signer_are_booked_at_the_rate_limit() {
 }
 
 #[test]
+fn repeated_check_needs_a_new_booking_once_its_own_has_left_the_backlog() {
+    let mut network = start_with_policy(None, 2);
+    let [earlier, later] =
+        [(); 2].map(|()| [(); 4].map(|()| create_reserved_request(&mut network)));
+    assert!(earlier.iter().all(|request| run_check(&mut network, request) == Some(LIVE)));
+    network.advance_clock(Duration::from_secs(3));
+    assert!(later.iter().all(|request| run_check(&mut network, request) == Some(LIVE)));
+    assert_eq!(run_check(&mut network, &earlier[0]), Some(RATE_LIMITED));
+    assert_eq!(run_check(&mut network, &later[0]), Some(LIVE));
+    network.advance_clock(Duration::from_millis(500));
+    assert_eq!(run_check(&mut network, &earlier[0]), Some(LIVE));
+}
+
+#[test]
 fn checks_reach_the_approver_at_the_rate_limit() {
     let mut network = start_with_policy(Some(APPROVER_TIMEOUT), 2);
     let requests = [(); 3].map(|()| create_reserved_request(&mut network));
