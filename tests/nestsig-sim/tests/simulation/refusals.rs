@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::DEFAULT_TIMEOUT;
-use nestsig_sim::{CallEntry, ClusterSpec, Simulation};
+use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT};
+use nestsig_sim::{CallEntry, Capacity, ClusterSpec, Simulation};
 
 use crate::reservations::{create_reservation_call, reserve_nonce};
 use crate::support::*;
@@ -44,6 +44,28 @@ fn every_reservation_of_a_burst_beyond_the_quota_is_refused() {
             assert_eq!(simulation.read_metric(name, "requests_dropped_total"), 0);
         }
     }
+}
+
+/// Each signer has a core of its own, and seals 2,000 reports per second. The flood needs 3,000.
+#[test]
+fn flood_of_refused_reservations_does_not_delay_sessions() {
+    let simulation = &mut start_full_cluster(create_spec());
+    simulation.set_cluster_capacity(Capacity::from_rate(1000, 1));
+    let (stride, mut call_count) = (31, 0);
+    let calls = simulation.run_load(50 * stride as u32, Duration::from_secs(3), |simulation| {
+        let call = match call_count % stride {
+            0 => Call::Sign(simulation.create_sign_call("custody")),
+            _ => create_reservation_call(&format!("n{call_count}")),
+        };
+        simulation.submit_call(call, DEFAULT_TIMEOUT);
+        call_count += 1;
+    });
+    let sessions = Vec::from_iter(simulation.wait_for_calls(calls).into_iter().step_by(stride));
+    assert_answers(&sessions, &["ok"], ());
+    let mut latencies = Vec::from_iter(sessions.iter().map(|entry| entry.latency));
+    latencies.sort_unstable();
+    let median = latencies[latencies.len() / 2];
+    assert!(median < Duration::from_millis(50), "the sessions' median latency is {median:?}");
 }
 
 #[test]
