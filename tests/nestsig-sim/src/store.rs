@@ -51,6 +51,8 @@ pub(crate) struct StoreModel {
     /// Each value that a key has held, with the time at which it became durable.
     versions: BTreeMap<Bytes, Vec<(Duration, Bytes)>>,
     fault: Option<StoreFault>,
+    /// The additional time of each write and linearizable read.
+    latency: Duration,
     /// The operations that wait for the end of an outage.
     stalled_operations: Vec<(ProcessId, u64, StoreOperation)>,
     term: u64,
@@ -124,6 +126,11 @@ impl Simulation {
         }
     }
 
+    /// Adds `latency` to each write and linearizable read, like the round trip to a child that confirms a bookmark.
+    pub fn set_store_latency(&mut self, latency: Duration) {
+        self.store.latency = latency;
+    }
+
     pub(crate) fn start_store_operation(
         &mut self,
         id: ProcessId,
@@ -144,6 +151,7 @@ impl Simulation {
             return self.store.stalled_operations.push((id, serial_number, operation));
         }
         let delay = self.store.election_ends_at.saturating_sub(self.now)
+            + self.store.latency
             + self.draw_store_delay(self.timing.sync);
         if self.options.planted_bug == Some(PlantedBug::ReplyBeforeSync) {
             let values = self.store.apply_operation(self.now + delay, &operation);

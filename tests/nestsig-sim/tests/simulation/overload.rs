@@ -158,6 +158,52 @@ fn overload_with_reserved_nonces_loses_none() {
     }
 }
 
+/// Submits sessions with reserved nonces for 10 s, while the store and `desk` are `round_trip_ms` away.
+fn run_distant_claims(
+    round_trip_ms: u64,
+    rate_per_s: u32,
+    capacity_per_s: Option<u32>,
+) -> Vec<CallEntry> {
+    let mut spec = create_distant_spec(round_trip_ms, false);
+    spec.limits.max_reserved_nonces = 4096;
+    let simulation = &mut start_simulation(spec);
+    let mut nonce_ids = Vec::new();
+    let reservations = simulation.run_load(rate_per_s, Duration::from_secs(12), |simulation| {
+        let nonce_id = format!("n{}", nonce_ids.len());
+        nonce_ids.push(nonce_id.clone());
+        let call = Call::ReserveNonce { nonce_id, tree: "custody".into(), channel: 0 };
+        simulation.submit_call(call, DEFAULT_TIMEOUT);
+    });
+    simulation.check_success(reservations);
+    simulation.set_store_latency(Duration::from_millis(round_trip_ms));
+    if let Some(capacity_per_s) = capacity_per_s {
+        let signing_time = Duration::from_secs(1) / capacity_per_s;
+        simulation.inject_fault("team-1", 0, Fault::SerialSigning(signing_time));
+    }
+    let calls = simulation.run_load(rate_per_s, Duration::from_secs(10), |simulation| {
+        let nonce_id = nonce_ids.pop().expect("a reservation is left");
+        let call = simulation.create_counterparty_call("custody", 0, Some(&nonce_id));
+        simulation.submit_call(Call::Sign(call), DEFAULT_TIMEOUT);
+    });
+    simulation.wait_for_calls(calls)
+}
+
+#[test]
+fn slow_claims_do_not_shrink_the_windows_of_an_idle_tree() {
+    for case @ (round_trip_ms, rate_per_s) in [(150, 60), (200, 60), (200, 150)] {
+        let entries = run_distant_claims(round_trip_ms, rate_per_s, None);
+        // The first half lets the windows adapt.
+        assert_answers(&entries[entries.len() / 2..], &["ok"], case);
+    }
+}
+
+#[test]
+fn slow_claims_do_not_hide_an_overload() {
+    let entries = run_distant_claims(100, 200, Some(50));
+    assert_none_failed(&entries, 450);
+    assert_answers(&entries[entries.len() / 2..], &["ok", "overloaded"], ());
+}
+
 #[test]
 fn paused_coordinator_fails_no_session() {
     for pause_ms in [1200, 1950, 5000] {
