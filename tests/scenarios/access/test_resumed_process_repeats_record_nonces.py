@@ -2,7 +2,8 @@
 connections, with sequence numbers, and so nonces, that its original has used.
 
 A pause in which the clocks advance by over 60 s stands in for the snapshot, since the process
-cannot tell them apart. The test holds a parent's link to the signer open meanwhile.
+cannot tell them apart. The test holds a parent's link to the signer open meanwhile. A snapshot
+that resumes sooner is a known issue.
 
 Expected: the signer sends nothing more on that connection, and signs again over a new one. With
 `--control` it is not paused, and keeps sending.
@@ -17,8 +18,10 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, require
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload
 from support.config import get_listen_address
@@ -51,14 +54,15 @@ def open_parent_link(cluster, signer):
     )
 
 
-def test_resumed_process_repeats_record_nonces():
+@pytest.mark.parametrize("jump_s", [60, pytest.param(0, marks=known_issue)])
+def test_resumed_process_repeats_record_nonces(jump_s):
     with create_two_signer_cluster() as cluster:
         signer = get_process(cluster, "a")
         jump_file = Path(cluster.directory.name) / "jump"
         environment = {
             "LD_PRELOAD": str(compile_preload("clock_jump")),
             "CLOCK_JUMP_FILE": str(jump_file),
-            "CLOCK_JUMP_S": "60",
+            "CLOCK_JUMP_S": str(jump_s),
             "CLOCK_JUMP_IS_SUSPENSION": "1",
         }
         restart_with(cluster, signer, subprocess.DEVNULL, environment=environment)

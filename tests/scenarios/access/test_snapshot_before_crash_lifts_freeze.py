@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from support.api import can_sign
+from support.api import can_sign, is_signed
 from support.assertions import IS_CONTROL, check_promise, known_issue, require
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload, run_setup_command
@@ -83,7 +83,7 @@ class Snapshot:
     def check_restriction_lasts(self):
         self.cluster.kill_process(self.signer)
         self.restore_signer()
-        check_promise(not can_sign(self.cluster, 6), "the restricted signer signs again")
+        check_promise(not can_sign(self.cluster, 12), "the restricted signer signs again")
         check_promise(IS_CONTROL or wait_until(self.is_frozen, 15), "the copy is not frozen")
         self.config_path.with_name("frozen").unlink(missing_ok=True)
         require(reload_config(self.signer, self.files[self.config_path]), "the reload failed")
@@ -100,6 +100,7 @@ def test_snapshot_before_crash_lifts_freeze(restriction):
             snapshot.freeze_signer()
         else:
             set_policy(snapshot.signer, 'kind = "rules"\ntrees = []')
+        require(not is_signed(cluster), "the restriction has no effect")
         snapshot.wait_for_writes(2)
         snapshot.check_restriction_lasts()
 

@@ -26,7 +26,7 @@ def test_nonce_watch_reports_consumed_nonce_as_lost(is_watched_early):
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         if not IS_CONTROL:
-            set_store_options(coordinator, retention_s=12)
+            set_store_options(coordinator, retention_s=25)
         append_text(get_config_path(coordinator), '\n[audit_log]\nfile = "audit.jsonl"\n')
         restart_and_wait(cluster, coordinator)
         cluster.wait_until_signing("t")
@@ -54,10 +54,9 @@ def test_nonce_watch_reports_consumed_nonce_as_lost(is_watched_early):
         require("signature" in answer, f"the session was not signed: {answer}")
         if is_watched_early:
             wait_for_queries(4)
-            if get_state() != "consumed":
-                pytest.skip("retention deleted the reservation before the command could read it")
+            require(get_state() == "consumed", "the reservation expired before it was queried")
         expected_state = "consumed" if IS_CONTROL else "expired"
-        require(wait_until(lambda: get_state() == expected_state, 30), f"it is {get_state()}")
+        require(wait_until(lambda: get_state() == expected_state, 60), f"it is {get_state()}")
         if not is_watched_early:
             watch = cluster.spawn(command, subprocess.PIPE)
         restart_and_wait(cluster, cluster.find_processes("signer", "a")[0])

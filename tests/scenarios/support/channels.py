@@ -30,11 +30,14 @@ def complete_session(cluster, session_id, body, coordinator=0):
     """Repeat a counterparty session until its answer is final, for up to 30 s. Return the last."""
     path = f"/v1/counterparty-sessions/{session_id}"
 
-    def send_session():
-        return send_long_request(cluster, "PUT", path, body, coordinator)
+    answers = []
 
-    wait_until(lambda: get_error_code(send_session()) not in ("outcome_unknown", "overloaded"), 30)
-    return send_session()
+    def has_final_answer():
+        answers.append(send_long_request(cluster, "PUT", path, body, coordinator))
+        return get_error_code(answers[-1]) not in ("outcome_unknown", "overloaded")
+
+    wait_until(has_final_answer, 30)
+    return answers[-1]
 
 
 def count_states(cluster, nonce_ids, coordinator=0):

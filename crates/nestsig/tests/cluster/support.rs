@@ -67,11 +67,15 @@ pub(crate) async fn sign_expecting_failure(client: &Client, tree: &str) -> Error
     if error.code() != ErrorCode::OutcomeUnknown || !has_verdict {
         return error;
     }
-    wait_for_value("the verdict is recorded", async || {
+    let recorded = wait_for_value("the verdict is recorded", async || {
         let error = client.get_session(&request.session_id).await.unwrap_err();
         (error.code() == ErrorCode::Failed).then_some(error)
     })
-    .await
+    .await;
+    let list_paths =
+        |error: &Error| Vec::from_iter(error.culprits.iter().map(|culprit| culprit.path.clone()));
+    assert_eq!(list_paths(&recorded), list_paths(&error));
+    recorded
 }
 
 /// Asserts that `error` is a recorded failure with one culprit.

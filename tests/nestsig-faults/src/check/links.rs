@@ -52,8 +52,9 @@ pub(super) struct ProcessState {
     used_nonces: HashMap<u128, Option<[u8; 32]>>,
     /// The nonces that a takeover's check has named, so that their kept reply may be sent again.
     taken_over_nonce_ids: HashSet<u128>,
-    /// By link and request ID, the nonce of each unanswered request that may get a partial signature.
-    pending_requests: HashMap<(u64, u64), u128>,
+    /// By link and request ID, the nonce of each unanswered request that may get a partial signature, and
+    /// whether that request was the first to name it.
+    pending_requests: HashMap<(u64, u64), (u128, bool)>,
     /// The digest of the partial signature or nonce that answered each link and request ID.
     replies: HashMap<(u64, u64), [u8; 32]>,
     /// The unanswered `Repeat` records for each link and request ID.
@@ -112,7 +113,9 @@ impl NodeState {
                         process.used_nonces.insert(nonce_id, None);
                     }
                     if is_first_use || process.taken_over_nonce_ids.contains(&nonce_id) {
-                        process.pending_requests.insert((link, header.get_u64()), nonce_id);
+                        process
+                            .pending_requests
+                            .insert((link, header.get_u64()), (nonce_id, is_first_use));
                     }
                     0
                 }
@@ -187,10 +190,17 @@ impl NodeState {
                         self.report.add_violation(Check::NonceReuse, description);
                     }
                 }
-                ChildRecordType::PartialSignature | ChildRecordType::Failure => {
-                    let nonce_id = process.pending_requests.remove(&(link, request_id));
-                    if record_type == ChildRecordType::PartialSignature
-                        && !nonce_id.is_some_and(|id| process.record_signature(id, fields))
+                ChildRecordType::Failure => {
+                    if let Some((nonce_id, true)) =
+                        process.pending_requests.remove(&(link, request_id))
+                    {
+                        process.used_nonces.remove(&nonce_id);
+                    }
+                }
+                ChildRecordType::PartialSignature => {
+                    let request = process.pending_requests.remove(&(link, request_id));
+                    if !request
+                        .is_some_and(|(nonce_id, _)| process.record_signature(nonce_id, fields))
                     {
                         let description = format!(
                             "request {request_id} on link {link} was signed with a used or unknown nonce"

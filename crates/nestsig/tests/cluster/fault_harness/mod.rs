@@ -41,6 +41,7 @@ async fn check_run_with_faults(arguments: &str) -> Report {
     let report =
         run_harness(TempDir::new().unwrap().path(), arguments, CancellationToken::new()).await;
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    assert!(!report.starved.contains_key(&Check::Reservation), "{:#?}", report.starved);
     assert!(report.signed_counts["main"] > 100 && !report.fault_counts.is_empty(), "{report:#?}");
     report
 }
@@ -75,12 +76,12 @@ async fn run_with_paused_witnesses_loses_no_reservation() {
 async fn run_with_channel_updates_violates_no_promise() {
     let mut counts = ["reserve ok", "sign_counterparty ok", "sign_reserved ok", "erase ok"]
         .map(|name| (name, 0));
-    // On a starved machine, a holder restarts before most updates end. Further runs then add to the counts.
+    // On a starved machine, a holder restarts before most updates end. Every run is checked, and one must reach the counts.
     for _ in 0..MAX_STARVED_RUN_COUNT {
         let report =
             check_run_with_faults(&format!("{WITH_FAULTS} --replicas --channel-updates")).await;
         for (name, count) in &mut counts {
-            *count += report.call_counts.get(*name).unwrap_or(&0);
+            *count = *report.call_counts.get(*name).unwrap_or(&0);
         }
         if counts.iter().all(|(_, count)| *count > 100) {
             return;

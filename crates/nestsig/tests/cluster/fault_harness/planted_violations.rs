@@ -334,11 +334,12 @@ fn plant_capture_violations(options: &CheckOptions) {
         });
         assert_eq!(check_entries(&path, &[&entries[..], &exchange].concat()), expected);
     }
-    // So does a takeover's check, but no other check.
-    for (attempt_prefix, signature_byte, expected) in [
-        (b"take", 1, &[][..]),
-        (b"take", 2, &[Check::NonceReuse]),
-        (b"rest", 1, &[Check::NonceReuse]),
+    // So does a takeover's check, but no other check, and not after a failure.
+    for (attempt_prefix, has_failed, signature_byte, expected) in [
+        (b"take", false, 1, &[][..]),
+        (b"take", false, 2, &[Check::NonceReuse]),
+        (b"take", true, 1, &[Check::NonceReuse]),
+        (b"rest", false, 1, &[Check::NonceReuse]),
     ] {
         let encode_request = |record_type: u8, id_byte: u8| {
             let header = [&[id_byte; 12][..], attempt_prefix, &[0; 45]].concat();
@@ -350,7 +351,10 @@ fn plant_capture_violations(options: &CheckOptions) {
         let exchange = [
             (CaptureKind::Released, [&[2][..], &[7; 184]].concat()),
             encode_request(4, 1),
-            encode_reply(1, 1),
+            match has_failed {
+                true => (CaptureKind::Released, [&[5][..], &[1; 921]].concat()),
+                false => encode_reply(1, 1),
+            },
             encode_request(13, 2),
             encode_request(4, 3),
             encode_reply(3, signature_byte),
