@@ -59,3 +59,13 @@ Not measured: held rates, a synchronous standby, audit logs, approvers and the w
 | PostgreSQL, channel updates | 74 (73 to 82) | 146 (146 to 214) | 4.41; 5.00 |
 
 The slowest session took 880 ms.
+
+Held rates of the same two commits, with delayed replies and without IFMA, in sessions/s. Each cell has three alternating searches with runs of 3 s. The first pair had up to 11% steal time, and the others at most 2%.
+
+| Scenario | Before | After |
+|---|---|---|
+| `held-rate-slow` | 9,305; 11,631; 11,631 | 9,839; 11,000; 11,000 |
+| `replicated-held-rate-slow` | 6,620; 9,783; 10,344 | 6,620; 8,275; 9,252 |
+| `channel-held-rate` | 3,578; 5,000; 4,472 | 3,578; 3,783; 3,783 |
+
+A held rate needs a p99 within 100 ms. At 4,000 sessions/s, channel updates now exceed that on this machine, and stay well within the 2 s that the brief asks for.

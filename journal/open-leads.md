@@ -4,8 +4,8 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 
 | Area | Lead |
 |---|---|
-| Bookmarks | A coordinator that moves to a full copy sends no Exchange. Replicas that miss the collection's 1 s are not awaited for one. More than 64 exchanges during a coordinator's pause may reset its links. |
-| Bookmarks | After `pg_dump` into a new cluster, old positions' snapshots may cover every record. A peer may confirm another's unconfirmed erasure through its file alone. |
+| Bookmarks | Replicas that miss the collection's 1 s are not awaited for one. More than 64 exchanges during a coordinator's pause may reset its links. |
+| Bookmarks | After `pg_dump` into a new cluster, old positions' snapshots may cover every record. |
 | Stores | A corrupt block in the log of changes makes `backup --base` fail, which the manual's table omits. The scan of cancellations behind a corrupt block has no test. |
 | Stores | `nestsig_store_damaged` is tested only on an embedded store. A coordinator that is upgraded beside a full volume may get no audit spool. |
 | Reservations | Two machines that resume from one memory snapshot share an installation ID. Devices that announce checks without tags are untested. |
@@ -18,5 +18,10 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Access | A replica whose identity changes between a snapshot and a restriction misses the restriction. So may one whose predecessor's clock was ahead, after a witness's restart. |
 | Access | Two running replicas with one machine ID, host name, MAC addresses, `listen` address and configuration path freeze each other if their files differ. |
 | Checkers | The fault harness accepts `interrupted` after any stop of a coordinator, although nodes now keep their replies. No test reaches the culprit of a paused coordinator's expired attempt. |
-| Checkers | The simulator still accepts rejections after a stall, any pause as the cause of `interrupted`, any witness's fault for any signer, and `unavailable` or `refused` without a cause under overlapping faults. It does not simulate the replay of cancellations. |
+| Checkers | The simulator does not replay cancellations. While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
+| Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. CI skips the scenarios that need an earlier release. |
+| Blame | Behind a leaf at depth 3 that holds every request for 0.8 s, at 100 sessions/s, a simulated call named the top group as `late`. |
+| Overload | With 4,000 reserved sessions/s on one core for the whole tree, 62 to 419 of 48,000 calls were signed, and none in some debug builds. `overload_consumes_reserved_nonces` needs one. |
+| Reservations | The tags of an expired status that no peer repeats may block checkpoints until a restart. |
+| Access | Two witness processes behind one address may freeze a signer whose predecessor's clock was ahead. A link's `Repeat` may resend a reply after a freeze. A group repeats its kept reply although a leaf has been frozen since. |
 | Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |
