@@ -69,3 +69,14 @@ Held rates of the same two commits, with delayed replies and without IFMA, in se
 | `channel-held-rate` | 3,578; 5,000; 4,472 | 3,578; 3,783; 3,783 |
 
 A held rate needs a p99 within 100 ms. At 4,000 sessions/s, channel updates now exceed that on this machine, and stay well within the 2 s that the brief asks for.
+
+`a9d1bdb`, which adds key hashes to each commit, then ran against `8f30687` with at most 2% steal time. No run missed a session, and the slowest took 603 ms.
+
+| Load | p99 before, ms | p99 after, ms | CPU per session before and after, ms |
+|---|---|---|---|
+| Embedded | 21.6 (21.2 to 22.6) | 25.5 (24.7 to 26.3) | 3.07; 3.20 |
+| Embedded, channel updates | 68 (67 to 70) | 102 (101 to 115) | 3.92; 4.52 |
+| Replicated | 28.5 (27.7 to 29.0) | 33.8 (32.8 to 35.2) | 3.68; 4.09 |
+| Replicated, channel updates | 104 (77 to 123) | 539 (514 to 542) | 6.00; 6.97 |
+| PostgreSQL | 25.9 (25.9 to 27.3) | 31.7 (30.3 to 31.9) | 3.13; 3.23 |
+| PostgreSQL, channel updates | 66 (64 to 67) | 139 (138 to 154) | 4.33; 5.09 |

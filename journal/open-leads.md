@@ -17,6 +17,9 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Blame | A build that only started sealing jobs before its flush had one session of 36 ms, against a limit of 15, in `no_session_fails_when_any_one_process_is_lost`. |
 | Access | A replica whose identity changes between a snapshot and a restriction misses the restriction. So may one whose predecessor's clock was ahead, after a witness's restart. |
 | Access | Two running replicas with one machine ID, host name, MAC addresses, `listen` address and configuration path freeze each other if their files differ. |
+| Overload | While another signer's approver is down, repeated checks can fill a healthy signer's bookings: 212 of 450 sessions named it as `rate_limited` in one layout, and none in another. |
+| Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |
+| Access | A snapshot that is taken during a signer's shutdown may skip the comparison of its settings. |
 | Checkers | The fault harness accepts `interrupted` after any stop of a coordinator, although nodes now keep their replies. No test reaches the culprit of a paused coordinator's expired attempt. |
 | Checkers | The simulator does not replay cancellations. While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
 | Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. CI skips the scenarios that need an earlier release. |
