@@ -2,7 +2,7 @@
 
 **Found by** a model, while fixing [the order of answers and bookmarks](store-answer-after-bookmark.md) (area records).
 
-**Scripts** `disk_snapshot_undoes_erasure_without_children`, `disk_snapshot_undoes_failure_without_children`,
+**Scripts** `disk_snapshot_undoes_answer_of_lost_children`, `disk_snapshot_undoes_erasure_without_children`, `disk_snapshot_undoes_failure_without_children`,
 `disk_snapshot_undoes_signature_of_lost_children`, `disk_snapshot_undoes_erasure_that_a_peer_returned`.
 
 **Symptom** While no signer is reachable, a coordinator confirms an erasure or records a failure. Its directory is then rolled back, with

@@ -24,7 +24,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Checkers | The simulator does not replay cancellations. While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
 | Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. CI skips the scenarios that need an earlier release. |
 | Blame | Behind a leaf at depth 3 that holds every request for 0.8 s, at 100 sessions/s, a simulated call named the top group as `late`. |
-| Overload | With 4,000 reserved sessions/s on one core for the whole tree, 62 to 419 of 48,000 calls were signed, and none in some debug builds. `overload_consumes_reserved_nonces` needs one. |
+| Overload | With 4,000 reserved sessions/s on one core for the whole tree, 308 to 1,373 of 48,000 to 72,000 calls were signed on idle cores, 62 on busy ones, and none in some debug builds. `overload_consumes_reserved_nonces` needs one. |
 | Reservations | The tags of an expired status that no peer repeats may block checkpoints until a restart. |
 | Access | Two witness processes behind one address may freeze a signer whose predecessor's clock was ahead. A link's `Repeat` may resend a reply after a freeze. A group repeats its kept reply although a leaf has been frozen since. |
 | Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |
