@@ -265,7 +265,7 @@ impl Client {
         let expectation = self.create_expectation(&request)?;
         // The coordinator may have given the tree's name to other children since the record.
         let pinned_key = expectation.as_ref().and_then(|expectation| expectation.derive_key());
-        let mut lookup = Request::GetSession(self.build_lookup(request.clone(), pinned_key));
+        let mut lookup = Request::GetSession(self.build_lookup(request.clone(), pinned_key)?);
         let deadline = Instant::now() + get_timeout(&mut lookup);
         let submit =
             |callback| self.submit_with_expectation(lookup, Route::Any, expectation, callback);
@@ -278,22 +278,26 @@ impl Client {
         Ok(session)
     }
 
-    fn build_lookup(&self, mut request: Request, pinned_key: Option<Bytes>) -> SessionRequest {
+    fn build_lookup(
+        &self,
+        mut request: Request,
+        pinned_key: Option<Bytes>,
+    ) -> Result<SessionRequest> {
         let mut lookup = self.build_session_request(request.get_session_id().unwrap_or_default());
         let timeout_ms = find_timeout_field(&mut request).and_then(|field| *field);
         lookup.timeout_ms = timeout_ms.or(self.timeout_ms);
         match request {
             Request::Sign(mut request) => {
-                request.expected_public_key = pinned_key.or(request.expected_public_key);
+                set_expected_key(&mut request.expected_public_key, pinned_key)?;
                 lookup.sign = Some(Box::new(request));
             }
             Request::SignWithCounterparty(mut request) => {
-                request.expected_public_key = pinned_key.or(request.expected_public_key);
+                set_expected_key(&mut request.expected_public_key, pinned_key)?;
                 lookup.sign_with_counterparty = Some(Box::new(request));
             }
             _ => {}
         }
-        lookup
+        Ok(lookup)
     }
 
     fn build_session_request(&self, session_id: &str) -> SessionRequest {
@@ -472,6 +476,16 @@ impl Client {
     pub async fn get_status(&self) -> Result<CoordinatorStatus> {
         execute_typed!(self, Request::GetStatus(GetStatusRequest {}), CoordinatorStatus)
     }
+}
+
+/// Fails if the caller expects another key than `pinned_key`, since no reply could have both.
+fn set_expected_key(expected_key: &mut Option<Bytes>, pinned_key: Option<Bytes>) -> Result<()> {
+    let Some(pinned_key) = pinned_key else { return Ok(()) };
+    if *expected_key.get_or_insert_with(|| pinned_key.clone()) != pinned_key {
+        let message = format!("expected_public_key: the request selects the key {pinned_key:x}");
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
+    Ok(())
 }
 
 async fn wait_for_callback(submit: impl FnOnce(Callback)) -> Result<Response> {
