@@ -53,6 +53,12 @@ impl Target {
         Self { protocol: Some(protocol), ..self }
     }
 
+    /// Looks up the host's socket addresses. Concurrent callers share one lookup.
+    pub async fn resolve_address(&self) -> Result<Vec<SocketAddr>> {
+        let (host, port) = self.split_address()?;
+        resolve_host(host, port).await
+    }
+
     fn split_address(&self) -> Result<(&str, u16)> {
         let parts = self.address.rsplit_once(':');
         parts
@@ -97,8 +103,7 @@ pub async fn connect_through<F: Future<Output = io::Result<TcpStream>>>(
     target: &Target,
     open_socket: impl Fn(SocketAddr) -> F,
 ) -> Result<ClientStream> {
-    let (host, port) = target.split_address()?;
-    let addresses = resolve_host(host, port).await?.into_iter();
+    let addresses = target.resolve_address().await?.into_iter();
     let attempts = addresses
         .map(|address| connect_address(credentials, target, address, open_socket(address)))
         .collect();
@@ -108,7 +113,10 @@ pub async fn connect_through<F: Future<Output = io::Result<TcpStream>>>(
             Error::Connect { stage, .. } => *stage,
             _ => Stage::Handshake,
         };
-        errors.into_iter().max_by_key(get_progress).unwrap_or(Error::InvalidServerName(host.into()))
+        errors
+            .into_iter()
+            .max_by_key(get_progress)
+            .unwrap_or(Error::InvalidServerName(target.address.to_string()))
     })
 }
 

@@ -14,7 +14,8 @@ mod verify;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use nestsig_client::{Client, ClientOptions, ClusterFile};
+use futures::future::select_ok;
+use nestsig_client::{Client, ClientOptions, ClusterFile, parse_target};
 use nestsig_runtime::process::build_runtime;
 use serde_json::{Value, json};
 
@@ -82,8 +83,17 @@ struct CommonArguments {
 impl CommonArguments {
     /// Runs `action`, whose calls wait for a coordinator within their timeouts.
     fn run_with_client(&self, action: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+        self.run_with_timeout(None, action)
+    }
+
+    /// Like [`Self::run_with_client`]. An explicit `timeout_ms` also includes the name lookup.
+    fn run_with_timeout(
+        &self,
+        timeout_ms: Option<u32>,
+        action: impl AsyncFnOnce(Client) -> Result<()>,
+    ) -> Result<()> {
         self.run_with_options(
-            ClientOptions { waits_for_connection: false, ..ClientOptions::default() },
+            ClientOptions { timeout_ms, waits_for_connection: false, ..ClientOptions::default() },
             action,
         )
     }
@@ -98,6 +108,9 @@ impl CommonArguments {
         self.print_api_error(runtime.block_on(async {
             let client = Client::connect_with_options(&cluster, &options).await?;
             client.list_expiry_warnings().iter().for_each(print_warning);
+            if options.timeout_ms.is_none() && !options.waits_for_connection {
+                wait_for_name_lookup(&cluster).await;
+            }
             action(client).await
         }))
     }
@@ -127,6 +140,15 @@ impl CommonArguments {
             value => print_line(format!("{name:width$}  {value}")),
         })
     }
+}
+
+/// Waits until one coordinator's name is resolved, or every lookup has failed. A resolver whose first
+/// server is down takes longer than the default timeout, in every new process. The client's
+/// connections share these lookups, and its calls report their errors.
+async fn wait_for_name_lookup(cluster: &ClusterFile) {
+    let targets = cluster.coordinators.iter().flat_map(|urls| parse_target(&urls.grpc_url));
+    let lookups = targets.map(|target| Box::pin(async move { target.resolve_address().await }));
+    let _ = select_ok(lookups).await;
 }
 
 fn warn_unless_pinned(client: &Client, tree: &str) {

@@ -103,7 +103,7 @@ pub(super) fn run(arguments: Arguments) -> Result<()> {
         timeout_ms: arguments.timeout_ms,
         policy_data: arguments.policy_data,
     });
-    arguments.common.run_with_client(async |client| {
+    arguments.common.run_with_timeout(arguments.timeout_ms, async |client| {
         let result = if arguments.recorded_only {
             client.look_up_session(&request).await.map(Response::Session)
         } else {

@@ -70,7 +70,7 @@ pub(super) fn run(Command::Sign(arguments): Command) -> Result<()> {
         .with_context(|| format!("cannot read the PSBT {}", file.display()))?;
     let spent_outputs = list_spent_outputs(&document.psbt)?;
     output.as_deref().map(check_output).transpose()?;
-    common.run_with_client(async |client| {
+    common.run_with_timeout(arguments.timeout_ms, async |client| {
         let signed_inputs =
             sign_inputs(&client, &arguments, &mut document.psbt, &spent_outputs).await?;
         let bytes = document.serialize()?;
