@@ -2,6 +2,7 @@
 //!
 //! [`RecordStore`] is the interface that the coordinator uses. Keys and values are opaque bytes.
 
+mod accepted_losses;
 pub mod backup;
 mod bookmark;
 mod bookmark_check;
@@ -24,6 +25,7 @@ pub mod rocks;
 pub mod testing;
 mod unconfirmed_writes;
 
+pub use accepted_losses::read_accepted_losses;
 pub use bookmark::{BookmarkKey, BookmarkPayload, CollectedBookmarks, FileBookmark};
 pub use bookmark_holders::HolderStatus;
 pub use error::StoreError;
