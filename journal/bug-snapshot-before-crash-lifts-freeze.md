@@ -24,10 +24,12 @@ Rejected:
 - A value without a version, which was built first. A signer whose witness's address leads to two processes in turn would take its own earlier
   settings for a change.
 
-**What remains** [Witnesses that restart after the original has ended](bug-witnesses-forget-freeze-of-stopped-signer.md). A replica whose identity changes
-between the snapshot and the restriction, as in a new container, writes another register.
+The first version of the scenario crashed the signer right after `freeze`. It had to wait for the witnesses' record until
+[the command did so itself](bug-witnesses-forget-freeze-of-stopped-signer.md).
 
-**Cost** The protection needs upgraded witnesses. Two running replicas that agree in the whole identity freeze each other at a reconnection if their files differ.
+**What remains** [A freeze that no witness has recorded for this replica](bug-unrecorded-freeze-is-lifted.md).
+
+**Cost** The protection needs upgraded witnesses. Two running replicas that [agree in the whole identity](bug-replicas-with-equal-names-freeze-each-other.md) freeze each other if their files differ.
 
 **Tests** The scenarios. In `rollback`: `restored_signer_learns_of_a_change_*`, `two_witness_processes_behind_one_address_freeze_no_signer` and
 `stopping_process_and_its_successor_do_not_freeze_each_other`.

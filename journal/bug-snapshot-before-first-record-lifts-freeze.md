@@ -14,16 +14,17 @@ last written digest was accepted, which hid a second freeze if the witness had m
 is a copy. One that knows that it was restored reads the register before it writes, and until its first write accepts only its current digest. The last written digest
 is no longer an exception.
 
-**What remains** A restored machine, which cannot tell that it was restored, misses a restriction if its snapshot precedes its first write and a later process wrote last.
-Take two executions. In the first, a frozen predecessor ran while the clock was ahead, and its owner resumed the signer and started this process. In the second, this process
-started, and was restored after a frozen successor. Its memory, disk and clocks and the register can be equal in both, and the first must sign. For that reason
-the comparison of the version with the start time, which the tester proposed, was not built: it freezes a signer that was never restored.
+That left a restored machine, which cannot tell that it was restored, if a later process wrote last. It could not tell that process from a predecessor whose clock
+was ahead, and the case was first taken for impossible. The argument assumed that a process leaves nothing on disk. Each now saves its start time in `config.started`,
+raised above the one that it finds, and uses it as its ID. A larger ID in the register is then a successor's, whatever the clocks did. The versions start from the same
+number, which also settles two leads: a clock that was ahead no longer hides a successor after a witness's restart, or freezes a signer whose witness returns to an older state.
 
-The first control of that scenario showed another gap, which is open. A signer reads a register only on a new link. A restored machine whose link is still open, because its original
-sent nothing on it and the witness's timeout of 3 to 4 s has not passed, misses what a later process wrote in those seconds. The control passes once those links are closed. The gap has no
-scenario, since it depends on that timeout. A witness could close a register's other links at each write, which was not built.
+A process that cannot save the time has a random ID, which is never compared. If it used its clock instead, a healthy successor could freeze itself.
+A plain counter was rejected, because it would freeze every signer that restarts on an older disk.
 
-**Cost** A known copy freezes itself at a witness that neither it nor its original has reached, and needs one more round trip for its first write.
+**Cost** A known copy freezes itself at a witness that neither it nor its original has reached, and needs one more round trip for its first write. A start syncs one file.
+A signer that starts on an older disk, with a clock behind its predecessor's start, freezes itself.
 
-**Tests** The scenarios, of which the second is expected to fail. In `rollback`: `copy_from_before_the_first_write_learns_of_a_change`,
+**Tests** The scenarios, and `predecessor_with_later_clock_freezes_signer`. In `rollback`: `copy_from_before_the_first_write_learns_of_a_change`,
 `copy_learns_of_a_return_to_the_settings_that_it_last_recorded` and `predecessor_with_a_later_clock_freezes_no_signer`.
+`registers::process_that_has_written_nothing_tells_a_successor_from_a_predecessor`.

@@ -13,6 +13,7 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | A call that ends just after a child's return is recorded as failed. | Of 270 sessions that started directly after a partition, with timeouts of 100 to 490 ms and round trips of 40 to 200 ms, none was recorded. A call that started earlier did lack the child for longer than its verdict needs, and promise 4 lets it fail. |
 | A member with an empty directory but an old `bookmark_file` has its status accepted, and may stop healthy coordinators. | With its own earlier file it caught up, and with another deployment's it refused only itself. In both runs its peers signed all 40 sessions, and still recorded a failure. A status carries no bookmark, the file is never sent, and a coordinator that refuses its store issues none. |
 | The alert rules have never been evaluated. | `scripts/lint` runs `promtool test rules`, which parses all and tests those that are more than a threshold. It passes. |
+| A link's `Repeat` resends a partial signature after a freeze. | It does, but only on the link that has already carried those bytes. That is one ordered stream, so the parent has the first copy before the second. `repeat_after_a_freeze_returns_only_what_its_link_has_already_carried` shows that a waiting request and another link get nothing. |
 
 ## Decided by reading
 
@@ -25,6 +26,7 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | A block that no voter can read also fails the reads that are merged with it. | The store tolerates damage to a minority, and those reads fail instead of answering wrongly. |
 | A collection of bookmarks over slow links may exceed its limit of 1.5 s. | The limit only makes calls fail instead of waiting. The collection continues, and the store is served when it ends. |
 | A group or coordinator that is restored with its memory and disk keeps its old settings. | Its files are its settings, and no promise says that they survive a rollback of its disk: a restart on that disk reads the same. No other node knows of the change. |
+| A group repeats its kept reply although a leaf has been frozen since. | It does, as the [manual](../docs/policy.md#stop-a-signer) says. The leaf's part had left it before the freeze, as in a recorded signature. No check can recall it: the freeze may follow the leaf's last answer, and a compromised group would not ask. |
 | A reload that blocks after a pause keeps the node off the network. | It does, for as long as its own files cannot be read, since they may hold a freeze or a revocation. It reads nothing else, its parents use other replicas, and it returns when the read ends. A timeout would let a restored copy use its old settings. |
 | After a tree's name is reused, `removed_trees` cannot give an owner its old records. | The configuration is refused with that cause, and `trees` gives the owner its records. A record has only its tree's name, so separate access needs separate names, as the manual now says. |
 | A damaged block with the latest position blocks the whole store. | Nothing then proves the store current, and a coordinator must serve nothing while a bookmark is unchecked. It gives no wrong answer, and `store recover` lifts the refusal. |

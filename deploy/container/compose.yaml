@@ -10,7 +10,7 @@ x-container: &container
   cap_drop: [ALL]
   security_opt: ["no-new-privileges:true"]
 
-# Signers and groups record a freeze or a cordon in their volumes, which must be writable.
+# Signers, groups and witnesses record a freeze or a cordon in their volumes, which must be writable.
 x-node: &node
   <<: *container
   restart: unless-stopped
@@ -42,11 +42,11 @@ services:
   witness-1:
     <<: *node
     command: nestsig-signer witness --config witness/witness-1.0/config.toml
-    volumes: ["./data/hosts/witness-1:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/witness-1:/var/lib/nestsig"]
   witness-2:
     <<: *node
     command: nestsig-signer witness --config witness/witness-2.0/config.toml
-    volumes: ["./data/hosts/witness-2:/var/lib/nestsig:ro"]
+    volumes: ["./data/hosts/witness-2:/var/lib/nestsig"]
   compliance:
     <<: *node
     command: nestsig group --config group/compliance.0/config.toml

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use nestsig_config::files::get_parent_directory;
 use nestsig_config::{ChildConfig, HexBytes, Name, NodeConfig, TlsFiles};
 use nestsig_musig::PublicKey;
 use nestsig_runtime::AccessPolicy;
@@ -68,7 +69,8 @@ pub fn describe_installation(config_path: &Path, listen: SocketAddr) -> Vec<u8> 
     format!("{machine:?} {namespace:?} {listen} {:?}", std::path::absolute(config_path).ok()).into()
 }
 
-/// Returns what a replica also keeps when its machine reboots. Copies of a machine differ in their MAC addresses.
+/// Returns what a replica also keeps when its machine reboots. Copies of a machine differ in their MAC addresses,
+/// and containers that share those too differ in the creation time of their directories.
 pub fn describe_replica(config_path: &Path, listen: SocketAddr) -> Vec<u8> {
     let machine = ["/etc/machine-id", "/proc/sys/kernel/hostname"]
         .map(|path| std::fs::read_to_string(path).ok());
@@ -79,7 +81,10 @@ pub fn describe_replica(config_path: &Path, listen: SocketAddr) -> Vec<u8> {
     let addresses: BTreeSet<_> = (if devices.is_empty() { others } else { devices }.iter())
         .filter_map(|path| std::fs::read_to_string(path.join("address")).ok())
         .collect();
-    format!("{machine:?} {addresses:?} {listen} {:?}", std::path::absolute(config_path).ok()).into()
+    let path = std::path::absolute(config_path).ok();
+    let created_at =
+        get_parent_directory(config_path).metadata().and_then(|data| data.created()).ok();
+    format!("{machine:?} {addresses:?} {listen} {path:?} {created_at:?}").into()
 }
 
 /// Draws a state machine's seed from the operating system.

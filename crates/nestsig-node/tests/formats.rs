@@ -191,6 +191,8 @@ fn witness_records_match_their_snapshots() {
     assert_link_record(WitnessReply::Resumed { token, head }, "03 11*32 22*32");
     assert_link_record(WitnessReply::Conflict { token }, "04 11*32");
     assert_link_record(WitnessReply::UnknownIncarnation { token }, "05 11*32");
+    assert_link_record(WitnessReply::SaveResult { token, is_saved: true }, "06 11*32");
+    assert_link_record(WitnessReply::SaveResult { token, is_saved: false }, "07 11*32");
 }
 
 #[test]

@@ -4,8 +4,10 @@ mod approver;
 mod audit;
 mod key;
 mod owner;
+mod register_file;
 mod self_test;
 mod signer;
+mod start_file;
 mod witness;
 
 use nestsig_host::owner::OwnerRequest;

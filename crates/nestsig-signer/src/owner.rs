@@ -7,15 +7,34 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join, join_all};
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use nestsig_config::{Address, ConfigFields, NodeConfig};
 use nestsig_host::owner::OwnerRequest;
 use nestsig_host::settings::load_credentials;
+use nestsig_node::signer::{RecordState, Signer};
 use nestsig_proto::v1::Frame;
 use nestsig_proto::v1::link_client::LinkClient;
 use nestsig_tls::{Target, create_channel, create_endpoint, remove_status_details};
+use tonic::Streaming;
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long `freeze` waits for the witnesses of a replica that is already frozen.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
+const RECORD_QUERY_INTERVAL: Duration = Duration::from_millis(10);
+/// Asks a signer which witnesses have not saved its current settings.
+pub(crate) const RECORD_QUERY: &str = "list-witnesses";
+/// Precedes their names while one of them has not answered.
+const PENDING_PREFIX: &str = "pending: ";
+const UNSAVED_PREFIX: &str = "unsaved: ";
+
+/// Returns `Ok` if every witness has saved the settings of `signer`, and otherwise the reply that names the others.
+pub(crate) fn answer_record_query(signer: &Signer) -> Result<(), String> {
+    let (names, states): (Vec<_>, Vec<_>) =
+        signer.iter_record_states().filter(|(_, state)| *state != RecordState::Saved).unzip();
+    let prefix =
+        if states.contains(&RecordState::Pending) { PENDING_PREFIX } else { UNSAVED_PREFIX };
+    if names.is_empty() { Ok(()) } else { Err(format!("{prefix}{}", names.join(", "))) }
+}
 
 /// The arguments of `freeze`.
 #[derive(clap::Args)]
@@ -161,21 +180,61 @@ impl Replica {
             Ok(()) => _ = writeln!(std::io::stdout(), "{address}: {state}"),
             Err(error) => eprintln!("{address}: {error:#}"),
         }
+        if result.is_ok()
+            && self.request == OwnerRequest::Freeze
+            && let Some(names) = self.wait_for_witnesses(address).await
+        {
+            eprintln!(
+                "{address}: not saved by the witnesses {names}, so restoring a snapshot of this replica may lift \
+                 the freeze"
+            );
+        }
         result.is_ok()
     }
 
+    /// Returns the witnesses that have not saved the settings of the replica at `address` in time. A release that
+    /// does not know the query names none.
+    async fn wait_for_witnesses(&self, address: &str) -> Option<String> {
+        let mut names = Some("(no reply)".to_owned());
+        let poll_replica = async {
+            let delays = stream::repeat(RECORD_QUERY_INTERVAL).then(tokio::time::sleep);
+            let mut replies = self.open_link(address, RECORD_QUERY, delays).await.ok()?;
+            loop {
+                let records = replies.message().await.ok()??.records;
+                let reply = records.escape_ascii().to_string();
+                let pending_names = reply.strip_prefix(PENDING_PREFIX);
+                names = pending_names.or(reply.strip_prefix(UNSAVED_PREFIX)).map(str::to_owned);
+                if pending_names.is_none() {
+                    return Some(());
+                }
+            }
+        };
+        _ = tokio::time::timeout(RECORD_TIMEOUT, poll_replica).await;
+        names
+    }
+
     async fn exchange_frames(&self, address: &str) -> Result<()> {
+        let request = self.request.as_str();
+        let mut replies = self.open_link(address, request, stream::pending()).await?;
+        let reply = replies.message().await?.context("the link closed without a reply")?.records;
+        ensure!(reply == request, "{}", reply.escape_ascii());
+        Ok(())
+    }
+
+    /// Sends `request` at once, and again for each item of `repeats`.
+    async fn open_link(
+        &self,
+        address: &str,
+        request: &'static str,
+        repeats: impl Stream<Item = ()> + Send + 'static,
+    ) -> Result<Streaming<Frame>> {
         let tls = self.fields.get_tls_files().context("expected a valid [tls] table")?;
         let target = Target::for_node(&self.node.name, address);
         let channel =
             create_channel(&load_credentials(&self.node, &tls)?, target, create_endpoint());
-        let request = self.request.as_str();
-        let frames = stream::iter([Frame { records: request.into() }]).chain(stream::pending());
-        let mut replies =
-            LinkClient::new(remove_status_details(channel)).open(frames).await?.into_inner();
-        let reply = replies.message().await?.context("the link closed without a reply")?.records;
-        ensure!(reply == request, "{}", reply.escape_ascii());
-        Ok(())
+        let frames =
+            stream::iter([()]).chain(repeats).map(move |()| Frame { records: request.into() });
+        Ok(LinkClient::new(remove_status_details(channel)).open(frames).await?.into_inner())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Instant, UNIX_EPOCH};
+use std::time::Instant;
 
 use anyhow::Result;
 use nestsig_config::{PolicyConfig, SignerConfig, ValidSettings};
@@ -14,7 +14,7 @@ use nestsig_host::reload::{
     FixedFile, MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
 };
 use nestsig_host::settings::{
-    build_access_policy, describe_installation, describe_replica, generate_seed, load_credentials,
+    build_access_policy, describe_installation, generate_seed, load_credentials,
 };
 use nestsig_host::{EnrollmentFile, load_enrollments};
 use nestsig_musig::PublicKey;
@@ -33,6 +33,8 @@ use sha2::{Digest, Sha256};
 use crate::approver::Approver;
 use crate::audit::AuditLine;
 use crate::key::load_key;
+use crate::owner::{RECORD_QUERY, answer_record_query};
+use crate::start_file::create_process;
 
 pub(crate) fn run(config_path: PathBuf) -> Result<()> {
     disable_core_dumps()?;
@@ -76,11 +78,7 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         cordon: Cordon::new(&config_path, config.cordoned),
         key_files: [&config.key.file, config.key.protection.get_path()].map(FixedFile::new),
         files_digest: hash_files(&config_path, &config).into(),
-        process: ReplicaProcess::new(
-            &describe_replica(&config_path, config.listen),
-            generate_seed()?[..8].try_into()?,
-            UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
-        ),
+        process: create_process(&config_path, config.listen)?,
         credentials: credentials.clone(),
         config_path: config_path.clone(),
         initial: config,
@@ -100,6 +98,9 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         effect_host.start_effect(effect, handle);
     })?;
     handle.serve_owner(move |signer, now, frame| {
+        if frame == RECORD_QUERY.as_bytes() {
+            return answer_record_query(signer);
+        }
         handle_owner_frame(frame, |request| owner_host.apply_request(signer, now, request))
     });
     let approval_handle = handle.clone();

@@ -14,6 +14,8 @@ use nestsig_host::reload::{
 };
 use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
 
+use crate::register_file::RegisterFile;
+
 pub(super) fn run(config_path: PathBuf) -> Result<()> {
     run_process(0, async |signals| {
         let thread = IoThread::start()?;
@@ -30,8 +32,10 @@ fn start_witness(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<
         access_policy: WitnessHost::build_access_policy(&initial),
         workers: WorkerPool::new(0)?,
     };
-    let witness = Witness::new(*generate_seed()?);
+    let mut witness = Witness::new(*generate_seed()?);
+    let register_file = RegisterFile::load(&mut witness, &config_path);
     let handle = thread.spawn_node(witness, options, |effect, _| match effect {})?;
+    tokio::spawn(register_file.save_changes(handle.clone()));
     let host = Arc::new(WitnessHost { initial: initial.clone() });
     Ok(RunningNode::new(handle, host, config_path, initial))
 }

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, compile_preload, run_setup_command
 from support.concurrency import wait_until
@@ -40,9 +40,8 @@ def test_snapshot_before_first_record_lifts_freeze(witness_state, library, has_c
     check_freeze_lasts(witness_state, library, has_crashed)
 
 
-@known_issue
 def test_machine_snapshot_before_first_record_lifts_later_process_freeze():
-    """The copy keeps its process ID and clocks, and takes its successor for its predecessor."""
+    """The copy keeps its process ID and clocks, and must tell a successor from a predecessor."""
     check_freeze_lasts("down", "machine_snapshot", has_crashed=True)
 
 
@@ -95,8 +94,7 @@ def check_freeze_lasts(witness_state, library, has_crashed):
             wait_until(lambda: pid_path.exists() and pid_path.stat().st_size, 10),
             "no snapshot was taken",
         )
-        # The control's snapshot has links to the witnesses, which a restart closes.
-        if has_crashed or not IS_CONTROL:
+        if not IS_CONTROL:
             start_current_witnesses()
         if has_crashed:
             restart_and_wait(cluster, signer)

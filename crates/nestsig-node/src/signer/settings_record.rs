@@ -4,13 +4,15 @@
 //! digest of its settings there, and is outdated if it finds other settings that a later process has written, or
 //! that it has written itself in a discarded execution. What it wrote in this execution never counts, at any
 //! witness. On a new link it reads the register before it asks for the incarnation's head, so the answer precedes
-//! every signature that the link releases.
+//! every signature that the link releases. An outdated process never writes its settings over the evidence.
 
 use std::sync::Arc;
 
 use nestsig_signer_core::{Head, Token};
 
-use crate::witness::{EMPTY_REGISTER, WitnessReply, WitnessRequest, derive_register_token};
+use crate::witness::{
+    EMPTY_REGISTER, RegisterValue, WitnessReply, WitnessRequest, derive_register_token,
+};
 
 /// A hash of everything that decides what a signer permits.
 pub type SettingsDigest = [u8; 32];
@@ -18,16 +20,16 @@ pub type SettingsDigest = [u8; 32];
 /// The digest of a process that stops, because its files may change before the next one starts.
 pub(super) const STOPPED_DIGEST: SettingsDigest = [0xff; 32];
 
-/// A register's value is a digest's prefix, the writer's ID, the digest's index in its history, and a version.
-const PROCESS_ID_OFFSET: usize = 12;
-const INDEX_OFFSET: usize = 20;
-const VERSION_OFFSET: usize = 24;
+/// The digest of a process that has frozen itself, until its driver sets another.
+pub(super) const OUTDATED_DIGEST: SettingsDigest = [0xfe; 32];
+/// Marks a process ID that is larger than that of every predecessor.
+const ORDERED_ID_FLAG: u64 = 1 << 63;
 
 /// One process of a signer's replica.
 #[derive(Clone, Copy)]
 pub struct ReplicaProcess {
     token: Token,
-    id: [u8; 8],
+    id: u64,
     first_version: u64,
 }
 
@@ -35,8 +37,34 @@ impl ReplicaProcess {
     /// `description` must be the same in every process of the replica, and differ from that of any other.
     /// `id` must be random. `start_time_us` orders the processes at a witness that has not seen them all.
     pub fn new(description: &[u8], id: [u8; 8], start_time_us: u64) -> Self {
+        let id = u64::from_be_bytes(id) & !ORDERED_ID_FLAG;
         Self { token: derive_register_token(description), id, first_version: start_time_us }
     }
+
+    /// `start_time_us` must be on the replica's disk, and exceed the one that was there. Such a process can
+    /// tell a successor from a predecessor before it has reached a witness.
+    pub fn from_saved_start_time(description: &[u8], start_time_us: u64) -> Self {
+        Self {
+            id: start_time_us | ORDERED_ID_FLAG,
+            ..Self::new(description, [0; 8], start_time_us)
+        }
+    }
+
+    fn is_known_predecessor_of(&self, other_id: u64) -> bool {
+        self.id & ORDERED_ID_FLAG != 0 && self.id < other_id
+    }
+}
+
+/// Whether a witness has a signer's current settings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RecordState {
+    /// The witness has not answered yet.
+    #[default]
+    Pending,
+    /// It cannot write to its disk, or is of a release without registers.
+    Unsaved,
+    /// They outlast its restart.
+    Saved,
 }
 
 /// Every digest that a process has had.
@@ -59,16 +87,24 @@ impl SettingsHistory {
     }
 
     fn encode_value(&self, version: u64) -> Head {
-        let (mut value, index) = (self.digest, self.former_digests.len() as u32);
-        value[PROCESS_ID_OFFSET..INDEX_OFFSET].copy_from_slice(&self.process.id);
-        value[INDEX_OFFSET..VERSION_OFFSET].copy_from_slice(&index.to_be_bytes());
-        value[VERSION_OFFSET..].copy_from_slice(&version.to_be_bytes());
-        value
+        let value = RegisterValue {
+            digest_prefix: RegisterValue::truncate_digest(&self.digest),
+            process_id: self.process.id,
+            index: self.former_digests.len() as u32,
+            is_loaded: false,
+            version,
+        };
+        value.encode()
     }
 
-    fn has_former_digest(&self, value: &Head) -> bool {
-        let index = u32::from_be_bytes(read_field(value, INDEX_OFFSET));
-        self.former_digests.get(index as usize).is_some_and(|digest| has_digest(value, digest))
+    /// Returns the digest of the settings that apply, which a stopping process keeps.
+    fn get_applied_digest(&self) -> &SettingsDigest {
+        self.former_digests.last().filter(|_| self.digest == STOPPED_DIGEST).unwrap_or(&self.digest)
+    }
+
+    fn contains_entry(&self, value: &RegisterValue) -> bool {
+        let mut digests = self.former_digests.iter().chain([&self.digest]);
+        digests.nth(value.index as usize).is_some_and(|digest| value.has_digest(digest))
     }
 }
 
@@ -78,6 +114,7 @@ pub(super) struct SettingsRecord {
     history: Option<Arc<SettingsHistory>>,
     /// The register's last known value.
     known_value: Head,
+    known_value_state: RecordState,
     /// The last acknowledged write of this process. Without one, no version shows which process is the later one.
     written_value: Option<Head>,
     /// A write that may still arrive, so no other is sent until the witness answers.
@@ -103,7 +140,7 @@ enum LinkState {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Rollback {
-    /// This process is a restored copy, so an empty register may hide a change.
+    /// This process is a restored copy, so a witness that has restarted may have missed a change.
     Restored,
     /// The signer has frozen itself. A second report must not undo its owner's resumption.
     Reported,
@@ -127,6 +164,22 @@ impl SettingsRecord {
         self.write_count
     }
 
+    pub(super) fn get_state(&self) -> RecordState {
+        if self.link_state == LinkState::Unsupported {
+            RecordState::Unsaved
+        } else if self.is_recorded() && self.pending_value.is_none() {
+            self.known_value_state
+        } else {
+            RecordState::Pending
+        }
+    }
+
+    fn is_recorded(&self) -> bool {
+        let value = RegisterValue::decode(&self.known_value);
+        self.written_value == Some(self.known_value)
+            && self.history.as_ref().is_some_and(|history| value.has_digest(&history.digest))
+    }
+
     pub(super) fn reset_link(&mut self) {
         self.link_state = LinkState::Unread;
     }
@@ -142,9 +195,8 @@ impl SettingsRecord {
         let (ReplicaProcess { token, first_version, .. }, digest) =
             (history.process, history.digest);
         let is_own_value = self.written_value == Some(self.known_value);
-        let is_recorded = is_own_value && has_digest(&self.known_value, &digest);
         // The successor of a stopping process may already own the register.
-        let needs_write = !is_recorded && (is_own_value || digest != STOPPED_DIGEST);
+        let needs_write = !self.is_recorded() && (is_own_value || digest != STOPPED_DIGEST);
         let request = match self.link_state {
             // A write would hide that the register is empty.
             LinkState::Unread if self.known_rollback == Some(Rollback::Restored) => {
@@ -171,10 +223,13 @@ impl SettingsRecord {
         let Some(history) = &self.history else { return false };
         let own_token = history.process.token;
         match reply {
+            WitnessReply::SaveResult { token, is_saved } if token == own_token => {
+                self.known_value_state =
+                    if is_saved { RecordState::Saved } else { RecordState::Unsaved };
+            }
             _ if self.link_state != LinkState::AwaitingReply => return false,
             WitnessReply::Resumed { token, head } if token == own_token => {
-                self.is_outdated |=
-                    history.digest != STOPPED_DIGEST && self.may_hide_change(&head, history);
+                self.is_outdated |= self.may_hide_change(&head, history);
                 self.last_version =
                     self.pending_value.as_ref().map_or(self.last_version, get_version);
                 if self.pending_value.take() == Some(head) {
@@ -182,6 +237,7 @@ impl SettingsRecord {
                     self.write_count += 1;
                 }
                 (self.known_value, self.known_rollback) = (head, None);
+                self.known_value_state = RecordState::Pending;
                 self.link_state = LinkState::Synchronized;
             }
             WitnessReply::UnknownIncarnation { token } if token == own_token => {
@@ -192,30 +248,27 @@ impl SettingsRecord {
         true
     }
 
-    /// Returns whether the register's `value` may stand for settings that this process has missed.
-    fn may_hide_change(&self, value: &Head, history: &SettingsHistory) -> bool {
+    /// Returns whether the register's value `head` may stand for settings that this process has missed.
+    fn may_hide_change(&self, head: &Head, history: &SettingsHistory) -> bool {
+        let value = RegisterValue::decode(head);
         let is_restored = self.known_rollback == Some(Rollback::Restored);
-        // A copy that has reloaded a current disk has the settings that its original recorded.
-        if self.known_rollback == Some(Rollback::Reported) || has_digest(value, &history.digest) {
+        if self.known_rollback == Some(Rollback::Reported) {
             false
-        } else if read_field(value, PROCESS_ID_OFFSET) == history.process.id {
-            !history.has_former_digest(value)
-        } else if *value == EMPTY_REGISTER || self.written_value.is_none() {
-            is_restored
+        } else if is_restored && (value.is_loaded || *head == EMPTY_REGISTER) {
+            true
+        } else if value.has_digest(history.get_applied_digest()) {
+            // A copy that has reloaded a current disk has the settings that its original recorded.
+            false
+        } else if value.process_id == history.process.id {
+            !history.contains_entry(&value)
         } else {
-            get_version(value) > self.last_version
+            is_restored
+                || history.process.is_known_predecessor_of(value.process_id)
+                || (self.written_value.is_some() && value.version > self.last_version)
         }
     }
 }
 
-fn has_digest(value: &Head, digest: &SettingsDigest) -> bool {
-    value[..PROCESS_ID_OFFSET] == digest[..PROCESS_ID_OFFSET]
-}
-
-fn get_version(value: &Head) -> u64 {
-    u64::from_be_bytes(read_field(value, VERSION_OFFSET))
-}
-
-fn read_field<const N: usize>(value: &Head, offset: usize) -> [u8; N] {
-    std::array::from_fn(|index| value[offset + index])
+fn get_version(head: &Head) -> u64 {
+    RegisterValue::decode(head).version
 }

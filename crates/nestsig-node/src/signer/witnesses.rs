@@ -16,7 +16,7 @@ use nestsig_signer_core::{
 
 use super::Signer;
 use super::settings_record::{
-    ReplicaProcess, Rollback, STOPPED_DIGEST, SettingsDigest, SettingsHistory,
+    RecordState, ReplicaProcess, Rollback, SettingsDigest, SettingsHistory,
 };
 use super::signing::SigningTask;
 use super::witness_peer::{
@@ -115,11 +115,16 @@ impl Witnesses {
         self.distribute_history();
     }
 
-    pub(super) fn record_shutdown(&mut self) {
+    /// Does nothing before the first [`set_settings_digest`](Self::set_settings_digest).
+    pub(super) fn replace_settings_digest(&mut self, digest: SettingsDigest) {
         if let Some(history) = &mut self.settings_history {
-            Arc::make_mut(history).set_digest(STOPPED_DIGEST);
+            Arc::make_mut(history).set_digest(digest);
         }
         self.distribute_history();
+    }
+
+    pub(super) fn iter_record_states(&self) -> impl Iterator<Item = (&str, RecordState)> {
+        self.peers.values().map(|peer| (&*peer.address().name, peer.settings.get_state()))
     }
 
     fn distribute_history(&mut self) {
@@ -241,9 +246,7 @@ impl Witnesses {
                     let witness_name = &*peer.address().name;
                     tracing::error!(witness_name, "this signer was rolled back or cloned");
                     self.conflict_count += 1;
-                    for id in Vec::from_iter(self.peers.keys().copied()) {
-                        self.erase_nonces(id, ErasureCause::Conflict);
-                    }
+                    self.end_incarnations();
                 }
                 Ok(Err(cause)) => self.erase_nonces(id, cause),
                 Err(error) => self
@@ -251,6 +254,19 @@ impl Witnesses {
                     .push(Action::ResetOutbound { peer: id, reason: error.to_string() }),
             }
         }
+    }
+
+    /// Erases all nonces and unreleased signatures, because another process has taken this one's place.
+    pub(super) fn end_incarnations(&mut self) {
+        for id in Vec::from_iter(self.peers.keys().copied()) {
+            self.erase_nonces(id, ErasureCause::Conflict);
+        }
+    }
+
+    /// Withdraws the signatures that a witness has acknowledged since the last drain.
+    pub(super) fn withdraw_released_tasks(&mut self) {
+        let tasks = self.released_tasks.drain(..).map(|(task, _)| task).collect();
+        self.outcomes.push_back(WitnessOutcome::Withdrawn(tasks));
     }
 
     /// Fires timeouts, changes the active incarnation if necessary, and sends the queued requests.
@@ -302,6 +318,11 @@ impl Witnesses {
                     "signer_witness_connected",
                     "Whether the witness's link is open",
                     peer.is_connected(),
+                ),
+                (
+                    "signer_witness_settings_saved",
+                    "Whether the witness has the current settings on its disk",
+                    peer.settings.get_state() == RecordState::Saved,
                 ),
                 (
                     "signer_witness_active",

@@ -6,8 +6,12 @@
 //! A signer that reconnects sends its pending extensions again, and the first copies may still arrive. An
 //! extension that is already part of the chain is therefore acknowledged again. Like a replayed
 //! acknowledgement, that releases only an identical batch.
+//!
+//! Incarnations exist only in memory. A link extends none once its replica's register has other settings than it
+//! has read, so a restored machine that has kept the link must reconnect and compare them.
 
 mod records;
+mod register_value;
 mod registers;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,8 +24,10 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 pub use self::records::{WitnessReply, WitnessRequest};
+pub(crate) use self::register_value::{EMPTY_REGISTER, RegisterValue};
 use self::registers::Registers;
-pub(crate) use self::registers::{EMPTY_REGISTER, derive_register_token};
+pub use self::registers::SavedRegister;
+pub(crate) use self::registers::derive_register_token;
 use crate::machine::{Action, Event, LinkId, Metric, StateMachine};
 use crate::outbox::Outbox;
 use crate::wire::decode_frame;
@@ -61,6 +67,31 @@ struct SignerLink {
     outbox: Outbox,
     /// The incarnation that this link used last.
     token: Option<Token>,
+    /// The token and the value in the latest answer for a register.
+    register: Option<(Token, Head)>,
+    /// The registers' change count at that answer, until the signer has been told that it is saved.
+    awaited_change_count: Option<u64>,
+}
+
+impl SignerLink {
+    /// Sends nothing while the save is in progress. After a failure, the link awaits the retry.
+    fn send_save_result(&mut self, now: Instant, storage: Option<&Storage>) {
+        let Some(((token, _), count)) = self.register.zip(self.awaited_change_count) else {
+            return;
+        };
+        let is_saved = storage.is_some_and(|storage| count <= storage.saved_change_count);
+        if is_saved || storage.is_none_or(|storage| count <= storage.failed_change_count) {
+            self.outbox.push(now, &WitnessReply::SaveResult { token, is_saved });
+            self.awaited_change_count.take_if(|_| is_saved);
+        }
+    }
+}
+
+struct Storage {
+    start_save: Box<dyn FnMut(u64, Vec<SavedRegister>) + Send>,
+    submitted_change_count: u64,
+    saved_change_count: u64,
+    failed_change_count: u64,
 }
 
 /// The witness's state machine.
@@ -71,6 +102,7 @@ pub struct Witness {
     links_to_close: Vec<(LinkId, String)>,
     incarnations: BTreeMap<Arc<str>, BTreeMap<Token, Incarnation>>,
     registers: Registers,
+    storage: Option<Storage>,
     registration_count: u64,
     extension_count: u64,
     conflict_count: u64,
@@ -86,9 +118,40 @@ impl Witness {
             links_to_close: Vec::new(),
             incarnations: BTreeMap::new(),
             registers: Registers::default(),
+            storage: None,
             registration_count: 0,
             extension_count: 0,
             conflict_count: 0,
+        }
+    }
+
+    /// Loads `registers`, and passes all registers to `start_save` after each later change, with the change's
+    /// number. The driver then calls [`finish_save`](Self::finish_save), and may skip all but the latest.
+    pub fn enable_storage(
+        &mut self,
+        registers: impl IntoIterator<Item = SavedRegister>,
+        start_save: impl FnMut(u64, Vec<SavedRegister>) + Send + 'static,
+    ) {
+        registers.into_iter().for_each(|register| self.registers.load_register(register));
+        self.storage = Some(Storage {
+            start_save: Box::new(start_save),
+            submitted_change_count: 0,
+            saved_change_count: 0,
+            failed_change_count: 0,
+        });
+    }
+
+    /// Tells the signers whether the registers are on disk as of `change_count`.
+    pub fn finish_save(&mut self, now: Instant, change_count: u64, is_saved: bool) {
+        let Some(storage) = &mut self.storage else { return };
+        if is_saved {
+            storage.saved_change_count = change_count;
+        } else {
+            storage.failed_change_count = change_count;
+        }
+        for (&link_id, link) in &mut self.links {
+            link.send_save_result(now, self.storage.as_ref());
+            self.links_to_flush.push(link_id);
         }
     }
 
@@ -102,15 +165,12 @@ impl Witness {
                 }
                 _ => request.map_err(|error| error.to_string()),
             };
-            let reply = match request {
-                Ok(request) => self.handle_request(now, link_id, &mut link, request),
-                Err(error) => {
-                    let reason =
-                        format!("the witness refuses signer `{}`: {error}", link.signer_name);
-                    return self.links_to_close.push((link_id, reason));
-                }
-            };
-            link.outbox.push(now, &reply);
+            let result =
+                request.and_then(|request| self.handle_request(now, link_id, &mut link, request));
+            if let Err(error) = result {
+                let reason = format!("the witness refuses signer `{}`: {error}", link.signer_name);
+                return self.links_to_close.push((link_id, reason));
+            }
         }
         self.links.insert(link_id, link);
         self.links_to_flush.push(link_id);
@@ -122,10 +182,31 @@ impl Witness {
         link_id: LinkId,
         link: &mut SignerLink,
         request: WitnessRequest,
-    ) -> WitnessReply {
-        if let Some(reply) = self.registers.handle_request(now, &link.signer_name, request) {
-            return reply;
+    ) -> Result<(), String> {
+        if let Some((token, head)) = self.registers.handle_request(&link.signer_name, request) {
+            link.outbox.push(now, &WitnessReply::Resumed { token, head });
+            link.register = Some((token, head));
+            link.awaited_change_count = Some(self.registers.change_count());
+            link.send_save_result(now, self.storage.as_ref());
+        } else if let (WitnessRequest::Extend { .. }, Some((token, value))) =
+            (request, link.register)
+            && self.registers.has_changed(&link.signer_name, &token, &value)
+        {
+            return Err("another process of this replica has recorded other settings".into());
+        } else {
+            let reply = self.handle_incarnation_request(now, link_id, link, request);
+            link.outbox.push(now, &reply);
         }
+        Ok(())
+    }
+
+    fn handle_incarnation_request(
+        &mut self,
+        now: Instant,
+        link_id: LinkId,
+        link: &mut SignerLink,
+        request: WitnessRequest,
+    ) -> WitnessReply {
         let token = match request {
             WitnessRequest::Register => self.create_incarnation(now, link_id, &link.signer_name),
             WitnessRequest::Extend { token, .. } | WitnessRequest::Resume { token } => token,
@@ -192,8 +273,13 @@ impl StateMachine for Witness {
     fn handle_event(&mut self, now: Instant, event: Event) {
         match event {
             Event::InboundOpened { link, peer_name: signer_name } => {
-                let outbox = Outbox::default();
-                self.links.entry(link).or_insert(SignerLink { signer_name, outbox, token: None });
+                self.links.entry(link).or_insert(SignerLink {
+                    signer_name,
+                    outbox: Outbox::default(),
+                    token: None,
+                    register: None,
+                    awaited_change_count: None,
+                });
             }
             Event::InboundFrame { link, frame } => self.handle_frame(now, link, frame),
             Event::InboundClosed { link } => drop(self.links.remove(&link)),
@@ -202,6 +288,12 @@ impl StateMachine for Witness {
     }
 
     fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
+        let change_count = self.registers.change_count();
+        if let Some(storage) = &mut self.storage
+            && std::mem::replace(&mut storage.submitted_change_count, change_count) != change_count
+        {
+            (storage.start_save)(change_count, self.registers.list_registers());
+        }
         for link in self.links_to_flush.drain(..) {
             if let Some(SignerLink { outbox, .. }) = self.links.get_mut(&link) {
                 outbox.flush(now, |frame| actions.push(Action::SendInbound { link, frame }));

@@ -31,6 +31,8 @@ pub enum WitnessReply {
     Conflict { token: Token },
     /// The witness holds no such incarnation for this signer.
     UnknownIncarnation { token: Token },
+    /// Follows each answer for a register, once the witness has tried to write that value to its disk.
+    SaveResult { token: Token, is_saved: bool },
 }
 
 const REGISTER: u8 = 1;
@@ -38,6 +40,8 @@ const EXTEND: u8 = 2;
 const RESUME: u8 = 3;
 const CONFLICT: u8 = 4;
 const UNKNOWN_INCARNATION: u8 = 5;
+const SAVED: u8 = 6;
+const UNSAVED: u8 = 7;
 
 fn put_record(buffer: &mut BytesMut, record_type: u8, fields: &[[u8; 32]]) {
     buffer.put_u8(record_type);
@@ -77,6 +81,9 @@ impl Record for WitnessReply {
             Self::Resumed { token, head } => put_record(buffer, RESUME, &[token, head]),
             Self::Conflict { token } => put_record(buffer, CONFLICT, &[token]),
             Self::UnknownIncarnation { token } => put_record(buffer, UNKNOWN_INCARNATION, &[token]),
+            Self::SaveResult { token, is_saved } => {
+                put_record(buffer, if is_saved { SAVED } else { UNSAVED }, &[token]);
+            }
         }
     }
 
@@ -88,6 +95,7 @@ impl Record for WitnessReply {
             RESUME => Self::Resumed { token, head: reader.read_array()? },
             CONFLICT => Self::Conflict { token },
             UNKNOWN_INCARNATION => Self::UnknownIncarnation { token },
+            SAVED | UNSAVED => Self::SaveResult { token, is_saved: record_type == SAVED },
             value => return Err(DecodeError::UnknownTag { field: "witness reply type", value }),
         })
     }

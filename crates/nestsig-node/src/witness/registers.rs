@@ -2,18 +2,18 @@
 //!
 //! A replica chooses its register's token, so that its later processes and its restored copies use the same
 //! one. A register releases no signature: the token of an incarnation is random, and never has the prefix.
+//!
+//! Registers are all that a witness saves. It answers from memory, so that its disk never delays a signature.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
 
 use nestsig_signer_core::{Head, Token};
 
-use super::{WitnessReply, WitnessRequest};
+use super::WitnessRequest;
+use super::register_value::{EMPTY_REGISTER, RegisterValue};
 use crate::hash::hash_parts;
 
-/// The value of a register that nobody has written.
-pub(crate) const EMPTY_REGISTER: Head = [0; 32];
 const TOKEN_PREFIX: &[u8; 16] = b"nestsig/register";
 /// Beyond it, the least recently used register of that signer is emptied.
 const MAX_REGISTERS_PER_SIGNER: usize = 256;
@@ -25,18 +25,37 @@ pub(crate) fn derive_register_token(description: &[u8]) -> Token {
     token
 }
 
-/// Each register's value and time of last use, by signer name and token.
+/// A register as it is on a witness's disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedRegister {
+    /// The identity that may use it.
+    pub signer_name: Arc<str>,
+    /// Identifies the replica.
+    pub token: Token,
+    /// The replica's latest settings.
+    pub value: Head,
+}
+
 #[derive(Default)]
-pub(super) struct Registers(BTreeMap<Arc<str>, BTreeMap<Token, (Head, Instant)>>);
+pub(super) struct Registers {
+    /// Each value and the `use_count` at its last use, by signer name and token.
+    values: BTreeMap<Arc<str>, BTreeMap<Token, (Head, u64)>>,
+    use_count: u64,
+    change_count: u64,
+}
 
 impl Registers {
-    /// Returns the resulting value if `request` is for a register. An extension is a compare-and-swap.
+    pub(super) fn change_count(&self) -> u64 {
+        self.change_count
+    }
+
+    /// Returns the token and the resulting value if `request` is for a register. An extension is a
+    /// compare-and-swap.
     pub(super) fn handle_request(
         &mut self,
-        now: Instant,
         signer_name: &Arc<str>,
         request: WitnessRequest,
-    ) -> Option<WitnessReply> {
+    ) -> Option<(Token, Head)> {
         let (token, swap) = match request {
             WitnessRequest::Register => return None,
             WitnessRequest::Resume { token } => (token, None),
@@ -47,40 +66,67 @@ impl Registers {
         if !token.starts_with(TOKEN_PREFIX) {
             return None;
         }
-        let registers = self.0.entry(signer_name.clone()).or_default();
-        let value = registers.remove(&token).map_or(EMPTY_REGISTER, |(value, _)| value);
-        if registers.len() >= MAX_REGISTERS_PER_SIGNER
-            && let Some((&evicted, _)) = registers.iter().min_by_key(|(_, (_, used_at))| *used_at)
-        {
-            registers.remove(&evicted);
-        }
+        let value = self.get_value(signer_name, &token).unwrap_or(EMPTY_REGISTER);
         let head = swap.filter(|(expected, _)| *expected == value).map_or(value, |(_, new)| new);
-        registers.insert(token, (head, now));
-        Some(WitnessReply::Resumed { token, head })
+        self.change_count += u64::from(head != value);
+        self.set_value(signer_name.clone(), token, head);
+        Some((token, head))
+    }
+
+    /// Returns whether the register `token` has other settings than `value`.
+    pub(super) fn has_changed(&self, signer_name: &str, token: &Token, value: &Head) -> bool {
+        (self.get_value(signer_name, token))
+            .is_some_and(|current| !RegisterValue::decode(&current).has_digest(value))
+    }
+
+    /// Returns the written registers, least recently used first.
+    pub(super) fn list_registers(&self) -> Vec<SavedRegister> {
+        let mut registers = BTreeMap::new();
+        for (name, values) in &self.values {
+            for (&token, &(value, use_index)) in values {
+                let register = SavedRegister { signer_name: name.clone(), token, value };
+                registers.extend((value != EMPTY_REGISTER).then_some((use_index, register)));
+            }
+        }
+        registers.into_values().collect()
+    }
+
+    pub(super) fn load_register(&mut self, register: SavedRegister) {
+        let value = RegisterValue { is_loaded: true, ..RegisterValue::decode(&register.value) };
+        self.set_value(register.signer_name, register.token, value.encode());
+    }
+
+    fn get_value(&self, signer_name: &str, token: &Token) -> Option<Head> {
+        Some(self.values.get(signer_name)?.get(token)?.0)
+    }
+
+    fn set_value(&mut self, signer_name: Arc<str>, token: Token, value: Head) {
+        let values = self.values.entry(signer_name).or_default();
+        self.use_count += 1;
+        values.insert(token, (value, self.use_count));
+        if values.len() > MAX_REGISTERS_PER_SIGNER
+            && let Some((&evicted, _)) = values.iter().min_by_key(|(_, (_, use_index))| *use_index)
+        {
+            values.remove(&evicted);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
     fn signer_evicts_only_its_own_least_recently_used_register() {
-        let (mut registers, mut now) = (Registers::default(), Instant::now());
+        let mut registers = Registers::default();
         let mut swap_value = |name: &str, index: usize, new_value| {
-            now += Duration::from_millis(1);
             let token = derive_register_token(&index.to_be_bytes());
             let request = WitnessRequest::Extend {
                 token,
                 previous_head: [0; 32],
                 batch_digest: [new_value; 32],
             };
-            match registers.handle_request(now, &name.into(), request) {
-                Some(WitnessReply::Resumed { head, .. }) => head[0],
-                reply => panic!("expected a value, got {reply:?}"),
-            }
+            registers.handle_request(&name.into(), request).unwrap().1[0]
         };
         assert_eq!(swap_value("other", 0, 7), 7);
         (0..=MAX_REGISTERS_PER_SIGNER).for_each(|index| assert_eq!(swap_value("a", index, 1), 1));

@@ -116,6 +116,29 @@ fn repeat_resends_the_same_bytes_on_its_own_link_until_the_deadline() {
 }
 
 #[test]
+fn repeat_after_a_freeze_returns_only_what_its_link_has_already_carried() {
+    let mut network = Network::start();
+    let nonces = [(); 2].map(|()| network.commit_nonce(false));
+    let sent_id = network.start_signing(nonces[0], TREE_KEY);
+    network.witnesses[0].is_paused = true;
+    let waiting_id = network.start_signing(nonces[1], TREE_KEY);
+    let mut policy = network.signer.policy().clone();
+    policy.is_frozen = true;
+    network.signer.set_policy(network.now, policy);
+    network.witnesses[0].is_paused = false;
+    network.run_until_idle();
+    assert_eq!(network.get_replies(sent_id), [Reply::Signed]);
+
+    let repeats = [sent_id, waiting_id].map(|request_id| ParentRecord::Repeat { request_id });
+    network.send_records(&repeats);
+    assert_eq!(network.get_replies(sent_id), [Reply::Signed, Reply::Signed]);
+    assert_eq!(network.get_replies(waiting_id), [REFUSED]);
+    network.open_link(LinkId(2), "parent");
+    network.send_records(&repeats);
+    assert_eq!(network.get_replies(sent_id), []);
+}
+
+#[test]
 fn repeat_releases_nothing_before_the_witness_acknowledges() {
     let mut network = Network::start();
     let nonce = network.commit_nonce(false);

@@ -26,7 +26,7 @@ async fn services_of_the_compose_file_sign() {
     };
     let get_directory = |name: &str| {
         let volume = services[name]["volumes"][0].as_str().unwrap();
-        let records_freeze = ["signer --config", "group --config"]
+        let records_freeze = ["signer --config", "group --config", "witness --config"]
             .iter()
             .any(|role| get_command(name).contains(role));
         assert!(

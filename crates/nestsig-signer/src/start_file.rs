@@ -1,0 +1,37 @@
+//! The file that orders the processes of a replica, whatever its clock does.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use anyhow::Result;
+use nestsig_host::parent_bookmarks::overwrite_file;
+use nestsig_host::settings::{describe_replica, generate_seed};
+use nestsig_node::signer::ReplicaProcess;
+
+const FILE_EXTENSION: &str = "started";
+/// A process's versions count its changes from its start time, and should stay below its successor's.
+const MIN_START_INTERVAL_US: u64 = 50_000;
+/// A larger number in the file is damage.
+const MAX_START_TIME_US: u64 = 1 << 62;
+
+/// Saves this process's start time beside `config_path`, as a later one than its predecessor's.
+pub(crate) fn create_process(config_path: &Path, listen: SocketAddr) -> Result<ReplicaProcess> {
+    let path = config_path.with_extension(FILE_EXTENSION);
+    let previous_us = (std::fs::read_to_string(&path).ok())
+        .and_then(|text| text.trim().parse().ok())
+        .filter(|time_us| *time_us <= MAX_START_TIME_US)
+        .unwrap_or(0);
+    let now_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    let start_time_us = now_us.max(previous_us + MIN_START_INTERVAL_US);
+    let result = overwrite_file(&path, format!("{start_time_us:020}\n").as_bytes());
+    // On an overlay file system, the first write gives the directory a new creation time.
+    let description = &describe_replica(config_path, listen);
+    match result {
+        Ok(()) => Ok(ReplicaProcess::from_saved_start_time(description, start_time_us)),
+        Err(error) => {
+            tracing::warn!(%error, "cannot save the start time in {}", path.display());
+            Ok(ReplicaProcess::new(description, generate_seed()?[..8].try_into()?, start_time_us))
+        }
+    }
+}
