@@ -155,9 +155,13 @@ impl Member {
         storage.ok_or_else(|| self.build_state_error("has no floor"))
     }
 
-    pub(crate) async fn read_disk(&self, keys: Vec<Bytes>) -> Result<DiskView> {
+    pub(crate) async fn read_disk(
+        &self,
+        keys: Vec<Bytes>,
+        position_keys: Vec<Bytes>,
+    ) -> Result<DiskView> {
         let (storage, floor) = self.get_storage_with_floor()?;
-        read_view(storage, floor.log_id, keys).await
+        read_view(storage, floor.log_id, keys, position_keys).await
     }
 
     /// Fails while the storage works, because Raft then delivers the entries.

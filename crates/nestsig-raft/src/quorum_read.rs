@@ -2,6 +2,9 @@
 //!
 //! The latest log of a quorum would win an election, so it holds every committed entry. A key that
 //! none of its unapplied entries changes therefore has its applied value.
+//!
+//! An unapplied insertion may be uncommitted, unless it is of a position that a bookmark names.
+//! Such a position therefore counts once that log has it, and follows every applied record.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -9,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use nestsig_store::{HORIZON_KEY, Horizon};
+use nestsig_store::{HORIZON_KEY, Horizon, is_reserved_key};
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -29,8 +32,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Keeps a silent member from delaying the next attempt.
 const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// What the disk of one member holds for some keys.
-#[derive(Clone, Serialize, Deserialize)]
+/// What the disk of one member holds for some keys, followed by some positions' keys.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct DiskView {
     floor_log_id: Option<LogId>,
     applied_log_id: Option<LogId>,
@@ -41,7 +44,7 @@ pub(crate) struct DiskView {
     uncovered_key: Option<Bytes>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct LogView {
     last_log_id: Option<LogId>,
     membership: Membership,
@@ -52,22 +55,38 @@ struct LogView {
 /// The last unapplied entries that name a key.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct PendingWrites {
-    /// Also an expiry after which the key's absence has another meaning.
+    /// Also an expiry after which a client key's absence has another meaning.
     insertion: Option<LogId>,
     removal: Option<LogId>,
 }
 
-/// Describes `keys` on a disk for which the rejoin guard has produced `floor_log_id`.
+/// What the disks of a quorum show together.
+struct QuorumView {
+    /// The current value of each key.
+    values: Values,
+    has_applied_position: bool,
+    /// Whether the latest log inserts one of the positions after the writes of all `values`.
+    has_unapplied_position: bool,
+    uncovered_key: Option<Bytes>,
+}
+
+/// Describes `keys` and `position_keys` on a disk for which the rejoin guard has produced `floor_log_id`.
 pub(crate) async fn read_view(
     storage: Storage,
     floor_log_id: Option<LogId>,
     keys: Vec<Bytes>,
+    position_keys: Vec<Bytes>,
 ) -> Result<DiskView> {
-    let (state_machine, log_keys) = (storage.state_machine.clone(), keys.clone());
+    let state_machine = storage.state_machine.clone();
+    let log_keys = [&keys[..], &position_keys].concat();
     let log = run_blocking(move || scan_log(&storage, &log_keys)).await?;
     // Read after the scan, so that it covers the entries that were purged meanwhile.
     let applied_log_id = state_machine.get_applied_log_id();
-    let values = state_machine.read_records(keys).await?;
+    let mut values = state_machine.read_records(keys).await?;
+    if !position_keys.is_empty() {
+        // Read last, so that an absent position follows the writes of `values`.
+        values.extend(state_machine.read_records(position_keys).await?);
+    }
     Ok(DiskView { floor_log_id, applied_log_id, values, log, uncovered_key: None })
 }
 
@@ -92,7 +111,9 @@ fn scan_log(storage: &Storage, keys: &[Bytes]) -> Result<LogView> {
                 EntryPayload::Membership(later_membership) => membership = later_membership,
                 EntryPayload::Normal(command) => {
                     if let Command::Expire { horizon, .. } = &command {
-                        for (key, pending) in &mut writes {
+                        for (key, pending) in
+                            writes.iter_mut().filter(|(key, _)| !is_reserved_key(key))
+                        {
                             if horizon.covers_key(key) && !applied_horizon.covers_key(key) {
                                 pending.insertion = Some(entry.log_id);
                             }
@@ -121,9 +142,15 @@ fn scan_log(storage: &Storage, keys: &[Bytes]) -> Result<LogView> {
 pub(crate) async fn read_from_quorum(member: &Member, keys: &[Bytes]) -> Result<Values> {
     let (start_time, mut values) = (Instant::now(), Values::new());
     for keys in keys.chunks(MAX_OPERATION_ENTRIES) {
-        values.extend(read_current_view(member, keys, None, start_time).await?.values);
+        values.extend(read_current_view(member, keys, &[], start_time).await?.values);
     }
     Ok(values)
+}
+
+/// Returns whether the store has `position_key`, which a bookmark names.
+pub(crate) async fn has_position_in_quorum(member: &Member, position_key: Bytes) -> Result<bool> {
+    let view = read_current_view(member, &[], &[position_key], Instant::now()).await?;
+    Ok(view.has_applied_position || view.has_unapplied_position)
 }
 
 /// Returns one of `keys` whose current value follows all `position_keys`.
@@ -134,8 +161,8 @@ pub(crate) async fn find_uncovered_key_in_quorum(
 ) -> Result<Option<Bytes>> {
     let start_time = Instant::now();
     for keys in keys.chunks(MAX_OPERATION_ENTRIES) {
-        let view = read_current_view(member, keys, Some(position_keys), start_time).await?;
-        if view.uncovered_key.is_some() {
+        let view = read_current_view(member, keys, position_keys, start_time).await?;
+        if view.uncovered_key.is_some() && !view.has_unapplied_position {
             return Ok(view.uncovered_key);
         }
     }
@@ -145,9 +172,9 @@ pub(crate) async fn find_uncovered_key_in_quorum(
 async fn read_current_view(
     member: &Member,
     keys: &[Bytes],
-    position_keys: Option<&[Bytes]>,
+    position_keys: &[Bytes],
     start_time: Instant,
-) -> Result<DiskView> {
+) -> Result<QuorumView> {
     loop {
         match poll_views(member, keys, position_keys).await {
             Err(_) if start_time.elapsed() < CALL_TIMEOUT => {}
@@ -185,9 +212,9 @@ async fn request_view(
     peers: &Peers,
     member_id: MemberId,
     keys: &[Bytes],
-    position_keys: Option<&[Bytes]>,
+    position_keys: &[Bytes],
 ) -> Result<DiskView> {
-    if let Some(position_keys) = position_keys {
+    if !keys.is_empty() && !position_keys.is_empty() {
         let request =
             Request::CheckCoverage { keys: keys.to_vec(), position_keys: position_keys.to_vec() };
         match peers.send_request(member_id, request).await {
@@ -199,18 +226,18 @@ async fn request_view(
             Err(error) => return Err(error),
         }
     }
-    match peers.send_request(member_id, Request::ReadDisk(keys.to_vec())).await? {
+    match peers.send_request(member_id, Request::ReadDisk([keys, position_keys].concat())).await? {
         Response::DiskView(view) => Ok(view),
         _ => Err(build_sequence_error("a disk's view")),
     }
 }
 
-/// Returns a view that has the current value of each key.
+/// Returns a view that has the current value of each of `keys`.
 async fn poll_views(
     member: &Member,
     keys: &[Bytes],
-    position_keys: Option<&[Bytes]>,
-) -> Result<DiskView> {
+    position_keys: &[Bytes],
+) -> Result<QuorumView> {
     let (peers, history) = (&member.peers, member.fork_detector.history.lock().clone());
     let start_call = |member_id| async move {
         let call = request_view(peers, member_id, keys, position_keys);
@@ -220,22 +247,24 @@ async fn poll_views(
         peers.get_addresses().into_keys().map(start_call).collect();
     let mut views = BTreeMap::new();
     loop {
-        let error = match select_current_view(&views, &history) {
+        let error = match select_current_view(&views, &history, keys.len()) {
             Ok(view) => return Ok(view),
             Err(error) => error,
         };
         if let (member_id, Ok(view)) = calls.next().await.ok_or(error)?
-            && [view.values.len(), view.log.writes.len()] == [keys.len(); 2]
+            && [view.values.len(), view.log.writes.len()] == [keys.len() + position_keys.len(); 2]
         {
             views.insert(member_id, view);
         }
     }
 }
 
+/// The elements of each view from `key_count` on describe positions.
 fn select_current_view(
     views: &BTreeMap<MemberId, DiskView>,
     history: &History,
-) -> Result<DiskView> {
+    key_count: usize,
+) -> Result<QuorumView> {
     let log = views.values().map(|view| &view.log).max_by_key(|log| log.last_log_id);
     // The old disk of a former only voter would be a quorum by itself.
     let log = log.filter(|log| history.is_prefix_of(log.last_log_id));
@@ -248,11 +277,22 @@ fn select_current_view(
         let message = format!("the disks of members {:?} are not a current quorum", views.keys());
         return Err(ReplicationError::Unavailable(message));
     };
-    let is_undecided = view.values.iter().zip(&log.writes).any(|(value, writes)| {
-        writes.insertion.filter(|_| value.is_none()).max(writes.removal) > view.applied_log_id
+    let is_insertion_unapplied = |value: &Option<Bytes>, writes: &PendingWrites| {
+        value.is_none() && writes.insertion > view.applied_log_id
+    };
+    let (values, positions) = view.values.split_at(key_count);
+    let (key_writes, position_writes) = log.writes.split_at(key_count);
+    let is_undecided = values.iter().zip(key_writes).any(|(value, writes)| {
+        is_insertion_unapplied(value, writes) || writes.removal > view.applied_log_id
     });
     if is_undecided {
         return Err(ReplicationError::from_unavailable("a write of the key awaits a leader"));
     }
-    Ok(view.clone())
+    Ok(QuorumView {
+        values: values.to_vec(),
+        has_applied_position: positions.iter().any(Option::is_some),
+        has_unapplied_position: (positions.iter().zip(position_writes))
+            .any(|(value, writes)| is_insertion_unapplied(value, writes)),
+        uncovered_key: view.uncovered_key.clone(),
+    })
 }

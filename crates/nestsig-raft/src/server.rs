@@ -90,9 +90,9 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
                 move || Ok(SnapshotMerge::new(state_machine, is_tombstone_of, applied, history));
             receive_snapshot(&replica, vote, run_blocking(begin_merge).await?, requests).await?
         }
-        Request::ReadDisk(keys) => Response::DiskView(member.read_disk(keys).await?),
+        Request::ReadDisk(keys) => Response::DiskView(member.read_disk(keys, Vec::new()).await?),
         Request::CheckCoverage { keys, position_keys } => {
-            let view = member.read_disk(keys.clone()).await?;
+            let view = member.read_disk(keys.clone(), position_keys.clone()).await?;
             // It is read after the view, so it reflects every entry that the view has applied.
             let database = member.get_storage_with_floor()?.0.state_machine.database;
             let uncovered_key = database.find_uncovered_key(keys, position_keys).await?;

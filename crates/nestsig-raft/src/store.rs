@@ -21,7 +21,9 @@ use crate::network::grpc::{GrpcTransport, serve_calls};
 use crate::network::message::{MAX_OPERATION_ENTRIES, Operation};
 use crate::network::{Handler, Transport};
 use crate::peer_status::send_statuses;
-use crate::quorum_read::{find_uncovered_key_in_quorum, read_from_quorum, scan_from_quorum};
+use crate::quorum_read::{
+    find_uncovered_key_in_quorum, has_position_in_quorum, read_from_quorum, scan_from_quorum,
+};
 use crate::server::create_handler;
 use crate::storage::Storage;
 use crate::types::{Command, Values};
@@ -250,6 +252,17 @@ impl RecordStore for ReplicatedStore {
 
     fn get_generation(&self) -> u64 {
         self.member.peers.generations.get_generation()
+    }
+
+    async fn has_position(&self, position_key: Bytes) -> Result<bool, StoreError> {
+        if self.member.has_storage_failed() {
+            return Ok(has_position_in_quorum(&self.member, position_key).await?);
+        }
+        Ok(self
+            .get(vec![position_key], Consistency::Linearizable)
+            .await?
+            .iter()
+            .any(Option::is_some))
     }
 
     async fn find_uncovered_key(

@@ -20,6 +20,11 @@ pub(crate) trait RecordReader: Sync {
     /// Performs [`RecordStore::scan_keys`].
     async fn read_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError>;
 
+    /// Performs [`RecordStore::has_position`].
+    async fn contains_position(&self, position: Position) -> Result<bool, StoreError> {
+        Ok(self.read_value(&position.to_key()).await?.is_some())
+    }
+
     async fn read_identity(&self) -> Result<Option<Identity>, StoreError> {
         self.read_value(IDENTITY_KEY).await?.as_deref().map(Identity::decode).transpose()
     }
@@ -35,6 +40,10 @@ impl RecordReader for Arc<dyn RecordStore> {
     async fn read_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
         self.scan_keys(start_key).await
     }
+
+    async fn contains_position(&self, position: Position) -> Result<bool, StoreError> {
+        self.has_position(position.to_key()).await
+    }
 }
 
 /// Fails with [`StoreError::Refused`] if `store` lacks records that `bookmark` attests, and no
@@ -46,11 +55,11 @@ pub(crate) async fn check_bookmark(
 ) -> Result<(), StoreError> {
     let Bookmark { identity: expected, position, is_legacy, .. } = bookmark;
     // The operator can also accept a position whose block is damaged.
-    let value = store.read_value(&position.to_key()).await;
-    if matches!(value, Ok(Some(_))) || is_voided(store, bookmark).await? {
+    let has_position = store.contains_position(position).await;
+    if has_position == Ok(true) || is_voided(store, bookmark).await? {
         return Ok(());
     }
-    value?;
+    has_position?;
     let cause = match store.read_identity().await? {
         Some(actual) if actual == expected => {
             if is_expired(store, position).await?

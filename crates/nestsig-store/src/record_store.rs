@@ -120,6 +120,16 @@ pub trait RecordStore: Send + Sync + 'static {
         false
     }
 
+    /// Returns whether the store has the record `position_key`. A bookmark must show that its write was
+    /// committed, so a store may answer although it cannot decide that itself.
+    async fn has_position(&self, position_key: Bytes) -> Result<bool, StoreError> {
+        Ok(self
+            .get(vec![position_key], Consistency::Linearizable)
+            .await?
+            .iter()
+            .any(Option::is_some))
+    }
+
     /// Returns one of `keys` whose value a copy could lack although it has the records `position_keys`.
     /// It omits a key if the store does not know the order of these writes.
     async fn find_uncovered_key(

@@ -9,7 +9,7 @@ import errno
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_listen_address, set_store_options
@@ -24,7 +24,6 @@ SYNC_DELAY_MS = 250
 OBSERVATION_S = 4
 
 
-@intermittent_known_issue
 def test_lagging_quorum_withholds_confirmed_record():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")

@@ -9,7 +9,7 @@ that the session's position is committed. A slow link and sync widen that interv
 import errno
 import time
 
-from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_listen_address, set_store_options
@@ -24,7 +24,6 @@ SYNC_DELAY_MS = 180
 OBSERVATION_S = 6
 
 
-@intermittent_known_issue
 def test_undecided_position_blocks_full_member():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")

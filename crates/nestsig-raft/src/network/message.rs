@@ -85,7 +85,7 @@ pub(crate) enum Request {
     ScanDisk {
         start_key: Bytes,
     },
-    /// Like `ReadDisk`, and also asks for one of `keys` that was written after all `position_keys`.
+    /// Like `ReadDisk` of both lists, and also asks for one of `keys` that was written after all `position_keys`.
     CheckCoverage {
         keys: Vec<Bytes>,
         position_keys: Vec<Bytes>,

@@ -204,8 +204,9 @@ impl RecordDatabase for MemoryDisk {
         run_blocking(move || keys.iter().map(|key| image.lock().read_record(key)).collect()).await
     }
 
-    async fn find_uncovered_key(&self, _: Vec<Bytes>, _: Vec<Bytes>) -> Result<Option<Bytes>> {
-        unreachable!("the simulation has no coordinator, and so no positions")
+    /// The simulation applies no position after a record.
+    async fn find_uncovered_key(&self, keys: Vec<Bytes>, _: Vec<Bytes>) -> Result<Option<Bytes>> {
+        Ok(keys.into_iter().next())
     }
 
     async fn prefetch_records(&self, _: Vec<Bytes>) {}

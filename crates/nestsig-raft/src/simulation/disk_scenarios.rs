@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use nestsig_store::{Consistency, Entry, HORIZON_KEY, Horizon, RecordStore};
 use tokio::time::{sleep, timeout};
 
@@ -211,6 +212,41 @@ fn undecided_horizon_fails_only_the_reads_of_absent_keys_that_it_covers() {
             let keys = vec![encode_key(key_index), HORIZON_KEY.into()];
             let values = store.get(keys, Consistency::Linearizable).await.ok();
             assert_eq!(values.map(|values| values[0].is_some()), expected_presence);
+        }
+    });
+}
+
+#[test]
+fn only_a_position_that_is_logged_and_not_applied_covers_every_applied_record() {
+    check_scenario(async || {
+        let (cluster, _, [leader_id, full_id, stopped_id]) = create_with_record().await;
+        let [repeated, logged, absent] = [1, 2, 3].map(|time_ms: u64| {
+            Bytes::from([&b"\0p"[..], &time_ms.to_be_bytes(), &[0; 8]].concat())
+        });
+        let RunningMember { process, store } = cluster.get_running(leader_id).unwrap();
+        let start_insertion = |keys: &[&Bytes]| {
+            let (store, entries) =
+                (store.clone(), keys.iter().map(|&key| Entry::new(key.clone(), "")).collect());
+            process.spawn_task(async move { store.insert_if_absent(entries).await.is_ok() })
+        };
+        drop(start_insertion(&[&repeated]));
+        sleep(Duration::from_secs(1)).await;
+        cluster.kill_members(&[stopped_id]);
+        cluster.disks[&full_id].set_full(true);
+        drop(start_insertion(&[&repeated, &logged]));
+        let horizon = Horizon { time_ms: 5, clock_ms: 5 };
+        drop(process.spawn_task(async move { store.expire(horizon, Vec::new()).await }));
+        fill_disks(&cluster, &[full_id]).await;
+        sleep(Duration::from_secs(1)).await;
+
+        let store = cluster.get_running(full_id).unwrap().store;
+        assert!(store.get(vec![logged.clone()], Consistency::Linearizable).await.is_err());
+        for (position_key, expected) in
+            [(repeated, (true, false)), (logged, (true, true)), (absent, (false, false))]
+        {
+            let has_position = store.has_position(position_key.clone()).await.unwrap();
+            let uncovered_key = store.find_uncovered_key(vec![encode_key(1)], vec![position_key]);
+            assert_eq!((has_position, uncovered_key.await.unwrap().is_none()), expected);
         }
     });
 }
