@@ -18,6 +18,12 @@ use crate::StoreError;
 const SAVED_BLOCK_EXTENSION: &str = "block";
 /// A block is followed by one byte for its compression type, and then by its checksum.
 const CHECKSUM_BYTES: usize = 4;
+/// The header of an entry with a key of 8 bytes.
+const RESTART_ENTRY_HEADER: [u8; 2] = [0, 8];
+/// One restart point, and the flag for a separate section of values.
+const EMPTY_BLOCK_FOOTER: u32 = 1 | 1 << 28;
+/// The restart entry, its offset, that of the values, and the footer.
+pub(super) const MIN_EMPTY_BLOCK_BYTES: usize = 24;
 
 /// A data block whose checksum is wrong.
 pub(super) struct CorruptBlock {
@@ -65,16 +71,17 @@ impl CorruptBlock {
         self.clear_content(table.get_mut(range).ok_or(io::ErrorKind::UnexpectedEof)?)
     }
 
-    /// Fills the block with zeros, which is an uncompressed block without entries. If it is already empty,
+    /// Overwrites the block with an uncompressed one without entries. If it is already empty,
     /// corrects its checksum, which only the error of that later read reveals.
     fn clear_content(&self, content: &mut [u8]) -> io::Result<()> {
         let (block, checksum) =
             content.split_last_chunk_mut::<CHECKSUM_BYTES>().ok_or(io::ErrorKind::InvalidData)?;
-        if block.iter().all(|byte| *byte == 0) {
+        let empty_block = [create_empty_block(block.len() - 1), vec![0]].concat();
+        if *block == *empty_block {
             *checksum =
                 u32::from_le_bytes(*checksum).wrapping_add(self.checksum_difference).to_le_bytes();
         }
-        block.fill(0);
+        block.copy_from_slice(&empty_block);
         Ok(())
     }
 
@@ -90,6 +97,19 @@ impl CorruptBlock {
         }
         sync_path(directory)
     }
+}
+
+/// Returns a data block of `length` bytes whose section of keys is empty.
+///
+/// Zeros alone are an empty block too, but without a restart point, and a point read of such a block follows an
+/// uninitialized pointer in RocksDB 11.8. Only a block that is too short to hold a value gets them.
+fn create_empty_block(length: usize) -> Vec<u8> {
+    let mut block = vec![0; length];
+    if length >= MIN_EMPTY_BLOCK_BYTES {
+        block[..RESTART_ENTRY_HEADER.len()].copy_from_slice(&RESTART_ENTRY_HEADER);
+        block[length - size_of::<u32>()..].copy_from_slice(&EMPTY_BLOCK_FOOTER.to_le_bytes());
+    }
+    block
 }
 
 /// Returns the files that hold the bytes of replaced blocks.
