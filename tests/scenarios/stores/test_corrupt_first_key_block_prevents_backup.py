@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from support.api import create_uuid7
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path, get_store_directory
@@ -22,7 +22,6 @@ SESSION_COUNT = 400
 FIRST_MARKER, LATER_MARKER = "0-MNBVCXZLKJHGFDSAPOIUYTREWQ", "b-QWERTYUIOPASDFGHJKLZXCVBNM"
 
 
-@known_issue
 @pytest.mark.parametrize("block", ["first", "index"])
 def test_corrupt_first_key_block_prevents_backup(block):
     with create_two_signer_cluster() as cluster:
@@ -55,3 +54,18 @@ def test_corrupt_first_key_block_prevents_backup(block):
             "store", "backup", "--config", get_config_path(coordinator), "--output", root / "backup"
         )
         check_promise((root / "backup.partial").exists(), f"no record was saved: {output}")
+        restore = (
+            "store",
+            "restore",
+            "--input",
+            root / "backup.partial",
+            "--directory",
+            root / "s",
+        )
+        check_promise(run_command(*restore)[0] != 0, "the partial backup passes as a whole one")
+        run_command(*restore, "--accept-data-loss")
+        _, exported = run_command("store", "export", "--directory", root / "s")
+        signatures = [answer["signature"] for answer in answers]
+        expected = signatures if block == "index" and not IS_CONTROL else signatures[-1:]
+        missing_count = sum(signature not in exported for signature in expected)
+        check_promise(missing_count == 0, f"{missing_count} readable records were not saved")

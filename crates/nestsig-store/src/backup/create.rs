@@ -11,36 +11,36 @@ use super::{BUFFER_BYTES, BackupError, BackupSource, get_parent_directory};
 use crate::rocks::change_log::Change;
 use crate::rocks::checkpoint::StoreView;
 use crate::rocks::directory::sync_path;
-use crate::{Entry, HORIZON_KEY, StoreError, UNREADABLE_VALUE, is_reserved_key};
+use crate::{Entry, HORIZON_KEY, UNREADABLE_VALUE, is_reserved_key};
 
 /// Changed keys are sorted and deduplicated in runs of this many, which bounds the memory.
 const MAX_RUN_KEYS: usize = 1 << 20;
 
 /// Passes each client record that is durable in `source` to `visit_record`, in key order. An unreadable
-/// value is [`UNREADABLE_VALUE`]. If keys are unreadable, it fails after the other records.
+/// value is [`UNREADABLE_VALUE`]. After any other damage, it fails after the readable records.
 pub fn visit_records<E: From<BackupError>>(
     source: impl Into<BackupSource>,
     mut visit_record: impl FnMut(Entry) -> Result<(), E>,
 ) -> Result<(), E> {
     let view = source.into().open_checked_view(StoreView::open)?;
-    let key_error = view.visit_records(|key, value| {
+    view.visit_records(|key, value| {
         visit_record(Entry::new(key, value.unwrap_or(UNREADABLE_VALUE.into())))
     })?;
-    key_error.map_or(Ok(()), |cause| Err(BackupError::UnreadableKeys { cause }.into()))
+    view.get_damage().map_or(Ok(()), |cause| Err(BackupError::UnreadableKeys { cause }.into()))
 }
 
 /// Writes every record that is durable in `source` to the new file `output_file`, with
 /// mode 0600, and returns the record count.
 ///
 /// If values are unreadable, it fails with [`BackupError::UnreadableValues`], and writes another file in
-/// which their keys have [`UNREADABLE_VALUE`]. If keys are, that file omits them, and the error is
-/// [`BackupError::PartialOutput`].
+/// which their keys have [`UNREADABLE_VALUE`]. After other damage to a table file, that file may omit keys, and the
+/// error is [`BackupError::PartialOutput`].
 pub fn create_backup(
     source: impl Into<BackupSource>,
     output_file: &Path,
 ) -> Result<u64, BackupError> {
     write_backup(source, output_file, None, |view, write_record| {
-        if let Some(horizon) = view.get_record(HORIZON_KEY)? {
+        if let Some(horizon) = view.read_horizon() {
             write_record(HORIZON_KEY.into(), Ok(Some(horizon)))?;
         }
         view.visit_records(|key, value| write_record(key, value.map(Some)))
@@ -64,7 +64,7 @@ pub fn create_incremental_backup(
     let base =
         reader.header.last_change.filter(|change| change.number > 0).ok_or_else(create_error)?;
     write_backup(source, output_file, Some(base), |view, write_record| {
-        write_changes(view, base, write_record)?.then_some(None).ok_or_else(create_error)
+        write_changes(view, base, write_record)?.then_some(()).ok_or_else(create_error)
     })
 }
 
@@ -84,29 +84,33 @@ fn write_changes(
         })
     };
     let (mut number, mut keys) = (base.number, BTreeSet::new());
-    for entry in view.iterate_changes(base.number) {
-        let entry = entry?;
-        let previous = entry.previous_change;
-        if previous.number != number || (number == base.number && previous != base) {
-            return Ok(false);
-        }
-        number += 1;
-        keys.extend(entry.into_keys());
-        if keys.len() >= MAX_RUN_KEYS {
-            write_run(std::mem::take(&mut keys))?;
+    while let entries =
+        view.read_changes(number).map_err(|cause| BackupError::UnreadableChanges { cause })?
+        && !entries.is_empty()
+    {
+        for entry in entries {
+            let previous = entry.previous_change;
+            if previous.number != number || (number == base.number && previous != base) {
+                return Ok(false);
+            }
+            number += 1;
+            keys.extend(entry.into_keys());
+            if keys.len() >= MAX_RUN_KEYS {
+                write_run(std::mem::take(&mut keys))?;
+            }
         }
     }
     write_run(keys)?;
-    let last_change = view.read_last_change()?;
+    let last_change =
+        view.read_last_change().map_err(|cause| BackupError::UnreadableChanges { cause })?;
     Ok(last_change == base || (number > base.number && number == last_change.number))
 }
 
-/// `write_records` returns the error that has made it omit keys, if any.
 fn write_backup(
     source: impl Into<BackupSource>,
     output_file: &Path,
     base: Option<Change>,
-    write_records: impl FnOnce(&StoreView, &mut WriteRecord) -> Result<Option<StoreError>, BackupError>,
+    write_records: impl FnOnce(&StoreView, &mut WriteRecord) -> Result<(), BackupError>,
 ) -> Result<u64, BackupError> {
     let convert_error = BackupError::from_io(output_file);
     if output_file.symlink_metadata().is_ok() {
@@ -119,10 +123,10 @@ fn write_backup(
         .map_err(convert_error)?;
     let view = source.into().open_checked_view(StoreView::open_for_backup)?;
     let output = BufWriter::with_capacity(BUFFER_BYTES, temporary_file.as_file());
-    let header = BackupHeader { base, last_change: Some(view.read_last_change()?) };
+    let header = BackupHeader { base, last_change: view.tolerate_error(view.read_last_change()) };
     let mut writer = BackupWriter::new(output, header).map_err(convert_error)?;
     let (mut record_count, mut unreadable_count, mut first_cause) = (0, 0, None);
-    let key_error = write_records(&view, &mut |key, value| {
+    write_records(&view, &mut |key, value| {
         // A restore creates another store, which needs only the horizon of this one.
         if is_reserved_key(&key) && key != HORIZON_KEY {
             return Ok(());
@@ -130,9 +134,10 @@ fn write_backup(
         record_count += u64::from(key != HORIZON_KEY);
         let value = match value {
             Ok(value) => value,
-            Err(cause) if key == HORIZON_KEY => {
-                return Err(StoreError::UnreadableKey { key, cause }.into());
-            }
+            Err(_) if key == HORIZON_KEY => match view.read_horizon() {
+                None => return Ok(()),
+                horizon => horizon,
+            },
             Err(cause) => {
                 unreadable_count += 1;
                 first_cause.get_or_insert(cause);
@@ -142,6 +147,7 @@ fn write_backup(
         writer.write_record(&key, value.as_deref()).map_err(convert_error)
     })?;
 
+    let key_error = view.get_damage();
     writer.write_trailer(key_error.is_some()).map_err(convert_error)?;
     temporary_file.as_file().sync_all().map_err(convert_error)?;
     let path = match (&key_error, &first_cause) {

@@ -7,7 +7,7 @@
 //! | base | the base's last change (16 bytes), or zeros in a full backup |
 //! | last change | the store's change number and ID (16 bytes), or zeros |
 //! | records | key length (u32), key, value length (u32, or `u32::MAX` if deleted), value |
-//! | omission marker | `u32::MAX - 1`, only if the store had unreadable keys |
+//! | omission marker | `u32::MAX - 1`, only if damage to the store may have hidden keys |
 //! | end marker | `u32::MAX` |
 //! | checksum | SHA-256 of all preceding bytes |
 //!
@@ -82,7 +82,7 @@ pub(super) struct BackupReader {
     input: BufReader<File>,
     hasher: Sha256,
     pub(super) header: BackupHeader,
-    /// Whether the store had unreadable keys. It is known after the last record.
+    /// Whether it has the omission marker. It is known after the last record.
     pub(super) omits_keys: bool,
 }
 

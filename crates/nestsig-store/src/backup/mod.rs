@@ -51,16 +51,18 @@ pub enum BackupError {
          {path}, after whose restore the calls with those IDs still fail; keep the earlier backups"
     )]
     UnreadableValues { path: PathBuf, unreadable_count: u64, cause: String },
-    #[error("some records are omitted, because their keys are unreadable: {cause}")]
+    #[error("the store's log of changes is unreadable: {cause}; take a full backup")]
+    UnreadableChanges { cause: StoreError },
+    #[error("some records may be omitted, because a table file is damaged: {cause}")]
     UnreadableKeys { cause: StoreError },
     #[error(
-        "a block of keys is unreadable: {cause}; wrote the other records to {path}, after whose \
-         restore the IDs in that block can be signed again; keep the earlier backups, and take one \
-         with the latest of them as --base"
+        "a table file is damaged: {cause}; wrote the readable records to {path}, after whose \
+         restore any ID that it lacks, even an expired one, may be signed again; keep the earlier \
+         backups, and take one with the latest of them as --base"
     )]
     PartialOutput { path: PathBuf, cause: StoreError },
     #[error(
-        "{path} is intact, but lacks the records whose keys were unreadable; use an earlier backup, \
+        "{path} is intact, but its store was damaged, so it may lack records; use an earlier backup, \
          or restore this one to a directory with --accept-data-loss"
     )]
     PartialInput { path: PathBuf },

@@ -41,11 +41,13 @@ impl BackupSource {
         let view = open_view(&directory)?;
         let Some(bookmarks) = bookmarks else { return Ok(view) };
         match futures::executor::block_on(bookmarks.check_store(&view)) {
-            Ok(()) => Ok(view),
             Err(StoreError::Refused(cause)) => {
                 Err(BackupError::StaleDirectory { directory, cause })
             }
-            Err(error) => Err(error.into()),
+            result => {
+                view.tolerate_error(result);
+                Ok(view)
+            }
         }
     }
 }

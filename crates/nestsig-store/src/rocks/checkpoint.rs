@@ -17,7 +17,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use rocksdb::DB;
 use rocksdb::checkpoint::Checkpoint;
 
 use super::batch::read_required_horizon;
@@ -29,6 +28,7 @@ use super::directory::{
 use super::layout::{RecordIterator, read_value};
 use super::options::DatabaseOptions;
 use super::recovery::{list_logs, open_read_only, read_manifest_name};
+use super::view_database::ViewDatabase;
 use super::watermark::{StoredWatermark, read_watermark};
 use super::{Engine, OpenError};
 use crate::{Entry, FIRST_CLIENT_KEY, HORIZON_KEY, Horizon, StoreError};
@@ -43,6 +43,7 @@ const RESPONSE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The descriptors that a reader needs besides those of the table files.
 const OTHER_FILE_COUNT: u64 = 24;
 const VIEW_CACHE_BYTES: usize = 32 << 20;
+const PAGE_CHANGE_COUNT: usize = 256;
 
 /// The owner's side of the protocol.
 pub(super) struct CheckpointServer {
@@ -105,7 +106,7 @@ fn remove_directory_if_present(path: &Path) -> io::Result<()> {
 
 /// The durable records of a store at one point in time.
 pub(crate) struct StoreView {
-    rocksdb: DB,
+    database: ViewDatabase,
     /// Its directory, if that does not change, with the locked request file or the lock of a store that no
     /// process has open.
     snapshot: Option<(PathBuf, File)>,
@@ -124,11 +125,11 @@ impl StoreView {
             Err(error) => return Err(error),
         };
         let options = DatabaseOptions::new(VIEW_CACHE_BYTES);
-        let rocksdb = match &snapshot {
+        let database = match &snapshot {
             Some((path, _)) => open_and_sync(path, &options, watermark)?,
             None => open_live_directory(directory, options, watermark)?,
         };
-        Ok(Self { rocksdb, snapshot })
+        Ok(Self { database, snapshot })
     }
 
     /// Opens a view after which the store logs its changes.
@@ -144,68 +145,100 @@ impl StoreView {
             thread::sleep(2 * REQUEST_POLL_INTERVAL);
             view = Self::open(directory)?;
         }
-        match view
-            .has_required_horizon()
-            .map_err(|error| OpenError::from_store(directory, error))?
-        {
-            true => Ok(view),
-            false => Err(OpenError::IncompleteSnapshot { directory: directory.into() }),
+        if view.tolerate_error(view.has_required_horizon()) == Some(false) {
+            return Err(OpenError::IncompleteSnapshot { directory: directory.into() });
         }
+        Ok(view)
     }
 
     fn has_required_horizon(&self) -> Result<bool, StoreError> {
         let horizon = Horizon::decode(self.get_record(HORIZON_KEY)?.as_deref());
-        Ok(horizon.time_ms >= read_required_horizon(&self.rocksdb)?.time_ms)
+        Ok(horizon.time_ms >= self.database.run_read(read_required_horizon)?.time_ms)
+    }
+
+    /// Returns the value of `result`. An error becomes the view's [damage](Self::get_damage).
+    pub(crate) fn tolerate_error<T>(&self, result: Result<T, StoreError>) -> Option<T> {
+        result.map_err(|error| self.database.record_damage(error)).ok()
+    }
+
+    /// Returns the first error after which the view may lack records, or has passed fewer checks.
+    pub(crate) fn get_damage(&self) -> Option<StoreError> {
+        self.database.get_damage()
     }
 
     pub(crate) fn get_record(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        Ok(read_value(&self.rocksdb, key)?.map(|located| located.value))
+        Ok(self.database.run_read(|rocksdb| read_value(rocksdb, key))?.map(|located| located.value))
+    }
+
+    /// Returns the stored horizon, or an earlier one if that is unreadable.
+    pub(crate) fn read_horizon(&self) -> Option<Bytes> {
+        self.tolerate_error(self.get_record(HORIZON_KEY)).unwrap_or_else(|| {
+            SalvagedKeys::new(&self.database.get_instance(), self.get_directory(), HORIZON_KEY)
+                .read_earlier_value()
+        })
     }
 
     pub(crate) fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>, StoreError> {
-        RecordIterator::new(&self.rocksdb, start_key)?.take_page()
+        self.database.run_read(|rocksdb| RecordIterator::new(rocksdb, start_key)?.take_page())
     }
 
     pub(crate) fn read_last_change(&self) -> Result<Change, StoreError> {
-        Ok(Change::read_last(&self.rocksdb)?)
+        self.database.run_read(|rocksdb| Ok(Change::read_last(rocksdb)?))
     }
 
-    pub(crate) fn iterate_changes(
+    /// Returns the first logged changes after number `previous_number`.
+    pub(crate) fn read_changes(
         &self,
         previous_number: u64,
-    ) -> impl Iterator<Item = Result<ChangeEntry, StoreError>> {
-        iterate_changes(&self.rocksdb, previous_number)
+    ) -> Result<Vec<ChangeEntry>, StoreError> {
+        self.database.run_read(|rocksdb| {
+            iterate_changes(rocksdb, previous_number).take(PAGE_CHANGE_COUNT).collect()
+        })
     }
 
     /// Passes each client record to `visit_record` in key order, or the reason why its value is unreadable.
-    /// Returns the first error that has made it omit keys.
+    /// An error that makes it omit keys becomes the view's [damage](Self::get_damage).
     pub(crate) fn visit_records<E>(
         &self,
         mut visit_record: impl FnMut(Bytes, Result<Bytes, String>) -> Result<(), E>,
-    ) -> Result<Option<StoreError>, E> {
-        let mut last_key = None;
-        let mut entries = match RecordIterator::new(&self.rocksdb, FIRST_CLIENT_KEY) {
-            Ok(entries) => entries,
-            Err(error) => return Ok(Some(error)),
+    ) -> Result<(), E> {
+        let mut last_key: Option<Bytes> = None;
+        let get_start_key = |last_key: &Option<Bytes>| {
+            last_key.as_ref().map_or(FIRST_CLIENT_KEY.into(), |key| [key, &[0][..]].concat())
         };
-        let error = loop {
-            let (key, value) = match entries.next() {
-                None => return Ok(None),
-                Some(Ok(Entry { key, value })) => (key, Ok(value)),
-                Some(Err(StoreError::UnreadableKey { key, cause })) => (key, Err(cause)),
-                Some(Err(error)) => break error,
+        let error = 'scan: loop {
+            let instance = self.database.get_instance();
+            let entries = match RecordIterator::new(&instance.rocksdb, &get_start_key(&last_key)) {
+                Ok(entries) => entries,
+                Err(error) => break error,
             };
-            visit_record(last_key.insert(key).clone(), value)?;
+            for entry in entries {
+                let (key, value) = match entry {
+                    Ok(Entry { key, value }) => (key, Ok(value)),
+                    Err(error) if self.database.replace_table(&error) => continue 'scan,
+                    Err(StoreError::UnreadableKey { key, cause }) => (key, Err(cause)),
+                    Err(error) => break 'scan error,
+                };
+                visit_record(last_key.insert(key).clone(), value)?;
+            }
+            return Ok(());
         };
-        let start_key = last_key.map_or(FIRST_CLIENT_KEY.into(), |key| [&key, &[0][..]].concat());
-        let directory = self.snapshot.as_ref().map(|(path, _)| path.as_path());
-        for key in SalvagedKeys::new(&self.rocksdb, directory, &start_key).flatten() {
+        self.database.record_damage(error);
+        let instance = self.database.get_instance();
+        for key in
+            SalvagedKeys::new(&instance, self.get_directory(), &get_start_key(&last_key)).flatten()
+        {
             // This read fails if the block may hold a later value of the key.
             if let Some(value) = self.get_record(&key).transpose() {
                 visit_record(key, value.map_err(|error| error.to_string()))?;
             }
         }
-        Ok(Some(error))
+        Ok(())
+    }
+
+    /// Returns the view's directory, unless its files may change.
+    fn get_directory(&self) -> Option<&Path> {
+        self.snapshot.as_ref().map(|(path, _)| path.as_path())
     }
 }
 
@@ -213,12 +246,13 @@ fn open_and_sync(
     directory: &Path,
     options: &DatabaseOptions,
     watermark: StoredWatermark,
-) -> Result<DB, OpenError> {
-    let rocksdb = open_read_only(directory, options, watermark)?;
+) -> Result<ViewDatabase, OpenError> {
+    let result = open_read_only(directory, options, watermark);
+    let database = ViewDatabase::from_open_result(result, directory, options.clone())?;
     // The owner may have left log records in the page cache only.
     (list_logs(directory).and_then(|paths| paths.iter().try_for_each(|path| sync_path(path))))
         .map_err(|error| OpenError::from_io(directory, error))?;
-    Ok(rocksdb)
+    Ok(database)
 }
 
 /// Opens the files of an owner that may be writing. An error describes the store only if no flush
@@ -227,7 +261,7 @@ fn open_live_directory(
     directory: &Path,
     mut options: DatabaseOptions,
     watermark: StoredWatermark,
-) -> Result<DB, OpenError> {
+) -> Result<ViewDatabase, OpenError> {
     // A table file that is open stays readable after a compaction has deleted it.
     let file_limit = raise_file_limit().saturating_sub(OTHER_FILE_COUNT);
     if list_files(directory, "sst").is_ok_and(|paths| paths.len() as u64 <= file_limit) {
@@ -243,7 +277,8 @@ fn open_live_directory(
     while Instant::now() < deadline {
         let initial_version = read_version();
         let result = open_and_sync(directory, &options, watermark);
-        if result.is_ok() || read_version() == initial_version {
+        let is_intact = result.as_ref().is_ok_and(|database| database.get_damage().is_none());
+        if is_intact || read_version() == initial_version {
             return result;
         }
     }

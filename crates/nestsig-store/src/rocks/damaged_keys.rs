@@ -4,9 +4,7 @@
 //! table files may have readable keys in that range. A scan of the open store omits the whole range. A scan
 //! of files that do not change reads a copy with an empty block instead, and so omits only the block's keys.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::ffi::OsString;
 use std::fs;
 use std::path::Path;
 
@@ -14,9 +12,10 @@ use bytes::Bytes;
 use rocksdb::DB;
 
 use super::corrupt_block::CorruptBlock;
-use super::layout::RecordIterator;
+use super::layout::{RecordIterator, read_value};
 use super::options::DatabaseOptions;
 use super::recovery::{FileCopies, open_with_replaced_tables};
+use super::view_database::{Instance, ReplacedTables};
 use crate::{MAX_KEY_BYTES, SCAN_PAGE_KEYS, StoreError};
 
 /// A block takes two steps. This bounds the copies in memory, each of at most 64 MiB.
@@ -42,8 +41,8 @@ pub(crate) struct SalvagedKeys<'view> {
     /// The directory of `rocksdb`, unless its files may change.
     directory: Option<&'view Path>,
     next_key: Option<Vec<u8>>,
-    /// By file name, the content of each table file with a replaced block.
-    replaced_tables: HashMap<OsString, Vec<u8>>,
+    /// The table files that are rebuilt, or have a replaced block.
+    replaced_tables: ReplacedTables,
     step_count: usize,
     /// The database with `replaced_tables`.
     copy: Option<(DB, FileCopies)>,
@@ -51,12 +50,19 @@ pub(crate) struct SalvagedKeys<'view> {
 
 impl<'view> SalvagedKeys<'view> {
     pub(super) fn new(
-        rocksdb: &'view DB,
+        Instance { rocksdb, rebuilt_tables, .. }: &'view Instance,
         directory: Option<&'view Path>,
         start_key: &[u8],
     ) -> Self {
-        let (next_key, replaced_tables) = (Some(start_key.into()), HashMap::new());
+        let (next_key, replaced_tables) = (Some(start_key.into()), rebuilt_tables.clone());
         Self { rocksdb, directory, next_key, replaced_tables, step_count: 0, copy: None }
+    }
+
+    /// Returns the latest value of the start key outside the unreadable blocks, which may have a later one.
+    pub(super) fn read_earlier_value(mut self) -> Option<Bytes> {
+        let key = self.next_key.clone()?;
+        self.find(|keys| !keys.is_empty())?;
+        Some(read_value(self.get_database(), &key).ok()??.value)
     }
 
     fn get_database(&self) -> &DB {
@@ -74,7 +80,8 @@ impl<'view> SalvagedKeys<'view> {
         };
         block.replace_in_memory(table).ok()?;
         self.step_count += 1;
-        let options = DatabaseOptions::new(COPY_CACHE_BYTES);
+        let mut options = DatabaseOptions::new(COPY_CACHE_BYTES);
+        options.allow_damaged_tables();
         open_with_replaced_tables(directory, &options, &self.replaced_tables).ok()
     }
 }

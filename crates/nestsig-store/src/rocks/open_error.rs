@@ -59,6 +59,18 @@ impl OpenError {
         Self::from_io(directory, io::Error::other(error))
     }
 
+    /// Returns the cause if it is a file's content, or a disk error.
+    pub(super) fn get_damage(&self) -> Option<String> {
+        match self {
+            Self::Corrupt { reason, .. } => Some(reason.clone()),
+            // RocksDB reports an `errno` only as text.
+            Self::Io { error, .. } => {
+                Some(error.to_string()).filter(|cause| cause.contains("Input/output error"))
+            }
+            _ => None,
+        }
+    }
+
     pub(super) fn from_rocksdb(directory: &Path, error: rocksdb::Error) -> Self {
         match error.kind() {
             rocksdb::ErrorKind::Corruption => {

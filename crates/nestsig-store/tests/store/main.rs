@@ -4,6 +4,7 @@
 mod backup;
 mod damage;
 mod damaged_keys;
+mod damaged_tables;
 mod erasure;
 mod gate;
 mod generations;

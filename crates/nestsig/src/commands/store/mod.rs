@@ -96,7 +96,7 @@ pub(crate) struct RestoreArguments {
     /// The PEM file of the CA that issued the PostgreSQL server's certificate.
     #[arg(long, value_name = "FILE", conflicts_with = "directory")]
     postgres_ca_certificate: Option<PathBuf>,
-    /// Accept a partial backup of a store with unreadable keys, whose IDs can be signed again.
+    /// Accept a partial backup of a damaged store. The IDs that it lacks can be signed again.
     #[arg(long, conflicts_with = "postgres_url_file")]
     accept_data_loss: bool,
 }
