@@ -29,4 +29,4 @@ refuse. Only `store restore --accept-data-loss` reads it. An earlier backup and 
 **Cost** Retention keeps intact records within the block's range. Each scan that meets it makes up to 8 seeks per byte of a key. A backup keeps up to 8 table files
 in memory twice, and looks up each key behind the block. It no longer notices a corrupt block that it does not need.
 
-**Tests** The scenarios, and `damaged_keys.rs` of the store.
+**Tests** The scenarios, `corrupt_key_block_stops_cancellations`, and `damaged_keys.rs` of the store.

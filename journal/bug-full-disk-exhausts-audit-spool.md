@@ -15,7 +15,7 @@ The set of entries is not rebuilt from the spool at a start, since a line there 
 
 The first attempt skipped such lines from the start of the failure. `second_start_erases_audit_spool` showed that it lost lines for which the spool had space.
 
-**What remains** Distinct calls still fill the spool, also those of one client. Finite space cannot hold a line for every result, so one of the two promises has to end there,
+**What remains** [Distinct calls](bug-distinct-lookups-fill-audit-spool.md) still fill the spool, also those of one client. Finite space cannot hold a line for every result, so one of the two promises has to end there,
 and the manual says which. A quota per client was rejected: it would lower the limit of a deployment with one client.
 
 **Cost** Beyond that half, a crash loses the number and times of a client's identical calls, but not that it got the result.

@@ -19,7 +19,7 @@ starts a generation when inserts work again, as a member does when it returns, s
 | A collection after each read | Each read would take a TLS handshake, and a second if one replica is silent. A lookup would then miss its timeout, on the path that closes channels. |
 | A generation for each collection | All lookups would fail whenever no child answers. |
 
-Both symptoms therefore still last until the next collection, about one second with healthy children. A scenario would have to win a race against it, so none shows that.
+Both symptoms therefore still last until the next collection, about one second with healthy children. See [that remainder](bug-read-only-coordinator-answers-between-collections.md).
 
 **Cost** A read-only coordinator opens one link to each replica of its children per second, and both ends log it. Calls wait for one collection when a full PostgreSQL server recovers.
 
