@@ -128,6 +128,11 @@ impl PooledAttempts {
         Ok(None)
     }
 
+    /// Returns the child that failed an attempt, or for which one started late.
+    pub(super) fn find_suspect(&self) -> Option<ChildId> {
+        self.evidence.as_ref().and_then(|evidence| evidence.child_id).or(self.blocker)
+    }
+
     fn create_demand(&self) -> Demand {
         Demand::for_session(&self.request, Need::PooledNonces(1), self.started_count == 0)
     }

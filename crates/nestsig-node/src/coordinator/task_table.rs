@@ -14,6 +14,7 @@ use super::call::{Answer, CallError, Culprit, ErrorCode, Responder, TaskId};
 use super::task::Task;
 use super::timer_batches::TimerBatches;
 use crate::control::memory::{MemoryBudget, Permit};
+use crate::fanout::ChildId;
 use crate::machine::Metric;
 use crate::wire::{AttemptId, KeyBytes};
 
@@ -243,7 +244,7 @@ impl TaskTable {
         find_culprit: impl Fn(&SessionRequest, LeaderState) -> Option<Culprit>,
     ) {
         self.deadlines.drop_unneeded(|id| self.entries.find_index(id).is_some());
-        let mut leader_waits = None;
+        let (mut leader_waits, mut leader_suspects) = (None, None);
         while let Some(ids) = self.deadlines.pop_due_batch(now) {
             for id in ids {
                 let message =
@@ -253,11 +254,14 @@ impl TaskTable {
                 {
                     let waits =
                         leader_waits.get_or_insert_with(|| self.index_leader_waits(list_waits()));
+                    let suspects =
+                        leader_suspects.get_or_insert_with(|| self.index_leader_suspects());
                     let shared =
                         self.shared_culprits.get(&hash).filter(|(_, expiry)| now < *expiry);
                     let leader = LeaderState {
                         wait: waits.get(&hash).copied(),
                         shared_culprit: shared.map(|(culprit, _)| culprit.clone()),
+                        suspect: suspects.get(&hash).copied(),
                     };
                     culprit = self.entries.get_mut(id).and_then(|entry| {
                         if leader.shared_culprit.is_some() {
@@ -310,6 +314,14 @@ impl TaskTable {
             }
         }
         longest
+    }
+
+    fn index_leader_suspects(&self) -> FxHashMap<u64, ChildId> {
+        let suspects = self.entries.slab.iter().filter_map(|(_, (_, entry))| match entry.role {
+            Role::Leader(hash) => Some((hash, entry.task.find_suspect()?)),
+            _ => None,
+        });
+        suspects.collect()
     }
 
     fn answer_pending_call(
