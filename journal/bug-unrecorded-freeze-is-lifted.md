@@ -2,7 +2,7 @@
 
 **Found by** a model, as the remainder of [durable registers](bug-witnesses-forget-freeze-of-stopped-signer.md) (area access).
 
-**Scripts** `unrecorded_freeze_is_lifted`, with the causes `witnesses_down`, `witness_files_lost` and `other_host_name`.
+**Scripts** `unrecorded_freeze_is_lifted`, with the causes `witnesses_down`, `witness_files_lost` and `other_host_name`; `unsaved_start_time_lifts_later_process_freeze`.
 
 **Symptom** A frozen signer's machine is restored with its memory, disk and clocks, and signs. Its witnesses were down from the freeze until its crash, or
 they have restarted without their files, or its host name changed between the snapshot and the freeze.
@@ -21,6 +21,8 @@ Refusing the freeze until a witness has it would let the signer go on signing, w
 freeze, but it must hold against a compromised one. One register per signer name would close the third case, and would freeze replicas whose files merely differ.
 
 The first case includes a single witness that missed the freeze, if it answers the copy before the others do. Waiting for all would make each witness a single point of failure.
-A signer that cannot write `config.started` is like the third case until its first record: its successor's ID may be a predecessor's.
 
-**Tests** The scenario, which is expected to fail.
+A signer that cannot write `config.started` also misses a later process's freeze if the snapshot precedes its first record. In the execution that must sign,
+that value is from a predecessor whose clock was ahead, and the owner has since resumed the signer.
+
+**Tests** The scenarios, which are expected to fail.

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, require
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, compile_preload, run_setup_command
 from support.concurrency import wait_until
@@ -45,11 +45,20 @@ def test_machine_snapshot_before_first_record_lifts_later_process_freeze():
     check_freeze_lasts("down", "machine_snapshot", has_crashed=True)
 
 
-def check_freeze_lasts(witness_state, library, has_crashed):
+@known_issue
+def test_unsaved_start_time_lifts_later_process_freeze():
+    """No process can write `config.started`, so the copy takes its successor for a predecessor."""
+    check_freeze_lasts("down", "machine_snapshot", has_crashed=True, saves_start_time=False)
+
+
+def check_freeze_lasts(witness_state, library, has_crashed, saves_start_time=True):
     with create_two_signer_cluster() as cluster:
         signer, witnesses = get_process(cluster, "a"), cluster.find_processes("witness")
         pid_path = Path(cluster.directory.name) / "snapshot.pid"
         marker_path = get_config_path(signer).with_name("frozen")
+        if not saves_start_time:
+            marker_path.with_name("config.started").unlink()
+            marker_path.with_name("config.started").mkdir()
 
         def wait_for_writes(count_per_witness):
             expected = count_per_witness * len(witnesses)
