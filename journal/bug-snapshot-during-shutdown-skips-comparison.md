@@ -4,7 +4,7 @@
 
 **Scripts** None. A stopping signer accepts no link, so only a parent that keeps its link to the restored machine can reach the copy, during the rest of its drain.
 
-**Symptom** In a unit test, a copy of a draining signer signs with an issued nonce, although a later process has recorded other settings.
+**Symptom** By reading, a copy of a draining signer signs with an issued nonce, although a later process has recorded other settings.
 
 **Cause** A stopping process ignored the register, because it shares its directory with its successor, and its freeze would have stopped that one.
 
