@@ -52,6 +52,13 @@ impl Retention {
         Ok(horizon)
     }
 
+    /// Takes the times in `keys` as evidence for the retention clock. Only a client's call may have named
+    /// them: a key with a coordinator's own time would let a wrong system time confirm itself.
+    pub fn record_client_keys(&self, keys: &[Bytes]) {
+        let latest_time_ms = keys.iter().filter_map(|key| get_expiry_time_ms(key)).max();
+        self.client_time_ms.fetch_max(latest_time_ms.unwrap_or(0), Ordering::Relaxed);
+    }
+
     /// Returns the values of `keys` and a horizon. An absent key that this horizon refuses is absent
     /// for good. After a linearizable read, no other absent key has ever had a record.
     pub async fn get_records(
@@ -59,10 +66,9 @@ impl Retention {
         keys: &[Bytes],
         consistency: Consistency,
     ) -> Result<(Vec<Option<Bytes>>, Horizon), StoreError> {
-        let latest_time_ms = keys.iter().filter_map(|key| get_expiry_time_ms(key)).max();
-        self.client_time_ms.fetch_max(latest_time_ms.unwrap_or(0), Ordering::Relaxed);
         // The horizon shares the round trip of the keys, and is looked up after them.
-        let needs_horizon = consistency == Consistency::Linearizable && latest_time_ms.is_some();
+        let needs_horizon = consistency == Consistency::Linearizable
+            && keys.iter().any(|key| get_expiry_time_ms(key).is_some());
         let horizon_key = needs_horizon.then(|| Bytes::from_static(HORIZON_KEY));
         let mut values =
             self.store.get(keys.iter().cloned().chain(horizon_key).collect(), consistency).await?;
