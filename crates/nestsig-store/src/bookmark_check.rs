@@ -96,10 +96,7 @@ async fn is_voided(store: &dyn RecordReader, bookmark: Bookmark) -> Result<bool,
     if voided.contains(position) || later_position.is_some_and(|later| voided.contains(later)) {
         return Ok(true);
     }
-    if voided.contains_issuer(position.issuer) {
-        return Ok(false);
-    }
-    // The replicas that the command reached may have forgotten this issuer.
+    // The replicas that the command reached may have forgotten this issuer, or missed its last bookmarks.
     let latest_time = store.read_value(VOIDED_BEFORE_KEY).await?;
     let latest_time = latest_time.as_deref().and_then(EventTime::decode);
     Ok(latest_time.is_some_and(|latest_time| bookmark.get_time().precedes(latest_time)))

@@ -125,7 +125,7 @@ impl VoidedPositions {
         *last_time_ms = time_ms.max(*last_time_ms);
     }
 
-    /// Also voids the bookmarks of unlisted issuers that precede `time`.
+    /// Also voids the bookmarks that precede `time`.
     pub(crate) fn insert_time(&mut self, time: EventTime) {
         self.latest_time = self.latest_time.max(Some(time));
     }
@@ -133,10 +133,6 @@ impl VoidedPositions {
     pub(crate) fn contains(&self, position: Position) -> bool {
         let last_time_ms = self.last_time_by_issuer.get(&position.issuer);
         last_time_ms.is_some_and(|time_ms| position.time_ms <= *time_ms)
-    }
-
-    pub(crate) fn contains_issuer(&self, issuer: u64) -> bool {
-        self.last_time_by_issuer.contains_key(&issuer)
     }
 
     pub(crate) fn decode(value: Option<&[u8]>) -> Result<Self, StoreError> {

@@ -297,6 +297,16 @@ async fn acceptance_voids_a_forgotten_issuer_only_if_the_collected_one_had_seen_
 }
 
 #[tokio::test]
+async fn acceptance_of_a_stale_bookmark_voids_no_less_of_its_issuer() {
+    let [lost, restored] = [(); 2].map(|()| tempdir().unwrap());
+    let [stale, missed] = issue_bookmarks(lost.path()).await;
+    let collected = run_gate(lost.path(), SECRET, &[missed]).await.unwrap();
+    RocksStore::create(restored.path()).unwrap();
+    accept_loss(restored.path(), &[stale, collected]);
+    run_gate(restored.path(), SECRET, &[missed]).await.unwrap();
+}
+
+#[tokio::test]
 async fn damaged_file_of_8f30687_is_named_and_proves_no_older_copy() {
     let directory = tempdir().unwrap();
     let [mut payload] = issue_bookmarks(directory.path()).await;
