@@ -1,20 +1,35 @@
-# Hedges use up the spare capacity of calls with a short timeout
+# Hedges used up the spare capacity of calls with a short timeout
 
-**Found by** the simulator's overload phase, in seeds 928, 1041 and 1861.
+**Found by** the simulator's overload phase, in seeds 928, 1041, 1861, 3847 and 5165.
 
 **Scripts** None. It has not been tried with real processes.
 
-**Symptom** At half of the nodes' capacity, with several cores, a timeout of 200 ms and no fault, some calls answer `outcome_unknown` with a `late` culprit:
-at least 14 of 68 per second in seed 1041. Nothing is recorded, and each ID can be repeated.
+**Symptom** At half of the nodes' capacity, with a timeout of 200 ms and no fault, some calls answered `outcome_unknown` with a `late` culprit:
+at least 14 of 68 per second in seed 1041, which started 88 attempts for 57 sessions. Nothing was recorded, and each ID could be repeated.
 
-**Cause** Jobs on several cores finish out of order, so attempts are overtaken although no leaf is slow. Each is hedged, within a budget of one hedge per session, which
-at half of the capacity is all that is spare. Seed 1041 started 88 attempts for 57 sessions, and their latency rose from 6 to 150 ms.
-The limit on hedges behind a queue does not apply, since it compares 150 ms with a median that moves by 1/64 per sample.
+**Cause** Tail probes. An attempt gets one after twice the median latency, which moves by 1/64 per sample, so behind a new queue every attempt is due. The limit of one probe per
+round trip holds for each tree and coordinator, which at tens of sessions per second is one per session. Each probe also makes the pools of every level grow.
 
-In 400 runs of only that phase, with 100 to 170 sessions/s of capacity, 37 had an unsigned call. With hedging off, 3 had one, for a cause that was not examined.
+**Fix** No tail probe starts while the latest reply of a busy replica has queued for over 1/32 of the session's time, unless the children have been silent for half of that time.
+Overtaken attempts are hedged as before.
 
-**Fix** Open. Lowering the 150 ms to a twelfth or a quarter of the tree's timeout left 36 and 37 of those runs failing. Untried options are to compare the
-latest latency instead of the median, and to earn under one hedge per session while the load is moderate. Both change the tail latency with slow leaves, which
-would have to be measured again.
+The first guess was that jobs on several cores overtake each other. That was wrong, as the first rows show. They count the failures among 24 seeds of only that phase,
+with 100 to 170 sessions/s of capacity. 22 of those had failed among 500, and with hedging off one did.
 
-**Tests** `hedges_at_signers_with_several_cores_do_not_use_up_the_spare_capacity` in the simulator is expected to fail. The same load passes with hedging off.
+| Option | Failing seeds |
+|---|---|
+| No hedge of an overtaken attempt | 21 |
+| A reordering window that follows the latest latency | 22 |
+| No tail probe | 1 |
+| The probes' backoff survives a pause of 250 ms | 16 |
+| A probe only after twice the latest queue delay | 9 |
+| No hedge of any kind behind a queue of 1/8 of the time | 11 |
+| No probe behind a queue of 1/32 of the time, until a silence of a quarter of it | 9 |
+| **The same until a silence of half of it** | 3 |
+
+An earlier attempt lowered the limit of 150 ms on the median, without effect. Stopping every hedge behind so short a queue would leave short calls unhedged under any real load.
+
+**Cost** If the latest reply was slow by over 56 ms, at the default timeout, a stalled attempt that nothing overtakes waits up to 0.9 s for its hedge. The tail latency with real
+slow leaves was not measured again.
+
+**Tests** `hedges_at_signers_with_several_cores_do_not_use_up_the_spare_capacity` in the simulator, and `queue_postpones_only_a_tail_probe_and_only_until_the_children_stall`.

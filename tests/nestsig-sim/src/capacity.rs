@@ -3,6 +3,8 @@
 //! A job is an opaque closure, so its cost is taken from records. A signer's job takes the time of the
 //! signing requests that precede it and have not expired. Any other cost follows the records that it leads
 //! to, and later jobs queue behind it. Work that a node drops is therefore cheap, as it is in reality.
+//!
+//! A group runs several jobs per attempt, so its job delay, which is no CPU time, passes before a job queues for a core.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,10 +12,10 @@ use std::time::Duration;
 use nestsig_node::machine::Event;
 use nestsig_node::wire::{ChildRecord, ParentRecord, decode_frame};
 
-use crate::Simulation;
 use crate::cluster::Role;
 use crate::driver::{Input, Output, Socket};
 use crate::process::ProcessId;
+use crate::{Simulation, Timing};
 
 /// The cores of one process and the cost of its work.
 #[derive(Clone, Copy, Debug)]
@@ -75,8 +77,15 @@ impl Simulation {
         if !self.capacities.contains_key(&self.processes[id].name) {
             return self.deliver_after_job_delay(id, Input::FinishJob(serial_number));
         }
-        self.processes[id].job_queue.jobs.push_back((serial_number, deadlines));
-        self.dispatch_jobs(id);
+        let enqueue_job = move |simulation: &mut Self| {
+            simulation.processes[id].job_queue.jobs.push_back((serial_number, deadlines));
+            simulation.dispatch_jobs(id);
+        };
+        if self.processes[id].role != Role::Group {
+            return enqueue_job(self);
+        }
+        let delay = self.draw_job_delay(id);
+        self.schedule_task(delay, enqueue_job);
     }
 
     /// Notes the signing requests that `input` brings to a signer.
@@ -159,13 +168,19 @@ impl Simulation {
             queue.jobs.pop_front();
             queue.busy_until = self.now + cost;
             queue.running_count += 1;
-            // A signing job is paid for. After any other, the core stays taken until its records are charged.
-            let timing = self.timing;
-            let charge_delay = timing.job + 2 * timing.network + 3 * timing.wakeup;
-            let occupancy = if request_count > 0 { cost } else { charge_delay };
-            self.schedule_task(cost, move |simulation| {
-                simulation.deliver_after_job_delay(id, input)
-            });
+            let occupancy = if process.role != Role::Group {
+                self.schedule_task(cost, move |simulation| {
+                    simulation.deliver_after_job_delay(id, input)
+                });
+                // A signing job is paid for. After any other, the core stays taken until its records are charged.
+                let Timing { job, network, wakeup, .. } = self.timing;
+                if request_count > 0 { cost } else { job + 2 * network + 3 * wakeup }
+            } else {
+                // The step that takes the result is charged for its records before the core is freed.
+                self.deliver_input(id, input);
+                self.request_step(id, self.now);
+                Duration::ZERO
+            };
             self.schedule_task(occupancy, move |simulation| {
                 simulation.processes[id].job_queue.running_count -= 1;
                 simulation.dispatch_jobs(id);

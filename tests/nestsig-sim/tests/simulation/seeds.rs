@@ -4,7 +4,8 @@ use nestsig_sim::{Options, RecordShape, run_seed, run_seeds};
 
 /// A signer sends these only in states that the seeds rarely reach. Its own tests show each, such as
 /// `signer_can_fail_commits_in_every_way_that_a_group_does`.
-const RARE_SIGNER_SHAPES: [RecordShape; 9] = [
+const RARE_SIGNER_SHAPES: [RecordShape; 10] = [
+    ("check", "loss"),
     ("check", "unknown"),
     ("commit", "blank failure"),
     ("commit", "final failure"),
@@ -51,16 +52,12 @@ fn restarted_coordinator_records_no_live_reservation_as_lost() {
     assert_eq!(run_seeds(1555..1556, 1, Options::default()).1, Vec::<String>::new());
 }
 
-/// See `journal/bug-simulator-overstates-group-capacity.md`.
 #[test]
-#[should_panic(expected = "below the capacity of 389/s")]
-fn group_with_one_core_has_its_nominal_capacity() {
+fn group_with_one_core_rejects_no_call_below_its_capacity() {
     assert_eq!(run_seeds(1731..1732, 1, Options::default()).1, Vec::<String>::new());
 }
 
-/// See `journal/bug-ended-fault-fails-reserved-attempt.md`.
 #[test]
-#[should_panic(expected = "nothing interrupted the attempt")]
 fn ended_fault_of_a_holder_spends_no_reservation() {
     assert_eq!(run_seeds(2495..2496, 1, Options::default()).1, Vec::<String>::new());
 }

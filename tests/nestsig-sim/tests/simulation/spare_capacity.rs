@@ -27,9 +27,7 @@ fn tail_probes_do_not_use_up_the_spare_capacity() {
     assert_abrupt_load_is_signed([50, 50, 100, 2500]);
 }
 
-/// See `journal/bug-hedges-use-up-spare-capacity.md`.
 #[test]
-#[should_panic(expected = "expected only [\"ok\"]")]
 fn hedges_at_signers_with_several_cores_do_not_use_up_the_spare_capacity() {
     assert_short_calls_are_signed(HedgingPolicy::Adaptive);
 }
@@ -37,6 +35,21 @@ fn hedges_at_signers_with_several_cores_do_not_use_up_the_spare_capacity() {
 #[test]
 fn signers_with_several_cores_sign_short_calls_without_hedges() {
     assert_short_calls_are_signed(HedgingPolicy::Off);
+}
+
+/// The group's job delay alone exceeds its cost per attempt, but takes no core.
+#[test]
+fn group_with_one_core_has_its_nominal_capacity() {
+    let [network, wakeup, job, sync] = [750, 1000, 3000, 2000].map(Duration::from_micros);
+    for seed in 0..5 {
+        let timing = Timing { network, wakeup, job, sync };
+        let spec = ClusterSpec::new(NESTED_TOPOLOGY);
+        let simulation = &mut Simulation::start(spec, timing, seed, Options::default());
+        simulation.set_capacity("inner", Capacity::from_rate(390, 1));
+        let calls =
+            run_sessions_with_timeout(simulation, "main", 195, 2000, Duration::from_millis(400));
+        assert_answers(&simulation.wait_for_calls(calls), &["ok"], seed);
+    }
 }
 
 fn assert_short_calls_are_signed(hedging: HedgingPolicy) {
