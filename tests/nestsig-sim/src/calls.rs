@@ -65,6 +65,11 @@ impl Simulation {
         self.wait_for_result(index)
     }
 
+    /// Returns the call `index`, which may be unanswered.
+    pub fn get_call(&self, index: CallIndex) -> &CallEntry {
+        &self.calls[index]
+    }
+
     /// Runs until the call `index` is answered.
     pub fn wait_for_result(&mut self, index: CallIndex) -> Result<Answer, CallError> {
         self.wait_for_calls(index..index + 1).remove(0).result.expect("the coordinator is running")

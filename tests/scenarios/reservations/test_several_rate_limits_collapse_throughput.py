@@ -8,7 +8,7 @@ import asyncio
 import time
 
 from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients
@@ -32,7 +32,6 @@ async def count_signatures(cluster, bodies):
     return sum(await asyncio.gather(*(repeat_session(*item) for item in enumerate(bodies))))
 
 
-@intermittent_known_issue
 def test_several_rate_limits_collapse_throughput() -> None:
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         cluster.wait_until_signing("t")

@@ -186,7 +186,7 @@ impl Signer {
             return Err(Obstacle::Failure(Reason::Unavailable));
         }
         let is_booked = (self.policy.measure_backlog(now, self.throttled_tasks.len()))
-            .is_none_or(|backlog| self.bookings.book(now, *nonce_id, header.tree_key, backlog));
+            .is_none_or(|backlog| self.bookings.book(now, *nonce_id, header, backlog));
         is_booked.then_some(()).ok_or(Obstacle::Rule(Rule::RateLimit))
     }
 

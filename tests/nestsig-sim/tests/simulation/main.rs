@@ -11,6 +11,7 @@ mod incarnations;
 mod late_culprits;
 mod overload;
 mod pools;
+mod rate_limits;
 mod records;
 mod recovery;
 mod refusals;
