@@ -23,8 +23,6 @@ what the stage delivers in 1.5 times that latency, and in half of the call's tim
 **Cost** An overload begins with a longer queue. In the simulator, at 100 ms and four times the capacity, 94 of 1,988 calls got `outcome_unknown`
 instead of `overloaded`, all in the first half, at the same throughput.
 
-The bookmarks' round trips remain. In the simulator at 250 ms, they and the session's own take about 1.75 s of the 2 s, and 7 to 17% of the calls in the second half
-still get `outcome_unknown` after a short wait for a slot. Before the fix, 61 to 83% were not signed. A sudden load of 150 sessions per second at 200 ms
-still gets 10% `overloaded` and 8% `outcome_unknown` in its first half, while the windows open.
+Some calls still waited for a slot, for [a second cause](bug-distant-reserved-sessions-wait-for-slots.md).
 
 **Tests** The scenario, `slow_claims_do_not_shrink_the_windows_of_an_idle_tree` and `slow_claims_do_not_hide_an_overload`.

@@ -19,8 +19,6 @@ use crate::fanout::{ChildId, Progress};
 
 /// The part of its time that a round may spend behind others in one stage.
 const HORIZON_SHARE: f64 = 0.4;
-/// The same for the one attempt of a reserved nonce, of the time that is left.
-const CLAIM_HORIZON_SHARE: f64 = 0.3;
 /// A tree is distant if a round without a queue takes this part of the horizon.
 const DISTANCE_DIVISOR: u32 = 4;
 /// The memory of one tree's unanswered requests.
@@ -271,11 +269,7 @@ impl Slots {
             size = size.min((MAX_REQUEST_BYTES / round_bytes).max(1));
             min_share = self.shares.compute_min_share(now, stage, size);
         }
-        let mut free_count = size.saturating_sub(load << usize::from(is_draining));
-        if is_claim {
-            let claim_horizon = (demand.origin.round_deadline - now).mul_f64(CLAIM_HORIZON_SHARE);
-            free_count = free_count.min(window.compute_size(claim_horizon).saturating_sub(load));
-        }
+        let free_count = size.saturating_sub(load << usize::from(is_draining));
         let request_count = self.shares.count_free_requests(stage, flow_load);
         free_count.max(min_share.saturating_sub(flow_load)).min(request_count)
     }

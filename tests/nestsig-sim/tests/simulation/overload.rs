@@ -197,6 +197,14 @@ fn slow_claims_do_not_shrink_the_windows_of_an_idle_tree() {
     }
 }
 
+/// At 250 ms, a session's seven round trips leave less time than it could spend in a queue.
+#[test]
+fn idle_distant_tree_takes_a_sudden_load_with_reserved_nonces() {
+    for case @ (round_trip_ms, rate_per_s) in [(200, 60), (200, 150), (250, 25)] {
+        assert_answers(&run_distant_claims(round_trip_ms, rate_per_s, None), &["ok"], case);
+    }
+}
+
 #[test]
 fn slow_claims_do_not_hide_an_overload() {
     let entries = run_distant_claims(100, 200, Some(50));
