@@ -36,6 +36,20 @@ fn answer_approval(network: &mut Network, index: usize, approval: Approval) {
 }
 
 #[test]
+fn approver_that_had_almost_no_time_is_not_reported_as_unavailable() {
+    let mut network = Network::start();
+    set_policy(&mut network, APPROVER);
+    for (timeout_ms, expected) in [(19, None), (20, Some(UNAVAILABLE))] {
+        let nonce = network.commit_nonce(false);
+        let mut request = network.create_sign_request(nonce, TREE_KEY);
+        request.header.timeout = Duration::from_millis(timeout_ms);
+        let request_id = network.send_sign_request(request);
+        network.advance_clock(Duration::from_millis(16));
+        assert_eq!(network.get_reply(request_id), expected, "{timeout_ms} ms");
+    }
+}
+
+#[test]
 fn rules_restrict_trees_and_channels() {
     let mut network = Network::start();
     let (trees, channels) = (Some(vec!["main".into()]), Some(vec![5..=6, 9..=9]));
