@@ -1,6 +1,6 @@
 # Hedges used up the spare capacity of calls with a short timeout
 
-**Found by** the simulator's overload phase, in seeds 928, 1041, 1861, 3847 and 5165.
+**Found by** the simulator's overload phase, in seeds 928, 1041, 1861, 3847, 5165, 6006 and 7738.
 
 **Scripts** None. It has not been tried with real processes.
 
@@ -28,6 +28,10 @@ with 100 to 170 sessions/s of capacity. 22 of those had failed among 500, and wi
 | **The same until a silence of half of it** | 3 |
 
 An earlier attempt lowered the limit of 150 ms on the median, without effect. Stopping every hedge behind so short a queue would leave short calls unhedged under any real load.
+
+The fix is partial. Of 1,500 other such runs, 26 still had a late call, against 6 with hedging off; before it, 4.4% of the runs had one. Most are in the first half second of a
+deep tree that has served no load. A likely cause, which was not examined, is probes that start before any reply shows the queue. With a timeout of 400 ms and 100 to 400 sessions/s
+of capacity, one run of 1,500 failed, with a rejection after a stall.
 
 **Cost** If the latest reply was slow by over 56 ms, at the default timeout, a stalled attempt that nothing overtakes waits up to 0.9 s for its hedge. The tail latency with real
 slow leaves was not measured again.

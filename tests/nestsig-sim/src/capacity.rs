@@ -168,13 +168,17 @@ impl Simulation {
             queue.jobs.pop_front();
             queue.busy_until = self.now + cost;
             queue.running_count += 1;
+            // A coordinator issues no nonce, so the two jobs of an attempt may take that part of its cost.
+            let max_occupancy = (capacity.filter(|_| process.role == Role::Coordinator))
+                .map_or(Duration::MAX, |capacity| capacity.nonce_cost / 2);
             let occupancy = if process.role != Role::Group {
                 self.schedule_task(cost, move |simulation| {
                     simulation.deliver_after_job_delay(id, input)
                 });
                 // A signing job is paid for. After any other, the core stays taken until its records are charged.
                 let Timing { job, network, wakeup, .. } = self.timing;
-                if request_count > 0 { cost } else { job + 2 * network + 3 * wakeup }
+                let charge_delay = job + 2 * network + 3 * wakeup;
+                if request_count > 0 { cost } else { charge_delay.min(max_occupancy) }
             } else {
                 // The step that takes the result is charged for its records before the core is freed.
                 self.deliver_input(id, input);

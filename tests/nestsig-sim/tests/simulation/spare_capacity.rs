@@ -37,15 +37,24 @@ fn signers_with_several_cores_sign_short_calls_without_hedges() {
     assert_short_calls_are_signed(HedgingPolicy::Off);
 }
 
-/// The group's job delay alone exceeds its cost per attempt, but takes no core.
 #[test]
 fn group_with_one_core_has_its_nominal_capacity() {
-    let [network, wakeup, job, sync] = [750, 1000, 3000, 2000].map(Duration::from_micros);
+    assert_one_core_has_its_capacity("inner");
+}
+
+#[test]
+fn coordinator_with_one_core_has_its_nominal_capacity() {
+    assert_one_core_has_its_capacity(COORDINATOR);
+}
+
+/// The job delay alone exceeds the cost of an attempt, but is no CPU time.
+fn assert_one_core_has_its_capacity(name: &str) {
+    let [network, wakeup, job, sync] = [3000, 1000, 3000, 2000].map(Duration::from_micros);
     for seed in 0..5 {
         let timing = Timing { network, wakeup, job, sync };
         let spec = ClusterSpec::new(NESTED_TOPOLOGY);
         let simulation = &mut Simulation::start(spec, timing, seed, Options::default());
-        simulation.set_capacity("inner", Capacity::from_rate(390, 1));
+        simulation.set_capacity(name, Capacity::from_rate(390, 1));
         let calls =
             run_sessions_with_timeout(simulation, "main", 195, 2000, Duration::from_millis(400));
         assert_answers(&simulation.wait_for_calls(calls), &["ok"], seed);
