@@ -17,6 +17,7 @@ It was seen only where the processes share their cores. In the simulator each ha
   The flood's clients and its rejected calls still used those cores.
 
 Not tried: pacing the sealing at the signer, whose delayed refusals would again look late; and starting a refusal's job only while no signing job waits, which needs a queue of its own.
+The [ranks](bug-several-rate-limits-collapse-throughput.md) of checks do not apply: they choose among requests that a limit still admits, and a full quota admits none.
 Undoing the earlier fix would again name healthy signers as late.
 
 **Cost** None.

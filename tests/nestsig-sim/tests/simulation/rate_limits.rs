@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use nestsig_node::coordinator::call::{DEFAULT_TIMEOUT, ErrorCode};
+use nestsig_node::signer::Policy;
 use nestsig_sim::{COORDINATOR, ClusterSpec};
 
 use crate::reservations::create_reserved_session;
@@ -65,4 +66,27 @@ fn backlog_drains_at_the_lowest_rate_limit() {
             "signed {signed_count} of {allowed_count} sessions that the limits {rate_limits:?} allow"
         );
     }
+}
+
+/// See `journal/bug-failed-checks-fill-healthy-rate-limit.md`. Each session is checked repeatedly for its whole
+/// timeout, so the checks exceed the limit although the sessions do not.
+#[test]
+#[should_panic(expected = "ops/ops-1:rate_limited")]
+fn failing_approver_is_named_beside_a_rate_limit_above_the_load() {
+    let mut spec = create_spec();
+    spec.limits.max_reserved_nonces = 4096;
+    let rate_limit = Policy { max_signatures_per_second: NonZeroU32::new(10), ..Policy::default() };
+    let approver =
+        Policy { approver_timeout: Some(Duration::from_millis(50)), ..Policy::default() };
+    spec.policies.extend([("ops-1".into(), rate_limit), ("team-1".into(), approver)]);
+    spec.approver_delays.insert("team-1".into(), Duration::from_secs(60));
+    let simulation = &mut start_simulation(spec);
+    let mut sessions = Vec::from_iter(
+        (0..SESSION_COUNT).map(|index| create_reserved_session(simulation, &format!("n{index}"))),
+    );
+    let calls = simulation.run_load(8, Duration::from_secs(8), |simulation| {
+        simulation.submit_call(sessions.pop().expect("a reservation is left"), 2 * DEFAULT_TIMEOUT);
+    });
+    let answers = count_answers(&simulation.wait_for_calls(calls));
+    assert!(answers.keys().all(|answer| answer.contains(LEAF_PATH)), "{answers:?}");
 }
