@@ -195,6 +195,11 @@ pub enum CulpritReason {
 }
 
 impl CulpritReason {
+    /// Returns whether it holds for one request only, and so is no evidence for another call.
+    pub(super) fn concerns_request(self) -> bool {
+        matches!(self, Self::Reported(Reason::Refused) | Self::InvalidCounterpartySignature)
+    }
+
     /// Returns the name in the API and in records.
     pub fn as_str(self) -> &'static str {
         match self {

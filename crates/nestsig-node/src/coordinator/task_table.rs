@@ -146,7 +146,7 @@ impl TaskTable {
         let is_recorded = result.as_ref().err().is_none_or(|error| {
             matches!(error.code, ErrorCode::Failed | ErrorCode::NonceLost | ErrorCode::Erased)
         });
-        let culprits = match &result {
+        let mut culprits = match &result {
             Err(error) if error.culprits.is_empty() => entry.culprits,
             Err(error) => error.culprits.clone(),
             Ok(_) => Vec::new(),
@@ -161,6 +161,7 @@ impl TaskTable {
         started.retain(|id| self.contains_task(*id));
         if !is_recorded {
             // The followers have waited for the same subtree, and may have no time left for a round.
+            culprits.retain(|culprit| !culprit.reason.concerns_request());
             started.iter().for_each(|id| self.set_culprits(*id, culprits.clone()));
         }
         let role = if is_recorded { Role::Independent } else { Role::Leader(hash) };
