@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
+use nestsig_node::coordinator::decision::DecisionRecord;
 use nestsig_node::coordinator::records::{
     CompletionRecord, ConsumptionRecord, ReservationRecord, SessionRecord, StoredRecord,
     decode_record, encode_record,
@@ -20,4 +21,5 @@ fuzz_target!(|value: &[u8]| {
     check_round_trip::<CompletionRecord>(value);
     check_round_trip::<ReservationRecord>(value);
     check_round_trip::<ConsumptionRecord>(value);
+    check_round_trip::<DecisionRecord>(value);
 });

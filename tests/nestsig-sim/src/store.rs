@@ -126,6 +126,11 @@ impl Simulation {
         }
     }
 
+    /// Returns whether `id` has a durable record of type `R`.
+    pub fn has_record<R: StoredRecord>(&self, id: &str) -> bool {
+        self.store.read_record::<R>(id, self.now).is_some()
+    }
+
     /// Adds `latency` to each write and linearizable read, like the round trip to a child that confirms a bookmark.
     pub fn set_store_latency(&mut self, latency: Duration) {
         self.store.latency = latency;

@@ -309,9 +309,9 @@ impl CallError {
         Self::blame_culprits(ErrorCode::OutcomeUnknown, summary, Vec::from_iter(culprit))
     }
 
-    /// Reports the verdict of a check that follows an earlier claim of the session's reserved nonce.
+    /// Reports the verdict of a check that follows another run's decision to claim the reserved nonce.
     pub(super) fn report_blocked_takeover(culprit: Culprit) -> Self {
-        let summary = "the session has claimed its reserved nonce, but a holder cannot sign now; \
+        let summary = "another run of the session has started, but a holder cannot sign now; \
                        repeat the call with the same ID";
         Self::blame_culprits(ErrorCode::OutcomeUnknown, summary, vec![culprit])
     }

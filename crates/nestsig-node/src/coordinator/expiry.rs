@@ -5,6 +5,7 @@
 use bytes::Bytes;
 
 use super::cancellation_log::LogRecord;
+use super::decision::DecisionRecord;
 use super::records::{
     CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
     SessionRecord, StoredRecord, decode_record, encode_key,
@@ -67,6 +68,7 @@ fn select_keys(key: &[u8], get_value: &mut GetValue) -> Result<Vec<Bytes>, Undec
                 read_record::<ReservationRecord>(ConsumptionRecord::parse_nonce_id(id), get_value)?
                     .is_none()
             }
+            DecisionRecord::KEY_PREFIX => true,
             LogRecord::KEY_PREFIX => match read_record(id, get_value)? {
                 Some(LogRecord::Checkpoint(entry_ids)) => {
                     keys.extend(entry_ids.iter().map(|id| encode_key::<LogRecord>(id)));

@@ -230,10 +230,10 @@ pub struct ConsumptionRecord {
 }
 
 impl ConsumptionRecord {
-    /// Returns the ID of the record that follows `generation` claims of `nonce_id` without an outcome. No
-    /// client's ID contains a slash.
-    pub(super) fn format_id(nonce_id: &str, generation: u32) -> String {
-        if generation == 0 { nonce_id.into() } else { format!("{generation}/{nonce_id}") }
+    /// Returns the ID of the record that follows `generation` claims without an outcome, for a client's
+    /// nonce or session `id`. No such ID contains a slash.
+    pub(super) fn format_id(id: &str, generation: u32) -> String {
+        if generation == 0 { id.into() } else { format!("{generation}/{id}") }
     }
 
     /// Returns the nonce ID in a result of [`Self::format_id`].

@@ -3,7 +3,9 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, ErrorCode, MIN_TIMEOUT, ReservationState};
+use nestsig_node::coordinator::call::{Call, ErrorCode, MIN_TIMEOUT, ReservationState, SignCall};
+use nestsig_node::coordinator::decision::DecisionRecord;
+use nestsig_node::coordinator::records::ConsumptionRecord;
 use nestsig_node::signer::Policy;
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation, StoreFault, WITNESS};
 
@@ -21,14 +23,14 @@ fn create_distant_spec(coordinator_count: usize) -> ClusterSpec {
 }
 
 /// Submits `call` to coordinator 0, and runs until its check has passed.
-fn run_until_checked(simulation: &mut Simulation, call: &Call) -> usize {
+pub(crate) fn run_until_checked(simulation: &mut Simulation, call: &Call) -> usize {
     let attempt_count = simulation.read_metric(COORDINATOR, "attempts_total");
     let index = simulation.submit_to_replica(0, call.clone());
     run_until_next_attempt(simulation, attempt_count);
     index
 }
 
-fn run_until_next_attempt(simulation: &mut Simulation, attempt_count: usize) {
+pub(crate) fn run_until_next_attempt(simulation: &mut Simulation, attempt_count: usize) {
     let is_checked = (0..10_000).any(|_| {
         simulation.run_for(Duration::from_micros(100));
         simulation.read_metric(COORDINATOR, "attempts_total") > attempt_count
@@ -216,8 +218,14 @@ fn one_repeat_takes_over_the_unsent_claim_of_a_crashed_coordinator() {
     for coordinator_count in [1, 3] {
         let simulation = &mut start_simulation(create_distant_spec(coordinator_count));
         let call = create_reserved_session(simulation, "n");
+        let index = run_until_checked(simulation, &call);
+        let Call::Sign(SignCall { session_id, .. }) = &call else { unreachable!() };
+        while coordinator_count > 1 && !simulation.has_record::<DecisionRecord>(session_id) {
+            simulation.run_for(Duration::from_micros(10));
+        }
         simulation.set_store_fault(Some(StoreFault::LostAcknowledgements));
-        execute_on_replica(simulation, 0, &call).unwrap_err();
+        simulation.wait_for_result(index).unwrap_err();
+        assert!(simulation.has_record::<ConsumptionRecord>("n"));
         simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
         simulation.set_store_fault(None);
         simulation.clear_faults(COORDINATOR, 0);

@@ -23,3 +23,4 @@ mod shares;
 mod silence;
 mod spare_capacity;
 mod support;
+mod takeovers;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use nestsig_node::coordinator::call::Culprit;
 use nestsig_node::coordinator::cancellation_log::LogRecord;
+use nestsig_node::coordinator::decision::DecisionRecord;
 use nestsig_node::coordinator::records::{
     CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
     SessionRecord, StoredRecord, decode_record,
@@ -63,7 +64,7 @@ impl LineWriter {
     }
 
     fn write_line(&mut self, Entry { key, value }: Entry) -> Result<()> {
-        if key.first() == Some(&LogRecord::KEY_PREFIX) {
+        if matches!(key.first(), Some(&(LogRecord::KEY_PREFIX | DecisionRecord::KEY_PREFIX))) {
             return Ok(());
         }
         if value == UNREADABLE_VALUE {

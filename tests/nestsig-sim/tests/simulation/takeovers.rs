@@ -1,0 +1,79 @@
+//! Runs of one session with a reserved nonce on several coordinators.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use nestsig_node::coordinator::call::{Call, ErrorCode, ReservationState};
+use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation};
+
+use crate::claims::{run_until_checked, run_until_next_attempt};
+use crate::reservations::{CHANNEL, create_reserved_session, execute_on_replica, query_state};
+use crate::support::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(200);
+/// The shortest timeout of an attempt.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Starts a cluster in which `compliance` is a top-level child of `custody`, and `team-1` is distant.
+fn start_cluster(coordinator_count: usize) -> Simulation {
+    let topology =
+        TOPOLOGY.replace(r#"custody = ["ops", "desk"]"#, r#"custody = ["compliance", "desk"]"#);
+    let mut spec = ClusterSpec::new(&topology).with_replicas(COORDINATOR, coordinator_count);
+    spec.link_delays.insert("team-1".into(), ROUND_TRIP);
+    start_simulation(spec)
+}
+
+#[test]
+fn verdict_beside_a_run_that_pauses_at_any_step_spends_no_reservation() {
+    let simulation = &mut start_cluster(2);
+    let mut outcomes = BTreeSet::new();
+    for step in 0..40 {
+        let nonce_id = format!("n{step}");
+        let call = create_reserved_session(simulation, &nonce_id);
+        run_until_checked(simulation, &call);
+        simulation.run_for(Duration::from_micros(200 * step));
+        simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
+        // An attempt that was sent passes the signer before it is frozen.
+        simulation.run_for(Duration::from_millis(20));
+        simulation.inject_fault("compliance", 0, Fault::Freeze);
+        simulation.submit_to_replica(1, call.clone());
+        simulation.run_for(2 * ROUND_TRIP);
+        simulation.clear_faults("compliance", 0);
+        simulation.run_for(Duration::from_millis(20));
+        simulation.clear_faults(COORDINATOR, 0);
+        simulation.run_for(Duration::from_secs(3));
+        let result = execute_on_replica(simulation, 1, &call);
+        outcomes.insert(result.is_ok());
+        if result.is_err() {
+            assert_culprit(&result, ErrorCode::Failed, "compliance", "refused");
+            assert_eq!(query_state(simulation, 0, &nonce_id), ReservationState::Live, "{step}");
+            let call = simulation.create_counterparty_call("custody", CHANNEL, Some(&nonce_id));
+            simulation.execute_call(Call::Sign(call)).unwrap();
+        }
+    }
+    assert_eq!(outcomes.len(), 2, "each run must win at some step");
+    simulation.check_quiescence();
+}
+
+#[test]
+fn failure_of_an_expired_attempt_is_not_recorded_over_its_takeover() {
+    let simulation = &mut start_cluster(2);
+    let call = create_reserved_session(simulation, "n");
+    run_until_checked(simulation, &call);
+    simulation.run_for(ROUND_TRIP / 2);
+    // The reply of `desk` never reaches the first coordinator.
+    simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
+    simulation.stall_link(COORDINATOR, 0, "desk");
+    simulation.run_for(ROUND_TRIP);
+    let attempt_count = simulation.read_metric(COORDINATOR, "attempts_total");
+    simulation.submit_to_replica(1, call.clone());
+    simulation.run_for(ATTEMPT_TIMEOUT);
+    simulation.inject_fault("compliance", 0, Fault::SlowNetwork(ROUND_TRIP));
+    run_until_next_attempt(simulation, attempt_count);
+    simulation.run_for(Duration::from_millis(10));
+    simulation.clear_faults(COORDINATOR, 0);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.clear_faults("compliance", 0);
+    simulation.execute_call(call).unwrap();
+    simulation.check_quiescence();
+}
