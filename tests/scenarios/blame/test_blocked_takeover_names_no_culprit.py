@@ -7,7 +7,7 @@ repeat names `a`. With `--control`, the coordinator has no peers.
 """
 
 from support.api import describe_answer, send_long_request
-from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.commands import run_command
@@ -20,7 +20,6 @@ PATH = "/v1/counterparty-sessions/s"
 COORDINATOR_COUNT = 1 if IS_CONTROL else 3
 
 
-@intermittent_known_issue
 def test_blocked_takeover_names_no_culprit() -> None:
     arguments = ("--allow-counterparty", "--coordinators", COORDINATOR_COUNT)
     with Cluster(write_small_topology(), *arguments) as cluster:

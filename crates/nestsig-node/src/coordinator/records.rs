@@ -236,7 +236,12 @@ impl ConsumptionRecord {
         if generation == 0 { id.into() } else { format!("{generation}/{id}") }
     }
 
-    /// Returns the nonce ID in a result of [`Self::format_id`].
+    /// Returns the ID of the record which says that the owner has released `nonce_id` after its claim.
+    pub fn format_late_release_id(nonce_id: &str) -> String {
+        format!("released/{nonce_id}")
+    }
+
+    /// Returns the nonce ID in the ID of a record.
     pub(super) fn parse_nonce_id(id: &str) -> &str {
         id.split_once('/').map_or(id, |(_, nonce_id)| nonce_id)
     }

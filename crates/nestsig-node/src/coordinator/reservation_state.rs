@@ -39,7 +39,9 @@ enum State {
     Ending,
     /// The coordinator that ran the consuming session may have stopped before its cancellation
     /// reached the signers. Once that session is recorded or has expired, it is safe to cancel again.
-    ReadingSession,
+    ReadingSession(ReservationState),
+    /// That session has no record. From now on, a holder that blocks its takeover ends it.
+    RecordingLateRelease(ReservationState),
     /// The ID has expired, which this error says. The store refuses its record, but logs its cancellation.
     LoggingCancellation(CallError),
 }
@@ -127,9 +129,11 @@ impl Task for ReservationCall {
                 let stored: ConsumptionRecord = reply.decode_write()?;
                 let state = describe_consumption(&stored);
                 if let Consumption::Session(session_id) = &stored.consumption {
-                    commands.push(Command::Answer(Box::new(create_answer(state))));
+                    if self.intent == Intent::Query || record.is_finished() {
+                        commands.push(Command::Answer(Box::new(create_answer(state.clone()))));
+                    }
                     commands.push(StoreRequest::read_record::<SessionRecord>(session_id).into());
-                    self.state = State::ReadingSession;
+                    self.state = State::ReadingSession(state);
                     return Ok(None);
                 }
                 discard_nonce(commands);
@@ -138,11 +142,27 @@ impl Task for ReservationCall {
                 }
                 return create_answer(state).map(Some);
             }
-            (State::ReadingSession, Event::Stored(reply)) => {
+            (State::ReadingSession(state), Event::Stored(reply)) => {
                 if reply.is_expired() || reply.decode_read::<SessionRecord>()?.is_some() {
                     discard_nonce(commands);
+                } else if self.intent == Intent::Release {
+                    let id = ConsumptionRecord::format_late_release_id(&self.nonce_id);
+                    let release = ConsumptionRecord {
+                        consumption: Consumption::Released,
+                        attempt_id: record.attempt_id,
+                    };
+                    commands.push(StoreRequest::insert_record(&id, &release).into());
+                    self.state = State::RecordingLateRelease(state);
+                    return Ok(None);
                 }
-                return create_answer(ReservationState::Unknown).map(Some);
+                return create_answer(state).map(Some);
+            }
+            (State::RecordingLateRelease(state), Event::Stored(reply)) => {
+                return reply
+                    .get_error()
+                    .cloned()
+                    .map_or_else(|| create_answer(state), Err)
+                    .map(Some);
             }
             _ => {}
         }

@@ -90,9 +90,12 @@ impl Simulation {
         };
         let is_lost = match (&self.calls[index].call, result) {
             (_, Ok(Answer::ReservationState(_, state, _))) => *state == ReservationState::Lost,
-            // A timeout after the claim spends the nonce too. `check_culprit_causes` covers other verdicts.
+            // A timeout after the claim spends the nonce too, unless its owner has released it.
+            // `check_culprit_causes` covers other verdicts.
             (Call::Sign(call), Err(CallError { code: ErrorCode::Failed, culprits, .. })) => {
+                let release_id = ConsumptionRecord::format_late_release_id(nonce_id);
                 claimant.as_deref() == Some(&call.session_id)
+                    && !self.has_record::<ConsumptionRecord>(&release_id)
                     && culprits.iter().any(|culprit| culprit.reason.as_str() == "timeout")
             }
             (_, result) => result.as_ref().is_err_and(|error| error.code == ErrorCode::NonceLost),

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nestsig_node::coordinator::call::{Call, ErrorCode, ReservationState};
+use nestsig_node::coordinator::records::ConsumptionRecord;
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation};
 
 use crate::claims::{run_until_checked, run_until_next_attempt};
@@ -21,6 +22,21 @@ fn start_cluster(coordinator_count: usize) -> Simulation {
     let mut spec = ClusterSpec::new(&topology).with_replicas(COORDINATOR, coordinator_count);
     spec.link_delays.insert("team-1".into(), ROUND_TRIP);
     start_simulation(spec)
+}
+
+/// Returns a session whose coordinator has crashed after its claim, and after its attempt if `is_sent`.
+fn create_abandoned_session(simulation: &mut Simulation, is_sent: bool) -> Call {
+    let call = create_reserved_session(simulation, "n");
+    run_until_checked(simulation, &call);
+    while !simulation.has_record::<ConsumptionRecord>("n") {
+        simulation.run_for(Duration::from_micros(10));
+    }
+    simulation.run_for(if is_sent { ROUND_TRIP / 2 } else { Duration::ZERO });
+    simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
+    simulation.clear_faults(COORDINATOR, 0);
+    simulation.run_for(Duration::from_secs(2));
+    assert_eq!(simulation.read_metric("team-1", "issued_nonces:reserved"), usize::from(!is_sent));
+    call
 }
 
 #[test]
@@ -76,4 +92,51 @@ fn failure_of_an_expired_attempt_is_not_recorded_over_its_takeover() {
     simulation.clear_faults("compliance", 0);
     simulation.execute_call(call).unwrap();
     simulation.check_quiescence();
+}
+
+#[test]
+fn repeats_wait_only_once_for_an_abandoned_claim() {
+    for is_sent in [false, true] {
+        let simulation = &mut start_cluster(3);
+        let call = create_abandoned_session(simulation, is_sent);
+        simulation.inject_fault("compliance", 0, Fault::Freeze);
+        simulation.submit_to_replica(2, call.clone());
+        simulation.run_for(2 * ATTEMPT_TIMEOUT);
+        let result = execute_on_replica(simulation, 2, &call);
+        assert_culprit(&result, ErrorCode::OutcomeUnknown, "compliance", "refused");
+        simulation.clear_faults("compliance", 0);
+        execute_on_replica(simulation, 2, &call).unwrap();
+        simulation.check_quiescence();
+    }
+}
+
+#[test]
+fn blocked_takeover_of_a_released_nonce_fails_and_frees_the_quota() {
+    for (fault, reason) in [(Fault::Freeze, "refused"), (Fault::Pause, "timeout")] {
+        for (coordinator_count, is_sent) in [(1, false), (1, true), (3, false), (3, true)] {
+            let simulation = &mut start_cluster(coordinator_count);
+            let call = create_abandoned_session(simulation, is_sent);
+            simulation.inject_fault("compliance", 0, fault);
+            simulation.execute_call(Call::ReleaseNonce { nonce_id: "n".into() }).unwrap();
+            simulation.submit_to_replica(0, call.clone());
+            simulation.run_for(2 * ATTEMPT_TIMEOUT);
+            assert_culprit(&simulation.execute_call(call), ErrorCode::Failed, "compliance", reason);
+            assert_eq!(simulation.read_metric("team-1", "issued_nonces:reserved"), 0);
+            assert!(matches!(query_state(simulation, 0, "n"), ReservationState::Consumed(_)));
+            simulation.clear_faults("compliance", 0);
+            simulation.check_quiescence();
+        }
+    }
+}
+
+#[test]
+fn takeover_of_a_released_nonce_signs_if_its_holders_can() {
+    for is_sent in [false, true] {
+        let simulation = &mut start_cluster(1);
+        let call = create_abandoned_session(simulation, is_sent);
+        simulation.execute_call(Call::ReleaseNonce { nonce_id: "n".into() }).unwrap();
+        simulation.run_for(ATTEMPT_TIMEOUT);
+        simulation.execute_call(call).unwrap();
+        simulation.check_quiescence();
+    }
 }
