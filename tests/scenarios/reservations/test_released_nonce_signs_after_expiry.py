@@ -12,7 +12,7 @@ from support.api import create_uuid7, describe_answer, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
 from support.cluster import create_two_signer_cluster
-from support.concurrency import start_thread
+from support.concurrency import start_thread, wait_until
 from support.link_proxy import LinkProxy
 
 RETENTION_S = 10
@@ -33,17 +33,25 @@ def test_released_nonce_signs_after_expiry():
         nonce_id = create_uuid7()
         reservation = reserve_nonce(cluster, nonce_id)
         require("public_nonce" in reservation, f"{reservation}")
-        body = create_completion(reservation, nonce_id, timeout_ms=8000)
+        body = create_completion(reservation, nonce_id, timeout_ms=60_000)
         time.sleep(RETENTION_S + 2)
 
         proxy.set_mode(first_links + second_links, "refuse")
-        path = f"/v1/counterparty-sessions/{create_uuid7()}"
+        # This ID never expires.
+        path = "/v1/counterparty-sessions/s"
         get_answer = start_thread(send_long_request, cluster, "PUT", path, body)
         time.sleep(0.5)
-        release = send_long_request(cluster, "DELETE", f"/v1/nonces/{nonce_id}", None, 1)
-        # A sweep can delete the release before the coordinator has read it back.
-        require(describe_answer(release) in ("released", "not_found"), f"{release}")
-        time.sleep(2.5)
+
+        def release_nonce() -> str:
+            answer = send_long_request(cluster, "DELETE", f"/v1/nonces/{nonce_id}", None, 1)
+            return describe_answer(answer)
+
+        state = release_nonce()
+        check_promise(state == "released", f"the release answers: {state}")
+        require(
+            IS_CONTROL or wait_until(lambda: release_nonce() == "expired", 4 * RETENTION_S),
+            "retention did not delete the reservation",
+        )
         proxy.set_mode(first_links, "pass")
         time.sleep(0.3)
         proxy.set_mode(second_links, "pass")

@@ -183,7 +183,7 @@ mod tests {
         assert!(records.is_sorted() && LogKey::encode_run_start(7) < records[0].0);
         let store = BTreeMap::from(records.clone());
         let groups = records.each_ref().map(|(key, _)| {
-            select_expired_keys(key, &mut |key| Some(store.get(key).cloned())).unwrap()
+            select_expired_keys(key, u64::MAX, &mut |key| Some(store.get(key).cloned())).unwrap()
         });
         let expected = [1, 3, 2].map(|index| records[index].0.clone()).to_vec();
         assert_eq!(groups, [Vec::new(), expected, Vec::new(), Vec::new()]);

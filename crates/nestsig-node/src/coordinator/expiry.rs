@@ -1,6 +1,7 @@
 //! Which records retention deletes once their IDs are older than the horizon.
 //!
-//! An idle channel needs its reservation and its commitment, so those records never expire.
+//! An idle channel needs its reservation and its commitment, so those records never expire. A released
+//! reservation stays until its release is older than the horizon too, so that the call can read it back.
 
 use bytes::Bytes;
 
@@ -21,10 +22,14 @@ enum Undecided {
     RecordUnreadable,
 }
 
-/// Returns the keys to delete atomically on account of `key`, which is older than the horizon, or
+/// Returns the keys to delete atomically on account of `key`, which is older than `horizon_ms`, or
 /// `None` if `get_value` has returned `None`.
-pub fn select_expired_keys(key: &[u8], get_value: &mut GetValue) -> Option<Vec<Bytes>> {
-    match select_keys(key, get_value) {
+pub fn select_expired_keys(
+    key: &[u8],
+    horizon_ms: u64,
+    get_value: &mut GetValue,
+) -> Option<Vec<Bytes>> {
+    match select_keys(key, horizon_ms, get_value) {
         Err(Undecided::ValueUnread) => None,
         result => Some(result.unwrap_or_default()),
     }
@@ -43,7 +48,11 @@ pub fn has_nonce_id_ended(nonce_id: &str, get_value: &mut GetValue) -> Option<bo
     }
 }
 
-fn select_keys(key: &[u8], get_value: &mut GetValue) -> Result<Vec<Bytes>, Undecided> {
+fn select_keys(
+    key: &[u8],
+    horizon_ms: u64,
+    get_value: &mut GetValue,
+) -> Result<Vec<Bytes>, Undecided> {
     let (&prefix, id) = key.split_first().ok_or(Undecided::RecordUnreadable)?;
     let id = str::from_utf8(id).map_err(|_| Undecided::RecordUnreadable)?;
     let mut keys = vec![Bytes::copy_from_slice(key)];
@@ -62,6 +71,9 @@ fn select_keys(key: &[u8], get_value: &mut GetValue) -> Result<Vec<Bytes>, Undec
             ReservationRecord::KEY_PREFIX => {
                 keys.push(encode_key::<ConsumptionRecord>(id));
                 has_reservation_ended(id, get_value)?
+                    && (read_record::<ConsumptionRecord>(id, get_value)?)
+                        .and_then(|record| record.get_release_time_ms())
+                        .is_none_or(|time_ms| time_ms < horizon_ms)
             }
             // A call can insert it just after its reservation was deleted.
             ConsumptionRecord::KEY_PREFIX => {
@@ -99,4 +111,29 @@ fn read_record<R: StoredRecord>(
 ) -> Result<Option<R>, Undecided> {
     let value = get_value(&encode_key::<R>(id)).ok_or(Undecided::ValueUnread)?;
     value.map(decode_record).transpose().map_err(|_| Undecided::RecordUnreadable)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::coordinator::records::encode_record;
+
+    #[test]
+    fn released_reservation_stays_until_the_horizon_passes_its_release() {
+        let release = ConsumptionRecord::create_release(Duration::from_millis(5000));
+        let untimed_release = ConsumptionRecord { attempt_id: [1; _], ..release.clone() };
+        let keys = [encode_key::<ReservationRecord>("id"), encode_key::<ConsumptionRecord>("id")];
+        let reservation = encode_record(&ReservationRecord::create_unreserved("client".into()));
+        for (record, horizon_ms, expected) in
+            [(&release, 5000, &[][..]), (&release, 5001, &keys), (&untimed_release, 1, &keys)]
+        {
+            let values = [reservation.clone(), encode_record(record)];
+            let store = BTreeMap::from_iter(keys.iter().zip(values));
+            let get_value = &mut |key: &Bytes| Some(store.get(key).cloned());
+            assert_eq!(select_expired_keys(&keys[0], horizon_ms, get_value).unwrap(), expected);
+        }
+    }
 }

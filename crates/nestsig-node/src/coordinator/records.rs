@@ -225,7 +225,8 @@ pub struct ConsumptionRecord {
     /// What ended the reservation.
     pub consumption: Consumption,
     /// The attempt that wrote the record. In a session's claim it is `first half of the ID (8) || timeout in
-    /// ms (4) || zeros (4)`, which tells two runs of that session apart.
+    /// ms (4) || zeros (4)`, which tells two runs of that session apart. In a release it is `Unix time in
+    /// ms (8) || zeros (8)`, unless 8f30687 has written it.
     pub attempt_id: AttemptId,
 }
 
@@ -261,6 +262,19 @@ impl ConsumptionRecord {
         attempt_id[8..12].copy_from_slice(&(timeout.as_millis() as u32).to_be_bytes());
         attempt_id[12..].fill(0);
         Self { consumption: Consumption::Session(session_id.into()), attempt_id }
+    }
+
+    /// Returns the record of a release at `unix_time`.
+    pub(super) fn create_release(unix_time: Duration) -> Self {
+        let attempt_id = (unix_time.as_millis() << u64::BITS).to_be_bytes();
+        Self { consumption: Consumption::Released, attempt_id }
+    }
+
+    /// Returns the Unix time in milliseconds of this release, if it is one and states that.
+    pub(super) fn get_release_time_ms(&self) -> Option<u64> {
+        let value = u128::from_be_bytes(self.attempt_id);
+        let has_time = self.consumption == Consumption::Released && value as u64 == 0;
+        has_time.then_some((value >> u64::BITS) as u64)
     }
 
     /// Returns the timeout of the attempt that has written this claim, if it states one.

@@ -7,7 +7,7 @@
 //! still answer for every reservation that has ended.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::access::{authorize_release, authorize_reservation, report_missing_reservation};
 use super::call::{Answer, CallError, ErrorCode, Origin, ReservationState};
@@ -53,6 +53,8 @@ pub(super) struct ReservationCall {
     trees: Arc<Trees>,
     /// Such a peer would take the record of an ID without a reservation for one of an unknown tree.
     has_old_peer: bool,
+    /// When the call has arrived. A release expires by this time.
+    unix_time: Duration,
     /// `None` until the record is read. It has no tree if none with its key is configured here.
     reservation: Option<(Option<Arc<Tree>>, Arc<ReservationRecord>)>,
     state: State,
@@ -104,7 +106,8 @@ impl Task for ReservationCall {
                     CheckResult::Lost(_, loss) => loss,
                     _ => Consumption::Lost(subtree),
                 };
-                self.end_reservation(loss, &record, commands)
+                let loss = ConsumptionRecord { consumption: loss, attempt_id: record.attempt_id };
+                self.end_reservation(&loss, &record, commands)
             }
             (State::ReadingConsumption(nonce_state, None), Event::Stored(reply))
                 if reply.is_absent() =>
@@ -115,7 +118,8 @@ impl Task for ReservationCall {
                         return Err(report_missing_reservation(&self.nonce_id));
                     }
                     _ if self.intent == Intent::Release => {
-                        self.end_reservation(Consumption::Released, &record, commands)
+                        let release = ConsumptionRecord::create_release(self.unix_time);
+                        self.end_reservation(&release, &record, commands)
                     }
                     NonceState::Live => return create_answer(ReservationState::Live).map(Some),
                     _ => return create_answer(ReservationState::Unknown).map(Some),
@@ -147,10 +151,7 @@ impl Task for ReservationCall {
                     discard_nonce(commands);
                 } else if self.intent == Intent::Release {
                     let id = ConsumptionRecord::format_late_release_id(&self.nonce_id);
-                    let release = ConsumptionRecord {
-                        consumption: Consumption::Released,
-                        attempt_id: record.attempt_id,
-                    };
+                    let release = ConsumptionRecord::create_release(self.unix_time);
                     commands.push(StoreRequest::insert_record(&id, &release).into());
                     self.state = State::RecordingLateRelease(state);
                     return Ok(None);
@@ -177,6 +178,7 @@ impl ReservationCall {
         intent: Intent,
         trees: Arc<Trees>,
         has_old_peer: bool,
+        unix_time: Duration,
     ) -> Self {
         Self {
             origin,
@@ -184,6 +186,7 @@ impl ReservationCall {
             intent,
             trees,
             has_old_peer,
+            unix_time,
             reservation: None,
             state: State::Querying,
         }
@@ -249,13 +252,12 @@ impl ReservationCall {
 
     fn end_reservation(
         &mut self,
-        consumption: Consumption,
+        ending: &ConsumptionRecord,
         record: &ReservationRecord,
         commands: &mut Commands,
     ) {
-        let claim = ConsumptionRecord { consumption, attempt_id: record.attempt_id };
         let cancellation = Some(Cancellation::new(&self.nonce_id, record));
-        commands.push(StoreRequest::insert_ending(&self.nonce_id, &claim, cancellation).into());
+        commands.push(StoreRequest::insert_ending(&self.nonce_id, ending, cancellation).into());
         self.state = State::Ending;
     }
 }
