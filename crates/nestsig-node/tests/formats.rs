@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use nestsig_musig::{Contribution, Counterparty, KeySelector, PublicKey, PublicNonce, Taproot};
 use nestsig_node::coordinator::call::{Culprit, Reservation};
+use nestsig_node::coordinator::decision::DecisionRecord;
 use nestsig_node::coordinator::records::*;
 use nestsig_node::wire::*;
 use nestsig_node::witness::{WitnessReply, WitnessRequest};
@@ -274,6 +275,20 @@ fn reservation_records_match_format_1() {
     ] {
         assert_stored_record(ConsumptionRecord { consumption, attempt_id }, "cID", snapshot);
     }
+}
+
+#[test]
+fn decisions_match_format_1() {
+    let record = SessionRecord {
+        request_digest: [0x11; 32],
+        tree: "t".into(),
+        owner: "o".into(),
+        public_key: [0x22; 32],
+        outcome: SessionOutcome::Failed(Vec::new()),
+    };
+    let snapshot = "01 01 11*32 00000001 74 00000001 6f 22*32 03 00000000";
+    assert_stored_record(DecisionRecord::Failure(Box::new(record)), "dID", snapshot);
+    assert_stored_record(DecisionRecord::Claim, "dID", "01 00");
 }
 
 fn may_replace<R: StoredRecord>(record: &R, tombstone: &R) -> bool {
