@@ -11,6 +11,13 @@ because the bug that it fixed lost the reservation.
 **Cause** The verdict arrives after the wait for the earlier attempt, when the call is already answered. The next run starts at generation 0, clears
 the culprit, and waits again.
 
-**Fix** Open, and not attempted. A coordinator could remember for the session that the claim's timeout has passed, together with the verdict.
+Seed 4700 of the simulator showed the same wait for a claim that the repeat's own coordinator had abandoned.
 
-**Tests** The scenario is expected to fail.
+**Fix** A coordinator remembers the latest 65,536 claims that it has abandoned or seen time out, and a later run passes them at once. Each repeat checks the holders again, so it names
+only a fault that lasts, and signs as soon as that has ended. Several abandoned claims of one session no longer add their timeouts to every repeat.
+
+Rejected: remembering the verdict too, which would name a holder that has recovered; and a record of the timeout, which a full store could not take.
+
+**Cost** Each coordinator still waits once for a claim of another, and again after its own restart.
+
+**Tests** The scenario, `repeats_wait_only_once_for_an_abandoned_claim` and `coordinator_does_not_wait_for_a_claim_that_it_has_abandoned`.

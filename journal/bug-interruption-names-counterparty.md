@@ -18,5 +18,5 @@ No culprit at all would break a program that reads the first one, which every fa
 
 **Cost** The error no longer tells a paused coordinator from a stopped one.
 
-**Tests** No test reaches the fallback. The fault checker, like the simulator's, now rejects every empty path of a failure
+**Tests** `failed_attempt_without_a_culprit_names_the_first_child_as_interrupted` reaches the fallback. The fault checker, like the simulator's, now rejects every empty path of a failure
 (`interruption_needs_a_stop_or_long_pause_of_a_coordinator`).

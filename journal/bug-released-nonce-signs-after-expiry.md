@@ -18,4 +18,6 @@ follow it. All other insertions are safe: the horizon refuses their keys before 
 
 **Cost** One more linearizable read, batched with others, for each session with a reserved nonce and each query of a consumed one.
 
+The release itself could then [answer `not_found`](bug-release-of-old-reservation-answers-not-found.md).
+
 **Tests** The scenario, and `consumption_counts_only_while_its_reservation_exists`.

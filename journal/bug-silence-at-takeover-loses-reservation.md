@@ -17,7 +17,7 @@ Rejected:
 - Retrying the check for the attempt's timeout. A longer pause would still lose the reservation.
 - Keeping refusals final. A [freeze](bug-frozen-signer-releases-kept-reply.md) would destroy the kept replies, and a group with its own auditor hides whether a verdict is a refusal.
 
-**Cost** A takeover that a holder refuses for good never gets a final answer. Its unused parts count against their holders' quotas until those restart,
+**Cost** A takeover that a holder refuses for good gets a final answer only [after a release](bug-refused-takeover-has-no-outcome.md). Its unused parts count against their holders' quotas until then,
 as do the parts of a claim whose client never repeats the session.
 
 **Tests** The scenario, and `verdict_of_a_takeover_check_leaves_the_session_to_a_later_repeat`.

@@ -3,14 +3,14 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, ErrorCode, MIN_TIMEOUT, ReservationState, SignCall};
-use nestsig_node::coordinator::decision::DecisionRecord;
+use nestsig_node::coordinator::call::{Call, ErrorCode, MIN_TIMEOUT, ReservationState};
 use nestsig_node::coordinator::records::ConsumptionRecord;
 use nestsig_node::signer::Policy;
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation, StoreFault, WITNESS};
 
 use crate::reservations::{CHANNEL, create_reserved_session, execute_on_replica, query_state};
 use crate::support::*;
+use crate::takeovers::run_until_decided;
 
 /// It exceeds the timeout of an attempt.
 const LONG_FAULT_DURATION: Duration = Duration::from_secs(20);
@@ -218,11 +218,10 @@ fn one_repeat_takes_over_the_unsent_claim_of_a_crashed_coordinator() {
     for coordinator_count in [1, 3] {
         let simulation = &mut start_simulation(create_distant_spec(coordinator_count));
         let call = create_reserved_session(simulation, "n");
-        let index = run_until_checked(simulation, &call);
-        let Call::Sign(SignCall { session_id, .. }) = &call else { unreachable!() };
-        while coordinator_count > 1 && !simulation.has_record::<DecisionRecord>(session_id) {
-            simulation.run_for(Duration::from_micros(10));
-        }
+        let index = match coordinator_count {
+            1 => run_until_checked(simulation, &call),
+            _ => run_until_decided(simulation, &call),
+        };
         simulation.set_store_fault(Some(StoreFault::LostAcknowledgements));
         simulation.wait_for_result(index).unwrap_err();
         assert!(simulation.has_record::<ConsumptionRecord>("n"));

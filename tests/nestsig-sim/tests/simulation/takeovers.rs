@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, ErrorCode, ReservationState};
-use nestsig_node::coordinator::records::ConsumptionRecord;
-use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation};
+use nestsig_node::coordinator::call::{Call, ErrorCode, ReservationState, SignCall};
+use nestsig_node::coordinator::decision::DecisionRecord;
+use nestsig_node::coordinator::records::{ConsumptionRecord, StoredRecord};
+use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation, StoreFault};
 
 use crate::claims::{run_until_checked, run_until_next_attempt};
 use crate::reservations::{CHANNEL, create_reserved_session, execute_on_replica, query_state};
@@ -24,13 +25,27 @@ fn start_cluster(coordinator_count: usize) -> Simulation {
     start_simulation(spec)
 }
 
+/// Submits `call` to the first of several coordinators, and runs until the decision to claim is durable.
+pub(crate) fn run_until_decided(simulation: &mut Simulation, call: &Call) -> usize {
+    let Call::Sign(SignCall { session_id, .. }) = call else { panic!("expected a session") };
+    let index = run_until_checked(simulation, call);
+    run_until_recorded::<DecisionRecord>(simulation, session_id);
+    index
+}
+
+fn run_until_recorded<R: StoredRecord>(simulation: &mut Simulation, id: &str) {
+    let is_recorded = (0..10_000).any(|_| {
+        simulation.run_for(Duration::from_micros(10));
+        simulation.has_record::<R>(id)
+    });
+    assert!(is_recorded);
+}
+
 /// Returns a session whose coordinator has crashed after its claim, and after its attempt if `is_sent`.
 fn create_abandoned_session(simulation: &mut Simulation, is_sent: bool) -> Call {
     let call = create_reserved_session(simulation, "n");
     run_until_checked(simulation, &call);
-    while !simulation.has_record::<ConsumptionRecord>("n") {
-        simulation.run_for(Duration::from_micros(10));
-    }
+    run_until_recorded::<ConsumptionRecord>(simulation, "n");
     simulation.run_for(if is_sent { ROUND_TRIP / 2 } else { Duration::ZERO });
     simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
     simulation.clear_faults(COORDINATOR, 0);
@@ -107,6 +122,23 @@ fn repeats_wait_only_once_for_an_abandoned_claim() {
         simulation.clear_faults("compliance", 0);
         execute_on_replica(simulation, 2, &call).unwrap();
         simulation.check_quiescence();
+    }
+}
+
+#[test]
+fn coordinator_does_not_wait_for_a_claim_that_it_has_abandoned() {
+    for fault in [StoreFault::LostAcknowledgements, StoreFault::Outage] {
+        let simulation = &mut start_cluster(3);
+        let call = create_reserved_session(simulation, "n");
+        run_until_decided(simulation, &call);
+        simulation.set_store_fault(Some(fault));
+        simulation.inject_fault("compliance", 0, Fault::Freeze);
+        simulation.run_for(2 * ATTEMPT_TIMEOUT);
+        simulation.set_store_fault(None);
+        simulation.run_for(Duration::from_secs(3));
+        assert!(simulation.has_record::<ConsumptionRecord>("n"));
+        simulation.clear_faults("compliance", 0);
+        execute_on_replica(simulation, 0, &call).unwrap();
     }
 }
 
