@@ -35,3 +35,4 @@ Models noted these while they fixed related bugs. None is an open violation of a
 | `GetNonce` and `ReleaseNonce` answer `expired` for a deleted reservation, not `not_found`. | So did 8f30687, as its manual said; its `not_found` is the answer of a session that names the nonce. A later sentence of the manual was wrong, and is corrected. |
 | An incomplete counterparty session answers `expired`, and later `conflict` to another request. | Once the horizon has passed, it can never be completed, so lookups and repeats answer `expired`. Until the sweep deletes its record, the ID is also recorded for another request. Both answers are true and final for the request, and neither signs. |
 | A reservation can go from `unknown` to `lost` within one epoch. | An epoch tells that reservations may have been lost, and `unknown` that the query must be repeated. The watchers do so, also that of 8f30687, and the manual now tells other pollers to. |
+| A repeated `ReserveNonce` does not return its reservation once the tree's name has other children. | It answers `conflict`, which `reservation_follows_the_key_of_its_tree_and_not_the_name` shows. The call then asks for a nonce under another key, and has no field that names the old one. Returning the old funding key would mislead a client without pins. `GetNonce` and `ReleaseNonce` still work. |

@@ -68,6 +68,8 @@ pub struct Simulation {
     pub(crate) calls: Vec<CallEntry>,
     /// The statuses that the coordinators exchanged last.
     pub(crate) exchanged_statuses: Vec<(crate::process::ProcessId, bytes::Bytes)>,
+    /// They exchange none before this time.
+    pub(crate) statuses_resume_at: Duration,
     pub(crate) checkers: Checkers,
     /// How often each kind of fault and answer occurred.
     pub(crate) counts: BTreeMap<String, u64>,
@@ -94,6 +96,7 @@ impl Simulation {
             store: StoreModel::default(),
             calls: Vec::new(),
             exchanged_statuses: Vec::new(),
+            statuses_resume_at: Duration::ZERO,
             checkers: Checkers::default(),
             counts: BTreeMap::new(),
             traffic_hasher: DefaultHasher::new(),
@@ -147,6 +150,11 @@ impl Simulation {
         for (name, replica) in replicas {
             self.start_process_if_absent(&name, replica);
         }
+    }
+
+    /// Drops the coordinators' statuses for `duration`, which must be too short to make a peer silent.
+    pub fn drop_peer_statuses(&mut self, duration: Duration) {
+        self.statuses_resume_at = self.now + duration;
     }
 
     /// Returns the virtual time.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Instant;
 
 use nestsig_musig::compute_funding_nonces;
 use rand::{Rng, RngExt};
@@ -14,6 +15,7 @@ use super::records::{ReservationRecord, ReservedPart};
 use super::trees::Tree;
 use crate::fanout::{ChildNonce, ReplicaSet};
 use crate::hash::hash_parts;
+use crate::machine::PeerId;
 use crate::report::AuditSecretKey;
 use crate::wire::AttemptId;
 use crate::wire::reservation_id::{ClientTag, EXEMPTION_FLAG, create_reservation_attempt};
@@ -92,6 +94,50 @@ pub(super) struct Commitment {
     pub(super) tree: Arc<Tree>,
     pub(super) channel: u32,
     pub(super) parts: Vec<ReservedPart>,
+}
+
+/// The commitments that wait until no peer coordinator can take one of their holders for gone.
+#[derive(Default)]
+pub(super) struct HeldCommitments {
+    by_holders: BTreeMap<Vec<PeerId>, Vec<(TaskId, Commitment)>>,
+    due_at: Option<Instant>,
+}
+
+impl HeldCommitments {
+    pub(super) fn push_commitment(
+        &mut self,
+        id: TaskId,
+        commitment: Commitment,
+        nonces: &[ChildNonce],
+    ) {
+        let holders = nonces.iter().map(|nonce| nonce.peer).collect();
+        self.by_holders.entry(holders).or_default().push((id, commitment));
+    }
+
+    /// Moves those that need not wait to `released`.
+    pub(super) fn release_commitments(
+        &mut self,
+        now: Instant,
+        replicas: &ReplicaSet,
+        released: &mut Vec<(TaskId, Commitment)>,
+    ) {
+        self.due_at = None;
+        self.by_holders.retain(|holders, commitments| {
+            let times =
+                holders.iter().filter_map(|peer| replicas.find_publication_time(now, *peer));
+            match times.max() {
+                Some(time) => {
+                    self.due_at = Some(self.due_at.map_or(time, |due_at| due_at.min(time)))
+                }
+                None => released.append(commitments),
+            }
+            !commitments.is_empty()
+        });
+    }
+
+    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
+        self.due_at
+    }
 }
 
 /// Returns what the counterparty needs from each of `batch`, unless its nonces cancel out.

@@ -34,6 +34,8 @@ pub(super) struct TagHistory {
     has_moved: bool,
     /// The ID of a later process without replica tags. It is zero if that has announced none.
     untagged_id: Option<ReplicaId>,
+    /// When the latest process first answered, or without replica tags when its link opened.
+    pub(super) changed_at: Option<Instant>,
     /// When a reload removed the address.
     pub(super) removed_at: Option<Instant>,
 }
@@ -115,12 +117,16 @@ enum Candidacy {
 
 impl ReplicaSet {
     /// Notes which process answers at the address of `peer`, whose hello has arrived.
-    pub(super) fn record_process(&mut self, peer: PeerId) {
+    pub(super) fn record_process(&mut self, now: Instant, peer: PeerId) {
         let announcement = self[peer].link.handshake.announcement();
         let replica_id = announcement.map(|announced| announced.replica_id).unwrap_or_default();
         let has_tags = self[peer].supports(Capabilities::REPLICA_TAGS);
         self[peer].tags.untagged_id = (!has_tags).then_some(replica_id);
-        if !has_tags || self[peer].tags.replica_ids.front() == Some(&replica_id) {
+        if has_tags && self[peer].tags.replica_ids.front() == Some(&replica_id) {
+            return;
+        }
+        self[peer].tags.changed_at = Some(now);
+        if !has_tags {
             return;
         }
         // A removed address counts too.

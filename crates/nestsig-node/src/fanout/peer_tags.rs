@@ -8,6 +8,9 @@
 //! A *silent* peer is one that the store counts, but that sends no status. It may have any replica, so only an
 //! issuer that has answered at an address that this node still has is then known to be gone. Nonces name no issuer
 //! without tags, so those stay unknown.
+//!
+//! A list can predate a new process. A reservation at that process is therefore recorded only once each peer has
+//! met it too, or must have a later list or count this node as silent.
 
 use std::time::{Duration, Instant};
 
@@ -16,12 +19,15 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::replica_set::ReplicaSet;
 use crate::control::ChildId;
 use crate::hash::hash_parts;
+use crate::machine::PeerId;
 use crate::wire::reservation_id::ReplicaTag;
 
 /// Starts a list that lacks tags. The checksum of the whole list follows.
 const TRUNCATION_MARKER: ReplicaTag = *b"more";
 /// The time in which the status of every running peer arrives, after a start, a pause or a reconnection.
 const STATUS_COLLECTION_DURATION: Duration = Duration::from_millis(500);
+/// The second after which the store calls a peer silent, and the time for a status to be sent and read.
+const MAX_LIST_AGE: Duration = Duration::from_millis(1250);
 
 /// The latest [`ReplicaSet::list_tags`] of each peer coordinator.
 #[derive(Default)]
@@ -133,6 +139,16 @@ impl ReplicaSet {
                 && lists.iter().all(excludes_issuer)
                 && expired_tags.get(&tag).is_none_or(|time| self.had_address_at(tag, *time))
                 && (!lacks_list || self.has_address_of(tag))
+    }
+
+    /// Returns until when a peer coordinator may take the process at `peer` for gone, if one still may.
+    pub(crate) fn find_publication_time(&self, now: Instant, peer: PeerId) -> Option<Instant> {
+        let history = &self[peer].tags;
+        let published_at = Some(history.changed_at? + MAX_LIST_AGE).filter(|time| now < *time)?;
+        let tag = (history.get_latest_tag())
+            .or_else(|| self.digest_untagged_replicas(self[peer].child))?;
+        let lacks_tag = |list: &FxHashSet<ReplicaTag>| !list.is_empty() && !list.contains(&tag);
+        self.peer_tags.lists.iter().any(lacks_tag).then_some(published_at)
     }
 
     /// Returns whether this node has every replica that a peer coordinator lists, or listed before it stopped.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Answer, Call, DEFAULT_TIMEOUT, ReservationState};
+use nestsig_node::coordinator::call::{Answer, Call, DEFAULT_TIMEOUT, ErrorCode, ReservationState};
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation};
 
 use crate::reservations::{
@@ -61,6 +61,24 @@ fn create_wide_spec() -> ClusterSpec {
 
 fn create_untagged_spec() -> ClusterSpec {
     ClusterSpec { unannounced_nodes: ["desk".into()].into(), ..create_spec() }
+}
+
+#[test]
+fn status_that_predates_a_new_replica_is_no_evidence_of_a_loss() {
+    for spec in [create_spec(), create_untagged_spec()] {
+        let simulation = &mut start_simulation(spec.with_replicas(COORDINATOR, 3));
+        reserve_nonce(simulation, "earlier");
+        simulation.cut_link(COORDINATOR, 0, "desk");
+        simulation.run_for(Duration::from_secs(10));
+        simulation.drop_peer_statuses(Duration::from_secs(1));
+        simulation.reconfigure_replicas(
+            |spec| *spec = spec.clone().with_replicas("desk", 2),
+            |name, replica| name != COORDINATOR || replica == 0,
+        );
+        execute_on_replica(simulation, 0, &create_reservation_call("n")).expect("desk/1 reserves");
+        assert_eq!(query_state(simulation, 1, "n"), ReservationState::Unknown);
+        assert_eq!(query_state(simulation, 0, "n"), ReservationState::Live);
+    }
 }
 
 #[test]
@@ -204,6 +222,12 @@ fn reservation_follows_the_key_of_its_tree_and_not_the_name() {
     ] {
         simulation.reconfigure_cluster(|spec| spec.topology = topology.parse().unwrap());
         assert_eq!(query_state(simulation, 0, "unused"), expected_state);
+        let repeat = simulation.execute_call(create_reservation_call("unused"));
+        let is_name_reused = topology.contains("custody =");
+        assert_eq!(
+            repeat.err().map(|error| error.code),
+            is_name_reused.then_some(ErrorCode::Conflict)
+        );
         match simulation.execute_call(Call::GetNonce { nonce_id: "used".into() }) {
             Ok(Answer::ReservationState(actual, ReservationState::Consumed(_), _)) => {
                 let has_tree = expected_state != ReservationState::Unknown;
