@@ -10,7 +10,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use nestsig_config::files;
@@ -20,6 +20,8 @@ use tokio::sync::oneshot;
 
 /// Enough for about 12,000 lines. The file grows beyond it while its disk has space.
 const RESERVED_BYTES: u64 = 4 << 20;
+/// How often an idle spool retries a reservation that a full disk has cut short.
+const RESERVATION_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) type Line = Arc<[u8]>;
 
@@ -134,10 +136,19 @@ impl Writer {
         receiver: &mpsc::Receiver<Command>,
         started_at: &Mutex<Option<Instant>>,
     ) {
-        for first in receiver {
+        loop {
+            let first = match receiver.recv_timeout(RESERVATION_INTERVAL) {
+                Ok(command) => Some(command),
+                Err(mpsc::RecvTimeoutError::Timeout) if self.has_reserved_space() => continue,
+                Err(mpsc::RecvTimeoutError::Timeout) => {
+                    self.file = None;
+                    None
+                }
+                Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            };
             *started_at.lock() = Some(Instant::now());
             let (mut text, mut text_end_index, mut senders) = (Vec::new(), 0, Vec::new());
-            for command in std::iter::once(first).chain(receiver.try_iter()) {
+            for command in first.into_iter().chain(receiver.try_iter()) {
                 match command {
                     Command::Append { lines, end_index, sender } => {
                         if !lines.is_empty() {
@@ -159,6 +170,11 @@ impl Writer {
             *started_at.lock() = None;
             senders.into_iter().for_each(|sender| _ = sender.send(result.is_ok()));
         }
+    }
+
+    fn has_reserved_space(&self) -> bool {
+        let metadata = self.locked_file.as_ref().and_then(|file| file.metadata().ok());
+        metadata.is_some_and(|metadata| metadata.len() >= RESERVED_BYTES)
     }
 
     fn remove_segments(&mut self, end_index: usize) {
