@@ -16,6 +16,9 @@ either, but their last copy is worth more than a timely purge, so the attempt wa
 A safe version must first save those blocks. Their offsets are only in the neighbouring partitions, which RocksDB's C API does not expose, so it needs a
 parser of the table format. Saving the whole file would keep the erased signature.
 
+[Backups](bug-corrupt-first-key-block-prevents-backup.md) now have such a parser, but only for a copy in memory. Replacing a live file with that copy was not attempted: it has
+no unique ID, so every open of the store would have to skip RocksDB's check against swapped files, and a fault in the parser would destroy the only copy.
+
 An earlier backup and a new `store backup --base` restore every record into a store without the erased values.
 
 **Tests** The scenario, which is expected to fail.

@@ -251,11 +251,13 @@ impl Member {
         }
     }
 
-    /// Without a leader the member writes nothing, so no failed write would tell it.
-    async fn monitor_free_space(&self) -> Result<Infallible> {
+    /// Without a leader or a client the member writes nothing, so no failed write would tell it.
+    async fn monitor_storage(&self, storage: &Storage) -> Result<Infallible> {
         loop {
             tokio::time::sleep(REOPEN_INTERVAL).await;
             self.check_free_space().await?;
+            storage.log.check_writable()?;
+            storage.state_machine.database.check_writable()?;
         }
     }
 
@@ -297,7 +299,7 @@ impl Member {
             never = Box::pin(schedule_campaigns(self, &replica)) => match never {},
             never = Box::pin(monitor_failed_reads(&replica)) => match never {},
             error = Box::pin(guard::refresh_floor(&self.peers, &replica)) => error,
-            Err(error) = self.monitor_free_space() => error,
+            Err(error) = self.monitor_storage(storage) => error,
             error = compact_log(&replica, self.config.log_retention) => error,
         })
     }

@@ -59,6 +59,11 @@ pub(crate) trait LogDatabase: Send + Sync {
     /// Returns the first entries in `indexes`, and none only if there are none.
     fn read_page(&self, indexes: Range<u64>) -> Result<Vec<LogEntry>>;
 
+    /// Fails once a fault, also one of a background task, has stopped writes until a reopen.
+    fn check_writable(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Applies `mutations` atomically, in order, with one sync.
     fn write_mutations(&self, mutations: &[Mutation]) -> Result<()>;
 }
@@ -107,6 +112,11 @@ pub(crate) trait RecordDatabase: Send + Sync {
 
     /// Speeds up an insertion of `keys` that follows soon.
     async fn prefetch_records(&self, keys: Vec<Bytes>);
+
+    /// Fails once a fault, also one of a background task, has stopped writes until a reopen.
+    fn check_writable(&self) -> Result<()> {
+        Ok(())
+    }
 
     /// Applies `changes` atomically, in order, and returns the result of each command among them.
     fn write_changes(&self, changes: &[Change], durability: Durability) -> Result<Vec<Values>>;

@@ -68,6 +68,10 @@ impl RecordDatabase for MonitoredRecords {
         })
     }
 
+    fn check_writable(&self) -> Result<()> {
+        self.database.check_writable()
+    }
+
     fn is_damaged(&self) -> bool {
         self.database.is_damaged()
     }
