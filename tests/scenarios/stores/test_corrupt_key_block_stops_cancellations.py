@@ -16,7 +16,7 @@ from support.concurrency import wait_until
 from support.config import get_store_directory
 from support.http2 import create_clients, send_at_rate
 from support.link_proxy import LinkProxy
-from support.processes import read_metric, restart_and_wait
+from support.processes import read_log_tail, read_metric, restart_and_wait, restart_with_log
 
 RESERVED_NONCES = r'nestsig_issued_nonces\{.*kind="reserved"'
 # Their keys fill more than a block of 16 KiB, between those of the nonces and those of the log.
@@ -75,10 +75,14 @@ def test_corrupt_key_block_stops_cancellations() -> None:
             path.with_suffix(".damaged").touch()
         require(read_metric(holder, RESERVED_NONCES) == 2, "a.0 has received a cancellation")
         proxy.set_mode([link], "pass")
-        cluster.restart_process(coordinator)
+        restart_with_log(cluster, coordinator)
         check_promise(
             wait_until(
                 lambda: read_metric(holder, RESERVED_NONCES) == (0 if IS_CONTROL else 1), 20
             ),
             f"a.0 holds {read_metric(holder, RESERVED_NONCES)} nonces",
+        )
+        require(
+            IS_CONTROL or "omits unreadable keys" in read_log_tail(coordinator, 10_000),
+            "no scan has met the corrupt block",
         )
