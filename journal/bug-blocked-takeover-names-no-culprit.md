@@ -16,8 +16,10 @@ Seed 4700 of the simulator showed the same wait for a claim that the repeat's ow
 **Fix** A coordinator remembers the latest 65,536 claims that it has abandoned or seen time out, and a later run passes them at once. Each repeat checks the holders again, so it names
 only a fault that lasts, and signs as soon as that has ended. Several abandoned claims of one session no longer add their timeouts to every repeat.
 
+The wait also counted each read of the session's record as 50 ms, so a tester's takeovers took 31 s on a slow store. It now counts the elapsed time, up to 1 s for each successful read.
+
 Rejected: remembering the verdict too, which would name a holder that has recovered; and a record of the timeout, which a full store could not take.
 
 **Cost** Each coordinator still waits once for a claim of another, and again after its own restart.
 
-**Tests** The scenario, `repeats_wait_only_once_for_an_abandoned_claim` and `coordinator_does_not_wait_for_a_claim_that_it_has_abandoned`.
+**Tests** The scenario, `repeats_wait_only_once_for_an_abandoned_claim`, `slow_reads_do_not_prolong_the_wait_for_an_abandoned_claim` and `coordinator_does_not_wait_for_a_claim_that_it_has_abandoned`.

@@ -126,6 +126,15 @@ fn repeats_wait_only_once_for_an_abandoned_claim() {
 }
 
 #[test]
+fn slow_reads_do_not_prolong_the_wait_for_an_abandoned_claim() {
+    let simulation = &mut start_cluster(3);
+    let call = create_abandoned_session(simulation, true);
+    simulation.set_store_latency(ROUND_TRIP);
+    let index = simulation.submit_call(call, 2 * ATTEMPT_TIMEOUT).unwrap();
+    simulation.wait_for_result(index).unwrap();
+}
+
+#[test]
 fn coordinator_does_not_wait_for_a_claim_that_it_has_abandoned() {
     for fault in [StoreFault::LostAcknowledgements, StoreFault::Outage] {
         let simulation = &mut start_cluster(3);
