@@ -1,9 +1,8 @@
 //! Decides when a bookmark is held outside the store.
 //!
-//! A bookmark is *confirmed* once a child holds it and the coordinator's file is synced. Either suffices
-//! while the other is unavailable, except that no file replaces the children of a store with a lossy
-//! failover: that loses records without any further fault, and the next coordinator lacks the file. Nor does it
-//! replace them for an erasure, which can wait, unlike the failure of a session whose children are all silent.
+//! A bookmark is *confirmed* once a child holds it and the coordinator's file is synced. A child suffices
+//! while the file is unavailable. The file suffices only if no child is known to keep bookmarks, because a
+//! snapshot rolls it back with the store, and the coordinator after a failover lacks it.
 //!
 //! Bookmarks are numbered by the attempt that issued them, from 1, and each implies the earlier ones.
 
@@ -35,33 +34,16 @@ impl From<MissingHolder> for StoreError {
     }
 }
 
-/// Selects the holders that confirm a write. Those of an erasure also suffice for an insert.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum WriteKind {
-    Insert,
-    Erasure,
-}
-
-impl WriteKind {
-    pub(crate) const ALL: [Self; 2] = [Self::Insert, Self::Erasure];
-}
-
 #[derive(Default)]
 pub(crate) struct BookmarkHolders {
-    has_lossy_failover: bool,
     status: HolderStatus,
     child_attempt: u64,
     file_attempt: u64,
     has_file_failed: bool,
-    /// By [`WriteKind`].
-    confirmed_attempts: [u64; 2],
+    confirmed_attempt: u64,
 }
 
 impl BookmarkHolders {
-    pub(crate) fn new(has_lossy_failover: bool) -> Self {
-        Self { has_lossy_failover, ..Self::default() }
-    }
-
     pub(crate) fn get_status(&self) -> HolderStatus {
         self.status
     }
@@ -87,40 +69,37 @@ impl BookmarkHolders {
 
     /// Confirms what a child holds, because the file's write is overdue.
     pub(crate) fn skip_file(&mut self) {
-        self.confirmed_attempts = self.confirmed_attempts.map(|last| last.max(self.child_attempt));
+        self.confirmed_attempt = self.confirmed_attempt.max(self.child_attempt);
     }
 
     /// Returns the last confirmed attempt, or 0.
-    pub(crate) fn get_confirmed_attempt(&self, kind: WriteKind) -> u64 {
-        self.confirmed_attempts[kind as usize]
+    pub(crate) fn get_confirmed_attempt(&self) -> u64 {
+        self.confirmed_attempt
     }
 
     /// Returns whether `attempt` waits at most for the file.
-    pub(crate) fn has_holder(&self, kind: WriteKind, attempt: u64) -> bool {
-        self.child_attempt.max(self.get_confirmed_attempt(kind)) >= attempt
+    pub(crate) fn has_holder(&self, attempt: u64) -> bool {
+        self.child_attempt.max(self.confirmed_attempt) >= attempt
     }
 
-    pub(crate) fn find_missing_holder(&self, kind: WriteKind) -> Option<MissingHolder> {
-        match (self.status.is_reachable, self.needs_child(kind)) {
+    pub(crate) fn find_missing_holder(&self) -> Option<MissingHolder> {
+        match (self.status.is_reachable, self.needs_child()) {
             (true, _) => None,
             (false, true) => Some(MissingHolder::Child),
             (false, false) => self.has_file_failed.then_some(MissingHolder::ChildAndFile),
         }
     }
 
-    fn needs_child(&self, kind: WriteKind) -> bool {
-        let is_file_sufficient = kind == WriteKind::Insert && !self.has_lossy_failover;
-        self.status.is_reachable || !is_file_sufficient && self.status.has_holders == Some(true)
+    fn needs_child(&self) -> bool {
+        self.status.has_holders == Some(true)
     }
 
     fn update_confirmation(&mut self) {
-        for kind in WriteKind::ALL {
-            let attempt = match (self.has_file_failed, self.needs_child(kind)) {
-                (true, _) => self.child_attempt,
-                (false, true) => self.child_attempt.min(self.file_attempt),
-                (false, false) => self.file_attempt,
-            };
-            self.confirmed_attempts[kind as usize] = self.get_confirmed_attempt(kind).max(attempt);
-        }
+        let attempt = match (self.has_file_failed, self.needs_child()) {
+            (true, _) => self.child_attempt,
+            (false, true) => self.child_attempt.min(self.file_attempt),
+            (false, false) => self.file_attempt,
+        };
+        self.confirmed_attempt = self.confirmed_attempt.max(attempt);
     }
 }

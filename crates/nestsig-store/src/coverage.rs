@@ -1,7 +1,7 @@
 //! Makes results wait until a [confirmed](crate::bookmark_holders) bookmark covers them.
 //!
 //! A bookmark covers the operations that completed before its attempt started. While none can be issued or
-//! held, reads still return all but the writes that are known to be uncovered, so that channels can close.
+//! held, reads still return the records that precede an earlier one, so that channels can close.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,7 +13,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::bookmark_check::RecordReader;
-use crate::bookmark_holders::{BookmarkHolders, MissingHolder, WriteKind};
+use crate::bookmark_holders::{BookmarkHolders, MissingHolder};
 use crate::unconfirmed_writes::UnconfirmedWrites;
 use crate::{Consistency, HolderStatus, Horizon, RecordStore, StoreError};
 
@@ -32,7 +32,18 @@ pub(crate) enum Coverage {
     /// Another process has written it, and probably has confirmed a bookmark.
     Unknown,
     /// This process has written it. A read names the key, so that its other keys can be read without it.
-    Missing(WriteKind, Option<Bytes>),
+    Missing(Option<Bytes>),
+}
+
+/// Selects what ends the wait for a holder before [`CONFIRMATION_TIMEOUT`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Waiter {
+    /// It has [unknown](Coverage::Unknown) coverage, and passes if only a failed file could hold a bookmark.
+    Read,
+    /// It fails as soon as a holder is missing, so that the other keys of its batch can be returned.
+    UncoveredRead,
+    /// It keeps waiting for a child, since every link may be waiting for a retransmission.
+    Write,
 }
 
 /// Attempts to issue a bookmark are numbered from 1.
@@ -51,17 +62,14 @@ pub(crate) struct CoverageTracker {
     progress: watch::Sender<Progress>,
     bookmark_request: Notify,
     started_attempt: AtomicU64,
-    /// By [`WriteKind`].
-    unconfirmed_writes: [Mutex<UnconfirmedWrites>; 2],
+    unconfirmed_writes: Mutex<UnconfirmedWrites>,
     /// Each waiting result that fails without a bookmark holds a clone.
     requirement_token: Arc<()>,
 }
 
 impl CoverageTracker {
     pub(crate) fn new(store: Arc<dyn RecordStore>) -> Self {
-        let holders = BookmarkHolders::new(store.has_lossy_failover());
-        let progress = watch::Sender::new(Progress { holders, ..Progress::default() });
-        let (bookmark_request, started_attempt, unconfirmed_writes, requirement_token) =
+        let (progress, bookmark_request, started_attempt, unconfirmed_writes, requirement_token) =
             Default::default();
         Self {
             store,
@@ -76,29 +84,21 @@ impl CoverageTracker {
     /// Runs `write`, which inserts or erases `entries`, unless no bookmark could be confirmed for it.
     pub(crate) async fn track_write<T>(
         &self,
-        kind: WriteKind,
         entries: &[(Bytes, Bytes)],
         write: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
-        let missing_holder = self.progress.borrow().holders.find_missing_holder(kind);
-        missing_holder.map_or(Ok(()), Err)?;
+        self.check_holders()?;
         let new_entries = self.find_new_entries(entries).await;
-        let hashes = self
-            .lock_unconfirmed_writes(kind)
-            .start_write(new_entries.as_deref().unwrap_or(entries));
+        let hashes =
+            self.lock_unconfirmed_writes().start_write(new_entries.as_deref().unwrap_or(entries));
         let result = write.await;
-        self.lock_unconfirmed_writes(kind).finish_write(&hashes, self.get_next_attempt());
+        self.lock_unconfirmed_writes().finish_write(&hashes, self.get_next_attempt());
         result
     }
 
     /// Records the `values` that a write of `entries` has returned under a confirmed bookmark.
-    pub(crate) fn confirm_write(
-        &self,
-        kind: WriteKind,
-        entries: &[(Bytes, Bytes)],
-        values: &[Option<Bytes>],
-    ) {
-        let mut writes = self.lock_unconfirmed_writes(kind);
+    pub(crate) fn confirm_write(&self, entries: &[(Bytes, Bytes)], values: &[Option<Bytes>]) {
+        let mut writes = self.lock_unconfirmed_writes();
         for ((key, _), value) in entries.iter().zip(values) {
             value.iter().for_each(|value| writes.confirm_entry(key, value));
         }
@@ -126,15 +126,12 @@ impl CoverageTracker {
     ) -> Coverage {
         let knows_all_writes = !self.store.is_shared() && {
             let progress = self.progress.borrow();
-            progress.holders.get_confirmed_attempt(WriteKind::Insert) >= progress.first_attempt
+            progress.holders.get_confirmed_attempt() >= progress.first_attempt
         };
-        let [inserts, erasures] = WriteKind::ALL.map(|kind| self.lock_unconfirmed_writes(kind));
+        let writes = self.lock_unconfirmed_writes();
         let coverages = keys.iter().zip(values).map(|(key, value)| match value {
-            Some(value) if erasures.contains_entry(key, value) => {
-                Coverage::Missing(WriteKind::Erasure, Some(key.clone()))
-            }
-            Some(value) if inserts.contains_entry(key, value) => {
-                Coverage::Missing(WriteKind::Insert, Some(key.clone()))
+            Some(value) if writes.contains_entry(key, value) => {
+                Coverage::Missing(Some(key.clone()))
             }
             Some(_) if !knows_all_writes => Coverage::Unknown,
             // Retention advances the horizon without the gate.
@@ -144,28 +141,42 @@ impl CoverageTracker {
         coverages.max().unwrap_or(Coverage::Confirmed)
     }
 
-    /// Waits until the result of an operation that has completed with `coverage` may be returned.
-    /// If that is unknown and the store accepts no position, `check_positions` finds an uncovered key.
-    pub(crate) async fn cover_result(
+    /// Waits until the result of an operation that has completed with `coverage` may be returned. If that is
+    /// unknown and no bookmark can be issued or held, `check_positions` finds an uncovered key. Its argument
+    /// is [`Self::lacks_child`].
+    pub(crate) async fn cover_result<Check: Future<Output = Result<Option<Bytes>, StoreError>>>(
         &self,
         coverage: Coverage,
-        check_positions: impl Future<Output = Result<Option<Bytes>, StoreError>>,
+        check_positions: impl FnOnce(bool) -> Check,
     ) -> Result<(), StoreError> {
         match coverage {
             Coverage::Confirmed => Ok(()),
-            Coverage::Unknown => match self.wait_for_position(true).await {
-                // A server with a full disk keeps serving its records, but one that has failed does not.
-                Err(_) if !self.store.is_ready() => {
-                    match futures::try_join!(self.store.read_identity(), check_positions)? {
-                        (_, Some(key)) => self.cover_key(WriteKind::Insert, key).await,
-                        (_, None) => Ok(()),
+            Coverage::Unknown => {
+                if !self.lacks_child() {
+                    match self.wait_for_position(true).await {
+                        Ok(attempt) => match self.wait_for_holder(attempt, Waiter::Read).await {
+                            Err(_) if self.lacks_child() => {}
+                            result => return result,
+                        },
+                        Err(error) if self.store.is_ready() => return Err(error),
+                        Err(_) => {}
                     }
                 }
-                attempt => self.wait_for_holder(WriteKind::Insert, attempt?, true).await,
-            },
-            Coverage::Missing(kind, None) => self.wait_for_bookmark(kind).await,
-            Coverage::Missing(kind, Some(key)) => self.cover_key(kind, key).await,
+                // A server with a full disk keeps serving its records, but one that has failed does not.
+                let check = check_positions(self.lacks_child());
+                match futures::try_join!(self.store.read_identity(), check)? {
+                    (_, Some(key)) => self.cover_key(key).await,
+                    (_, None) => Ok(()),
+                }
+            }
+            Coverage::Missing(None) => self.wait_for_bookmark(Waiter::Write).await,
+            Coverage::Missing(Some(key)) => self.cover_key(key).await,
         }
+    }
+
+    /// Returns whether a bookmark needs a child, and none is reachable.
+    pub(crate) fn lacks_child(&self) -> bool {
+        self.progress.borrow().holders.find_missing_holder() == Some(MissingHolder::Child)
     }
 
     pub(crate) fn request_bookmark(&self) {
@@ -215,42 +226,44 @@ impl CoverageTracker {
         self.started_attempt.load(Ordering::SeqCst) + 1
     }
 
-    fn lock_unconfirmed_writes(&self, kind: WriteKind) -> MutexGuard<'_, UnconfirmedWrites> {
-        let confirmed_attempt = self.progress.borrow().holders.get_confirmed_attempt(kind);
-        let mut writes = self.unconfirmed_writes[kind as usize].lock();
+    fn lock_unconfirmed_writes(&self) -> MutexGuard<'_, UnconfirmedWrites> {
+        let confirmed_attempt = self.progress.borrow().holders.get_confirmed_attempt();
+        let mut writes = self.unconfirmed_writes.lock();
         writes.remove_confirmed(confirmed_attempt);
         writes
     }
 
+    fn check_holders(&self) -> Result<(), StoreError> {
+        Ok(self.progress.borrow().holders.find_missing_holder().map_or(Ok(()), Err)?)
+    }
+
     /// Like [`Self::wait_for_bookmark`], for a read of `key`.
-    async fn cover_key(&self, kind: WriteKind, key: Bytes) -> Result<(), StoreError> {
-        (self.wait_for_bookmark(kind).await)
-            .map_err(|error| StoreError::UnreadableKey { key, cause: error.to_string() })
+    async fn cover_key(&self, key: Bytes) -> Result<(), StoreError> {
+        let result = async {
+            self.check_holders()?;
+            self.wait_for_bookmark(Waiter::UncoveredRead).await
+        };
+        result.await.map_err(|error| StoreError::UnreadableKey { key, cause: error.to_string() })
     }
 
     /// Waits until a new bookmark is confirmed.
-    async fn wait_for_bookmark(&self, kind: WriteKind) -> Result<(), StoreError> {
+    async fn wait_for_bookmark(&self, waiter: Waiter) -> Result<(), StoreError> {
         let _requirement = self.requirement_token.clone();
         let attempt = self.wait_for_position(false).await?;
-        self.wait_for_holder(kind, attempt, false).await
+        self.wait_for_holder(attempt, waiter).await
     }
 
-    /// Waits until `attempt` is confirmed, or with `is_optional` until nothing can hold it.
-    async fn wait_for_holder(
-        &self,
-        kind: WriteKind,
-        attempt: u64,
-        is_optional: bool,
-    ) -> Result<(), StoreError> {
+    /// Waits until `attempt` is confirmed.
+    async fn wait_for_holder(&self, attempt: u64, waiter: Waiter) -> Result<(), StoreError> {
         let holder = wait_for_output(&self.progress, |Progress { holders, .. }| {
-            if holders.has_holder(kind, attempt) {
-                Some(Ok(()))
-            } else {
-                holders.find_missing_holder(kind).map(Err)
+            match holders.find_missing_holder() {
+                _ if holders.has_holder(attempt) => Some(Ok(())),
+                Some(MissingHolder::Child) if waiter == Waiter::Write => None,
+                missing_holder => missing_holder.map(Err),
             }
         });
         match timeout(CONFIRMATION_TIMEOUT, holder).await {
-            Ok(Err(MissingHolder::ChildAndFile)) if is_optional => return Ok(()),
+            Ok(Err(MissingHolder::ChildAndFile)) if waiter == Waiter::Read => return Ok(()),
             Ok(result) => result?,
             Err(_) => {
                 let message = format!("no bookmark was confirmed within {CONFIRMATION_TIMEOUT:?}");
@@ -258,7 +271,7 @@ impl CoverageTracker {
             }
         }
         let confirmation = wait_for_output(&self.progress, |Progress { holders, .. }| {
-            (holders.get_confirmed_attempt(kind) >= attempt).then_some(())
+            (holders.get_confirmed_attempt() >= attempt).then_some(())
         });
         if timeout(FILE_TIMEOUT, confirmation).await.is_err() {
             self.update_holders(BookmarkHolders::skip_file);

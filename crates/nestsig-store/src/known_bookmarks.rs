@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::BookmarkPayload;
 use crate::bookmark::{Bookmark, Keyring};
+use crate::held_positions::HeldPositions;
 
 /// Further payloads of an unknown key are ignored until the store's keys have been read.
 const MAX_UNOPENED_PAYLOADS: usize = 4096;
@@ -24,6 +25,8 @@ pub(crate) struct KnownBookmarks {
     has_ignored_payload: bool,
     /// What each replica returned last.
     payloads_by_replica: HashMap<u32, Vec<BookmarkPayload>>,
+    /// Those of the accepted bookmarks that children have returned.
+    returned_positions: HeldPositions,
     own_issuer: Option<u64>,
     /// Returned bookmarks of this process that precede its latest one. That does not imply them if the
     /// process has resumed from a memory snapshot.
@@ -44,6 +47,12 @@ impl KnownBookmarks {
         {
             self.unchecked_predecessors.push(bookmark);
         }
+    }
+
+    /// Like [`Self::insert_bookmark`], for one that a child holds.
+    pub(crate) fn insert_returned_bookmark(&mut self, bookmark: Bookmark) {
+        self.returned_positions.insert_position(bookmark.position);
+        self.insert_bookmark(bookmark);
     }
 
     pub(crate) fn set_replica_payloads(
@@ -68,7 +77,7 @@ impl KnownBookmarks {
     pub(crate) fn insert_payload(&mut self, payload: &BookmarkPayload, bookmark: Bookmark) {
         if let Some(keys) = &self.stored_keys {
             if keys.accepts_payload(payload) {
-                self.insert_bookmark(bookmark);
+                self.insert_returned_bookmark(bookmark);
             } else if !std::mem::replace(&mut self.has_ignored_payload, true) {
                 tracing::warn!(
                     "ignoring a child's bookmark of {}, and further ones that no key of this store \
@@ -141,6 +150,10 @@ impl KnownBookmarks {
 
     pub(crate) fn list_position_keys(&self) -> Vec<Bytes> {
         self.latest_by_issuer.values().map(|bookmark| bookmark.position.to_key()).collect()
+    }
+
+    pub(crate) fn list_returned_position_keys(&self) -> Vec<Bytes> {
+        self.returned_positions.list_keys().collect()
     }
 
     pub(crate) fn get_latest(&self, issuer: u64) -> Option<Bookmark> {

@@ -10,6 +10,7 @@ mod bookmark_holders;
 mod coverage;
 mod error;
 mod gate;
+mod held_positions;
 mod horizon;
 mod known_bookmarks;
 mod merged_requests;
@@ -38,5 +39,7 @@ pub use record_store::{
     Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordStore,
     SCAN_PAGE_KEYS, UNREADABLE_VALUE, validate_entries, validate_keys,
 };
-pub use reserved::{FIRST_CLIENT_KEY, HORIZON_KEY, VoidedPositions, is_reserved_key};
+pub use reserved::{
+    FIRST_CLIENT_KEY, HORIZON_KEY, PositionBytes, VoidedPositions, is_reserved_key,
+};
 pub use rocks::{OpenError, RocksConfig, RocksStore};

@@ -114,8 +114,7 @@ pub trait RecordStore: Send + Sync + 'static {
         true
     }
 
-    /// Returns whether a correct failover can lose the last acknowledged writes. Only a child can
-    /// then confirm a bookmark.
+    /// Returns whether a correct failover can lose the last acknowledged writes.
     fn has_lossy_failover(&self) -> bool {
         false
     }

@@ -184,19 +184,27 @@ pub(crate) struct Position {
     pub(crate) issuer: u64,
 }
 
+/// A position's time and issuer, big-endian.
+pub type PositionBytes = [u8; 16];
+
 impl Position {
     pub(crate) const KEY_PREFIX: &[u8] = b"\0p";
 
+    pub(crate) fn encode(self) -> PositionBytes {
+        (u128::from(self.time_ms) << u64::BITS | u128::from(self.issuer)).to_be_bytes()
+    }
+
+    pub(crate) fn decode(bytes: PositionBytes) -> Self {
+        let fields = u128::from_be_bytes(bytes);
+        Self { time_ms: (fields >> u64::BITS) as u64, issuer: fields as u64 }
+    }
+
     pub(crate) fn to_key(self) -> Bytes {
-        let fields = [self.time_ms, self.issuer].map(u64::to_be_bytes);
-        [Self::KEY_PREFIX, fields.as_flattened()].concat().into()
+        [Self::KEY_PREFIX, &self.encode()].concat().into()
     }
 
     pub(crate) fn from_key(key: &[u8]) -> Option<Self> {
-        let (&[time_ms, issuer], []) = key.strip_prefix(Self::KEY_PREFIX)?.as_chunks() else {
-            return None;
-        };
-        Some(Self { time_ms: u64::from_be_bytes(time_ms), issuer: u64::from_be_bytes(issuer) })
+        key.strip_prefix(Self::KEY_PREFIX)?.try_into().ok().map(Self::decode)
     }
 }
 

@@ -1,7 +1,7 @@
 """Expected: disk snapshots of the coordinators that lack an answered write are refused.
 
-The signers become unreachable after a write has started, and before its bookmark. Its answer then
-relies on `bookmark_file`, which is rolled back with the store. With `--control`, the signers are
+The signers become unreachable after a write has started, and before its bookmark. Its answer must
+not rely on `bookmark_file`, which is rolled back with the store. With `--control`, the signers are
 reachable again before the rollback.
 """
 
@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import copy_live_directory, get_store_directory
@@ -75,7 +75,6 @@ def wait_until_idle(read_state):
     require(wait_until(is_idle, 15), "the store is not idle")
 
 
-@known_issue
 def test_disk_snapshot_undoes_signature_of_lost_children() -> None:
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
@@ -108,7 +107,6 @@ def test_disk_snapshot_undoes_signature_of_lost_children() -> None:
         )
 
 
-@known_issue
 def test_disk_snapshot_undoes_erasure_that_a_peer_returned() -> None:
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         port, _ = start_server(cluster, stack, root / "primary")

@@ -2,8 +2,8 @@
 
 While no signer is reachable, a client erases a session or lets one fail. The coordinator then
 returns from an earlier disk snapshot, with its bookmark file, and all signers are reachable. With
-`--control`, it signs one session before the rollback, which gives the signers a later bookmark.
-Promise 4 requires the failure, but the erasure may stay unconfirmed.
+`--control`, one signer is reachable again before the rollback, and gets a later bookmark.
+Either may stay unconfirmed, but promise 4 requires a culprit.
 """
 
 import shutil
@@ -11,12 +11,16 @@ import signal
 import time
 from pathlib import Path
 
-from support.api import get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.api import get_culprit_paths, get_error_code
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.link_proxy import LinkProxy
 from support.processes import restart_with_log, stop_process
+
+
+def names_culprit(cluster):
+    return get_culprit_paths(cluster.sign("payment", "t", b"m")) in ([["a"]], [["b"]], [["a"], ["b"]])
 
 
 def check_rollback(expected_code):
@@ -40,14 +44,12 @@ def check_rollback(expected_code):
             ) or get_error_code(cluster.sign("payment", "t", b"m")) == expected_code
 
         is_answered = wait_until(has_final_answer, 8)
+        if expected_code == "failed":
+            check_promise(wait_until(lambda: names_culprit(cluster), 10), "no signer is named")
         if IS_CONTROL:
-            proxy.set_mode(links, "pass")
-            cluster.wait_until_signing("t")
+            proxy.set_mode(links[:1], "pass")
             is_answered = wait_until(has_final_answer, 8)
-        require(
-            is_answered or (expected_code == "erased" and not IS_CONTROL),
-            f"the session does not answer {expected_code}",
-        )
+            require(is_answered, f"the session does not answer {expected_code}")
 
         stop_process(coordinator, signal.SIGKILL)
         shutil.rmtree(directory)
@@ -59,7 +61,7 @@ def check_rollback(expected_code):
             not (is_answered and is_signed),
             f"an ID that has answered {expected_code} returns a signature",
         )
-        if is_signed:
+        if is_signed and expected_code == "erased":
             check_promise(wait_until(has_final_answer, 8), "the erasure fails with the signers")
 
 
@@ -67,6 +69,5 @@ def test_disk_snapshot_undoes_erasure_without_children() -> None:
     check_rollback("erased")
 
 
-@known_issue
 def test_disk_snapshot_undoes_failure_without_children() -> None:
     check_rollback("failed")

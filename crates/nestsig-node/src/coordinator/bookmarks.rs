@@ -115,6 +115,11 @@ impl BookmarkRelay {
         self.confirmation_check_at.into_iter().chain(self.exchange_deadline).min()
     }
 
+    /// Returns whether replicas keep bookmarks, but none of them can be expected to confirm one.
+    pub(super) fn lacks_holder(&self) -> bool {
+        self.reported_holders == (Some(true), false)
+    }
+
     /// Returns whether a confirmation is late, so that idle replicas need heartbeats.
     pub(super) fn is_overdue(&self) -> bool {
         let (_, is_reachable) = self.reported_holders;

@@ -208,6 +208,17 @@ impl TaskTable {
         }
     }
 
+    /// Sets the culprit of the task `id`, if that is a session without one.
+    pub(super) fn set_default_culprit(
+        &mut self,
+        id: TaskId,
+        find_culprit: impl FnOnce(&SessionRequest) -> Option<Culprit>,
+    ) {
+        if let Some(entry) = self.entries.get_mut(id).filter(|entry| entry.culprits.is_empty()) {
+            entry.culprits.extend(entry.task.get_session_request().and_then(find_culprit));
+        }
+    }
+
     /// Like [`Self::set_culprits`], also for the present and later followers of the task `id`, until the next such call.
     pub(super) fn share_culprit(&mut self, now: Instant, id: TaskId, culprit: Option<Culprit>) {
         let Some(entry) = self.entries.get_mut(id) else { return };

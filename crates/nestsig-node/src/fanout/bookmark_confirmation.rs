@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use super::ReplicaSet;
 use super::replica::Replica;
+use crate::control::ChildId;
 use crate::control::liveness::{HEARTBEAT_INTERVAL, SILENT_TICK_COUNT};
 use crate::machine::PeerId;
 use crate::wire::progress::{PROGRESS_QUERY_FLAG, encode_progress_query};
@@ -153,4 +154,9 @@ pub(crate) fn is_replica_reachable(replicas: &ReplicaSet, peer: PeerId) -> bool 
     let (replica, tick_limit) = (&replicas[peer], replicas[peer].tick_limit);
     let limit = if replica.is_connected() { tick_limit } else { tick_limit.min(SILENT_TICK_COUNT) };
     replica.liveness.get_missed_tick_count() < limit && !replica.liveness.is_link_stalled()
+}
+
+/// Returns whether a replica of `child_id` is [reachable](is_replica_reachable).
+pub(crate) fn is_child_reachable(replicas: &ReplicaSet, child_id: ChildId) -> bool {
+    replicas.get_peers(child_id).iter().any(|peer| is_replica_reachable(replicas, *peer))
 }

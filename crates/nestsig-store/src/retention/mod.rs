@@ -82,7 +82,7 @@ impl Retention {
     }
 
     /// Keeps the horizon `period` behind the retention clock, and deletes the records that
-    /// `select_keys` names. It pauses while `gate` is closed.
+    /// `select_keys` names. It pauses while `gate` is closed or reaches no child.
     pub async fn expire_records(
         &self,
         period: Duration,

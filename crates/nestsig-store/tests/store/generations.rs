@@ -35,6 +35,8 @@ enum Fault {
 #[derive(Default)]
 struct Deployment {
     records: Mutex<Records>,
+    /// The keys of all inserts, in order.
+    inserted_keys: Mutex<Vec<Bytes>>,
     generation: AtomicU64,
     is_shared: bool,
     has_lossy_failover: bool,
@@ -64,6 +66,8 @@ impl RecordStore for Deployment {
             return Err(StoreError::Unavailable("the insert has failed".into()));
         }
         let mut records = self.records.lock();
+        let keys = entries.iter().map(|entry| entry.key.clone());
+        self.inserted_keys.lock().extend(keys.filter(|key| !records.contains_key(key)));
         let insert_entry = |Entry { key, value }| Some(records.entry(key).or_insert(value).clone());
         Ok(entries.into_iter().map(insert_entry).collect())
     }
@@ -102,6 +106,17 @@ impl RecordStore for Deployment {
 
     fn has_lossy_failover(&self) -> bool {
         self.has_lossy_failover
+    }
+
+    async fn find_uncovered_key(
+        &self,
+        keys: Vec<Bytes>,
+        position_keys: Vec<Bytes>,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let inserted_keys = self.inserted_keys.lock();
+        let mut later_keys =
+            inserted_keys.iter().rev().take_while(|key| !position_keys.contains(key));
+        Ok(later_keys.find(|key| keys.contains(key)).cloned())
     }
 
     fn get_metrics(&self) -> StoreMetrics {
@@ -296,7 +311,7 @@ async fn operations_fail_until_the_collection_has_finished() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn file_replaces_silent_children_unless_a_failover_is_lossy() {
+async fn file_never_replaces_silent_children() {
     for (has_lossy_failover, is_file_blocked) in [(false, false), (false, true), (true, false)] {
         let store = Arc::new(Deployment { has_lossy_failover, ..Deployment::default() });
         let gate = store.start_gate().await;
@@ -307,8 +322,49 @@ async fn file_replaces_silent_children_unless_a_failover_is_lossy() {
             gate.set_holder_status(SILENT);
         };
         let (result, ()) = tokio::join!(store.insert_through(&gate), find_silence);
-        assert_eq!(result.is_ok(), !has_lossy_failover && !is_file_blocked, "{result:?}");
+        result.unwrap_err();
+        store.read_through(&gate).await.unwrap_err();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn committed_write_waits_for_links_that_stall_briefly() {
+    let store = Arc::new(Deployment::default());
+    let gate = store.start_gate().await;
+    store.are_children_unreachable.store(true, Ordering::SeqCst);
+    let stall_links = async {
+        for status in [SILENT, REACHABLE] {
+            sleep(Duration::from_millis(200)).await;
+            gate.set_holder_status(status);
+        }
+        store.are_children_unreachable.store(false, Ordering::SeqCst);
+        gate.request_bookmark();
+    };
+    let (result, ()) = tokio::join!(store.insert_through(&gate), stall_links);
+    assert_eq!(result, Ok(vec![Some("signature".into())]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_without_children_returns_only_what_precedes_a_position_that_a_child_holds() {
+    let store = Arc::new(Deployment { is_shared: true, ..Deployment::default() });
+    let (writer, peer) = (store.start_gate().await, store.start_gate().await);
+    let insert_earlier = || store.insert_if_absent(vec![Entry::new("earlier", "commitment")]);
+    let expected = writer.run_write(&[], insert_earlier).await;
+    store.are_children_unreachable.store(true, Ordering::SeqCst);
+    store.insert_through(&writer).await.unwrap_err();
+    // The peer's own position follows both records, but only its file holds that bookmark.
+    peer.request_bookmark();
+    sleep(IDLE_DURATION).await;
+    peer.submit_held_position(writer.get_held_position().unwrap());
+
+    let records = store.copy_records();
+    for gate in [&writer, &peer] {
+        gate.set_holder_status(SILENT);
+        assert_eq!(store.read_key_through(gate, "earlier").await, expected);
+        let error = store.read_through(gate).await.unwrap_err();
+        assert!(matches!(&error, StoreError::UnreadableKey { key, .. } if key == "payment"));
+    }
+    assert_eq!(store.copy_records(), records, "a read without children wrote a position");
 }
 
 #[tokio::test(start_paused = true)]

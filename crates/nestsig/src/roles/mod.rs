@@ -8,6 +8,7 @@ mod coordinator;
 mod group;
 mod record_store;
 mod replication_metrics;
+mod status_trailer;
 mod store_bookmarks;
 mod tree_history;
 mod unreadable_keys;
