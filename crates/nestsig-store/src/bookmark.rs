@@ -1,10 +1,14 @@
 //! Evidence of a store's position that can be kept on other machines.
 //!
 //! A payload has eight big-endian 8-byte fields: the format version, the store ID, the branch, the
-//! position's time and issuer, 1 (0 from release 972cbe9), the logical time, and a checksum.
-//! Releases up to 8f30687 have zeros in the last two. An HMAC-SHA256 tag of all eight follows. The
-//! checksum needs no key, so it tells a damaged payload from one of an unknown key.
+//! position's time and issuer, the branch tag, the logical time, and a checksum. An HMAC-SHA256 tag of all
+//! eight follows, under the issuer's key. The checksum needs no key, so it tells a damaged payload from one of
+//! an unknown key. The branch tag is a truncated HMAC under the branch's first key. Every copy of the branch has
+//! that key, and so authenticates the bookmarks of keys that were added after the copy.
+//!
+//! Release 8f30687 has 1, 0 and 0 in the last three fields, and release 972cbe9 zeros.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use bytes::Bytes;
@@ -17,6 +21,7 @@ use crate::{Entry, RecordStore, StoreError};
 
 const FORMAT_VERSION: u64 = 1;
 const FIELD_BYTES: usize = 64;
+const BRANCH_TAG_RANGE: Range<usize> = 40..48;
 const CHECKSUM_OFFSET: usize = 56;
 
 /// An authenticated bookmark.
@@ -44,11 +49,11 @@ impl Bookmark {
     /// Parses `payload` without authenticating it. Returns `None` if it is damaged, or has another
     /// format version.
     pub(crate) fn decode(payload: &BookmarkPayload) -> Option<Self> {
-        let [version, store_id, branch, time_ms, issuer, revision, logical_time, checksum] =
+        let [version, store_id, branch, time_ms, issuer, branch_tag, logical_time, checksum] =
             payload.as_chunks().0.first_chunk()?.map(u64::from_be_bytes);
         let is_intact = (logical_time, checksum) == (0, 0) || checksum == compute_checksum(payload);
         (version == FORMAT_VERSION && is_intact).then_some(Self {
-            is_legacy: revision == 0,
+            is_legacy: branch_tag == 0,
             logical_time,
             ..Self::new(Identity { store_id, branch }, Position { time_ms, issuer })
         })
@@ -79,7 +84,7 @@ fn compute_checksum(payload: &BookmarkPayload) -> u64 {
 }
 
 /// Checks the bookmarks of unknown keys, if most of the replicas that returned `payload_lists` received
-/// such a one last. A copy of the store does not know the keys that came after it.
+/// such a one last. A store does not know the keys of other branches.
 pub(crate) async fn check_foreign_bookmarks(
     store: &dyn RecordReader,
     key: &BookmarkKey,
@@ -160,7 +165,10 @@ impl Keyring {
     pub(crate) fn accepts_payload(&self, payload: &BookmarkPayload) -> bool {
         match self {
             Self::Unknown => true,
-            Self::Known(keys) => keys.iter().any(|key| key.is_authentic(payload)),
+            Self::Known(keys) => {
+                keys.iter().any(|key| key.is_authentic(payload))
+                    || keys.first().is_some_and(|key| key.has_branch_tag(payload))
+            }
         }
     }
 }
@@ -223,19 +231,23 @@ impl BookmarkKey {
         Self(Bytes::copy_from_slice(&tag))
     }
 
-    /// Adds this key to those of the branch `identity` of `store`, unless it is among them.
+    /// Adds this key to those of the branch `identity` of `store`, unless it is among them. Returns the
+    /// branch's first key.
     pub(crate) async fn store_key(
         &self,
         store: &dyn RecordStore,
         identity: Identity,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Self, StoreError> {
+        let mut first_key = None;
         for index in 0.. {
             let entry = Entry::new(identity.to_keyring_key(index), self.0.clone());
-            if store.insert_if_absent(vec![entry]).await? == [Some(self.0.clone())] {
+            let stored_key = store.insert_if_absent(vec![entry]).await?.pop().flatten();
+            first_key = first_key.or(stored_key.clone());
+            if stored_key.as_ref() == Some(&self.0) {
                 break;
             }
         }
-        Ok(())
+        Ok(first_key.map_or_else(|| self.clone(), Self))
     }
 
     /// Returns a public value that identifies the key.
@@ -243,9 +255,11 @@ impl BookmarkKey {
         self.compute_tag(b"nestsig/store-owner")
     }
 
+    /// `branch_key` is the result of [`Self::store_key`].
     pub(crate) fn seal_bookmark(
         &self,
-        Bookmark { identity, position, is_legacy, logical_time, .. }: Bookmark,
+        Bookmark { identity, position, logical_time, .. }: Bookmark,
+        branch_key: &Self,
     ) -> BookmarkPayload {
         let fields = [
             FORMAT_VERSION,
@@ -253,11 +267,13 @@ impl BookmarkKey {
             identity.branch,
             position.time_ms,
             position.issuer,
-            u64::from(!is_legacy),
+            0,
             logical_time,
         ];
         let mut payload = [0; size_of::<BookmarkPayload>()];
         payload[..CHECKSUM_OFFSET].copy_from_slice(fields.map(u64::to_be_bytes).as_flattened());
+        let branch_tag = branch_key.start_branch_tag(&payload).finalize().into_bytes();
+        payload[BRANCH_TAG_RANGE].copy_from_slice(&branch_tag[..BRANCH_TAG_RANGE.len()]);
         let checksum = compute_checksum(&payload).to_be_bytes();
         payload[CHECKSUM_OFFSET..FIELD_BYTES].copy_from_slice(&checksum);
         let (field_bytes, tag) = payload.split_at_mut(FIELD_BYTES);
@@ -268,6 +284,16 @@ impl BookmarkKey {
     pub(crate) fn is_authentic(&self, payload: &BookmarkPayload) -> bool {
         let (field_bytes, tag) = payload.split_at(FIELD_BYTES);
         start_hmac(&self.0, field_bytes).verify_slice(tag).is_ok()
+    }
+
+    fn has_branch_tag(&self, payload: &BookmarkPayload) -> bool {
+        self.start_branch_tag(payload).verify_truncated_left(&payload[BRANCH_TAG_RANGE]).is_ok()
+    }
+
+    /// Its input is shorter than that of a payload's tag, so neither can stand for the other.
+    fn start_branch_tag(&self, payload: &BookmarkPayload) -> Hmac<Sha256> {
+        start_hmac(&self.0, &payload[..BRANCH_TAG_RANGE.start])
+            .chain_update(&payload[BRANCH_TAG_RANGE.end..CHECKSUM_OFFSET])
     }
 
     fn compute_tag(&self, message: &[u8]) -> [u8; 32] {

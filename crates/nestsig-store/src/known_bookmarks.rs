@@ -100,8 +100,8 @@ impl KnownBookmarks {
         for (payload, bookmark) in std::mem::take(&mut self.unopened_payloads) {
             self.insert_payload(&payload, bookmark);
         }
-        // The store's first position ends this state.
-        self.stored_keys.take_if(|keys| matches!(keys, Keyring::Unknown));
+        // The branch's first position adds its first key.
+        self.stored_keys.take_if(|keys| !matches!(keys, Keyring::Known(keys) if !keys.is_empty()));
     }
 
     /// Inserts a bookmark that this process issued on a store that passed all of `implied`.

@@ -11,7 +11,7 @@ use crate::bookmark::Bookmark;
 use crate::bookmark_check::RecordReader;
 use crate::reserved::{IDENTITY_KEY, Identity, Position, encode_holder_key, get_unix_time_ms};
 use crate::retention::clock::RetentionClock;
-use crate::{BookmarkKey, Entry, HORIZON_KEY, Horizon, RecordStore, StoreError};
+use crate::{BookmarkKey, BookmarkPayload, Entry, HORIZON_KEY, Horizon, RecordStore, StoreError};
 
 /// Every answer waits for a position, so one that is overdue, as on a dead connection, gets a
 /// concurrent successor. The delay doubles each time.
@@ -25,6 +25,8 @@ pub(crate) struct PositionWriter<'a> {
     last_time_ms: u64,
     /// The last generation of the store that received `key`, with its identity.
     registration: Option<(u64, Identity)>,
+    /// The first key of that identity's branch.
+    branch_key: BookmarkKey,
     /// The arguments of the last successful [`Self::write_has_holders`].
     written_holders: Option<(u64, bool)>,
 }
@@ -39,6 +41,7 @@ impl<'a> PositionWriter<'a> {
             clock,
             last_time_ms: 0,
             registration: None,
+            branch_key: key.clone(),
             written_holders: None,
         }
     }
@@ -78,6 +81,11 @@ impl<'a> PositionWriter<'a> {
         }
     }
 
+    /// Returns the payload of a `bookmark` from the last [`Self::write_position`].
+    pub(crate) fn seal_bookmark(&self, bookmark: Bookmark) -> BookmarkPayload {
+        self.key.seal_bookmark(bookmark, &self.branch_key)
+    }
+
     /// Sets what [`read_has_holders`] returns.
     pub(crate) async fn write_has_holders(
         &mut self,
@@ -113,11 +121,11 @@ impl<'a> PositionWriter<'a> {
     }
 
     /// Stores the key, and returns the store's identity, which it generates if there is none.
-    async fn register_key(&self) -> Result<Identity, StoreError> {
+    async fn register_key(&mut self) -> Result<Identity, StoreError> {
         let entry = Entry::new(IDENTITY_KEY, Identity::generate().encode());
         let value = self.store.insert_if_absent(vec![entry]).await?.pop().flatten();
         let identity = Identity::decode(&value.unwrap_or_default())?;
-        self.key.store_key(&**self.store, identity).await?;
+        self.branch_key = self.key.store_key(&**self.store, identity).await?;
         Ok(identity)
     }
 }

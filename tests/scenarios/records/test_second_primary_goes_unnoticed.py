@@ -115,7 +115,6 @@ def test_second_primary_of_separated_site_goes_unnoticed() -> None:
     check_copy_without_new_timeline(separates_sites=True)
 
 
-@known_issue
 def test_second_primary_with_new_audit_key_goes_unnoticed() -> None:
     """The coordinator that moves to the copy has a key that the original store has never had."""
     with start_cluster("--coordinators", 2) as (cluster, root, stack):

@@ -272,11 +272,34 @@ async fn bookmarks_of_an_unknown_key_count_only_if_most_replicas_received_them_l
     let [current, older] = [(); 2].map(|()| tempdir().unwrap());
     let [known] = issue_bookmarks(current.path()).await;
     copy_directory(current.path(), older.path());
+    accept_loss_with_secret(current.path(), b"new", &[known]);
     let unknown = run_gate(current.path(), b"new", &[known]).await.unwrap();
     let (present, absent): (&[_], &[_]) = (&[known, unknown], &[known]);
     let result = run_gate_with_replicas(older.path(), SECRET, &[present, absent, present]).await;
     assert!(matches!(result, Err(StoreError::Refused(_))), "{result:?}");
     run_gate_with_replicas(older.path(), SECRET, &[&[unknown; 16], absent]).await.unwrap();
+}
+
+#[tokio::test]
+async fn copy_counts_one_bookmark_of_a_key_that_was_added_after_it() {
+    let [current, older] = [(); 2].map(|()| tempdir().unwrap());
+    let [known] = issue_bookmarks(current.path()).await;
+    copy_directory(current.path(), older.path());
+    let later = run_gate(current.path(), b"new", &[known]).await.unwrap();
+    for secret in [SECRET, b"third"] {
+        let lists: [&[_]; _] = [&[known], &[later], &[known]];
+        let result = run_gate_with_replicas(older.path(), secret, &lists).await;
+        assert!(matches!(result, Err(StoreError::Refused(_))), "{result:?}");
+        run_gate_with_replicas(current.path(), secret, &lists).await.unwrap();
+    }
+    // A child can recompute the checksum, but neither tag.
+    for index in 8..56 {
+        let mut forged = later;
+        forged[index] ^= 1;
+        let checksum = u64::from(crc32c::crc32c(&forged[..56]));
+        forged[56..64].copy_from_slice(&checksum.to_be_bytes());
+        run_gate_with_replicas(older.path(), SECRET, &[&[known], &[forged]]).await.unwrap();
+    }
 }
 
 #[tokio::test]
