@@ -257,7 +257,7 @@ fn idle_replicas_that_confirm_nothing_are_found_silent() {
 }
 
 #[test]
-fn first_bookmark_after_a_collection_is_an_exchange_that_every_answering_replica_confirms() {
+fn first_bookmark_after_a_collection_is_an_exchange_that_every_responsive_replica_confirms() {
     use BookmarkEvent::{Confirmed, Exchanged};
     let mut fixture = Fixture::new();
     (0..3).for_each(|index| _ = fixture.open_link(index, None));
@@ -269,13 +269,27 @@ fn first_bookmark_after_a_collection_is_an_exchange_that_every_answering_replica
         }
         let query_id = fixture.request_confirmation(index).unwrap();
         assert_eq!(fixture.count_sent_exchanges(), expected_count);
-        let awaited_count = [3, 1, 2][index as usize - 1];
+        let awaited_count = [3, 1, 3][index as usize - 1];
         for link_index in 1..awaited_count {
             assert_eq!(fixture.send_reply(link_index, &[], query_id), []);
         }
         let expected = [Exchanged(vec![RESTORED_BOOKMARK]), Confirmed(index)];
         assert_eq!(fixture.send_reply(0, &[RESTORED_BOOKMARK], query_id), expected);
     }
+}
+
+#[test]
+fn replica_that_was_silent_during_the_collection_does_not_delay_the_exchange() {
+    let mut fixture = Fixture::new();
+    (0..2).for_each(|index| _ = fixture.open_link(index, None));
+    fixture.collect_again(1);
+    fixture.open_link(4, None);
+    for _ in 0..20 {
+        fixture.send_reply(0, &[], PROGRESS_QUERY_FLAG);
+        fixture.advance_time(50);
+    }
+    let query_id = fixture.request_confirmation(1).unwrap();
+    assert_eq!(fixture.send_reply(0, &[], query_id), [BookmarkEvent::Confirmed(1)]);
 }
 
 #[test]

@@ -120,10 +120,14 @@ impl BookmarkRelay {
         self.reported_holders == (Some(true), false)
     }
 
-    /// Returns whether a confirmation is late, so that idle replicas need heartbeats.
+    /// Returns whether a confirmation or a collection is late, so that idle replicas need heartbeats. A
+    /// replica that the collection finds silent does not delay the exchange too.
     pub(super) fn is_overdue(&self) -> bool {
         let (_, is_reachable) = self.reported_holders;
-        is_reachable && self.confirmed_index < self.due_index
+        let is_collecting = self.collection_index > 0
+            && !self.has_sent_exchange
+            && self.reported_progress != CollectionProgress::Complete;
+        is_reachable && (is_collecting || self.confirmed_index < self.due_index)
     }
 
     pub(super) fn exchange_bookmarks<T, M: StateMachine>(
@@ -164,7 +168,7 @@ impl BookmarkRelay {
         let is_awaited =
             |peer| is_exchange_pending(replicas, peer) && is_replica_reachable(replicas, peer);
         self.exchange_deadline.take_if(|deadline| {
-            *deadline <= now || !self.collection.list_answered_peers().any(is_awaited)
+            *deadline <= now || !replicas.list_configured_peers().any(is_awaited)
         });
         let confirmed_index = find_confirmed_index(replicas);
         if confirmed_index > self.confirmed_index && self.exchange_deadline.is_none() {

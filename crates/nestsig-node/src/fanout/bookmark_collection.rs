@@ -197,11 +197,6 @@ impl BookmarkCollection {
             })
     }
 
-    /// Returns the replicas that have answered.
-    pub(crate) fn list_answered_peers(&self) -> impl Iterator<Item = PeerId> {
-        self.answered_peers.keys().copied()
-    }
-
     /// Returns whether every replica has answered, or with `is_link_required` every connected one.
     pub(crate) fn have_all_answered(&self, replicas: &ReplicaSet, is_link_required: bool) -> bool {
         (replicas.list_configured_peers())

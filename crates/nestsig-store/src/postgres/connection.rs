@@ -65,18 +65,18 @@ const INSERT_RECORDS: &str = "
         (SELECT substring(value FROM 2 FOR 8) FROM nestsig_records WHERE key = $4)) IS NOT TRUE
     ON CONFLICT (key) DO NOTHING RETURNING key";
 
-/// A transaction that is visible in a position's snapshot precedes that position in the log. Releases up
-/// to 8f30687 store no snapshot, so the order of the transaction IDs stands in. A row has only the lower 32
-/// bits of its ID.
+/// A transaction that is visible in a position's snapshot precedes that position in the log. It then also has
+/// a lower ID, unless a dump has brought the snapshot from another cluster. Releases up to 8f30687 store no
+/// snapshot, so the order of the IDs stands in. A row has only the lower 32 bits of its ID.
 const SELECT_UNCOVERED_KEY: &str = "
     SELECT key FROM nestsig_records AS record, txid_snapshot_xmax(txid_current_snapshot()) AS next_id
     WHERE key = ANY($1) AND NOT EXISTS (
-        SELECT FROM nestsig_records AS cover WHERE cover.key = ANY($2) AND CASE
-            WHEN cover.value = '' THEN (next_id - record.xmin::text::bigint) & 4294967295
-                >= (next_id - cover.xmin::text::bigint) & 4294967295
-            ELSE txid_visible_in_snapshot(
-                next_id - ((next_id - record.xmin::text::bigint) & 4294967295),
-                convert_from(cover.value, 'UTF8')::txid_snapshot)
+        SELECT FROM nestsig_records AS cover WHERE cover.key = ANY($2)
+        AND (next_id - record.xmin::text::bigint) & 4294967295
+            >= (next_id - cover.xmin::text::bigint) & 4294967295
+        AND CASE WHEN cover.value = '' THEN true ELSE txid_visible_in_snapshot(
+            next_id - ((next_id - record.xmin::text::bigint) & 4294967295),
+            convert_from(cover.value, 'UTF8')::txid_snapshot)
         END)
     LIMIT 1";
 

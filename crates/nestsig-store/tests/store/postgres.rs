@@ -747,3 +747,18 @@ async fn position_covers_exactly_the_writes_that_committed_before_it() {
     insert_key(&later).await;
     assert_eq!(list_uncovered_keys(&[&position, &later]).await, [""; 0]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn position_from_a_dump_of_another_cluster_covers_no_later_write() {
+    let server = start_server_with_store().await;
+    let store = connect_store(&server).await;
+    let position = Bytes::from([&b"\0p"[..], &[1; 16]].concat());
+    let (client, connection) =
+        tokio_postgres::connect(&server.get_config().url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    let statement = "INSERT INTO nestsig_records VALUES ($1, '1000000:1000000:')";
+    client.execute(statement, &[&&position[..]]).await.unwrap();
+    store.insert_if_absent(vec![Entry::new("later", "")]).await.unwrap();
+    let actual = store.find_uncovered_key(vec!["later".into()], vec![position]).await;
+    assert_eq!(actual, Ok(Some("later".into())));
+}
