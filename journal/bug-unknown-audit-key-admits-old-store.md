@@ -12,7 +12,7 @@ lost. The copy is accepted, and signs a confirmed ID for another message.
 **Fix** A collection fails if, of the replicas that returned bookmarks, most have a latest one of an unknown key that the store lacks.
 [Counting every unknown key](bug-new-audit-key-accepts-restored-backup.md) would let one child stop all trees. `store recover` now voids
 bookmarks of any key. Sealing with a branch's first key was considered, but a spare store on another branch would then not know
-the live store's key.
+the live store's key. A [second tag](bug-second-primary-goes-unnoticed.md) now covers the copies of one branch, and the majority only other branches.
 
 **Cost** A party that controls most of the replicas that answer can get the store refused when a coordinator starts or changes
 its server. `store recover` with a new key must reach the children.

@@ -15,13 +15,12 @@ were compared by reasoning, and only the chosen ones were built.
 |---|---|---|
 | Where the position is written | In a second commit, which concurrent calls share. It also shows that the record's commit is no torn tail. | In the record's commit, which saves a sync. A position then implies earlier answers only with one write in flight, so one dead PostgreSQL connection would stall all writes. Erasures are separate calls. |
 | Who holds it | The file and the fastest child, concurrently. The file survives a power loss of all nodes, and the child a snapshot of the coordinator. | A majority of the replicas: a distant site would slow every answer. A sync on the child before its reply: released children and devices cannot promise it. |
-| No child is reachable | The file suffices once all are silent, so such a session still records `failed`. With `failover_is_fenced` it does not, as before, nor [for an erasure](bug-disk-snapshot-undoes-answer-without-children.md). | Failing always: the loss of one process that hosts all top-level groups would turn every failure into `outcome_unknown`, and stop lookups on a shared store. |
+| No child is reachable | Nothing is written, and only the records that a child's bookmark covers are returned. | The file suffices once all are silent. That was built first, and [lost answers](bug-disk-snapshot-undoes-answer-without-children.md). |
 | Reads | An embedded store knows all its writes, and returns a covered record at once. A shared one writes a position, because the record's writer may have stopped before its own. | Trusting the writer: a repeat after `outcome_unknown` is the usual case. |
 | Many children | Every replica gets each bookmark, although that is up to 500 frames a second on each link. | Only the eight fastest at once. That was built first, and [lost records](bug-ninth-replica-lacks-bookmark.md). |
 
 A position that is overdue by 250 ms gets a concurrent successor, since every answer now depends on it. Children sync their file in the
-background. The first draft treated a write that began while a child was reachable more strictly. That would have made `failed` depend on
-the order in which the children are found silent.
+background.
 
 ## Cost
 

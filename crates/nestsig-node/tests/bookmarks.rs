@@ -324,3 +324,18 @@ fn bookmark_without_an_exchange_or_beyond_the_rate_limit_closes_the_link() {
     fixture.send_reply(1, &[BOOKMARK], query_id);
     assert_eq!(fixture.closed_peers, [0, 1].map(|index| fixture.links[index].0));
 }
+
+#[test]
+fn bookmarks_that_were_forwarded_during_a_pause_count_for_up_to_5_s() {
+    for (pause_s, limit) in [(3, 192), (60, 320)] {
+        let mut fixture = Fixture::new();
+        fixture.open_link(0, None);
+        let query_id = fixture.request_confirmation(1).unwrap();
+        fixture.send_reply(0, &[BOOKMARK], query_id);
+        fixture.now += Duration::from_secs(pause_s);
+        fixture.send_reply(0, &vec![BOOKMARK; limit], query_id);
+        assert_eq!(fixture.closed_peers, []);
+        fixture.send_reply(0, &[BOOKMARK], query_id);
+        assert_eq!(fixture.closed_peers, [fixture.links[0].0]);
+    }
+}

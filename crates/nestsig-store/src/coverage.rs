@@ -243,7 +243,7 @@ impl CoverageTracker {
             self.check_holders()?;
             self.wait_for_bookmark(Waiter::UncoveredRead).await
         };
-        result.await.map_err(|error| StoreError::UnreadableKey { key, cause: error.to_string() })
+        result.await.map_err(|error| StoreError::WithheldKey { key, cause: error.to_string() })
     }
 
     /// Waits until a new bookmark is confirmed.

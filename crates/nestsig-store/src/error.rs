@@ -25,13 +25,21 @@ pub enum StoreError {
     /// An I/O error, a lost connection or a missing quorum.
     #[error("record store is unavailable: {0}")]
     Unavailable(String),
-    /// The block that holds or would hold `key` is damaged, or its record lacks a bookmark. Nothing
-    /// was written, and a call without that key can succeed.
+    /// The block that holds or would hold `key` is damaged. Nothing was written, and a call
+    /// without that key can succeed.
     #[error("record store cannot read key {key:?}: {cause}")]
     UnreadableKey {
         /// The first such key of the call.
         key: bytes::Bytes,
         /// The error of the read.
+        cause: String,
+    },
+    /// No bookmark covers the answer for `key` yet. A read without that key can succeed.
+    #[error("record store withholds key {key:?}: {cause}")]
+    WithheldKey {
+        /// One such key of the read.
+        key: bytes::Bytes,
+        /// Why no bookmark was confirmed.
         cause: String,
     },
     /// The store lacks acknowledged records. Nothing was written.

@@ -20,7 +20,11 @@ from support.processes import restart_with_log, stop_process
 
 
 def names_culprit(cluster):
-    return get_culprit_paths(cluster.sign("payment", "t", b"m")) in ([["a"]], [["b"]], [["a"], ["b"]])
+    return get_culprit_paths(cluster.sign("payment", "t", b"m")) in (
+        [["a"]],
+        [["b"]],
+        [["a"], ["b"]],
+    )
 
 
 def check_rollback(expected_code):

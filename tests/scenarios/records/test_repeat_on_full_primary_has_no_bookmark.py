@@ -13,10 +13,12 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.postgres import (
     execute_sql,
+    run_client_program,
     start_cluster,
     start_on_new_store,
     start_server,
     stop_postgres,
+    write_url_file,
 )
 from support.processes import restart_with_log
 from support.tcp_proxy import TcpProxy
@@ -31,6 +33,9 @@ CREATE_TRIGGER = """
     END $$;
     CREATE TRIGGER reject_insert BEFORE INSERT ON nestsig_records FOR EACH ROW
         WHEN (inet_server_port() = {port}) EXECUTE FUNCTION reject_insert()
+"""
+ADVANCE_TRANSACTION_ID = """
+    DO $$ BEGIN FOR index IN 1..20000 LOOP PERFORM txid_current(); ROLLBACK; END LOOP; END $$
 """
 
 
@@ -112,3 +117,39 @@ def test_idle_peer_on_full_primary_withholds_only_the_uncovered_record() -> None
         check_promise(IS_CONTROL or not is_returned("payment"), "an uncovered record is returned")
         execute_sql(port, "DROP TRIGGER reject_insert ON nestsig_records")
         check_promise(wait_until(lambda: is_returned("payment"), 10), "the record stays withheld")
+
+
+def test_dumped_position_covers_later_record() -> None:
+    """The store was moved with `pg_dump` from a cluster with higher transaction IDs."""
+    with start_cluster() as (cluster, root, stack):
+        old_port, port = (start_server(cluster, stack, root / name)[0] for name in ("old", "new"))
+        output = execute_sql(old_port, ADVANCE_TRANSACTION_ID)
+        require(output == "DO", f"{output=}")
+        [coordinator] = start_on_new_store(cluster, [[old_port]])
+
+        def is_returned(session_id):
+            return "signature" in cluster.sign(session_id, "t", b"m")
+
+        require(wait_until(lambda: is_returned("earlier"), 15), "no signature")
+        cluster.kill_process(coordinator)
+        run_client_program("pg_dump", old_port, "-Fc", "-f", root / "dump", "postgres")
+        run_client_program("pg_restore", port, "-d", "postgres", root / "dump")
+        write_url_file(coordinator, [port])
+        restart_with_log(cluster, coordinator)
+        cluster.wait_until_signing("t", 20)
+        if not IS_CONTROL:
+            output = execute_sql(port, CREATE_TRIGGER.format(port=port))
+            require(output.endswith("CREATE TRIGGER"), f"CREATE TRIGGER failed: {output=}")
+
+        def is_recorded():
+            is_returned("payment")
+            query = "SELECT count(*) FROM nestsig_records WHERE key LIKE '%payment%'"
+            return execute_sql(port, query) == "1"
+
+        require(wait_until(is_recorded, 10), "the session is not recorded")
+        cluster.kill_process(coordinator)
+        restart_with_log(cluster, coordinator)
+        check_promise(
+            wait_until(lambda: is_returned("earlier"), 15), "a covered record is withheld"
+        )
+        check_promise(IS_CONTROL or not is_returned("payment"), "an uncovered record is returned")

@@ -11,7 +11,7 @@ import time
 from support.api import create_uuid7, describe_answer, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
-from support.cluster import create_two_signer_cluster
+from support.cluster import Cluster, write_topology
 from support.concurrency import start_thread, wait_until
 from support.link_proxy import LinkProxy
 
@@ -20,12 +20,13 @@ RETENTION_S = 10
 
 def test_released_nonce_signs_after_expiry():
     options = () if IS_CONTROL else ("--retention-s", RETENTION_S)
-    with create_two_signer_cluster(
-        "--allow-counterparty", "--coordinators", 2, *options
-    ) as cluster:
+    # Signer `c` stays reachable, and holds the bookmark of the release.
+    topology = write_topology(list("abc"), {}, {"t": ["a", "b"], "u": ["a", "c"]})
+    with Cluster(topology, "--allow-counterparty", "--coordinators", 2, *options) as cluster:
+        holders = [cluster.find_processes("signer", name)[0] for name in "ab"]
         proxy = LinkProxy(cluster)
         first_links, second_links = (
-            [proxy.route_child(coordinator, signer) for signer in cluster.find_processes("signer")]
+            [proxy.route_child(coordinator, signer) for signer in holders]
             for coordinator in cluster.find_processes("coordinator")
         )
         time.sleep(2)

@@ -26,6 +26,8 @@ const RECIPIENT_BYTES: usize = 8;
 /// [`FORWARDING_PERIOD`].
 const MAX_FORWARDED_BOOKMARKS: usize = 64;
 const FORWARDING_PERIOD: Duration = Duration::from_secs(1);
+/// A paused coordinator reads the bookmarks of several periods at once. After this many its links have closed.
+const MAX_BUFFERED_PERIODS: usize = 5;
 
 /// The confirmations on one link.
 #[derive(Debug, Default)]
@@ -68,8 +70,11 @@ impl BookmarkConfirmation {
             return Err("sent a bookmark after its hello, without an exchange".into());
         }
         if self.period_end.is_none_or(|period_end| period_end <= now) {
-            self.period_end = Some(now + FORWARDING_PERIOD);
-            self.bookmark_credit = self.bookmark_credit.max(MAX_FORWARDED_BOOKMARKS);
+            let idle_duration =
+                now - self.period_end.replace(now + FORWARDING_PERIOD).unwrap_or(now);
+            let period_count = 1 + idle_duration.div_duration_f64(FORWARDING_PERIOD) as usize;
+            let credit = MAX_FORWARDED_BOOKMARKS * period_count.min(MAX_BUFFERED_PERIODS);
+            self.bookmark_credit = self.bookmark_credit.max(credit);
         }
         self.bookmark_credit = self.bookmark_credit.checked_sub(1).ok_or_else(|| {
             format!("forwarded over {MAX_FORWARDED_BOOKMARKS} bookmarks in {FORWARDING_PERIOD:?}")

@@ -362,7 +362,7 @@ async fn peer_without_children_returns_only_what_precedes_a_position_that_a_chil
         gate.set_holder_status(SILENT);
         assert_eq!(store.read_key_through(gate, "earlier").await, expected);
         let error = store.read_through(gate).await.unwrap_err();
-        assert!(matches!(&error, StoreError::UnreadableKey { key, .. } if key == "payment"));
+        assert!(matches!(&error, StoreError::WithheldKey { key, .. } if key == "payment"));
     }
     assert_eq!(store.copy_records(), records, "a read without children wrote a position");
 }
@@ -414,7 +414,7 @@ async fn full_store_withholds_only_the_record_whose_position_it_rejected() {
         store.position_faults.lock().push(Fault::FillDisk);
         store.insert_through(&gate).await.unwrap_err();
         let error = store.read_through(&gate).await.unwrap_err();
-        assert!(matches!(&error, StoreError::UnreadableKey { key, .. } if key == "payment"));
+        assert!(matches!(&error, StoreError::WithheldKey { key, .. } if key == "payment"));
         let earlier = store.read_key_through(&gate, "earlier").await;
         assert_eq!(earlier, Ok(vec![Some("commitment".into())]));
 

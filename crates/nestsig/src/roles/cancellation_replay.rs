@@ -20,6 +20,7 @@ use nestsig_store::SCAN_PAGE_KEYS;
 use tokio::time::sleep;
 
 use super::record_store::StoreAdapter;
+use super::unreadable_keys::WithheldKeyPolicy;
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after a pass is at least this multiple of the time of its scan, which grows with the number of runs.
@@ -173,13 +174,15 @@ impl CancellationReplay {
                 break;
             }
             let entries = Vec::from_iter(create_checkpoint(keys, UNIX_EPOCH.elapsed()?));
-            self.store.run_operation(StoreOperation::InsertIfAbsent { entries }).await?;
+            let operation = StoreOperation::InsertIfAbsent { entries };
+            self.store.run_operation(operation, WithheldKeyPolicy::Fail).await?;
             self.unconfirmed.pop_front();
         }
         Ok(())
     }
 
     async fn read_values(&self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>> {
-        Ok(self.store.run_operation(StoreOperation::Get { keys, is_linearizable: true }).await?)
+        let operation = StoreOperation::Get { keys, is_linearizable: true };
+        Ok(self.store.run_operation(operation, WithheldKeyPolicy::Fail).await?)
     }
 }
