@@ -15,6 +15,13 @@ from support.cluster import Cluster
 from support.commands import REPOSITORY
 
 RATE = 50 if IS_CONTROL else 4000
+# On a slow core, the checks of RATE alone can exceed its capacity, so that no attempt is sent.
+FALLBACK_RATES = (400, 40, 4)
+
+
+def run_load(cluster, rate):
+    options = ["--counterparty", "--reservations", rate * 5 // 2]
+    return finish_bench(start_bench(cluster, "large", rate, 6, *options))
 
 
 def test_overload_consumes_reserved_nonces():
@@ -29,13 +36,12 @@ def test_overload_consumes_reserved_nonces():
                 )
         history = []
         for _ in range(3):
-            history += finish_bench(
-                start_bench(
-                    cluster, "large", RATE, 6, "--counterparty", "--reservations", RATE * 5 // 2
-                )
-            )
+            history += run_load(cluster, RATE)
             if "nonce_lost" in count_outcomes(history):
                 break
+        for rate in FALLBACK_RATES:
+            if "signed" not in count_outcomes(history):
+                history += run_load(cluster, rate)
         outcomes = count_outcomes(history)
         require("signed" in outcomes, f"no session was signed: {outcomes}")
         check_promise(
