@@ -29,11 +29,13 @@ with 100 to 170 sessions/s of capacity. 22 of those had failed among 500, and wi
 
 An earlier attempt lowered the limit of 150 ms on the median, without effect. Stopping every hedge behind so short a queue would leave short calls unhedged under any real load.
 
-The fix is partial. Of 1,500 other such runs, 26 still had a late call, against 6 with hedging off; before it, 4.4% of the runs had one. Most are in the first half second of a
-deep tree that has served no load. A likely cause, which was not examined, is probes that start before any reply shows the queue. With a timeout of 400 ms and 100 to 400 sessions/s
-of capacity, one run of 1,500 failed, with a rejection after a stall.
+Of 1,500 other such runs, 26 then still had a late call, against 6 with hedging off. Most were a tree's first calls, whose probes started before any reply had shown
+the queue. A link is therefore assumed to have a queue of 8 ms during its first 16 replies, which matters only for timeouts below 320 ms. That left 6 of those 26, of which 4 also
+fail without hedging: a signer that takes up to 10 ms per session cannot sign every random burst in the time that a deep tree leaves it.
+
+With a timeout of 400 ms and 100 to 400 sessions/s of capacity, one run of 1,500 failed, with a rejection after a stall. It was not examined.
 
 **Cost** If the latest reply was slow by over 56 ms, at the default timeout, a stalled attempt that nothing overtakes waits up to 0.9 s for its hedge. The tail latency with real
 slow leaves was not measured again.
 
-**Tests** `hedges_at_signers_with_several_cores_do_not_use_up_the_spare_capacity` in the simulator, and `queue_postpones_only_a_tail_probe_and_only_until_the_children_stall`.
+**Tests** `hedges_at_signers_with_several_cores_do_not_use_up_the_spare_capacity` and `first_short_calls_of_a_slow_tree_get_no_tail_probe` in the simulator, and `queue_postpones_only_a_tail_probe_and_only_until_the_children_stall`.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use nestsig_node::coordinator::HedgingPolicy;
-use nestsig_sim::{COORDINATOR, Capacity, ClusterSpec, Options, Simulation, Timing};
+use nestsig_node::coordinator::call::Call;
+use nestsig_sim::{COORDINATOR, Capacity, ClusterSpec, Fault, Options, Simulation, Timing};
 
 use crate::support::*;
 
@@ -35,6 +36,17 @@ fn hedges_at_signers_with_several_cores_do_not_use_up_the_spare_capacity() {
 #[test]
 fn signers_with_several_cores_sign_short_calls_without_hedges() {
     assert_short_calls_are_signed(HedgingPolicy::Off);
+}
+
+/// No reply has shown the queue yet when the probes are due.
+#[test]
+fn first_short_calls_of_a_slow_tree_get_no_tail_probe() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_millis(30)));
+    let call = Call::Sign(simulation.create_sign_call("custody"));
+    let index = simulation.submit_call(call, Duration::from_millis(200)).unwrap();
+    simulation.check_success(index..index + 1);
+    assert_eq!(simulation.read_metric(COORDINATOR, "hedges_total"), 0);
 }
 
 #[test]
