@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nestsig_node::machine::LinkId;
-use nestsig_node::report::Reason;
+use nestsig_node::report::{Reason, is_blank_report};
 use nestsig_node::signer::{Approval, AuditDecision, Policy};
 use nestsig_node::wire::reservation_id::{create_reservation_attempt, get_attempt_family};
-use nestsig_node::wire::{NonceState, ParentRecord, RequestHeader, SignRequest};
+use nestsig_node::wire::{ChildRecord, NonceState, ParentRecord, RequestHeader, SignRequest};
 
 use crate::network::*;
 
@@ -130,6 +130,18 @@ fn request_without_a_check_asks_the_approver_until_its_deadline() {
     let request_id = network.send_sign_request(request);
     network.advance_clock(REQUEST_TIMEOUT);
     assert_eq!(network.get_reply(request_id), Some(UNAVAILABLE));
+}
+
+#[test]
+fn trace_of_a_waiting_request_gets_a_retryable_failure_as_at_a_group() {
+    let mut network = start_with_policy(Some(APPROVER_TIMEOUT), 0);
+    let request = create_reserved_request(&mut network);
+    let attempt_id = u128::from(network.send_sign_request(request)).to_be_bytes();
+    let header = RequestHeader { attempt_id, ..network.create_header() };
+    network.send_records(&[ParentRecord::Trace { header }]);
+    assert!(network.iter_records().any(|record| matches!(record,
+        ChildRecord::Failure { request_id, failure }
+            if *request_id == header.request_id && failure.is_retryable && !is_blank_report(&failure.report))));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use nestsig_sim::{Options, RecordShape, run_seed, run_seeds};
 
 /// A signer sends these only in states that the seeds rarely reach. Its own tests show each, such as
 /// `signer_can_fail_commits_in_every_way_that_a_group_does`.
-const RARE_SIGNER_SHAPES: [RecordShape; 10] = [
+const RARE_SIGNER_SHAPES: [RecordShape; 11] = [
     ("check", "loss"),
     ("check", "unknown"),
     ("commit", "blank failure"),
@@ -15,6 +15,7 @@ const RARE_SIGNER_SHAPES: [RecordShape; 10] = [
     ("reservation", "retryable failure"),
     ("signing check", "final failure"),
     ("signing check", "retryable failure"),
+    ("trace", "retryable failure"),
 ];
 
 #[test]
