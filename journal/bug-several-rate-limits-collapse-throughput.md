@@ -22,6 +22,7 @@ No message changes, and it works with any number of coordinators and below anoth
 | 1/s each, the same link | 16 | 5 | 16 |
 
 Those runs preceded one change: the refusals now count without the latest one, since two of the signer's tests showed that a single repeated request competed with itself.
+With it, five runs of the scenario on real processes signed 352 to 360 sessions, where the limit allows 320 and a burst.
 
 Rejected by reasoning:
 
