@@ -2,6 +2,7 @@
 //! starts with the name of its checker.
 
 mod blame;
+mod copies;
 mod durability;
 mod history;
 mod nonces;
@@ -42,6 +43,7 @@ pub(crate) struct Checkers {
     active_witnesses: BTreeMap<ProcessId, Vec<(Duration, Option<usize>)>>,
     /// For each coordinator process, when it knew that its store was not ready.
     unready_stores: BTreeMap<ProcessId, history::ConditionHistory>,
+    copies: copies::CopyHistory,
     traffic: history::TrafficHistory,
     nonces: nonces::NonceHistory,
     sessions: durability::SessionHistory,

@@ -114,6 +114,7 @@ impl Simulation {
         lifetime: &Period,
     ) -> bool {
         holders.iter().any(|id| self.has_stopped_by(*id, *lifetime.end()))
+            || holders.iter().any(|id| self.checkers.copies.has_detection(*id, lifetime))
             || self.checkers.faults.list_faults(lifetime).iter().any(|period| {
                 let holder = (holders.iter().map(|id| &self.processes[*id]))
                     .find(|holder| period.is_fault_of(holder));

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use nestsig_node::coordinator::call::{Call, CallError, Culprit, ErrorCode, SignCall};
-use nestsig_node::coordinator::records::SessionRecord;
+use nestsig_node::coordinator::records::{Consumption, ConsumptionRecord, SessionRecord};
 
 use super::history::{FaultPeriod, Period, RECOVERY_DURATION};
 use super::witnesses::WitnessSet;
@@ -15,6 +15,9 @@ use crate::{COORDINATOR, CallEntry, CallIndex, Fault, Simulation, WITNESS};
 
 /// With less, the random delays of a deep tree can exceed a call's time or a level's margin.
 pub(super) const MIN_SUFFICIENT_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The time in which coordinators exchange the tags of the replicas that they know.
+const TAG_EXCHANGE_DURATION: Duration = Duration::from_millis(1250);
 
 /// The reasons that a node gives for itself.
 const REFUSAL_REASONS: [&str; 3] = ["refused", "unavailable", "rate_limited"];
@@ -70,6 +73,7 @@ impl Simulation {
                 assert!(
                     self.has_refusal_cause(path, reason, &faults)
                         || reason == "unavailable" && self.lacks_address(index, path)
+                        || lacks_report && self.has_unconfirmed_consumption(index, &period)
                         || lacks_report
                             && subtree.into_iter().any(|path| self.is_impaired(
                                 path,
@@ -81,6 +85,7 @@ impl Simulation {
                 continue;
             }
             if self.is_impaired(path, reason, &faults)
+                || reason == "nonce_lost" && self.has_detected_copy(culprit, &period)
                 || reason == "late" && self.lacks_address(index, path)
             {
                 continue;
@@ -178,6 +183,24 @@ impl Simulation {
         (0..self.cluster.spec.count_replicas(child)).any(|replica| {
             !addresses.values().any(|address| **address == format_address(child, replica))
         })
+    }
+
+    /// Returns whether another session has consumed the nonce of the call `index`, and a coordinator has started or
+    /// was faulty around `period`. A part that is gone at a replica without replica tags is then `unknown`.
+    fn has_unconfirmed_consumption(&self, index: CallIndex, period: &Period) -> bool {
+        let Call::Sign(SignCall { session_id, nonce_id: Some(nonce_id), .. }) =
+            &self.calls[index].call
+        else {
+            return false;
+        };
+        let record = self.store.read_record::<ConsumptionRecord>(nonce_id, self.now);
+        let period = period.start().saturating_sub(TAG_EXCHANGE_DURATION)..=*period.end();
+        let faults = self.checkers.faults.list_faults(&period);
+        self.cluster.spec.count_replicas(COORDINATOR) > 1
+            && (period.start().is_zero() || faults.iter().any(|fault| fault.name == COORDINATOR))
+            && record.is_some_and(|record| {
+                matches!(record.consumption, Consumption::Session(other) if *other != **session_id)
+            })
     }
 
     /// Returns whether anything but the last node of `path` can have used up its time during `period`.

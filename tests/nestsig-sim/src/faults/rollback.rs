@@ -41,6 +41,7 @@ impl Simulation {
         for socket in self.replay_inputs(id, prefix) {
             self.restore_socket(id, socket);
         }
+        self.record_copy(id);
         // The snapshot may predate a change of the policy or of the enrollments.
         self.deliver_input(id, Input::Reconfigure(Box::new(self.cluster.create_config(&name))));
         self.repeat_frames(id, suffix);

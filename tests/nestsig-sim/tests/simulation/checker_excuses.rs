@@ -62,6 +62,17 @@ fn restart_of_a_node_without_a_part_excuses_no_loss() {
 }
 
 #[test]
+fn earlier_clone_of_a_holder_excuses_no_loss_without_a_conflict() {
+    assert_not_excused(PlantedBug::ReleaseBeforeCheck, "no attempt was sent", |simulation| {
+        simulation.inject_fault("team-1", 0, Fault::MemoryClone);
+        simulation.clear_faults("team-1", 0);
+        simulation.run_for(Duration::from_secs(10));
+        simulation.execute_call(create_reservation_call()).unwrap();
+        sign_with_reservation(simulation);
+    });
+}
+
+#[test]
 fn short_stall_of_an_attempt_excuses_no_loss() {
     assert_not_excused(PlantedBug::ReleaseBeforeSign, "nothing interrupted", |simulation| {
         simulation.execute_call(create_reservation_call()).unwrap();

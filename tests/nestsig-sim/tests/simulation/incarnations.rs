@@ -3,7 +3,7 @@
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT};
+use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
 use nestsig_sim::{ClusterSpec, Fault, Options, PlantedBug, Simulation, Timing, WITNESS};
 
 use crate::support::{run_sessions, run_successful_sessions};
@@ -66,4 +66,34 @@ fn missing_check_of_an_earlier_incarnation_violates_promise_2() {
         message.starts_with("promise 2") && message.contains("a second partial signature")
     };
     assert!(messages.any(is_reuse), "no seed detects a second partial signature");
+}
+
+/// Reserves `nonce_id`, signs with it, and returns the session's error code.
+fn sign_with_new_reservation(simulation: &mut Simulation, nonce_id: &str) -> Option<ErrorCode> {
+    let call = Call::ReserveNonce { nonce_id: nonce_id.into(), tree: "t".into(), channel: 0 };
+    run_call(simulation, call);
+    let call = simulation.create_counterparty_call("t", 0, Some(nonce_id));
+    simulation.execute_call(Call::Sign(call)).err().map(|error| error.code)
+}
+
+#[test]
+fn idle_clone_loses_reservations_only_at_its_first_conflict() {
+    let has_lost_reservation = |seed: &u64| {
+        let spec = ClusterSpec::new("signers = ['a', 'b']\ntrees.t = ['a', 'b']");
+        let simulation = &mut Simulation::start(spec, Timing::default(), *seed, Options::default());
+        simulation.run_for(Duration::from_secs(1));
+        simulation.inject_fault("a", 0, Fault::MemoryClone);
+        // The clone reconnects to the witness before the original extends the chain.
+        simulation.run_for(Duration::from_secs(2));
+        run_successful_sessions(simulation, "t", 10, 500);
+        // The seed decides which of the two processes survives.
+        simulation.clear_faults("a", 0);
+        simulation.run_for(Duration::from_secs(30));
+        let code = sign_with_new_reservation(simulation, "first");
+        let conflict_count = simulation.read_metric("a", "signer_nonce_erasures_total:conflict");
+        assert_eq!(code, (conflict_count == 1).then_some(ErrorCode::NonceLost), "seed {seed}");
+        assert_eq!(sign_with_new_reservation(simulation, "second"), None, "seed {seed}");
+        code.is_some()
+    };
+    assert_ne!((0..32).filter(has_lost_reservation).count(), 0, "no seed keeps a stale clone");
 }

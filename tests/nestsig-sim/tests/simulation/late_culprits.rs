@@ -3,10 +3,11 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use nestsig_node::coordinator::call::{Call, ErrorCode};
 use nestsig_node::signer::Policy;
-use nestsig_sim::{COORDINATOR, Fault, Simulation};
+use nestsig_sim::{COORDINATOR, Fault, RecordDelay, Simulation};
 
-use crate::reservations::create_reserved_session;
+use crate::reservations::{CHANNEL, create_reserved_session};
 use crate::support::*;
 
 /// Stops coordinator 0 during a claimed attempt, and returns the index of a repeat with `timeout_ms`.
@@ -119,4 +120,50 @@ fn paused_leaf_below_an_own_auditor_gets_a_verdict_for_short_sessions() {
         let calls = run_sessions_with_timeout(simulation, "small", rate_per_s, 2000, timeout);
         assert_answers(&simulation.wait_for_calls(calls), &["failed ops:undisclosed"], rate_per_s);
     }
+}
+
+#[test]
+fn session_that_lost_a_race_for_an_untagged_holder_ends_as_a_conflict() {
+    let unavailable = ["outcome_unknown ops:unavailable", "outcome_unknown desk:unavailable"];
+    let names_holder = |delay_ms: &u64| {
+        let mut spec = create_spec().with_replicas(COORDINATOR, 2);
+        spec.unannounced_nodes.extend(["ops".into(), "desk".into()]);
+        let simulation = &mut start_simulation(spec);
+        let first = create_reserved_session(simulation, "n");
+        let second = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
+        let index = simulation.submit_to_replica(0, first);
+        simulation.run_for(Duration::from_millis(*delay_ms));
+        simulation.submit_to_replica(1, second.clone());
+        for _ in 0..8 {
+            simulation.submit_call(second.clone(), Duration::from_millis(250));
+        }
+        let entries = simulation.wait_for_calls(index..index + 10);
+        assert_answers(&entries[..1], &["ok"], delay_ms);
+        assert_answers(&entries[1..2], &["conflict"], delay_ms);
+        assert_answers(&entries[2..], &["conflict", unavailable[0], unavailable[1]], delay_ms);
+        count_results(&entries, Some(ErrorCode::OutcomeUnknown)) > 0
+    };
+    assert_ne!((5..30).filter(names_holder).count(), 0, "no check found the part consumed");
+}
+
+#[test]
+#[should_panic(expected = "blames [\"ops\"], an ancestor of the faulty node, for late")]
+fn short_session_behind_stalled_attempts_names_the_leaf() {
+    let simulation = &mut start_simulation(create_spec());
+    let hold_requests = |delay_ms| {
+        Fault::HeldRequests(RecordDelay { percent: 100, delay: Duration::from_millis(delay_ms) })
+    };
+    // A low rate of deliveries keeps the window of `ops` small.
+    simulation.inject_fault("ops-1", 0, hold_requests(100));
+    run_successful_sessions(simulation, "small", 10, 3000);
+    simulation.clear_faults("ops-1", 0);
+    simulation.run_for(Duration::from_secs(1));
+    simulation.inject_fault("ops-1", 0, hold_requests(3000));
+    // These fill that window but do not empty its pool, and none ends before the short session.
+    run_sessions(simulation, "small", 30, 900);
+    let call = Call::Sign(simulation.create_sign_call("small"));
+    let index =
+        simulation.submit_call(call, Duration::from_millis(600)).expect("a coordinator runs");
+    let expected = ["outcome_unknown ops/ops-1:late"];
+    assert_answers(&simulation.wait_for_calls(index..index + 1), &expected, ());
 }
