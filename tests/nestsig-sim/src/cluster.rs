@@ -42,6 +42,8 @@ pub struct ClusterSpec {
     pub unannounced_nodes: BTreeSet<String>,
     /// The round trip that distance adds to the links from the parents of each name. It is no fault.
     pub link_delays: BTreeMap<String, Duration>,
+    /// For each name, a suffix that gives its replicas other addresses, unless it is empty. They lead to the same processes.
+    pub address_aliases: BTreeMap<String, String>,
     /// The coordinators' hedging policy.
     pub hedging: HedgingPolicy,
     /// The limits of every signer and group.
@@ -60,6 +62,7 @@ impl ClusterSpec {
             policies: BTreeMap::new(),
             unannounced_nodes: BTreeSet::new(),
             link_delays: BTreeMap::new(),
+            address_aliases: BTreeMap::new(),
             hedging: HedgingPolicy::default(),
             // All simulated signers share one RLIMIT_MEMLOCK.
             limits: ParentLimits {
@@ -98,6 +101,11 @@ impl Role {
 
 pub(crate) fn format_address(name: &str, replica: usize) -> String {
     format!("{name}/{replica}")
+}
+
+/// Removes the suffix that [`ClusterSpec::address_aliases`] has added to `address`.
+pub(crate) fn resolve_address(address: &str) -> &str {
+    address.split_once('#').map_or(address, |(resolved, _)| resolved)
 }
 
 pub(crate) struct Cluster {
@@ -249,7 +257,10 @@ impl Cluster {
     }
 
     fn list_addresses(&self, name: &str) -> Vec<String> {
-        (0..self.spec.count_replicas(name)).map(|replica| format_address(name, replica)).collect()
+        let alias = self.spec.address_aliases.get(name).filter(|alias| !alias.is_empty());
+        let suffix = alias.map(|alias| format!("#{alias}")).unwrap_or_default();
+        let replicas = 0..self.spec.count_replicas(name);
+        replicas.map(|replica| format_address(name, replica) + &suffix).collect()
     }
 
     fn aggregate_keys(&self, children: &[Name]) -> GroupKey {

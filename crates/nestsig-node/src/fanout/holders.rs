@@ -157,6 +157,18 @@ impl ReplicaSet {
         self.get_child(nonce.peer).peers.iter().copied().max_by_key(rank_peer).unwrap_or(nonce.peer)
     }
 
+    /// Returns `peer`, or if a reload has removed it, a connected replica at which its process now answers.
+    pub(super) fn find_current_peer(&self, peer: PeerId) -> PeerId {
+        let get_process_id =
+            |replica: &Replica| replica.tags.get_latest_id().copied().or(replica.get_untagged_id());
+        let is_successor = |other: &PeerId| {
+            self[peer].tags.removed_at.is_some()
+                && self[*other].is_connected()
+                && get_process_id(&self[*other]) == get_process_id(&self[peer])
+        };
+        self.get_child(peer).peers.iter().copied().find(is_successor).unwrap_or(peer)
+    }
+
     /// Returns the search for the reserved `nonce`, if a connected replica without replica tags may hold it.
     pub(super) fn plan_search(&self, nonce: &ChildNonce) -> Option<HolderSearch> {
         let child_id = self[nonce.peer].child;

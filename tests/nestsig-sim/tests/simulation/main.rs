@@ -15,6 +15,7 @@ mod rate_limits;
 mod records;
 mod recovery;
 mod refusals;
+mod removed_addresses;
 mod repeats;
 mod replicas;
 mod reservations;
