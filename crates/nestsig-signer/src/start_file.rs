@@ -1,8 +1,10 @@
 //! The file that orders the processes of a replica, whatever its clock does.
 
+use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use nestsig_host::parent_bookmarks::overwrite_file;
@@ -14,6 +16,7 @@ const FILE_EXTENSION: &str = "started";
 const MIN_START_INTERVAL_US: u64 = 50_000;
 /// A larger number in the file is damage.
 const MAX_START_TIME_US: u64 = 1 << 62;
+const SAVE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Saves this process's start time beside `config_path`, as a later one than its predecessor's.
 pub(crate) fn create_process(config_path: &Path, listen: SocketAddr) -> Result<ReplicaProcess> {
@@ -24,7 +27,7 @@ pub(crate) fn create_process(config_path: &Path, listen: SocketAddr) -> Result<R
         .unwrap_or(0);
     let now_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
     let start_time_us = now_us.max(previous_us + MIN_START_INTERVAL_US);
-    let result = overwrite_file(&path, format!("{start_time_us:020}\n").as_bytes());
+    let result = save_start_time(path.clone(), start_time_us);
     // On an overlay file system, the first write gives the directory a new creation time.
     let description = &describe_replica(config_path, listen);
     match result {
@@ -34,4 +37,14 @@ pub(crate) fn create_process(config_path: &Path, listen: SocketAddr) -> Result<R
             Ok(ReplicaProcess::new(description, generate_seed()?[..8].try_into()?, start_time_us))
         }
     }
+}
+
+/// Writes on a detached thread, so that a hung disk blocks neither the start nor the runtime's shutdown.
+fn save_start_time(path: PathBuf, start_time_us: u64) -> io::Result<()> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::Builder::new().spawn(move || {
+        _ = sender.send(overwrite_file(&path, format!("{start_time_us:020}\n").as_bytes()));
+    })?;
+    let error = || io::Error::other(format!("the write did not finish within {SAVE_TIMEOUT:?}"));
+    receiver.recv_timeout(SAVE_TIMEOUT).map_err(|_| error())?
 }

@@ -2,11 +2,14 @@
 //!
 //! Each witness has one register per replica, which outlives the replica's processes. A process writes the
 //! digest of its settings there, and is outdated if it finds other settings that a later process has written, or
-//! that it has written itself in a discarded execution. What it wrote in this execution never counts, at any
-//! witness. On a new link it reads the register before it asks for the incarnation's head, so the answer precedes
-//! every signature that the link releases. An outdated process never writes its settings over the evidence.
+//! that it has written itself in another execution. Each write is unique, and exactly those that this execution has
+//! sent never count, at any witness. On a new link it reads the register before it asks for the incarnation's head,
+//! so the answer precedes every signature that the link releases. An outdated process never writes its settings over
+//! the evidence.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use nestsig_signer_core::{Head, Token};
 
@@ -24,6 +27,8 @@ pub(super) const STOPPED_DIGEST: SettingsDigest = [0xff; 32];
 pub(super) const OUTDATED_DIGEST: SettingsDigest = [0xfe; 32];
 /// Marks a process ID that is larger than that of every predecessor.
 const ORDERED_ID_FLAG: u64 = 1 << 63;
+/// How far the versions of one execution may differ between witnesses, which count its writes separately.
+const VERSION_MARGIN: u64 = 256;
 
 /// One process of a signer's replica.
 #[derive(Clone, Copy)]
@@ -67,44 +72,69 @@ pub enum RecordState {
     Saved,
 }
 
-/// Every digest that a process has had.
+/// A process's current settings, and what it has sent to its witnesses.
 #[derive(Clone)]
 pub(super) struct SettingsHistory {
     process: ReplicaProcess,
-    former_digests: Vec<SettingsDigest>,
     digest: SettingsDigest,
+    /// The digest of the settings that apply, which a stopping process keeps.
+    applied_digest: SettingsDigest,
+    change_count: u64,
+    /// Every later write has a larger version.
+    min_version: u64,
+    /// Shared by all records, because one witness can appear at the address of another.
+    sent_values: Arc<Mutex<BTreeSet<Head>>>,
 }
 
 impl SettingsHistory {
     pub(super) fn new(process: ReplicaProcess, digest: SettingsDigest) -> Self {
-        Self { process, former_digests: Vec::new(), digest }
-    }
-
-    pub(super) fn set_digest(&mut self, digest: SettingsDigest) {
-        if digest != self.digest {
-            self.former_digests.push(std::mem::replace(&mut self.digest, digest));
+        Self {
+            process,
+            digest,
+            applied_digest: digest,
+            change_count: 0,
+            min_version: process.first_version,
+            sent_values: Arc::default(),
         }
     }
 
-    fn encode_value(&self, version: u64) -> Head {
+    /// With `is_forced`, the witnesses get a new write even if `digest` is unchanged.
+    pub(super) fn set_digest(&mut self, digest: SettingsDigest, is_forced: bool) {
+        self.change_count += u64::from(is_forced || digest != self.digest);
+        self.digest = digest;
+        if digest != STOPPED_DIGEST {
+            self.applied_digest = digest;
+        }
+    }
+
+    /// Separates all later writes from those of the execution that wrote `reported`.
+    pub(super) fn record_report(&mut self, reported: &RegisterValue) -> Rollback {
+        let max_version = reported.version.max(self.min_version).saturating_add(VERSION_MARGIN);
+        // A stopping process must stay below its successor.
+        if self.digest != STOPPED_DIGEST {
+            self.min_version = max_version.saturating_add(VERSION_MARGIN);
+        }
+        Rollback::Reported { process_id: reported.process_id, max_version }
+    }
+
+    fn create_value(&self, previous_version: u64, elapsed: Duration) -> Head {
         let value = RegisterValue {
             digest_prefix: RegisterValue::truncate_digest(&self.digest),
             process_id: self.process.id,
-            index: self.former_digests.len() as u32,
+            write_id: RegisterValue::derive_write_id(elapsed),
             is_loaded: false,
-            version,
+            version: previous_version.max(self.min_version).saturating_add(1),
         };
+        self.lock_sent_values().insert(value.encode());
         value.encode()
     }
 
-    /// Returns the digest of the settings that apply, which a stopping process keeps.
-    fn get_applied_digest(&self) -> &SettingsDigest {
-        self.former_digests.last().filter(|_| self.digest == STOPPED_DIGEST).unwrap_or(&self.digest)
+    fn has_sent(&self, value: RegisterValue) -> bool {
+        self.lock_sent_values().contains(&RegisterValue { is_loaded: false, ..value }.encode())
     }
 
-    fn contains_entry(&self, value: &RegisterValue) -> bool {
-        let mut digests = self.former_digests.iter().chain([&self.digest]);
-        digests.nth(value.index as usize).is_some_and(|digest| value.has_digest(digest))
+    fn lock_sent_values(&self) -> MutexGuard<'_, BTreeSet<Head>> {
+        self.sent_values.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -117,13 +147,19 @@ pub(super) struct SettingsRecord {
     known_value_state: RecordState,
     /// The last acknowledged write of this process. Without one, no version shows which process is the later one.
     written_value: Option<Head>,
+    /// The history's change count at the creation of `written_value`.
+    written_change_count: u64,
     /// A write that may still arrive, so no other is sent until the witness answers.
     pending_value: Option<Head>,
+    pending_change_count: u64,
+    /// The origin of the write IDs.
+    start_time: Option<Instant>,
     /// The version of the last answered write. One address can lead to a witness that has an earlier one.
     last_version: u64,
     write_count: u64,
     link_state: LinkState,
-    is_outdated: bool,
+    /// A value that shows a missed change, until the signer has handled it.
+    reported_value: Option<RegisterValue>,
     /// It lasts until the witness reports the register's value.
     known_rollback: Option<Rollback>,
 }
@@ -142,8 +178,9 @@ enum LinkState {
 pub(super) enum Rollback {
     /// This process is a restored copy, so a witness that has restarted may have missed a change.
     Restored,
-    /// The signer has frozen itself. A second report must not undo its owner's resumption.
-    Reported,
+    /// The signer has frozen itself. A second report must not undo its owner's resumption, so values up to
+    /// `max_version` do not count if they are of this process or of `process_id`.
+    Reported { process_id: u64, max_version: u64 },
 }
 
 impl SettingsRecord {
@@ -175,25 +212,29 @@ impl SettingsRecord {
     }
 
     fn is_recorded(&self) -> bool {
-        let value = RegisterValue::decode(&self.known_value);
+        let change_count = self.history.as_ref().map(|history| history.change_count);
         self.written_value == Some(self.known_value)
-            && self.history.as_ref().is_some_and(|history| value.has_digest(&history.digest))
+            && change_count == Some(self.written_change_count)
     }
 
     pub(super) fn reset_link(&mut self) {
         self.link_state = LinkState::Unread;
     }
 
-    /// Returns whether the witness has reported a change that this process did not make, since the last call.
-    pub(super) fn take_outdated_flag(&mut self) -> bool {
-        std::mem::take(&mut self.is_outdated)
+    /// Returns the value in which the witness has reported a missed change, since the last call.
+    pub(super) fn take_reported_value(&mut self) -> Option<RegisterValue> {
+        self.reported_value.take()
+    }
+
+    /// Only the first call has an effect.
+    pub(super) fn set_start_time(&mut self, now: Instant) {
+        self.start_time.get_or_insert(now);
     }
 
     /// Returns the request to send on the open link, if one is due.
-    pub(super) fn poll_request(&mut self) -> Option<WitnessRequest> {
+    pub(super) fn poll_request(&mut self, now: Instant) -> Option<WitnessRequest> {
         let history = self.history.as_ref()?;
-        let (ReplicaProcess { token, first_version, .. }, digest) =
-            (history.process, history.digest);
+        let (token, digest) = (history.process.token, history.digest);
         let is_own_value = self.written_value == Some(self.known_value);
         // The successor of a stopping process may already own the register.
         let needs_write = !self.is_recorded() && (is_own_value || digest != STOPPED_DIGEST);
@@ -206,9 +247,11 @@ impl SettingsRecord {
                 if needs_write || self.pending_value.is_some() =>
             {
                 let previous_head = self.known_value;
-                let version = get_version(&previous_head).max(self.last_version).max(first_version);
-                let value = history.encode_value(version.saturating_add(1));
-                let batch_digest = *self.pending_value.get_or_insert(value);
+                let batch_digest = *self.pending_value.get_or_insert_with(|| {
+                    self.pending_change_count = history.change_count;
+                    let version = get_version(&previous_head).max(self.last_version);
+                    history.create_value(version, now - self.start_time.unwrap_or(now))
+                });
                 WitnessRequest::Extend { token, previous_head, batch_digest }
             }
             LinkState::Unread => WitnessRequest::Resume { token },
@@ -229,11 +272,14 @@ impl SettingsRecord {
             }
             _ if self.link_state != LinkState::AwaitingReply => return false,
             WitnessReply::Resumed { token, head } if token == own_token => {
-                self.is_outdated |= self.may_hide_change(&head, history);
+                if self.may_hide_change(&head, history) {
+                    self.reported_value = Some(RegisterValue::decode(&head));
+                }
                 self.last_version =
                     self.pending_value.as_ref().map_or(self.last_version, get_version);
                 if self.pending_value.take() == Some(head) {
                     self.written_value = Some(head);
+                    self.written_change_count = self.pending_change_count;
                     self.write_count += 1;
                 }
                 (self.known_value, self.known_rollback) = (head, None);
@@ -252,15 +298,18 @@ impl SettingsRecord {
     fn may_hide_change(&self, head: &Head, history: &SettingsHistory) -> bool {
         let value = RegisterValue::decode(head);
         let is_restored = self.known_rollback == Some(Rollback::Restored);
-        if self.known_rollback == Some(Rollback::Reported) {
+        if let Some(Rollback::Reported { process_id, max_version }) = self.known_rollback
+            && [process_id, history.process.id].contains(&value.process_id)
+            && value.version <= max_version
+        {
             false
         } else if is_restored && (value.is_loaded || *head == EMPTY_REGISTER) {
             true
-        } else if value.has_digest(history.get_applied_digest()) {
+        } else if value.has_digest(&history.applied_digest) {
             // A copy that has reloaded a current disk has the settings that its original recorded.
             false
         } else if value.process_id == history.process.id {
-            !history.contains_entry(&value)
+            !history.has_sent(value)
         } else {
             is_restored
                 || history.process.is_known_predecessor_of(value.process_id)

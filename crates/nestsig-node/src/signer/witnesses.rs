@@ -108,17 +108,23 @@ impl Witnesses {
         self.distribute_history();
     }
 
-    /// Only the first call's `process` is used.
-    pub(super) fn set_settings_digest(&mut self, process: ReplicaProcess, digest: SettingsDigest) {
+    /// Only the first call's `process` is used. With `is_forced`, an unchanged `digest` is written again.
+    pub(super) fn set_settings_digest(
+        &mut self,
+        process: ReplicaProcess,
+        digest: SettingsDigest,
+        is_forced: bool,
+    ) {
         let create_history = || Arc::new(SettingsHistory::new(process, digest));
-        Arc::make_mut(self.settings_history.get_or_insert_with(create_history)).set_digest(digest);
+        Arc::make_mut(self.settings_history.get_or_insert_with(create_history))
+            .set_digest(digest, is_forced);
         self.distribute_history();
     }
 
     /// Does nothing before the first [`set_settings_digest`](Self::set_settings_digest).
     pub(super) fn replace_settings_digest(&mut self, digest: SettingsDigest) {
         if let Some(history) = &mut self.settings_history {
-            Arc::make_mut(history).set_digest(digest);
+            Arc::make_mut(history).set_digest(digest, true);
         }
         self.distribute_history();
     }
@@ -145,12 +151,14 @@ impl Witnesses {
 
     /// Returns whether the witness `id` has just reported that the settings are outdated.
     pub(super) fn take_outdated_flag(&mut self, id: PeerId) -> bool {
-        let is_outdated =
-            self.peers.get_mut(&id).is_some_and(|peer| peer.settings.take_outdated_flag());
-        if is_outdated {
-            self.record_rollback(Rollback::Reported);
-        }
-        is_outdated
+        let value = self.peers.get_mut(&id).and_then(|peer| peer.settings.take_reported_value());
+        let Some((value, history)) = value.zip(self.settings_history.as_mut()) else {
+            return false;
+        };
+        let rollback = Arc::make_mut(history).record_report(&value);
+        self.record_rollback(rollback);
+        self.distribute_history();
+        true
     }
 
     /// Returns the incarnation for new nonces, or `None` while its witness is stalled.
@@ -276,6 +284,7 @@ impl Witnesses {
     pub(super) fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Signer>>) {
         let mut candidate_id = None;
         for (&id, peer) in &mut self.peers {
+            peer.settings.set_start_time(now);
             if peer.take_probe_answer() && peer.is_responsive(now, MIN_FAILOVER_TIMEOUT) {
                 candidate_id.get_or_insert(id);
             }

@@ -1,5 +1,7 @@
 //! The layout of a register's 32 bytes.
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut};
 use nestsig_signer_core::Head;
 
@@ -12,8 +14,8 @@ const LOADED_FLAG: u32 = 1 << 31;
 pub(crate) struct RegisterValue {
     pub digest_prefix: [u8; 12],
     pub process_id: u64,
-    /// The digest's index in that process's history.
-    pub index: u32,
+    /// Distinguishes writes with equal versions by copies of that process.
+    pub write_id: u32,
     /// The witness has read the value from its disk, so it may have missed or lost a later one.
     pub is_loaded: bool,
     pub version: u64,
@@ -24,8 +26,8 @@ impl RegisterValue {
         let digest_prefix = Self::truncate_digest(head);
         let mut rest = &head[digest_prefix.len()..];
         let (process_id, word, version) = (rest.get_u64(), rest.get_u32(), rest.get_u64());
-        let (index, is_loaded) = (word & !LOADED_FLAG, word & LOADED_FLAG != 0);
-        Self { digest_prefix, process_id, index, is_loaded, version }
+        let (write_id, is_loaded) = (word & !LOADED_FLAG, word & LOADED_FLAG != 0);
+        Self { digest_prefix, process_id, write_id, is_loaded, version }
     }
 
     pub(crate) fn encode(self) -> Head {
@@ -33,9 +35,14 @@ impl RegisterValue {
         let mut rest = &mut head[..];
         rest.put_slice(&self.digest_prefix);
         rest.put_u64(self.process_id);
-        rest.put_u32(if self.is_loaded { self.index | LOADED_FLAG } else { self.index });
+        rest.put_u32(if self.is_loaded { self.write_id | LOADED_FLAG } else { self.write_id });
         rest.put_u64(self.version);
         head
+    }
+
+    /// Uses the clock, because copies of a process share the state of its random generator.
+    pub(crate) fn derive_write_id(elapsed: Duration) -> u32 {
+        elapsed.as_nanos() as u32 & !LOADED_FLAG
     }
 
     pub(crate) fn truncate_digest(digest: &[u8; 32]) -> [u8; 12] {

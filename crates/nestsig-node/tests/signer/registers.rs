@@ -1,9 +1,10 @@
 //! What the witnesses save of a replica's settings, and which processes they stop.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
+use std::time::{Duration, Instant};
 
 use nestsig_node::machine::StateMachine;
-use nestsig_node::signer::{RecordState, ReplicaProcess, Signer};
+use nestsig_node::signer::{Policy, RecordState, ReplicaProcess, Signer};
 use nestsig_node::witness::{SavedRegister, Witness};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -186,5 +187,103 @@ fn no_restart_and_no_old_file_of_a_witness_freezes_a_signer_that_was_not_restore
                 "seed {seed}, step {step}"
             );
         }
+    }
+}
+
+/// Applies the settings `version` a millisecond later. Version 2 is a freeze.
+fn change_settings(network: &mut Network, version: u8) {
+    network.advance_clock(Duration::from_millis(1));
+    network.signer.set_policy(network.now, Policy { is_frozen: version == 2, ..Policy::default() });
+    set_settings(&mut network.signer, 1000, version);
+    network.run_until_idle();
+}
+
+/// Runs `prepare` on `N` networks with one clock, whose signers are then snapshots of one process.
+fn create_copies<const N: usize>(prepare: impl Fn(&mut Network)) -> [Network; N] {
+    static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+    [(); N].map(|()| {
+        let mut network = Network::start_at(*START_TIME);
+        set_settings(&mut network.signer, 1000, 1);
+        network.connect_witness(0);
+        prepare(&mut network);
+        network
+    })
+}
+
+#[test]
+fn freeze_in_another_execution_counts_even_if_this_one_has_sent_the_same_version() {
+    for is_write_lost in [false, true] {
+        let [mut network, first_copy] = create_copies(|_| {});
+        network.witnesses[0].is_paused = is_write_lost;
+        [2, 1].into_iter().for_each(|version| change_settings(&mut network, version));
+        network.witnesses[0].inbox.clear();
+        network.witnesses[0].is_paused = false;
+        let second_copy = replace_signer(&mut network, first_copy.signer);
+        change_settings(&mut network, 2);
+        replace_signer(&mut network, second_copy);
+        assert!(network.signer.policy().is_frozen, "is_write_lost: {is_write_lost}");
+    }
+}
+
+#[test]
+fn frozen_copy_does_not_replace_a_later_freeze_by_a_resumed_one() {
+    let [mut network, frozen_copy, mut resumed_copy] =
+        create_copies(|network| change_settings(network, 2));
+    change_settings(&mut resumed_copy, 1);
+    [1, 2].into_iter().for_each(|version| change_settings(&mut network, version));
+    replace_signer(&mut network, frozen_copy.signer);
+    replace_signer(&mut network, resumed_copy.signer);
+    assert!(network.signer.policy().is_frozen);
+}
+
+#[test]
+fn freeze_is_written_again_after_a_resumption_that_the_witness_has_missed() {
+    for is_resumed_in_original in [false, true] {
+        let [mut network, mut copy] = create_copies(|network| {
+            change_settings(network, 2);
+            network.disconnect_witness(0);
+        });
+        change_settings(&mut copy, 1);
+        if is_resumed_in_original {
+            change_settings(&mut network, 1);
+        }
+        change_settings(&mut network, 2);
+        assert_eq!(network.signer.iter_record_states().next().unwrap().1, RecordState::Pending);
+        network.connect_witness(0);
+        replace_signer(&mut network, copy.signer);
+        assert!(network.signer.policy().is_frozen, "{is_resumed_in_original}");
+    }
+}
+
+#[test]
+fn self_freeze_covers_only_earlier_values_of_a_witness_that_was_down() {
+    for later_start_time_us in [None, Some(1000), Some(1001)] {
+        let [mut network, mut copy] = create_copies(|network| {
+            let [snapshot] = create_copies(|_| {});
+            // Witness 1 has the larger version.
+            network.connect_witness(1);
+            network.disconnect_witness(0);
+            [3, 4, 2].into_iter().for_each(|version| change_settings(network, version));
+            network.connect_witness(0);
+            network.disconnect_witness(1);
+            replace_signer(network, snapshot.signer);
+            assert!(network.signer.policy().is_frozen);
+            change_settings(network, 1);
+        });
+        match later_start_time_us {
+            None => {}
+            Some(1000) => change_settings(&mut network, 2),
+            Some(start_time_us) => {
+                _ = replace_signer(&mut network, create_signer(start_time_us, 2))
+            }
+        }
+        if later_start_time_us.is_some() {
+            network.connect_witness(1);
+            network.disconnect_witness(1);
+        }
+        std::mem::swap(&mut network.signer, &mut copy.signer);
+        network.connect_witness(1);
+        let is_frozen = network.signer.policy().is_frozen;
+        assert_eq!(is_frozen, later_start_time_us.is_some(), "{later_start_time_us:?}");
     }
 }
