@@ -29,6 +29,11 @@ pub enum ConnectError {
     )]
     UnfencedFailover { setting: String, cause: String },
     #[error(
+        "a standby in the PostgreSQL URL is not streaming, so synchronous_standby_names may not name \
+         it; let it connect to the primary, or stop it"
+    )]
+    DisconnectedStandby,
+    #[error(
         "the PostgreSQL server lacks the acknowledged write of key \"{key}\", so it is a lagging \
          standby or an older copy; make a current server the primary, or run `nestsig store recover \
          --accept-data-loss` and restart every coordinator"

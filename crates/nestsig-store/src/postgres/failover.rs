@@ -103,7 +103,7 @@ pub(super) async fn check_standbys(primary: &Client, survey: &Survey) -> Result<
     } else if server_count > 1 + connected_names.len() + names.len() {
         format!("the URL's hosts resolve to {server_count} servers")
     } else if has_unknown_name {
-        "a standby in the URL is not streaming".into()
+        return Err(ConnectError::DisconnectedStandby);
     } else {
         return Ok(());
     };
