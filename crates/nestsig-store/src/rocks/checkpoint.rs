@@ -27,7 +27,7 @@ use super::directory::{
 };
 use super::layout::{RecordIterator, read_value};
 use super::options::DatabaseOptions;
-use super::recovery::{list_logs, open_read_only, read_manifest_name};
+use super::recovery::{check_unverified_open, list_logs, open_read_only, read_manifest_name};
 use super::view_database::ViewDatabase;
 use super::watermark::{StoredWatermark, read_watermark};
 use super::{Engine, OpenError};
@@ -248,7 +248,11 @@ fn open_and_sync(
     watermark: StoredWatermark,
 ) -> Result<ViewDatabase, OpenError> {
     let result = open_read_only(directory, options, watermark);
+    let is_verified = result.is_ok();
     let database = ViewDatabase::from_open_result(result, directory, options.clone())?;
+    if !is_verified {
+        check_unverified_open(&database.get_instance().rocksdb, directory, watermark)?;
+    }
     // The owner may have left log records in the page cache only.
     (list_logs(directory).and_then(|paths| paths.iter().try_for_each(|path| sync_path(path))))
         .map_err(|error| OpenError::from_io(directory, error))?;

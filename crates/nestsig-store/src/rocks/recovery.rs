@@ -54,9 +54,7 @@ fn open_and_verify(
 ) -> Result<DB, OpenError> {
     let convert_error = |error| OpenError::from_rocksdb(directory, error);
     let convert_io_error = |error| OpenError::from_io(directory, error);
-    // A power loss leaves an older watermark. A commit starts only after the previous one's sync.
-    let last_logged_commit = find_last_logged_commit(directory).map_err(convert_io_error)?;
-    let synced_commit = watermark.synced_commit.max(last_logged_commit.saturating_sub(1));
+    let synced_commit = find_synced_commit(directory, watermark).map_err(convert_io_error)?;
     let log_copies = copy_logs_if_invalid(directory).map_err(convert_io_error)?;
     let rocksdb = open_with_logs(
         directory,
@@ -76,6 +74,54 @@ fn open_and_verify(
         check_first_logged_commit(directory, options, recovered_commit)?;
     }
     Ok(rocksdb)
+}
+
+/// A power loss leaves an older watermark. A commit starts only after the previous one's sync.
+fn find_synced_commit(directory: &Path, watermark: StoredWatermark) -> io::Result<u64> {
+    Ok(watermark.synced_commit.max(find_last_logged_commit(directory)?.saturating_sub(1)))
+}
+
+/// Fails if `rocksdb`, which was opened despite a damaged table file, lacks writes for another reason.
+/// Such a gap could hide an erasure. It reads no table file.
+pub(super) fn check_unverified_open(
+    rocksdb: &DB,
+    directory: &Path,
+    watermark: StoredWatermark,
+) -> Result<(), OpenError> {
+    check_logs(directory, watermark)?;
+    let listed_files = rocksdb.live_files().map_err(|error| OpenError::from_rocksdb(directory, error))?;
+    let listed: HashSet<_> =
+        listed_files.iter().map(|file| directory.join(file.name.trim_start_matches('/'))).collect();
+    let present = list_numbered_files(directory, "sst").map_err(|error| OpenError::from_io(directory, error))?;
+    let present = HashSet::from_iter(present);
+    // A manifest that has lost a compaction lists its inputs instead of its outputs.
+    let Some((missing, unlisted)) = listed.difference(&present).min().zip(present.difference(&listed).min())
+    else {
+        return Ok(());
+    };
+    let (missing, unlisted) = (missing.display(), unlisted.display());
+    let reason = format!("its manifest is incomplete: it lists the missing {missing}, but not {unlisted}");
+    Err(OpenError::Corrupt { directory: directory.into(), reason })
+}
+
+/// Fails if the log has an invalid record before the end of its synced commits, which a replay without
+/// RocksDB's `paranoid_checks` skips.
+fn check_logs(directory: &Path, watermark: StoredWatermark) -> Result<(), OpenError> {
+    let convert_io_error = |error| OpenError::from_io(directory, error);
+    let synced_commit = find_synced_commit(directory, watermark).map_err(convert_io_error)?;
+    let mut recovered_commit = 0;
+    for path in list_logs(directory).map_err(convert_io_error)? {
+        for fragment in iterate_fragments(&fs::read(path).map_err(convert_io_error)?) {
+            if !fragment.is_intact() && recovered_commit < synced_commit {
+                let directory = directory.into();
+                return Err(OpenError::CorruptLog { directory, recovered_commit, synced_commit });
+            }
+            let commit =
+                parse_commit_number(fragment.payload).filter(|_| fragment.is_end_of_record());
+            recovered_commit = recovered_commit.max(commit.unwrap_or(0));
+        }
+    }
+    Ok(())
 }
 
 /// Fails if a block at the start of a column family is corrupt, unless its name is in `damaged_names`. A
