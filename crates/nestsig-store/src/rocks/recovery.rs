@@ -89,18 +89,22 @@ pub(super) fn check_unverified_open(
     watermark: StoredWatermark,
 ) -> Result<(), OpenError> {
     check_logs(directory, watermark)?;
-    let listed_files = rocksdb.live_files().map_err(|error| OpenError::from_rocksdb(directory, error))?;
+    let listed_files =
+        rocksdb.live_files().map_err(|error| OpenError::from_rocksdb(directory, error))?;
     let listed: HashSet<_> =
         listed_files.iter().map(|file| directory.join(file.name.trim_start_matches('/'))).collect();
-    let present = list_numbered_files(directory, "sst").map_err(|error| OpenError::from_io(directory, error))?;
+    let present = list_numbered_files(directory, "sst")
+        .map_err(|error| OpenError::from_io(directory, error))?;
     let present = HashSet::from_iter(present);
     // A manifest that has lost a compaction lists its inputs instead of its outputs.
-    let Some((missing, unlisted)) = listed.difference(&present).min().zip(present.difference(&listed).min())
+    let Some((missing, unlisted)) =
+        listed.difference(&present).min().zip(present.difference(&listed).min())
     else {
         return Ok(());
     };
     let (missing, unlisted) = (missing.display(), unlisted.display());
-    let reason = format!("its manifest is incomplete: it lists the missing {missing}, but not {unlisted}");
+    let reason =
+        format!("its manifest is incomplete: it lists the missing {missing}, but not {unlisted}");
     Err(OpenError::Corrupt { directory: directory.into(), reason })
 }
 
