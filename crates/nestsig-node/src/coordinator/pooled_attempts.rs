@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use super::attempt::{NewAttempt, SessionRequest};
 use super::blame::{Blame, Evidence, Inquiry};
 use super::call::CallError;
+use super::failed_rounds::FailedRounds;
 use super::records::SessionOutcome;
 use super::task::{
     Command, Commands, Counter, Demand, Denial, Event, Need, Step, TreeCommand, compute_retry_delay,
@@ -36,7 +37,7 @@ pub(super) struct PooledAttempts {
     /// How often all attempts in flight have failed.
     failure_count: u32,
     hedge_timer: HedgeTimer,
-    evidence: Option<Box<Evidence>>,
+    failed_rounds: FailedRounds,
     blocker: Option<ChildId>,
 }
 
@@ -49,7 +50,7 @@ impl PooledAttempts {
             started_count: 0,
             active_count: 0,
             failure_count: 0,
-            evidence: None,
+            failed_rounds: FailedRounds::default(),
             blocker: None,
         };
         attempts.acquire_slot(commands);
@@ -128,9 +129,9 @@ impl PooledAttempts {
         Ok(None)
     }
 
-    /// Returns the child that failed an attempt, or for which one started late.
+    /// Returns the child that failed the latest attempt, or for which one started late.
     pub(super) fn find_suspect(&self) -> Option<ChildId> {
-        self.evidence.as_ref().and_then(|evidence| evidence.child_id).or(self.blocker)
+        self.failed_rounds.get_latest_child().or(self.blocker)
     }
 
     fn create_demand(&self) -> Demand {
@@ -151,9 +152,7 @@ impl PooledAttempts {
     ) {
         self.active_count -= 1;
         let is_retryable = evidence.fault.is_retryable && self.started_count < MAX_ATTEMPTS;
-        if self.evidence.as_ref().is_none_or(|earlier| evidence.supersedes(earlier)) {
-            self.evidence = Some(evidence);
-        }
+        self.failed_rounds.record_round(evidence);
         match self.state {
             State::Waiting if is_retryable => {}
             State::Signing if is_retryable && self.active_count > 0 => {
@@ -181,8 +180,12 @@ impl PooledAttempts {
         self.state = State::Closing;
         if self.active_count == 0 {
             let (tree, opened_at) = (self.request.tree.clone(), self.request.origin.opened_at);
-            let inquiry =
-                Inquiry { tree, opened_at, evidence: self.evidence.take(), blocker: self.blocker };
+            let inquiry = Inquiry {
+                tree,
+                opened_at,
+                evidence: self.failed_rounds.take_evidence(),
+                blocker: self.blocker,
+            };
             commands.push(TreeCommand::Blame(inquiry).into());
         }
     }
