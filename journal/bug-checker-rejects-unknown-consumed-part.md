@@ -1,4 +1,4 @@
-# The simulator rejected `unavailable` for a consumed part at a child without replica tags
+# The loser of a race names a healthy holder without replica tags as `unavailable`
 
 **Found by** the simulator, in seed 9024 of commit 686ee2d.
 
@@ -11,10 +11,10 @@ healthy signer as `unavailable`. Nothing was recorded.
 `unknown` rather than `lost`, as the manual states. The loser's run repeats its check until that changes or its time ends, and then answers `conflict`. A shorter repeat
 names the holder that the run waits for.
 
-**Fix** The coordinator is unchanged. The checker accepts `unavailable` for a child without capabilities if another session has consumed the nonce, there are several coordinators,
+**Fix** Open. Seeded runs excuse an unrecorded `unavailable` for a child without capabilities if another session has consumed the nonce, there are several coordinators,
 and they started, or one was faulty, during the session or the 1.25 s before it. Reading the consumption after each failed check would answer `conflict` earlier, but adds a
 store read to every retry of every session during a witness's outage.
 
 **Cost** None.
 
-**Tests** `session_that_lost_a_race_for_an_untagged_holder_ends_as_a_conflict`.
+**Tests** `session_that_lost_a_race_for_an_untagged_holder_names_no_holder` is expected to fail.

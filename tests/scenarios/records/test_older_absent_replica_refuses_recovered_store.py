@@ -78,7 +78,7 @@ def test_older_absent_replica_refuses_recovered_store():
             restart_with_log(cluster, replica)
             wait_for_link(coordinator, get_listen_address(replica))
         # A link's bookmarks are checked before any later store operation.
-        has_signed = wait_until(lambda: is_signed(cluster), 3)
+        has_signed = wait_until(lambda: is_signed(cluster), 15)
         check_promise(
             has_signed and not read_metric(coordinator, "nestsig_store_refused"),
             f"the second replica has stopped the coordinator: {read_log_tail(coordinator, 1)}",

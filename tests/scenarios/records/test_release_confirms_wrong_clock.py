@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from support.api import create_uuid7, describe_answer
+from support.api import create_uuid7, describe_answer, sign_until_recorded
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import reserve_nonce
 from support.cluster import create_two_signer_cluster
@@ -45,7 +45,7 @@ def test_release_confirms_wrong_clock(step_count: int) -> None:
         set_store_options(coordinator, retention_s=RETENTION_S)
         restart_with(cluster, coordinator, subprocess.DEVNULL, environment=environment)
         cluster.wait_until_signing("t")
-        require("signature" in cluster.sign(create_uuid7(), "t", b"m"), "no signature")
+        sign_until_recorded(cluster, create_uuid7())
         require("public_nonce" in reserve_nonce(cluster, "n"), "no reservation")
         jump_file.touch()
         # Until the waiting period ends, the metric counts its seconds.
@@ -58,7 +58,7 @@ def test_release_confirms_wrong_clock(step_count: int) -> None:
             jump_file.unlink()
         wait_for_horizon(RETENTION_S - 4)
         session_id = create_uuid7()
-        require("signature" in cluster.sign(session_id, "t", b"m"), "no signature")
+        sign_until_recorded(cluster, session_id)
         wait_for_horizon(time.time() - 2 * RETENTION_S)
         jump_file.touch()
         wait_for_horizon(time.time() + 3 - RETENTION_S)

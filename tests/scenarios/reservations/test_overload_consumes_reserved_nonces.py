@@ -16,7 +16,7 @@ from support.commands import REPOSITORY
 
 RATE = 50 if IS_CONTROL else 4000
 # On a slow core, the checks of RATE alone can exceed its capacity, so that no attempt is sent.
-FALLBACK_RATES = (400, 40, 4)
+FALLBACK_RATES = (1200, 400, 120)
 
 
 def run_load(cluster, rate):
@@ -41,7 +41,10 @@ def test_overload_consumes_reserved_nonces():
                 break
         for rate in FALLBACK_RATES:
             if "signed" not in count_outcomes(history):
-                history += run_load(cluster, rate)
+                run = run_load(cluster, rate)
+                is_overloaded = count_outcomes(run).keys() & {"overloaded", "outcome_unknown"}
+                require(is_overloaded, f"{rate}/s is no overload: {count_outcomes(run)}")
+                history += run
         outcomes = count_outcomes(history)
         require("signed" in outcomes, f"no session was signed: {outcomes}")
         check_promise(

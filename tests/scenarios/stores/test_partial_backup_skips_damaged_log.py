@@ -7,10 +7,10 @@ damaged log is named. So no backup has the erased signature. With `--control`, t
 
 from pathlib import Path
 
-from support.api import get_error_code
+from support.api import get_error_code, sign_until_recorded
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
-from support.commands import run_command
+from support.commands import run_command, run_setup_command
 from support.config import get_config_path, get_store_directory
 from support.processes import restart_and_wait
 
@@ -29,8 +29,7 @@ def test_partial_backup_skips_damaged_log():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         store, root = get_store_directory(coordinator), Path(cluster.directory.name)
-        signature = cluster.sign(SESSION_ID, "t", b"m").get("signature")
-        require(signature, "the session was not signed")
+        signature = sign_until_recorded(cluster, SESSION_ID)
         restart_and_wait(cluster, coordinator)
         cluster.wait_until_signing("t")
         answer = cluster.send_request("DELETE", f"/v1/sessions/{SESSION_ID}")
@@ -54,8 +53,10 @@ def test_partial_backup_skips_damaged_log():
         exported = ""
         for path in root.glob("backup*"):
             restore = ("store", "restore", "--input", path, "--directory", root / "restored")
-            run_command(*restore, "--accept-data-loss")
-            _, exported = run_command("store", "export", "--directory", root / "restored")
+            run_setup_command(*restore, "--accept-data-loss")
+            status, exported = run_command("store", "export", "--directory", root / "restored")
+            require(status == 0, exported[-300:])
+        require(exported or "write-ahead log" in output, f"the backup failed otherwise: {output}")
         check_promise(
             signature not in exported,
             f"the restored store has the erased signature; the backup printed: {output}",

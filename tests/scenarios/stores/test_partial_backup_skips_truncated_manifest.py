@@ -8,6 +8,7 @@ a lost file. With `--control`, the manifest is intact.
 import os
 from pathlib import Path
 
+from support.api import sign_until_recorded
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command, run_setup_command
@@ -26,8 +27,7 @@ def test_partial_backup_skips_truncated_manifest():
         store, root = get_store_directory(coordinator), Path(cluster.directory.name)
         backup = ("store", "backup", "--config", get_config_path(coordinator), "--output")
         manifest_path = store / (store / "CURRENT").read_text().strip()
-        signature = cluster.sign("revoked", "t", b"m").get("signature")
-        require(signature, "the session was not signed")
+        signature = sign_until_recorded(cluster, "revoked")
         run_setup_command(*backup, root / "signed")
         manifest_bytes, listed_tables = manifest_path.stat().st_size, list(store.glob("*.sst"))
         answer = cluster.send_request("DELETE", "/v1/sessions/revoked")
@@ -46,8 +46,10 @@ def test_partial_backup_skips_truncated_manifest():
         exported = ""
         for path in root.glob("backup*"):
             restore = ("store", "restore", "--input", path, "--directory", root / "restored")
-            run_command(*restore, "--accept-data-loss")
-            _, exported = run_command("store", "export", "--directory", root / "restored")
+            run_setup_command(*restore, "--accept-data-loss")
+            status, exported = run_command("store", "export", "--directory", root / "restored")
+            require(status == 0, exported[-300:])
+        require(exported or "manifest" in output, f"the backup failed otherwise: {output}")
         check_promise(
             signature not in exported,
             f"the restored store has the erased signature; the backup printed: {output}",

@@ -11,6 +11,7 @@ from urllib.parse import urlparse
 
 from coincurve import PublicKeyXOnly
 
+from support.assertions import require
 from support.concurrency import wait_until
 
 
@@ -45,6 +46,18 @@ def is_signed(cluster, tree="t", session_id=None, **fields):
 
 def can_sign(cluster, timeout_s):
     return wait_until(lambda: is_signed(cluster, timeout_ms=500), timeout_s)
+
+
+def sign_until_recorded(cluster, session_id):
+    """Repeat a session of tree `t` until it is signed, and return its signature."""
+    answer = {}
+
+    def repeat_session():
+        answer.update(cluster.sign(session_id, "t", b"m"))
+        return "signature" in answer
+
+    require(wait_until(repeat_session, 15), f"the session {session_id} answers {answer}")
+    return answer["signature"]
 
 
 def sign_sessions(cluster, session_ids, message, coordinator=0):

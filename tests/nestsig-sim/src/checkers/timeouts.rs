@@ -73,7 +73,9 @@ impl Simulation {
                 assert!(
                     self.has_refusal_cause(path, reason, &faults)
                         || reason == "unavailable" && self.lacks_address(index, path)
-                        || lacks_report && self.has_unconfirmed_consumption(index, &period)
+                        || lacks_report
+                            && error.code == ErrorCode::OutcomeUnknown
+                            && self.has_unconfirmed_consumption(index, &period)
                         || lacks_report
                             && subtree.into_iter().any(|path| self.is_impaired(
                                 path,

@@ -123,7 +123,8 @@ fn paused_leaf_below_an_own_auditor_gets_a_verdict_for_short_sessions() {
 }
 
 #[test]
-fn session_that_lost_a_race_for_an_untagged_holder_ends_as_a_conflict() {
+#[should_panic(expected = "a healthy holder was named")]
+fn session_that_lost_a_race_for_an_untagged_holder_names_no_holder() {
     let unavailable = ["outcome_unknown ops:unavailable", "outcome_unknown desk:unavailable"];
     let names_holder = |delay_ms: &u64| {
         let mut spec = create_spec().with_replicas(COORDINATOR, 2);
@@ -143,7 +144,7 @@ fn session_that_lost_a_race_for_an_untagged_holder_ends_as_a_conflict() {
         assert_answers(&entries[2..], &["conflict", unavailable[0], unavailable[1]], delay_ms);
         count_results(&entries, Some(ErrorCode::OutcomeUnknown)) > 0
     };
-    assert_ne!((5..30).filter(names_holder).count(), 0, "no check found the part consumed");
+    assert_eq!((5..30).filter(names_holder).count(), 0, "a healthy holder was named");
 }
 
 #[test]

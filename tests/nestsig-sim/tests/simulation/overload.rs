@@ -89,7 +89,7 @@ fn overload_keeps_the_throughput_with_a_long_timeout() {
 #[test]
 fn overload_keeps_the_throughput_wherever_the_bottleneck_is() {
     for (name, capacity_per_s, coordinator_count) in
-        [("team-1", 50, 1), ("team-1", 300, 3), (COORDINATOR, 300, 1)]
+        [("team-1", 50, 1), ("team-1", 300, 3), ("desk", 300, 1), (COORDINATOR, 300, 1)]
     {
         let mut simulation =
             start_simulation(create_spec().with_replicas(COORDINATOR, coordinator_count));
