@@ -1,6 +1,6 @@
 //! The positions whose bookmarks a child has confirmed to this coordinator or to a peer.
 //!
-//! While no child is reachable, they decide which records can be returned.
+//! While no child is reachable or the store is full, they decide which records can be returned.
 
 use std::collections::{HashMap, VecDeque};
 
