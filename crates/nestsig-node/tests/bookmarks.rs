@@ -40,26 +40,32 @@ fn get_child_key(name: u8) -> PublicKey {
     SecretKey::from_bytes(&[name; 32]).unwrap().public_key()
 }
 
+fn build_config(names: [u8; 2], hosts: &[&str]) -> CoordinatorConfig {
+    let children = names.map(|name| ChildConfig {
+        name: name.to_string(),
+        key: get_child_key(name),
+        addresses: hosts.iter().map(|host| format!("{host}:{name}")).collect(),
+        heartbeat_timeout: DEFAULT_HEARTBEAT_TIMEOUT,
+    });
+    CoordinatorConfig {
+        children: children.into(),
+        trees: vec![TreeConfig {
+            name: "tree".into(),
+            children: names.map(|name| name.to_string()).into(),
+        }],
+        audit_key: AuditSecretKey::from_bytes(&[3; 32]),
+        hedging: HedgingPolicy::Off,
+        max_batch_delay: Duration::ZERO,
+    }
+}
+
 impl Fixture {
     fn new() -> Self {
         Self::with_addresses(&["near", "far"])
     }
 
     fn with_addresses(hosts: &[&str]) -> Self {
-        let children = [1, 2].map(|name| ChildConfig {
-            name: name.to_string(),
-            key: get_child_key(name),
-            addresses: hosts.iter().map(|host| format!("{host}:{name}")).collect(),
-            heartbeat_timeout: DEFAULT_HEARTBEAT_TIMEOUT,
-        });
-        let config = CoordinatorConfig {
-            children: children.into(),
-            trees: vec![TreeConfig { name: "tree".into(), children: vec!["1".into(), "2".into()] }],
-            audit_key: AuditSecretKey::from_bytes(&[3; 32]),
-            hedging: HedgingPolicy::Off,
-            max_batch_delay: Duration::ZERO,
-        };
-        let mut coordinator = Coordinator::new(config, [4; 32]).unwrap();
+        let mut coordinator = Coordinator::new(build_config([1, 2], hosts), [4; 32]).unwrap();
         let ((sender, events), (links, closed_peers)) = (mpsc::channel(), Default::default());
         coordinator.get_bookmark_relay().set_listener(move |event| sender.send(event).unwrap());
         let mut fixture = Self {
@@ -254,6 +260,18 @@ fn idle_replicas_that_confirm_nothing_are_found_silent() {
     assert_eq!(fixture.advance_time(400), []);
     let expected = BookmarkEvent::HoldersChanged { has_holders: Some(true), is_reachable: false };
     assert_eq!(fixture.advance_time(400), [expected]);
+}
+
+#[test]
+fn holders_remain_required_until_their_replacements_answer() {
+    for names in [[1, 2], [5, 6]] {
+        let mut fixture = Fixture::new();
+        (0..4).for_each(|index| _ = fixture.open_link(index, None));
+        fixture.coordinator.reconfigure(build_config(names, &["moved"])).unwrap();
+        let expected =
+            BookmarkEvent::HoldersChanged { has_holders: Some(true), is_reachable: false };
+        assert_eq!(fixture.advance_time(10), [expected]);
+    }
 }
 
 #[test]

@@ -49,9 +49,7 @@ impl BookmarkHolders {
     }
 
     pub(crate) fn set_status(&mut self, status: HolderStatus) {
-        // New addresses that have yet to answer may lead to the same replicas.
-        let has_holders = status.has_holders.or(self.status.has_holders);
-        self.status = HolderStatus { has_holders, ..status };
+        self.status = status;
         self.update_confirmation();
     }
 

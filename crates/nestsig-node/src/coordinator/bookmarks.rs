@@ -202,7 +202,22 @@ impl BookmarkRelay {
                 None => has_unknown_replica = true,
             }
         }
+        if !has_holders && has_unknown_replica && self.reported_holders.0 == Some(true) {
+            has_holders = self.may_have_moved_holder(replicas);
+        }
         ((has_holders || !has_unknown_replica).then_some(has_holders), false)
+    }
+
+    /// Returns whether an address that has never answered stands in for a removed one that kept bookmarks:
+    /// it belongs to the same child, or no configured address has answered.
+    fn may_have_moved_holder(&self, replicas: &ReplicaSet) -> bool {
+        let is_unknown = |peer: &PeerId| !self.keeps_bookmarks.contains_key(peer);
+        let mut holders = self.keeps_bookmarks.iter().filter(|(_, is_holder)| **is_holder);
+        holders.any(|(holder, _)| {
+            let mut unknown_peers = replicas.list_configured_peers().filter(is_unknown);
+            unknown_peers.any(|peer| replicas.share_child_name_or_key(*holder, peer))
+                || replicas.list_configured_peers().all(|peer| is_unknown(&peer))
+        })
     }
 
     fn measure_progress(&self, replicas: &ReplicaSet, trees: &Trees) -> CollectionProgress {
