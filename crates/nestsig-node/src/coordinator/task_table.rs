@@ -248,12 +248,14 @@ impl TaskTable {
     }
 
     /// Answers the calls whose deadlines have passed. A follower has no round, and names what `find_culprit`
-    /// makes of its leader's state. `list_waits` returns the unfinished rounds of each task.
+    /// makes of its leader's state. `list_waits` returns the unfinished rounds of each task. A session that is
+    /// left without a culprit names that of `find_default_culprit`.
     pub(super) fn expire_calls(
         &mut self,
         now: Instant,
         list_waits: impl Fn() -> Vec<(TaskId, RoundWait)>,
         find_culprit: impl Fn(&SessionRequest, LeaderState) -> Option<Culprit>,
+        find_default_culprit: impl Fn(&SessionRequest) -> Option<Culprit>,
     ) {
         self.deadlines.drop_unneeded(|id| self.entries.find_index(id).is_some());
         let (mut leader_waits, mut leader_suspects) = (None, None);
@@ -282,6 +284,11 @@ impl TaskTable {
                         find_culprit(entry.task.get_session_request()?, leader)
                     });
                 }
+                let culprit = culprit.or_else(|| {
+                    let entry =
+                        self.entries.get_mut(id).filter(|entry| entry.culprits.is_empty())?;
+                    find_default_culprit(entry.task.get_session_request()?)
+                });
                 let error = match culprit {
                     None => CallError::new(ErrorCode::OutcomeUnknown, message),
                     culprit => CallError::report_lateness(culprit),
