@@ -33,7 +33,7 @@ The first version let the replay of cancellations skip a withheld entry like a d
 
 **Cost** While no child that keeps bookmarks is reachable, a session answers `outcome_unknown` instead of `failed`, and releases, erasures and `expired` answer
 `outcome_unknown` too. Trees whose children all keep no bookmarks then stop as well. A peer withholds the records of a coordinator of 8f30687 since its own last bookmark,
-and those of the last 50 ms of one that has crashed. A status grows by 30 bytes. An answer with reachable children waits for the same events as before. No time was measured.
+and those of the last 50 ms of one that [has crashed](bug-peer-withholds-last-records-of-crashed-writer.md) together with the children. A status grows by 30 bytes. An answer with reachable children waits for the same events as before. No time was measured.
 
 **Tests** `file_never_replaces_silent_children`, `committed_write_waits_for_links_that_stall_briefly`,
 `peer_without_children_returns_only_what_precedes_a_position_that_a_child_holds`, the scenarios, and the three of `lost_children_withhold_covered_answers`.
