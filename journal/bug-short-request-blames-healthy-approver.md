@@ -10,6 +10,10 @@
 
 **Fix** If a request arrived with under 20 ms, the signer drops it when its approval expires, as it does any expired request. Parents already name no child that had less than that.
 
+The first fix covered only the signer's own timer. The real driver has one too, and reports it as a failed call, which a busy signer reads first. A model found that by reading,
+and a unit test confirmed it. `handle_approval` now ignores a failure at or after the approval's deadline, so the same step handles it as an expiry.
+Dropping every failure of a short request would have been shorter, but would hide an approver that fails at once.
+
 **Cost** An approver that is silent is not named by such a request. One that fails at once still is.
 
-**Tests** `approver_that_had_almost_no_time_is_not_reported_as_unavailable`.
+**Tests** `approver_that_had_almost_no_time_is_not_reported_as_unavailable` and `driver_timeout_of_a_short_request_is_not_reported_as_unavailable`.

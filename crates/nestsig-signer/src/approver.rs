@@ -104,8 +104,8 @@ impl Approver {
                 let (tree, channel) = (&request.enrollment.tree_name, request.selector.channel);
                 tracing::warn!(tree, channel, ?approval, ?reason, "the approver did not approve");
             }
-            signer.apply_update(Box::new(move |signer, _| {
-                signer.handle_approval(request.id, approval)
+            signer.apply_update(Box::new(move |signer, now| {
+                signer.handle_approval(now, request.id, approval)
             }));
             let mut state = approver.lock_state();
             state.call_counts[approval as usize] += 1;

@@ -114,7 +114,7 @@ fn approve_request(
     held_jobs: mpsc::Sender<Job<Signer>>,
 ) {
     handle.apply_update(Box::new(move |signer, now| {
-        signer.handle_approval(request.id, Approval::Approved);
+        signer.handle_approval(now, request.id, Approval::Approved);
         if !request.policy_data.is_empty() {
             let mut actions = Vec::new();
             signer.advance(now, &mut actions);

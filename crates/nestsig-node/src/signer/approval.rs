@@ -41,6 +41,12 @@ pub struct ApprovalId {
     pub salt: [u8; 32],
 }
 
+impl ApprovalId {
+    pub(super) fn is_expired(&self, now: Instant) -> bool {
+        self.deadline <= now
+    }
+}
+
 /// Asks the driver to consult the approver and call
 /// [`Signer::handle_approval`](super::Signer::handle_approval). Without that call the request
 /// fails.
@@ -257,7 +263,7 @@ impl PendingApprovals {
 
     pub(super) fn pop_expired(&mut self, now: Instant) -> Option<Subject> {
         loop {
-            let id = *self.approvals.keys().next().filter(|id| id.deadline <= now)?;
+            let id = *self.approvals.keys().next().filter(|id| id.is_expired(now))?;
             if let Some(subject) = self.finish_approval(id, false) {
                 return Some(subject);
             }

@@ -31,7 +31,11 @@ fn create_reserved_request(network: &mut Network) -> SignRequest {
 }
 
 fn answer_latest_call(network: &mut Network, approval: Approval) {
-    network.signer.handle_approval(network.approval_requests.last().unwrap().id, approval);
+    network.signer.handle_approval(
+        network.now,
+        network.approval_requests.last().unwrap().id,
+        approval,
+    );
     network.run_until_idle();
 }
 
@@ -120,7 +124,11 @@ fn request_without_a_check_asks_the_approver_until_its_deadline() {
     let request_id = network.send_sign_request(request);
     answer_latest_call(&mut network, Approval::Unavailable);
     network.advance_clock(REQUEST_TIMEOUT * 4 / 5);
-    network.signer.handle_approval(network.approval_requests[1].id, Approval::Approved);
+    network.signer.handle_approval(
+        network.now,
+        network.approval_requests[1].id,
+        Approval::Approved,
+    );
     network.run_until_idle();
     assert_eq!((network.get_reply(request_id), network.approval_requests.len()), (None, 4));
     answer_latest_call(&mut network, Approval::Approved);
@@ -362,7 +370,7 @@ fn pending_takeover_check_passes_after_the_first_request_has_used_the_nonce() {
     network.send_sign_request(request.clone());
     assert_eq!(network.get_reply(check_id), None);
     for id in Vec::from_iter(network.approval_requests.iter().map(|call| call.id)) {
-        network.signer.handle_approval(id, Approval::Approved);
+        network.signer.handle_approval(network.now, id, Approval::Approved);
     }
     network.run_until_idle();
     assert_eq!(network.get_reply(check_id), Some(LIVE));

@@ -31,7 +31,7 @@ fn start_with_pending_approvals<const N: usize>() -> (Network, [u64; N]) {
 }
 
 fn answer_approval(network: &mut Network, index: usize, approval: Approval) {
-    network.signer.handle_approval(network.approval_requests[index].id, approval);
+    network.signer.handle_approval(network.now, network.approval_requests[index].id, approval);
     network.run_until_idle();
 }
 
@@ -46,6 +46,26 @@ fn approver_that_had_almost_no_time_is_not_reported_as_unavailable() {
         let request_id = network.send_sign_request(request);
         network.advance_clock(Duration::from_millis(16));
         assert_eq!(network.get_reply(request_id), expected, "{timeout_ms} ms");
+    }
+}
+
+/// A driver delivers its own timeout as a failed call, and may do so before the signer's timer runs.
+#[test]
+fn driver_timeout_of_a_short_request_is_not_reported_as_unavailable() {
+    for (timeout_ms, is_timed_out, expected) in
+        [(19, true, None), (20, true, Some(UNAVAILABLE)), (19, false, Some(UNAVAILABLE))]
+    {
+        let mut network = Network::start();
+        set_policy(&mut network, APPROVER);
+        let nonce = network.commit_nonce(false);
+        let mut request = network.create_sign_request(nonce, TREE_KEY);
+        request.header.timeout = Duration::from_millis(timeout_ms);
+        let request_id = network.send_sign_request(request);
+        if is_timed_out {
+            network.now += network.approval_requests[0].timeout;
+        }
+        answer_approval(&mut network, 0, Approval::Unavailable);
+        assert_eq!(network.get_reply(request_id), expected, "{timeout_ms} ms, {is_timed_out}");
     }
 }
 
@@ -287,7 +307,7 @@ fn replayed_approval_applies_only_to_an_equal_request_in_the_same_incarnation() 
         network.now = now;
         let request_id = network.send_sign_request(request);
         let id = *approved_id.get_or_insert(network.approval_requests[0].id);
-        network.signer.handle_approval(id, Approval::Approved);
+        network.signer.handle_approval(network.now, id, Approval::Approved);
         network.run_until_idle();
         network.get_reply(request_id).is_some()
     });
