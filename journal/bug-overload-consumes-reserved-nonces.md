@@ -15,6 +15,4 @@ design](bug-closed-group-link-consumes-reservations.md).
 
 **Tests** The scenario, and `attempt_outlives_its_call`.
 
-The scenario's load has almost no goodput: one debug build on a busy core signed 49 of about 48,000 calls. By reading, no window limits the checks, so they expire in the
-children's queues, and each expiry costs sealed reports. A window was not built, since a check may wait for an approver for seconds, and a session needs its own check to
-name a dead leaf. If the load signs nothing, the scenario continues at lower rates.
+The scenario's load has [almost no goodput](bug-unlimited-checks-collapse-goodput.md). If it signs nothing, the scenario continues at lower rates.

@@ -27,13 +27,20 @@ pub struct Capacity {
     /// The CPU time for each partial signature or failure that it sends, or at a coordinator for
     /// each attempt.
     pub signing_cost: Duration,
+    /// The CPU time for each check or query that it answers. Only its jobs wait for that time.
+    pub check_cost: Duration,
 }
 
 impl Capacity {
     /// Returns the capacity at which `core_count` cores serve `rate_per_s` attempts per second.
     pub fn from_rate(rate_per_s: u32, core_count: u32) -> Self {
         let cost = Duration::from_secs(core_count.into()) / rate_per_s;
-        Self { core_count, nonce_cost: cost / 2, signing_cost: cost / 2 }
+        Self {
+            core_count,
+            nonce_cost: cost / 2,
+            signing_cost: cost / 2,
+            check_cost: Duration::ZERO,
+        }
     }
 }
 
@@ -125,6 +132,7 @@ impl Simulation {
             for record in decode_frame(frame.clone()).flatten() {
                 match record {
                     ChildRecord::Nonce { .. } => cost += capacity.nonce_cost,
+                    ChildRecord::NonceState { .. } => cost += capacity.check_cost,
                     ChildRecord::Failure { .. } => cost += capacity.signing_cost,
                     _ => {}
                 }

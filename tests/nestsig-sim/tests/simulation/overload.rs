@@ -6,6 +6,7 @@ use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
 use nestsig_node::signer::Policy;
 use nestsig_sim::{COORDINATOR, CallEntry, Capacity, ClusterSpec, Fault, Simulation, StoreFault};
 
+use crate::reservations::{CHANNEL, create_reservation_call};
 use crate::support::*;
 
 const CAPACITY_PER_S: u32 = 300;
@@ -156,6 +157,44 @@ fn overload_with_reserved_nonces_loses_none() {
         }
         assert_eq!(calls.len(), 0);
     }
+}
+
+/// Submits sessions with reserved nonces for 6 s. `ops-1` takes 4 ms per check and 20 ms per signature,
+/// so it can serve 41 per second.
+fn run_reserved_load(rate_per_s: u32) -> Vec<CallEntry> {
+    let mut spec = create_spec();
+    spec.limits.max_reserved_nonces = 65_536;
+    let simulation = &mut start_simulation(spec);
+    let mut nonce_ids = Vec::new();
+    let reservations = simulation.run_load(500, Duration::from_secs(8), |simulation| {
+        let nonce_id = format!("n{}", nonce_ids.len());
+        simulation.submit_call(create_reservation_call(&nonce_id), DEFAULT_TIMEOUT);
+        nonce_ids.push(nonce_id);
+    });
+    simulation.check_success(reservations);
+    let capacity = Capacity { check_cost: Duration::from_millis(4), ..Capacity::from_rate(25, 1) };
+    simulation.set_capacity("ops-1", capacity);
+    let calls = simulation.run_load(rate_per_s, Duration::from_secs(6), |simulation| {
+        let nonce_id = nonce_ids.pop().expect("a reservation is left");
+        let call = simulation.create_counterparty_call("custody", CHANNEL, Some(&nonce_id));
+        simulation.submit_call(Call::Sign(call), DEFAULT_TIMEOUT);
+    });
+    simulation.wait_for_calls(calls)
+}
+
+#[test]
+fn reserved_load_below_the_capacity_is_signed() {
+    assert_answers(&run_reserved_load(30), &["ok"], ());
+}
+
+/// See `journal/bug-unlimited-checks-collapse-goodput.md`.
+#[test]
+#[should_panic(expected = "expected a goodput of at least 20/s")]
+fn overload_with_reserved_nonces_keeps_half_of_the_throughput() {
+    let entries = run_reserved_load(500);
+    assert_none_failed(&entries, 0);
+    let (rate_per_s, answers) = (measure_goodput(&entries), count_answers(&entries));
+    assert!(rate_per_s >= 20, "expected a goodput of at least 20/s, got {rate_per_s}: {answers:?}");
 }
 
 /// Submits sessions with reserved nonces for 10 s, while the store and `desk` are `round_trip_ms` away.
