@@ -3,8 +3,8 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, ErrorCode, MIN_TIMEOUT, ReservationState};
-use nestsig_node::coordinator::records::ConsumptionRecord;
+use nestsig_node::coordinator::call::{Call, ErrorCode, MIN_TIMEOUT, ReservationState, SignCall};
+use nestsig_node::coordinator::records::{ConsumptionRecord, SessionRecord};
 use nestsig_node::signer::Policy;
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation, StoreFault, WITNESS};
 
@@ -469,4 +469,38 @@ fn stalled_claim_leaves_a_slow_tree_the_timeout_of_its_call() {
         let result = simulation.execute_call(call);
         assert!(result.is_ok(), "after an outage of {outage_s} s: {result:?}");
     }
+}
+
+#[test]
+fn session_signs_on_a_store_that_delays_every_claim() {
+    // On a shared store, a claim takes two operations and its decision one.
+    for (coordinator_count, latency_ms, is_first_claim_sent) in
+        [(2, 1500, true), (2, 5000, false), (1, 5000, false), (1, 15_000, false)]
+    {
+        let simulation = &mut start_simulation(create_distant_spec(coordinator_count));
+        let call = create_reserved_session(simulation, "n");
+        let Call::Sign(SignCall { session_id, .. }) = &call else { panic!("expected a session") };
+        run_until_checked(simulation, &call);
+        let latency = Duration::from_millis(latency_ms);
+        simulation.set_store_latency(latency);
+        simulation.run_for(16 * latency);
+        assert!(simulation.has_record::<SessionRecord>(session_id), "{latency:?}");
+        assert_eq!(simulation.has_record::<ConsumptionRecord>("1/n"), !is_first_claim_sent);
+        simulation.set_store_latency(Duration::ZERO);
+        simulation.execute_call(call).unwrap();
+    }
+}
+
+#[test]
+fn check_is_repeated_after_a_stalled_decision() {
+    let simulation = &mut start_simulation(create_distant_spec(2));
+    let call = create_reserved_session(simulation, "n");
+    run_until_checked(simulation, &call);
+    simulation.set_store_fault(Some(StoreFault::Outage));
+    simulation.run_for(LONG_FAULT_DURATION);
+    simulation.inject_fault("team-1", 0, Fault::Freeze);
+    simulation.set_store_fault(None);
+    simulation.run_for(LONG_FAULT_DURATION);
+    simulation.clear_faults("team-1", 0);
+    simulation.execute_call(call).unwrap();
 }

@@ -181,3 +181,23 @@ fn takeover_of_a_released_nonce_signs_if_its_holders_can() {
         simulation.check_quiescence();
     }
 }
+
+#[test]
+fn every_repeat_names_a_dead_holder_during_a_takeover() {
+    for (name, fault) in
+        [("compliance", Fault::Crash), ("compliance", Fault::Pause), ("desk", Fault::Pause)]
+    {
+        for interval_ms in [0, 50, 200, 700, 1500] {
+            let simulation = &mut start_cluster(2);
+            let call = create_abandoned_session(simulation, true);
+            simulation.inject_fault(name, 0, fault);
+            let paths = Vec::from_iter((0..12).map(|_| {
+                simulation.run_for(Duration::from_millis(interval_ms));
+                let error = execute_on_replica(simulation, 1, &call).unwrap_err();
+                error.culprits.first().map(|culprit| culprit.path.join("/"))
+            }));
+            let is_named = paths.iter().all(|path| path.as_deref() == Some(name));
+            assert!(is_named, "{fault:?} of {name}, {interval_ms} ms between repeats: {paths:?}");
+        }
+    }
+}
