@@ -1,5 +1,6 @@
 //! Selects, among a call's failed rounds, the one that explains the call's failure.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::blame::Evidence;
@@ -9,8 +10,8 @@ use crate::report::is_blank_report;
 #[derive(Default)]
 pub(super) struct FailedRounds {
     evidence: Option<Box<Evidence>>,
-    /// The time that each child's failed rounds, and the waits after them, have cost.
-    lost_times: Vec<(ChildId, Duration)>,
+    /// The period of each failed round and of the wait after it, by their starts. Hedges overlap.
+    lost_periods: Vec<(ChildId, Range<Instant>)>,
     /// The child of the latest failed round that names one, and that round's end.
     latest: Option<(ChildId, Instant)>,
 }
@@ -22,18 +23,15 @@ impl FailedRounds {
         if let Some(child_id) = evidence.child_id {
             let period = &evidence.period;
             if let Some((previous_id, failed_at)) = self.latest.replace((child_id, period.end)) {
-                self.add_lost_time(previous_id, period.start.saturating_duration_since(failed_at));
+                self.insert_period(previous_id, failed_at..period.start.max(failed_at));
             }
-            self.add_lost_time(child_id, period.end - period.start);
+            self.insert_period(child_id, period.clone());
         }
         let rank_round = |Evidence { fault, child_id, period, .. }: &Evidence| {
             (
                 !fault.is_retryable,
                 child_id.is_some() && !fault.report.as_ref().is_some_and(is_blank_report),
-                self.lost_times
-                    .iter()
-                    .find(|(id, _)| Some(*id) == *child_id)
-                    .map(|(_, time)| *time),
+                child_id.map(|child_id| self.sum_lost_time(child_id)),
                 period.end - period.start,
             )
         };
@@ -52,10 +50,19 @@ impl FailedRounds {
         self.evidence.take()
     }
 
-    fn add_lost_time(&mut self, child_id: ChildId, time: Duration) {
-        match self.lost_times.iter_mut().find(|(id, _)| *id == child_id) {
-            Some((_, total)) => *total += time,
-            None => self.lost_times.push((child_id, time)),
+    fn insert_period(&mut self, child_id: ChildId, period: Range<Instant>) {
+        let index = self.lost_periods.partition_point(|(_, other)| other.start <= period.start);
+        self.lost_periods.insert(index, (child_id, period));
+    }
+
+    /// Returns the length of the union of the periods of `child_id`.
+    fn sum_lost_time(&self, child_id: ChildId) -> Duration {
+        let (mut total, mut counted_until) = (Duration::ZERO, None);
+        for (_, period) in self.lost_periods.iter().filter(|(id, _)| *id == child_id) {
+            let start = period.start.max(counted_until.unwrap_or(period.start));
+            total += period.end.saturating_duration_since(start);
+            counted_until = counted_until.max(Some(period.end));
         }
+        total
     }
 }
