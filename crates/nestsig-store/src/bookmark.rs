@@ -192,7 +192,7 @@ impl CollectedBookmarks {
             positions.insert(bookmark.position);
         }
         // A forged time would void future bookmarks.
-        for bookmark in self.open_bookmarks(&Keyring::Known(Vec::new())).chain(own) {
+        for bookmark in self.open_bookmarks(&Keyring::Known(vec![self.key.clone()])).chain(own) {
             positions.insert_time(bookmark.get_time());
         }
         positions
