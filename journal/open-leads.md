@@ -20,7 +20,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Bookmarks | A replica whose link opens over 1 s after a coordinator's start is not awaited for its exchange. A coordinator that has reached only devices without bookmarks relies on its file. |
 | Bookmarks | A coordinator that keeps running on the original, against the manual, may not notice `store recover` on a copy with a new audit key. A bookmark may be void after a recovery if its clock is behind and its logical time has restarted. |
 | Bookmarks | With no child up, withheld keys leave a batch one round trip at a time, so 1,000 expired IDs can fail a readable one. A member of `8f30687` may report no uncovered key. |
-| Backups | With a damaged table file, a manifest that has lost only a flush may go unnoticed, and so may another store's table file of the same name. |
+| Backups | If a damaged table file holds the write counter, a manifest that has lost only a flush may go unnoticed. Beside any damaged one, so may another store's table file of the same name. |
 | PostgreSQL | Each restart of a coordinator during a standby's outage left about 7 backends waiting. Two entries of the cancellation log once outlived the horizon. |
 | Reservations | After kills of all coordinators under load, 1 to 24 reserved nonces per node stayed without a reservation, although all signers were reachable. Some calls then named no culprit. |
 | Reservations | The gauge of reserved nonces omits kept replies, so a cordoned holder may restart before a takeover. A query may answer `not_found` for an old reservation that it has just found lost. |

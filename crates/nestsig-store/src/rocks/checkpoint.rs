@@ -251,7 +251,7 @@ fn open_and_sync(
     let is_verified = result.is_ok();
     let database = ViewDatabase::from_open_result(result, directory, options.clone())?;
     if !is_verified {
-        check_unverified_open(&database.get_instance().rocksdb, directory, watermark)?;
+        check_unverified_open(&database, directory, watermark)?;
     }
     // The owner may have left log records in the page cache only.
     (list_logs(directory).and_then(|paths| paths.iter().try_for_each(|path| sync_path(path))))

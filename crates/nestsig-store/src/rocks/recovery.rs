@@ -22,6 +22,7 @@ use super::OpenError;
 use super::directory::{LOG_COPY_PREFIX, list_numbered_files};
 use super::log_format::{iterate_fragments, iterate_intact_fragments};
 use super::options::DatabaseOptions;
+use super::view_database::ViewDatabase;
 use super::watermark::{StoredWatermark, parse_commit_number, read_commit_number};
 use super::write_counter::WriteCounter;
 
@@ -81,14 +82,26 @@ fn find_synced_commit(directory: &Path, watermark: StoredWatermark) -> io::Resul
     Ok(watermark.synced_commit.max(find_last_logged_commit(directory)?.saturating_sub(1)))
 }
 
-/// Fails if `rocksdb`, which was opened despite a damaged table file, lacks writes for another reason.
-/// Such a gap could hide an erasure. It reads no table file.
+/// Fails if `database`, which was opened despite a damaged table file, lacks writes for another reason.
+/// Such a gap could hide an erasure. If the damage has the counters, only the files' own structure shows one.
 pub(super) fn check_unverified_open(
-    rocksdb: &DB,
+    database: &ViewDatabase,
     directory: &Path,
     watermark: StoredWatermark,
 ) -> Result<(), OpenError> {
-    check_logs(directory, watermark)?;
+    let synced_commit = find_synced_commit(directory, watermark)
+        .map_err(|error| OpenError::from_io(directory, error))?;
+    check_logs(directory, synced_commit)?;
+    if let Ok(recovered_commit) = database.run_read(|rocksdb| Ok(read_commit_number(rocksdb)?))
+        && recovered_commit < synced_commit
+    {
+        let directory = directory.into();
+        return Err(OpenError::CorruptLog { directory, recovered_commit, synced_commit });
+    }
+    if let Ok(values) = database.run_read(|rocksdb| Ok(WriteCounter::read_values(rocksdb)?)) {
+        return WriteCounter::from_values(values, directory).map(drop);
+    }
+    let rocksdb = &database.get_instance().rocksdb;
     let listed_files =
         rocksdb.live_files().map_err(|error| OpenError::from_rocksdb(directory, error))?;
     let listed: HashSet<_> =
@@ -110,9 +123,8 @@ pub(super) fn check_unverified_open(
 
 /// Fails if the log has an invalid record before the end of its synced commits, which a replay without
 /// RocksDB's `paranoid_checks` skips.
-fn check_logs(directory: &Path, watermark: StoredWatermark) -> Result<(), OpenError> {
+fn check_logs(directory: &Path, synced_commit: u64) -> Result<(), OpenError> {
     let convert_io_error = |error| OpenError::from_io(directory, error);
-    let synced_commit = find_synced_commit(directory, watermark).map_err(convert_io_error)?;
     let mut recovered_commit = 0;
     for path in list_logs(directory).map_err(convert_io_error)? {
         for fragment in iterate_fragments(&fs::read(path).map_err(convert_io_error)?) {

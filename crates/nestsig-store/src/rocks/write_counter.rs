@@ -21,9 +21,20 @@ pub(super) struct WriteCounter(Mutex<u64>);
 impl WriteCounter {
     /// Fails if the recovered database `rocksdb` lacks a write that precedes one that it holds.
     pub(super) fn read_from_database(rocksdb: &DB, directory: &Path) -> Result<Self, OpenError> {
-        let convert_error = |error| OpenError::from_rocksdb(directory, error);
-        let last_number = read_integer(rocksdb, NUMBER_KEY).map_err(convert_error)?;
-        let count = read_integer(rocksdb, COUNT_KEY).map_err(convert_error)?;
+        let values = Self::read_values(rocksdb)
+            .map_err(|error| OpenError::from_rocksdb(directory, error))?;
+        Self::from_values(values, directory)
+    }
+
+    /// Returns the number of the last write, and the count of the writes that `rocksdb` holds.
+    pub(super) fn read_values(rocksdb: &DB) -> Result<[u64; 2], rocksdb::Error> {
+        Ok([read_integer(rocksdb, NUMBER_KEY)?, read_integer(rocksdb, COUNT_KEY)?])
+    }
+
+    pub(super) fn from_values(
+        [last_number, count]: [u64; 2],
+        directory: &Path,
+    ) -> Result<Self, OpenError> {
         if count < last_number {
             let reason = format!(
                 "its manifest or write-ahead log has a gap: it holds {count} of {last_number} writes"
