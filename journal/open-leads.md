@@ -4,27 +4,29 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 
 | Area | Lead |
 |---|---|
-| Reservations | Two machines that resume from one memory snapshot share an installation ID. Devices that announce checks without tags are untested. |
-| Reservations | During upgrades from `8f30687`, testers' checkers flagged lost completions and culprits that end at an ancestor. Those that were traced came from old coordinators. |
-| Overload | At 300 sessions/s with reserved nonces, over a link of 200 ms, with paused coordinators and too few cores, 6 to 78% had no final answer after five calls. Later repeats signed all. |
+| Access | Block-level copies of one disk with equal MAC addresses freeze each other. A replica that restarts 256 times with new identities may evict a frozen sibling's register. An edit during a signer's start may be recorded but not applied. |
+| Backups | If a damaged table file holds the write counter, a manifest that has lost only a flush may go unnoticed. Beside any damaged one, so may another store's table file of the same name. |
 | Blame | Healthy children were named as `late`, unrecorded, after a coordinator's pause, during store faults and during the removal of an address. |
 | Blame | A build that only started sealing jobs before its flush had one session of 36 ms, against a limit of 15, in `no_session_fails_when_any_one_process_is_lost`. |
-| Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |
-| Checkers | The fault harness accepts `interrupted` after any stop of a coordinator, although nodes now keep their replies. |
-| Checkers | The simulator does not replay cancellations. While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
-| Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. CI skips the scenarios that need an earlier release. |
 | Blame | Behind a leaf at depth 3 that holds every request for 0.8 s, at 100 sessions/s, a simulated call named the top group as `late`. |
-| Overload | With 4,000 reserved sessions/s on one core for the whole tree, 308 to 1,373 of 48,000 to 72,000 calls were signed on idle cores, 62 on busy ones, and none in some debug builds. |
-| Reservations | The tags of an expired status that no peer repeats may block checkpoints until a restart. By reading they do, which costs only log space. |
-| Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |
 | Bookmarks | A replica whose link opens over 1 s after a coordinator's start is not awaited for its exchange. A coordinator that has reached only devices without bookmarks relies on its file. |
 | Bookmarks | A coordinator that keeps running on the original, against the manual, may not notice `store recover` on a copy with a new audit key. A bookmark may be void after a recovery if its clock is behind and its logical time has restarted. |
 | Bookmarks | With no child up, withheld keys leave a batch one round trip at a time, so 1,000 expired IDs can fail a readable one. A member of `8f30687` may report no uncovered key. |
-| Backups | If a damaged table file holds the write counter, a manifest that has lost only a flush may go unnoticed. Beside any damaged one, so may another store's table file of the same name. |
+| Bookmarks | If the children return only voided positions, a full embedded store may treat every record as covered. |
+| Checkers | The fault harness accepts `interrupted` after any stop of a coordinator, although nodes now keep their replies. |
+| Checkers | The simulator does not replay cancellations. While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
+| Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. CI skips the scenarios that need an earlier release. |
+| Clients | `nonce get` stays on a coordinator that answers `unknown`. `status` drops the view of a coordinator that needs over 1 s. A dead coordinator with an IP address ends the wait for the others' name lookups. |
+| Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |
+| Manual | "Add a replica" fails if it is repeated after its end. On PostgreSQL, the backup block exits before it saves the directories. `bench --channel-updates` keeps a nonce ID that has expired. |
+| Overload | At 300 sessions/s with reserved nonces, over a link of 200 ms, with paused coordinators and too few cores, 6 to 78% had no final answer after five calls. Later repeats signed all. |
+| Overload | With one signer of 50 sessions/s and 500 simulated reserved sessions/s, 4 of 24 ordinary sessions of another tree were late. `bench --reservations 2500` ended without a history on one busy core. |
 | PostgreSQL | Each restart of a coordinator during a standby's outage left about 7 backends waiting. Two entries of the cancellation log once outlived the horizon. |
+| Reservations | Two machines that resume from one memory snapshot share an installation ID. Devices that announce checks without tags are untested. |
+| Reservations | During upgrades from `8f30687`, testers' checkers flagged lost completions and culprits that end at an ancestor. Those that were traced came from old coordinators. |
+| Reservations | The tags of an expired status that no peer repeats may block checkpoints until a restart. By reading they do, which costs only log space. |
 | Reservations | After kills of all coordinators under load, 1 to 24 reserved nonces per node stayed without a reservation, although all signers were reachable. Some calls then named no culprit. |
 | Reservations | The gauge of reserved nonces omits kept replies, so a cordoned holder may restart before a takeover. A query may answer `not_found` for an old reservation that it has just found lost. |
 | Reservations | A coordinator that stops between its decision and its claim leaves a later refusal as `outcome_unknown` until the nonce is released. |
-| Access | Block-level copies of one disk with equal MAC addresses freeze each other. A replica that restarts 256 times with new identities may evict a frozen sibling's register. An edit during a signer's start may be recorded but not applied. |
-| Clients | `nonce get` stays on a coordinator that answers `unknown`. `status` drops the view of a coordinator that needs over 1 s. A dead coordinator with an IP address ends the wait for the others' name lookups. |
-| Manual | "Add a replica" fails if it is repeated after its end. On PostgreSQL, the backup block exits before it saves the directories. `bench --channel-updates` keeps a nonce ID that has expired. |
+| Reservations | At 1 s per write and 20 sessions/s, 25 of 200 were signed within 30 s, and 12 calls named a healthy signer as `late`. A peer waits once for each late claim of a stopped coordinator. The sweep of `8f30687` may delete the claims `N/ID`. |
+| Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |

@@ -1,4 +1,5 @@
-"""A coordinator is killed during a flush, and its store loses one older table file.
+"""A coordinator is killed during a flush, and its store loses its older table files, one of
+which holds the write counter.
 
 Expected (docs/storage.md, Corrupt blocks): a backup of a store with a missing table file writes
 `OUTPUT.partial`. With `--control`, no flush is in progress at the kill.
@@ -6,7 +7,7 @@ Expected (docs/storage.md, Corrupt blocks): a backup of a store with a missing t
 
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, require
+from support.assertions import IS_CONTROL, check_promise, known_issue, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_command, run_setup_command
 from support.concurrency import wait_until
@@ -14,6 +15,7 @@ from support.config import get_config_path, get_store_directory
 from support.disk_faults import FaultyDisk
 
 
+@known_issue
 def test_unfinished_flush_blocks_partial_backup():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
@@ -35,6 +37,7 @@ def test_unfinished_flush_blocks_partial_backup():
             interrupted_backup.wait()
         disk.stop_process()
 
-        max(table_paths).unlink()
+        for path in table_paths:
+            path.unlink()
         _, output = run_command(*backup, root / "output")
         check_promise((root / "output.partial").exists(), f"the backup wrote no file: {output}")
