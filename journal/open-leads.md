@@ -6,6 +6,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 |---|---|
 | Access | Block-level copies of one disk with equal MAC addresses freeze each other. A replica that restarts 256 times with new identities may evict a frozen sibling's register. An edit during a signer's start may be recorded but not applied. |
 | Backups | If a damaged table file holds the write counter, a manifest that has lost only a flush may go unnoticed. Beside any damaged one, so may another store's table file of the same name. |
+| Blame | After a replica is removed during an attempt, calls named the ancestor of a slow leaf below it, in 4 of 4 runs. A wait for a pool or window counts against the child that failed last. |
 | Blame | Healthy children were named as `late`, unrecorded, after a coordinator's pause, during store faults and during the removal of an address. |
 | Blame | A build that only started sealing jobs before its flush had one session of 36 ms, against a limit of 15, in `no_session_fails_when_any_one_process_is_lost`. |
 | Blame | Behind a leaf at depth 3 that holds every request for 0.8 s, at 100 sessions/s, a simulated call named the top group as `late`. |
@@ -16,6 +17,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Checkers | The fault harness accepts `interrupted` after any stop of a coordinator, although nodes now keep their replies. |
 | Checkers | The simulator does not replay cancellations. While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
 | Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. CI skips the scenarios that need an earlier release. |
+| Links | The entries and cancellation queues of removed replicas are never freed. |
 | Clients | `nonce get` stays on a coordinator that answers `unknown`. `status` drops the view of a coordinator that needs over 1 s. A dead coordinator with an IP address ends the wait for the others' name lookups. |
 | Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |
 | Manual | "Add a replica" fails if it is repeated after its end. On PostgreSQL, the backup block exits before it saves the directories. `bench --channel-updates` keeps a nonce ID that has expired. |
