@@ -80,3 +80,23 @@ A held rate needs a p99 within 100 ms. At 4,000 sessions/s, channel updates now 
 | Replicated, channel updates | 104 (77 to 123) | 539 (514 to 542) | 6.00; 6.97 |
 | PostgreSQL | 25.9 (25.9 to 27.3) | 31.7 (30.3 to 31.9) | 3.13; 3.23 |
 | PostgreSQL, channel updates | 66 (64 to 67) | 139 (138 to 154) | 4.33; 5.09 |
+
+## With stored decisions
+
+`18be45ba` writes a decision before each claim if it has peers, and starts no tail probe behind a queue. It ran against `8f30687` in the same way, also with
+held requests. No run missed a session, and the slowest took 940 ms. Steal time was at most 5%, except for 11% in one run of `8f30687`.
+
+| Load | p99 before, ms | p99 after, ms | CPU per session before and after, ms |
+|---|---|---|---|
+| Embedded | 22.2 (20.3 to 23.4) | 24.9 (23.6 to 26.9) | 3.07; 3.22 |
+| Embedded, held requests | 62 (57 to 74) | 124 (97 to 143) | 4.09; 4.25 |
+| Embedded, channel updates | 65 (57 to 70) | 108 (93 to 109) | 4.01; 4.64 |
+| Replicated | 28.4 (25.9 to 29.3) | 34.6 (34.1 to 36.3) | 3.76; 4.14 |
+| Replicated, held requests | 73 (70 to 103) | 82 (81 to 100) | 4.68; 5.33 |
+| Replicated, channel updates | 88 (82 to 164) | 637 (558 to 886) | 5.84; 6.87 |
+| PostgreSQL | 26.2 (25.9 to 28.3) | 30.9 (30.8 to 34.3) | 3.09; 3.37 |
+| PostgreSQL, held requests | 72 (70 to 74) | 76 (73 to 86) | 4.11; 4.40 |
+| PostgreSQL, channel updates | 63 (60 to 69) | 166 (148 to 196) | 4.25; 5.00 |
+
+Held requests were not timed on the commits in between, so the cause of the embedded store's higher p99 is unknown. Replicated channel updates leave little room on this machine:
+with 8% steal time, `29223806` had a session of 1,015 ms. Held rates were not measured again.
