@@ -18,6 +18,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Checkers | The simulator does not replay cancellations. While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
 | Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. CI skips the scenarios that need an earlier release. |
 | Links | The entries and cancellation queues of removed replicas are never freed. |
+| Checkers | The fault harness's per-minute figures count no session of `--channel-updates`. |
 | Clients | `nonce get` stays on a coordinator that answers `unknown`. `status` drops the view of a coordinator that needs over 1 s. A dead coordinator with an IP address ends the wait for the others' name lookups. |
 | Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |
 | Manual | "Add a replica" fails if it is repeated after its end. On PostgreSQL, the backup block exits before it saves the directories. `bench --channel-updates` keeps a nonce ID that has expired. |
