@@ -14,4 +14,7 @@ retries to a corrupt one after each missed heartbeat.
 
 **Cost.** None beyond that of a stopped sibling.
 
+**Open.** In some runs, also on idle cores, 1 of the 40 sessions answers `outcome_unknown` with `late`. The cause was not traced, and no fix was attempted.
+The scenario is therefore an intermittent expected failure, and still fails if over 4 sessions are not recorded.
+
 **Tests.** The scenario, and `corruption::corrupt_replica_is_recorded_while_its_sibling_is_paused` in the simulator.

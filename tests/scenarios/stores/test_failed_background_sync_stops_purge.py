@@ -39,6 +39,8 @@ def test_failed_background_sync_stops_purge():
         time.sleep(3)
         disk.set_faults()
         is_purged = wait_until(lambda: not list_files_with(signature), 30)
+        # The reopen deletes the files before the store is ready again.
+        wait_until(lambda: is_ready(coordinator), 15)
         state = (
             f"files with the erased signature: {list_files_with(signature)}; ready: "
             f"{is_ready(coordinator)}"
