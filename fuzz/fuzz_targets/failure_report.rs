@@ -9,8 +9,8 @@ use hpke::{Deserializable, OpModeS, Serializable};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
 use nestsig_config::Name;
-use nestsig_node::report::{AuditSecretKey, Reason, open_report};
-use nestsig_node::wire::{AttemptId, REPORT_BYTES, REPORT_SLOT_BYTES};
+use nestsig_wire::report::{AuditSecretKey, Reason, open_report};
+use nestsig_wire::{AttemptId, REPORT_BYTES, REPORT_SLOT_BYTES};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 

@@ -4,8 +4,8 @@
 
 use bytes::{Bytes, BytesMut};
 use libfuzzer_sys::fuzz_target;
-use nestsig_node::wire::{ChildRecord, ParentRecord, Record, decode_frame};
 use nestsig_node::witness::{WitnessReply, WitnessRequest};
+use nestsig_wire::{ChildRecord, ParentRecord, Record, decode_frame};
 
 fn check_round_trip<R: Record>(frame: &[u8]) {
     let mut encoded = BytesMut::new();

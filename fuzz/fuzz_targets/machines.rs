@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use nestsig_node::coordinator::call::{Call, MIN_TIMEOUT};
+use nestsig_records::call::{Call, MIN_TIMEOUT};
 use nestsig_sim::{
     COORDINATOR, ClusterSpec, Fault, FrameEdit, Options, Simulation, Timing, WITNESS,
 };

@@ -4,8 +4,8 @@
 
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
-use nestsig_node::coordinator::decision::DecisionRecord;
-use nestsig_node::coordinator::records::{
+use nestsig_records::decision::DecisionRecord;
+use nestsig_records::records::{
     CompletionRecord, ConsumptionRecord, ReservationRecord, SessionRecord, StoredRecord,
     decode_record, encode_record,
 };

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nestsig_node::wire::{AttemptId, MAX_MESSAGE_BYTES};
 use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::{Culprit, Error, ErrorCode};
 use nestsig_tls::{Identity, PublicKeyPin};
+use nestsig_wire::{AttemptId, MAX_MESSAGE_BYTES};
 use serde::{Serialize, Serializer};
 use tokio::time::Instant;
 

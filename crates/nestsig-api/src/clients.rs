@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use nestsig_config::{CallKind, ClientConfig};
-use nestsig_node::coordinator::call::Caller;
 use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::reply::Response;
 use nestsig_proto::v1::{Error, ErrorCode};
+use nestsig_records::call::Caller;
 use nestsig_tls::Identity;
 
 use crate::queries::ClientQueries;

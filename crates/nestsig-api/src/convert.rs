@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nestsig_musig::{Counterparty, KeySelector, PartialSignature, PublicKey, PublicNonce, Taproot};
-use nestsig_node::coordinator::call::{
-    Answer, Call, CallError, ChildStatus, Culprit, DEFAULT_TIMEOUT, ErrorCode, MIN_TIMEOUT,
-    ReservationState, SignCall, TreeStatus,
-};
 use nestsig_proto::limits::{DEFAULT_TIMEOUT_MS, MIN_TIMEOUT_MS};
 use nestsig_proto::v1;
 use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::reply::Response;
+use nestsig_records::call::{
+    Answer, Call, CallError, ChildStatus, Culprit, DEFAULT_TIMEOUT, ErrorCode, MIN_TIMEOUT,
+    ReservationState, SignCall, TreeStatus,
+};
 
 const _: () = assert!(DEFAULT_TIMEOUT.as_millis() == DEFAULT_TIMEOUT_MS as u128);
 const _: () = assert!(MIN_TIMEOUT.as_millis() == MIN_TIMEOUT_MS as u128);

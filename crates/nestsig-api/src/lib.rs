@@ -1,7 +1,7 @@
 //! The coordinator's gRPC and HTTP/JSON servers.
 //!
 //! Both transports decode into the protobuf request types. From there they share one path:
-//! authorization, admission, conversion into a [`nestsig_node::coordinator::call::Call`], and the sink.
+//! authorization, admission, conversion into a [`nestsig_records::call::Call`], and the sink.
 
 mod audit;
 mod clients;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use nestsig_node::metrics::{Histogram, Metric};
 use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::{Error, ErrorCode};
+use nestsig_wire::metrics::{Histogram, Metric};
 use parking_lot::Mutex;
 
 /// Includes 2 s, the default timeout and the objective of the alert rules.

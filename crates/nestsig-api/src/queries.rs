@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_node::coordinator::call::DEFAULT_TIMEOUT;
 use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::reply::Response;
 use nestsig_proto::v1::{Error, ErrorCode, GetNonceEpochRequest};
+use nestsig_records::call::DEFAULT_TIMEOUT;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

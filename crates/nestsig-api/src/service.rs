@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestsig_config::ClientConfig;
-use nestsig_node::coordinator::call::{Call, Request as CoordinatorRequest};
-use nestsig_node::wire::AttemptId;
 use nestsig_proto::limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS};
 use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::reply::Response;
 use nestsig_proto::v1::{Error, ErrorCode, GetNonceEpochRequest};
+use nestsig_records::call::{Call, Request as CoordinatorRequest};
 use nestsig_tls::Identity;
+use nestsig_wire::AttemptId;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -88,7 +88,7 @@ impl Api {
     }
 
     /// Appends the sessions' durations, and the errors by client and by culprit.
-    pub fn collect_metrics(&self, metrics: &mut Vec<nestsig_node::metrics::Metric>) {
+    pub fn collect_metrics(&self, metrics: &mut Vec<nestsig_wire::metrics::Metric>) {
         self.0.metrics.collect_metrics(metrics);
     }
 

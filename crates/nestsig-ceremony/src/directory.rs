@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use nestsig_config::{HexBytes, KeyFile, KeyProtection, SecretBytes, files};
 use nestsig_musig::SecretKey;
-use nestsig_node::report::AuditSecretKey;
+use nestsig_wire::report::AuditSecretKey;
 use zeroize::Zeroizing;
 
 /// The files in a [`NodeDirectory`].

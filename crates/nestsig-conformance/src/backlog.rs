@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use nestsig_node::synthetic_tree::SyntheticTree;
-use nestsig_node::wire::{AttemptId, ChildRecord, ParentRecord};
+use nestsig_wire::{AttemptId, ChildRecord, ParentRecord};
 use tokio::time::timeout;
 
 use crate::checks::TREE_KEY;

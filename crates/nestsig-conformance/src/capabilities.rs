@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use nestsig_musig::PublicKey;
-use nestsig_node::report::{Reason, open_report};
 use nestsig_node::synthetic_tree::SyntheticTree;
-use nestsig_node::wire::reservation_id::has_replica_tag;
-use nestsig_node::wire::{
+use nestsig_wire::report::{Reason, open_report};
+use nestsig_wire::reservation_id::has_replica_tag;
+use nestsig_wire::{
     Bookmark, Capabilities, ChildRecord, MAX_BOOKMARKS, NonceState, ParentRecord, SignRequest,
 };
 

@@ -6,10 +6,10 @@ use std::iter::zip;
 use anyhow::{Context, Result, ensure};
 use futures::future::LocalBoxFuture;
 use nestsig_musig::{KeySelector, MAX_CHANNEL, Taproot};
-use nestsig_node::report::{Reason, has_indistinguishable_slots};
 use nestsig_node::synthetic_tree::SyntheticTree;
-use nestsig_node::wire::reservation_id::{create_reservation_attempt, get_attempt_family};
-use nestsig_node::wire::{
+use nestsig_wire::report::{Reason, has_indistinguishable_slots};
+use nestsig_wire::reservation_id::{create_reservation_attempt, get_attempt_family};
+use nestsig_wire::{
     ChildRecord, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceState, ParentRecord, RequestHeader,
 };
 

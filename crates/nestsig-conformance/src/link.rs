@@ -8,17 +8,17 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::channel::mpsc;
 use nestsig_musig::{Contribution, KeySelector, PublicNonce, verify_partial_signatures};
-use nestsig_node::report::{Reason, open_report};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticSession, SyntheticTree};
-use nestsig_node::wire::progress::{PROGRESS_QUERY_FLAG, encode_progress_query};
-use nestsig_node::wire::{
+use nestsig_proto::v1::Frame;
+use nestsig_proto::v1::link_client::LinkClient;
+use nestsig_tls::{create_channel, create_endpoint, remove_status_details};
+use nestsig_wire::progress::{PROGRESS_QUERY_FLAG, encode_progress_query};
+use nestsig_wire::report::{Reason, open_report};
+use nestsig_wire::{
     ANNOUNCEMENT_REQUEST_KEY, Announcement, Bookmark, ChildRecord, Failure, KeyBytes,
     MAX_BOOKMARKS, NonceId, NonceState, ParentRecord, RequestHeader, SignRequest, decode_frame,
     encode_frame,
 };
-use nestsig_proto::v1::Frame;
-use nestsig_proto::v1::link_client::LinkClient;
-use nestsig_tls::{create_channel, create_endpoint, remove_status_details};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Device;

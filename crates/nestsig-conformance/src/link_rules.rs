@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use nestsig_node::wire::{MAX_MESSAGE_BYTES, ParentRecord, encode_frame};
+use nestsig_wire::{MAX_MESSAGE_BYTES, ParentRecord, encode_frame};
 use tonic::{Code, Status};
 
 use crate::checks::prepare_with_new_nonce;

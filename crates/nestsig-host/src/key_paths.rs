@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use nestsig_config::{Enrollment, HexBytes, Name, read_enrollments};
 use nestsig_musig::{GroupKey, KeyPath, PublicKey};
 use nestsig_node::enrollment::{self, Enrollments};
-use nestsig_node::report::AuditPublicKey;
+use nestsig_wire::report::AuditPublicKey;
 
 use crate::settings::parse_key;
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use nestsig_config::HexBytes;
 use nestsig_node::parents::Bookmarks;
-use nestsig_node::wire::{BOOKMARK_PAYLOAD_BYTES, Bookmark};
+use nestsig_wire::{BOOKMARK_PAYLOAD_BYTES, Bookmark};
 use tokio::sync::watch;
 
 const FILE_EXTENSION: &str = "bookmarks";

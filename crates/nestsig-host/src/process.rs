@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use nestsig_config::{Arithmetic, NodeConfig};
-use nestsig_node::machine::Metric;
 use nestsig_runtime::logging::{create_unlimited_span, flush_log, write_last_line};
 use nestsig_runtime::process::{SignalRequest, Signals, build_runtime, initialize_process};
 use nestsig_runtime::{Dependency, Handle, Monitor, WorkerPool};
 use nestsig_tls::SnapshotGuard;
+use nestsig_wire::machine::Metric;
 use tokio::runtime::Builder;
 use tracing::Instrument;
 

@@ -10,9 +10,9 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use nestsig_config::{NodeConfig, RoleConfig, ValidSettings};
-use nestsig_node::machine::{Metric, StateMachine};
 use nestsig_runtime::{AccessPolicy, Dependency, Handle};
 use nestsig_tls::Credentials;
+use nestsig_wire::machine::{Metric, StateMachine};
 
 use crate::settings::load_credentials;
 

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use nestsig_musig::KeyPath;
+use nestsig_wire::KeyBytes;
+use nestsig_wire::report::AuditPublicKey;
 use rustc_hash::{FxHashMap, FxHashSet};
-
-use crate::report::AuditPublicKey;
-use crate::wire::KeyBytes;
 
 /// A node's membership in one tree.
 #[derive(Clone, Debug)]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 /// Holds the keys of at most the latest `CAPACITY` insertions.
-pub(crate) struct RecentSet<K, const CAPACITY: usize> {
+pub struct RecentSet<K, const CAPACITY: usize> {
     keys: BTreeSet<K>,
     insertion_order: VecDeque<K>,
 }
@@ -16,7 +16,7 @@ impl<K, const CAPACITY: usize> Default for RecentSet<K, CAPACITY> {
 
 impl<K: Copy + Ord, const CAPACITY: usize> RecentSet<K, CAPACITY> {
     /// Returns whether `key` is new.
-    pub(crate) fn insert(&mut self, key: K) -> bool {
+    pub fn insert(&mut self, key: K) -> bool {
         if self.contains(&key) {
             return false;
         }
@@ -32,7 +32,7 @@ impl<K: Copy + Ord, const CAPACITY: usize> RecentSet<K, CAPACITY> {
         self.keys.remove(key);
     }
 
-    pub(crate) fn contains(&self, key: &K) -> bool {
+    pub fn contains(&self, key: &K) -> bool {
         self.keys.contains(key)
     }
 }

@@ -8,11 +8,11 @@ use nestsig_musig::{
     PublicKey, PublicNonce, Result, SecretKey, SessionValues, TopInput, aggregate_contributions,
     begin_top_sessions, derive_keys,
 };
+use nestsig_signer_core::hash::hash_parts;
+use nestsig_wire::report::AuditSecretKey;
+use nestsig_wire::{KeyBytes, SigningContext};
 
 use crate::enrollment::Enrollment;
-use crate::hash::hash_parts;
-use crate::report::AuditSecretKey;
-use crate::wire::{KeyBytes, SigningContext};
 
 /// A tree in which the node under test and each of its ancestors have two invented siblings.
 ///

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 const BURST_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct TokenBucket {
+pub struct TokenBucket {
     full_at: Option<Instant>,
 }
 
 impl TokenBucket {
     /// Takes a token, unless the bucket is empty. It gains `rate` tokens per second.
-    pub(crate) fn take_token(&mut self, now: Instant, rate: NonZeroU32) -> bool {
+    pub fn take_token(&mut self, now: Instant, rate: NonZeroU32) -> bool {
         let full_at = self.full_at.map_or(now, |at| at.max(now)) + BURST_DURATION / rate.get();
         let has_token = full_at <= now + BURST_DURATION;
         if has_token {

@@ -7,12 +7,12 @@ use nestsig_musig::{Contribution, GroupKey, KeySelector, PublicNonce, SecretKey,
 use nestsig_node::ChildConfig;
 use nestsig_node::enrollment::{Enrollment, Enrollments};
 use nestsig_node::group::{Group, GroupConfig};
-use nestsig_node::machine::{Action, Event, LinkId, PeerId, StateMachine};
-use nestsig_node::outbox::MAX_DEFERRAL;
 use nestsig_node::parents::{MAX_LOSS_REPORT_RATE, ParentLimits};
-use nestsig_node::report::{create_blank_report, has_indistinguishable_slots, is_blank_report};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticTree};
-use nestsig_node::wire::{
+use nestsig_wire::machine::{Action, Event, LinkId, PeerId, StateMachine};
+use nestsig_wire::outbox::MAX_DEFERRAL;
+use nestsig_wire::report::{create_blank_report, has_indistinguishable_slots, is_blank_report};
+use nestsig_wire::{
     ChildRecord, Failure, NonceState, ParentRecord, RequestHeader, SignRequest, decode_frame,
     encode_frame,
 };

@@ -14,8 +14,9 @@ use nestsig_raft::{
     AdminClient, MemberId, MemberReport, Phase, ReplicatedStore, ReplicationConfig,
     initialize_store,
 };
+use nestsig_store::RecordStore;
 use nestsig_store::testing::{BenchmarkOptions, run_benchmark};
-use nestsig_store::{RecordStore, RocksConfig};
+use nestsig_store_rocksdb::RocksConfig;
 use nestsig_tls::testing::TestAuthority;
 use nestsig_tls::{CredentialFiles, Credentials};
 use nix::sys::resource::{UsageWho, getrusage};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nestsig_config::StoreConfig;
-use nestsig_store::RocksConfig;
+use nestsig_store_rocksdb::RocksConfig;
 use openraft::SnapshotPolicy;
 
 use crate::error::{ReplicationError, Result};

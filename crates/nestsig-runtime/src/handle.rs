@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use nestsig_node::machine::{Metric, StateMachine, Update};
 use nestsig_tls::Credentials;
+use nestsig_wire::machine::{Metric, StateMachine, Update};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::AccessPolicy;

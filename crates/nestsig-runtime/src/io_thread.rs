@@ -2,7 +2,7 @@
 
 use std::mem::ManuallyDrop;
 
-use nestsig_node::machine::StateMachine;
+use nestsig_wire::machine::StateMachine;
 use tokio::runtime;
 use tokio::sync::oneshot;
 

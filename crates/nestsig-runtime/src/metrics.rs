@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use nestsig_node::machine::Metric;
 use nestsig_tls::Credentials;
+use nestsig_wire::machine::Metric;
 use prometheus::TextEncoder;
 use prometheus::proto::{self, LabelPair, MetricFamily, MetricType};
 
@@ -69,7 +69,7 @@ fn convert_metric(metric: Metric) -> (MetricType, proto::Metric) {
 
 #[cfg(test)]
 mod tests {
-    use nestsig_node::metrics::Histogram;
+    use nestsig_wire::metrics::Histogram;
 
     use super::*;
 

@@ -13,7 +13,7 @@ use http::StatusCode;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use nestsig_node::machine::{Metric, StateMachine};
+use nestsig_wire::machine::{Metric, StateMachine};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 

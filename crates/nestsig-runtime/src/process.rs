@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::machine::Metric;
+use nestsig_wire::machine::Metric;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::SigSet;
 use nix::time::ClockId;

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures::future::join_all;
 use nestsig_config::{Address, Name, PolicyConfig};
 use nestsig_musig::Taproot;
-use nestsig_node::machine::Metric;
 use nestsig_node::signer::{Approval, ApprovalRequest, Signer};
 use nestsig_proto::v1::approver_client::ApproverClient;
 use nestsig_proto::v1::{self, ApproveRequest};
@@ -17,6 +16,7 @@ use nestsig_runtime::{Dependency, Handle};
 use nestsig_tls::{
     Credentials, FilteredChannel, Target, create_channel, create_endpoint, remove_status_details,
 };
+use nestsig_wire::machine::Metric;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;

@@ -199,7 +199,7 @@ impl CollectedBookmarks {
     }
 
     /// Fails if a coordinator with these bookmarks would refuse `store`.
-    pub(crate) async fn check_store(&self, store: &dyn RecordReader) -> Result<(), StoreError> {
+    pub async fn check_store(&self, store: &dyn RecordReader) -> Result<(), StoreError> {
         for bookmark in self.open_bookmarks(&Keyring::read_keys(store).await?) {
             check_bookmark(store, &self.key, bookmark).await?;
         }

@@ -13,7 +13,7 @@ use crate::{BookmarkKey, Consistency, HORIZON_KEY, Horizon, RecordStore, StoreEr
 
 /// The reads that a check needs. A running store and the view of a backup both provide them.
 #[async_trait]
-pub(crate) trait RecordReader: Sync {
+pub trait RecordReader: Sync {
     /// Returns the current value of `key`.
     async fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
 

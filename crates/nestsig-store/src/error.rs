@@ -53,6 +53,7 @@ pub enum StoreError {
     ShutDown,
 }
 
+#[cfg(feature = "rocksdb")]
 impl From<rocksdb::Error> for StoreError {
     fn from(error: rocksdb::Error) -> Self {
         Self::Unavailable(error.into_string())

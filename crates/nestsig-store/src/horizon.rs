@@ -63,7 +63,7 @@ impl Horizon {
 }
 
 /// Returns the latest horizon at which `key` can be inserted, if there is a limit.
-pub(crate) fn get_expiry_time_ms(key: &[u8]) -> Option<u64> {
+pub fn get_expiry_time_ms(key: &[u8]) -> Option<u64> {
     let (_, time_ms) = split_timed_key(key)?;
     (key.first() != Some(&HORIZON_EXEMPT_KEY_PREFIX)).then_some(time_ms)
 }

@@ -3,25 +3,24 @@
 //! [`RecordStore`] is the interface that the coordinator uses. Keys and values are opaque bytes.
 
 mod accepted_losses;
-pub mod backup;
 mod bookmark;
-mod bookmark_check;
+#[doc(hidden)]
+pub mod bookmark_check;
 mod bookmark_holders;
 mod coverage;
 mod error;
 mod gate;
 mod held_positions;
-mod horizon;
+pub mod horizon;
 mod known_bookmarks;
-mod merged_requests;
+#[doc(hidden)]
+pub mod merged_requests;
 mod metrics;
 mod peer_status;
 mod position_writer;
-mod postgres;
 mod record_store;
-mod reserved;
+pub mod reserved;
 pub mod retention;
-pub mod rocks;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod unconfirmed_writes;
@@ -34,7 +33,6 @@ pub use gate::StoreGate;
 pub use horizon::{HORIZON_EXEMPT_KEY_PREFIX, Horizon};
 pub use metrics::{DiskUsage, ReplicationMetrics, SYNC_DURATION_BOUNDS_SECONDS, StoreMetrics};
 pub use peer_status::{MAX_STATUS_BYTES, PeerStatus, PeerView, STATUS_LIFETIME, StatusExchange};
-pub use postgres::{ConnectError, PostgresConfig, PostgresStore};
 pub use record_store::{
     Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordStore,
     SCAN_PAGE_KEYS, UNREADABLE_VALUE, validate_entries, validate_keys,
@@ -42,4 +40,3 @@ pub use record_store::{
 pub use reserved::{
     FIRST_CLIENT_KEY, HORIZON_KEY, PositionBytes, VoidedPositions, is_reserved_key,
 };
-pub use rocks::{OpenError, RocksConfig, RocksStore};

@@ -6,25 +6,29 @@ use tokio::sync::oneshot;
 use crate::{Entry, Horizon, StoreError};
 
 /// Capacity of a store's request queue.
-pub(crate) const MAX_QUEUED_REQUESTS: usize = 65_536;
+pub const MAX_QUEUED_REQUESTS: usize = 65_536;
 /// Merging stops once a group has this many keys.
-pub(crate) const MAX_MERGED_KEYS: usize = 4096;
+pub const MAX_MERGED_KEYS: usize = 4096;
 
-pub(crate) type ReplySender<Output> = oneshot::Sender<Result<Vec<Output>, StoreError>>;
+pub type ReplySender<Output> = oneshot::Sender<Result<Vec<Output>, StoreError>>;
 
 /// Calls of one method with their inputs concatenated.
-pub(crate) struct MergedRequests<Input, Output> {
-    pub(crate) inputs: Vec<Input>,
+pub struct MergedRequests<Input, Output> {
+    pub inputs: Vec<Input>,
     /// The input count and the reply channel of each call.
     replies: Vec<(usize, ReplySender<Output>)>,
 }
 
 impl<Input, Output> MergedRequests<Input, Output> {
-    pub(crate) fn new() -> Self {
+    #[expect(
+        clippy::new_without_default,
+        reason = "a derived `Default` would bound both parameters"
+    )]
+    pub fn new() -> Self {
         Self { inputs: Vec::new(), replies: Vec::new() }
     }
 
-    pub(crate) fn push(&mut self, inputs: Vec<Input>, reply: ReplySender<Output>) {
+    pub fn push(&mut self, inputs: Vec<Input>, reply: ReplySender<Output>) {
         self.replies.push((inputs.len(), reply));
         self.inputs.extend(inputs);
     }
@@ -36,7 +40,7 @@ impl<Input, Output> MergedRequests<Input, Output> {
     }
 
     /// Splits `result`, which has one output per input, among the calls.
-    pub(crate) fn send_replies(self, result: Result<Vec<Output>, StoreError>) {
+    pub fn send_replies(self, result: Result<Vec<Output>, StoreError>) {
         let mut result = result.map(Vec::into_iter);
         for (input_count, reply) in self.replies {
             // The caller may have dropped its future.
@@ -48,24 +52,24 @@ impl<Input, Output> MergedRequests<Input, Output> {
     }
 }
 
-pub(crate) enum WriteRequest {
+pub enum WriteRequest {
     Insert(Vec<Entry>, ReplySender<Option<Bytes>>),
     Expire(Horizon, Vec<Bytes>, ReplySender<()>),
     Erase(Vec<Entry>, ReplySender<Option<Bytes>>),
 }
 
 /// Writes that were queued together. They are concurrent, so any order among them is linearizable.
-pub(crate) struct CommitGroup {
-    pub(crate) inserts: MergedRequests<Entry, Option<Bytes>>,
-    pub(crate) erasures: MergedRequests<Entry, Option<Bytes>>,
-    pub(crate) expired_keys: MergedRequests<Bytes, ()>,
+pub struct CommitGroup {
+    pub inserts: MergedRequests<Entry, Option<Bytes>>,
+    pub erasures: MergedRequests<Entry, Option<Bytes>>,
+    pub expired_keys: MergedRequests<Bytes, ()>,
     /// The latest horizon of the calls in `expired_keys`, if there are any.
-    pub(crate) horizon: Option<Horizon>,
+    pub horizon: Option<Horizon>,
 }
 
 impl CommitGroup {
     /// Consumes `requests` until the group is full.
-    pub(crate) fn collect_requests(requests: impl Iterator<Item = WriteRequest>) -> Self {
+    pub fn collect_requests(requests: impl Iterator<Item = WriteRequest>) -> Self {
         let mut group = Self {
             inserts: MergedRequests::new(),
             erasures: MergedRequests::new(),
@@ -89,12 +93,12 @@ impl CommitGroup {
         group
     }
 
-    pub(crate) fn get_request_count(&self) -> usize {
+    pub fn get_request_count(&self) -> usize {
         self.inserts.replies.len() + self.erasures.replies.len() + self.expired_keys.replies.len()
     }
 
     /// Separates the calls again. Each expiry gets the group's horizon.
-    pub(crate) fn into_requests(self) -> impl Iterator<Item = WriteRequest> {
+    pub fn into_requests(self) -> impl Iterator<Item = WriteRequest> {
         let horizon = self.horizon.unwrap_or_default();
         let inserts =
             self.inserts.into_calls().map(|(entries, reply)| WriteRequest::Insert(entries, reply));

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use crate::{Entry, StoreError};
 
 /// Holds the store's identity and branch.
-pub(crate) const IDENTITY_KEY: &[u8] = b"\0identity";
+pub const IDENTITY_KEY: &[u8] = b"\0identity";
 /// Holds the [`VoidedPositions`], once a loss has been accepted.
-pub(crate) const VOIDED_KEY: &[u8] = b"\0voided";
+pub const VOIDED_KEY: &[u8] = b"\0voided";
 /// Holds the [`EventTime`] of the latest bookmark that was collected when a loss was accepted.
 pub(crate) const VOIDED_BEFORE_KEY: &[u8] = b"\0voided-before";
 /// Holds the [`Horizon`](crate::Horizon), once retention has started.
@@ -31,7 +31,7 @@ pub(crate) fn encode_holder_key(index: u64) -> Bytes {
 
 /// Tells one store from another, and a store from what it was before an accepted loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Identity {
+pub struct Identity {
     /// Drawn at random by the first process that needs it.
     pub(crate) store_id: u64,
     /// Grows with each accepted loss.
@@ -151,7 +151,7 @@ impl VoidedPositions {
 
     /// Returns the records that start a branch without these positions, given the stored values of
     /// [`IDENTITY_KEY`] and [`VOIDED_KEY`].
-    pub(crate) fn build_branch_entries(
+    pub fn build_branch_entries(
         &self,
         identity_value: Option<&[u8]>,
         voided_value: Option<&[u8]>,
@@ -177,7 +177,7 @@ impl VoidedPositions {
 /// A store that has the record has every write that was acknowledged before it. Unlike a counter, an
 /// older copy cannot reach it again by other writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Position {
+pub struct Position {
     /// The Unix time in milliseconds. It increases with each position of one issuer.
     pub(crate) time_ms: u64,
     /// Drawn at random when a coordinator starts.
@@ -203,11 +203,13 @@ impl Position {
         [Self::KEY_PREFIX, &self.encode()].concat().into()
     }
 
-    pub(crate) fn from_key(key: &[u8]) -> Option<Self> {
+    /// Parses the key of a position's record.
+    pub fn from_key(key: &[u8]) -> Option<Self> {
         key.strip_prefix(Self::KEY_PREFIX)?.try_into().ok().map(Self::decode)
     }
 }
 
-pub(crate) fn get_unix_time_ms() -> u64 {
+/// Returns the system time.
+pub fn get_unix_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -1,8 +1,6 @@
 //! The `nestsig` binary: the four roles of a cluster and the tools that set up, use and test one.
 
 mod commands;
-mod roles;
-mod store_settings;
 
 use std::process::ExitCode;
 

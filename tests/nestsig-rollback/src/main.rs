@@ -12,15 +12,13 @@ mod snapshot;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::mpsc;
-use std::time::Duration;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use clap::Parser;
 use nestsig_conformance::TestTrees;
 use nestsig_musig::SecretKey;
 use nestsig_node::enrollment::Enrollments;
-use nestsig_node::machine::{Action, Job, StateMachine};
 use nestsig_node::parents::ParentLimits;
 use nestsig_node::signer::{
     Approval, ApprovalRequest, Policy, Signer, SignerEffect, SignerSettings, SigningKey,
@@ -28,6 +26,7 @@ use nestsig_node::signer::{
 };
 use nestsig_runtime::{AccessPolicy, Handle, IoThread, NodeOptions, WorkerPool};
 use nestsig_tls::{CredentialFiles, Credentials, read_identity};
+use nestsig_wire::machine::{Action, Job, StateMachine};
 
 #[derive(Parser)]
 struct Arguments {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Answer, Call, CallError, DEFAULT_TIMEOUT};
+use nestsig_records::call::{Answer, Call, CallError, DEFAULT_TIMEOUT};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 

@@ -9,8 +9,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestsig_node::machine::Event;
-use nestsig_node::wire::{ChildRecord, ParentRecord, decode_frame};
+use nestsig_wire::machine::Event;
+use nestsig_wire::{ChildRecord, ParentRecord, decode_frame};
 
 use crate::cluster::Role;
 use crate::driver::{Input, Output, Socket};

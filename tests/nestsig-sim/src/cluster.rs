@@ -4,16 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nestsig_config::{Name, Topology};
+use nestsig_coordinator::{CoordinatorConfig, DEFAULT_MAX_BATCH_DELAY, HedgingPolicy, TreeConfig};
 use nestsig_musig::{GroupKey, KeyPath, PublicKey, SecretKey};
 use nestsig_node::ChildConfig;
-use nestsig_node::coordinator::{
-    CoordinatorConfig, DEFAULT_MAX_BATCH_DELAY, HedgingPolicy, TreeConfig,
-};
 use nestsig_node::enrollment::{Enrollment, Enrollments};
 use nestsig_node::group::GroupConfig;
 use nestsig_node::parents::ParentLimits;
-use nestsig_node::report::AuditSecretKey;
 use nestsig_node::signer::{Policy, SignerSettings, WitnessAddress};
+use nestsig_wire::report::AuditSecretKey;
 
 use crate::driver::NodeConfig;
 use crate::reference::compute_tagged_hash;

@@ -3,18 +3,16 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::StoreOperation;
-use nestsig_node::coordinator::call::{Answer, CallError, Culprit, CulpritReason, ErrorCode};
-use nestsig_node::coordinator::records::{
-    SessionOutcome, SessionRecord, decode_record, encode_record,
-};
-use nestsig_node::machine::PeerId;
-use nestsig_node::report::Reason;
-use nestsig_node::wire::{
+use nestsig_coordinator::StoreOperation;
+use nestsig_node::witness::{WitnessReply, WitnessRequest, compute_next_head};
+use nestsig_records::call::{Answer, CallError, Culprit, CulpritReason, ErrorCode};
+use nestsig_records::records::{SessionOutcome, SessionRecord, decode_record, encode_record};
+use nestsig_wire::machine::PeerId;
+use nestsig_wire::report::Reason;
+use nestsig_wire::{
     ChildRecord, NoticeKind, ParentRecord, REPORT_BYTES, REPORT_SLOT_BYTES, decode_frame,
     encode_frame,
 };
-use nestsig_node::witness::{WitnessReply, WitnessRequest, compute_next_head};
 use rand::RngExt;
 
 use crate::cluster::Role;

@@ -4,7 +4,7 @@
 use hmac::{Hmac, KeyInit, Mac};
 use nestsig_config::Name;
 use nestsig_musig::{Counterparty, KeySelector, PartialSignature, PublicNonce, Taproot};
-use nestsig_node::coordinator::call::SignCall;
+use nestsig_records::call::SignCall;
 use secp256k1::{Keypair, PublicKey, Scalar, musig};
 use sha2::{Digest, Sha256, Sha512};
 

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_node::coordinator::records::{StoredRecord, decode_record, encode_key};
-use nestsig_node::coordinator::{StoreOperation, StoreResult};
+use nestsig_coordinator::{StoreOperation, StoreResult};
+use nestsig_records::records::{StoredRecord, decode_record, encode_key};
 use rand::RngExt;
 
 use crate::driver::Input;

@@ -1,10 +1,10 @@
 //! Prints a run as one line per fault, input and answer.
 
 use bytes::Bytes;
-use nestsig_node::coordinator::call::{Answer, Call, CallError};
-use nestsig_node::machine::Event;
-use nestsig_node::wire::{ChildRecord, ParentRecord, Record, RequestHeader, decode_frame};
 use nestsig_node::witness::{WitnessReply, WitnessRequest};
+use nestsig_records::call::{Answer, Call, CallError};
+use nestsig_wire::machine::Event;
+use nestsig_wire::{ChildRecord, ParentRecord, Record, RequestHeader, decode_frame};
 
 use crate::cluster::Role;
 use crate::driver::Input;

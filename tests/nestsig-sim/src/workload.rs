@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nestsig_musig::{KeySelector, PartialSignature, Taproot};
-use nestsig_node::coordinator::call::{
-    Answer, Call, DEFAULT_TIMEOUT, MIN_TIMEOUT, SessionResult, SignCall,
-};
+use nestsig_records::call::{Answer, Call, DEFAULT_TIMEOUT, MIN_TIMEOUT, SessionResult, SignCall};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 

@@ -11,8 +11,8 @@ use nestsig_client::{
     GetNonceEpochRequest, NonceWatcher, Session, SignRequest, parse_target,
 };
 use nestsig_config::{CallKind, ClientConfig};
-use nestsig_node::coordinator::call::{self, Answer, Call, CallError, Request, ReservationState};
 use nestsig_proto::v1::coordinator_client::CoordinatorClient;
+use nestsig_records::call::{self, Answer, Call, CallError, Request, ReservationState};
 use nestsig_tls::testing::TestAuthority;
 use nestsig_tls::{CredentialFiles, Listener};
 use tokio::sync::mpsc;

@@ -9,15 +9,15 @@ const RECORDING_MARGIN: Duration = Duration::from_millis(200);
 /// The margin between a node's deadline and that of a child without latency.
 const LEVEL_MARGIN: Duration = Duration::from_millis(40);
 /// A child that had less time than this is not named for missing the deadline.
-pub(crate) const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
+pub const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
 /// The least time of a retry or a hedge. Each near level keeps at most a tenth, so the deepest one gets
 /// [`MIN_BLAME_TIMEOUT`].
-pub(crate) const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(50);
+pub const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(50);
 /// How long a signer keeps the part of its rate limit that a passed check has booked.
-pub(crate) const BOOKING_LIFETIME: Duration = Duration::from_secs(4);
+pub const BOOKING_LIFETIME: Duration = Duration::from_secs(4);
 
 /// Returns the part of a call's `timeout` that its tree gets.
-pub(crate) fn compute_tree_timeout(timeout: Duration) -> Duration {
+pub fn compute_tree_timeout(timeout: Duration) -> Duration {
     timeout - scale_margin(RECORDING_MARGIN, timeout).min(timeout / 5)
 }
 

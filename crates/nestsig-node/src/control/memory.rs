@@ -13,14 +13,14 @@ const BASE_CALL_BYTES: usize = 3 << 10;
 
 /// A call's entry in the accounts. It must be passed to [`MemoryBudget::release_permit`].
 #[must_use]
-pub(crate) struct Permit {
+pub struct Permit {
     client: Arc<str>,
     tree_id: TreeId,
     bytes: usize,
 }
 
 #[derive(Default)]
-pub(crate) struct MemoryBudget {
+pub struct MemoryBudget {
     bytes_by_client: FxHashMap<Arc<str>, FxHashMap<TreeId, usize>>,
     total_bytes: usize,
 }
@@ -28,7 +28,7 @@ pub(crate) struct MemoryBudget {
 impl MemoryBudget {
     /// Accounts for a call, unless it exceeds the limit. A fair share is an equal part per client, divided
     /// among that client's trees.
-    pub(crate) fn acquire_permit(
+    pub fn acquire_permit(
         &mut self,
         client: Arc<str>,
         tree_id: TreeId,
@@ -52,7 +52,7 @@ impl MemoryBudget {
         Some(Permit { client, tree_id, bytes })
     }
 
-    pub(crate) fn release_permit(&mut self, Permit { client, tree_id, bytes }: Permit) {
+    pub fn release_permit(&mut self, Permit { client, tree_id, bytes }: Permit) {
         let trees = self.bytes_by_client.get_mut(&client).expect("a permit's client has an entry");
         let used_bytes = trees.get_mut(&tree_id).expect("a permit's tree has an entry");
         *used_bytes -= bytes;

@@ -44,19 +44,14 @@ struct FailureScores {
 }
 
 #[derive(Default)]
-pub(crate) struct RetryBudgets {
+pub struct RetryBudgets {
     budgets: FxHashMap<TreeId, Budget>,
     failure_scores: FxHashMap<TreeId, FailureScores>,
 }
 
 impl RetryBudgets {
     /// Notes that the first attempt of a session of `client` was signed, or `has_failed` retryably.
-    pub(crate) fn record_first_attempt(
-        &mut self,
-        tree_id: TreeId,
-        client: &Arc<str>,
-        has_failed: bool,
-    ) {
+    pub fn record_first_attempt(&mut self, tree_id: TreeId, client: &Arc<str>, has_failed: bool) {
         let scores = self.failure_scores.entry(tree_id).or_insert_with(|| FailureScores {
             total: -MAX_FAILURE_SCORE,
             by_client: FxHashMap::default(),
@@ -68,24 +63,24 @@ impl RetryBudgets {
     }
 
     /// Notes that the report of a retryable failure is sealed to another auditor.
-    pub(crate) fn record_undisclosed_reason(&mut self, now: Instant, tree_id: TreeId) {
+    pub fn record_undisclosed_reason(&mut self, now: Instant, tree_id: TreeId) {
         if self.failure_scores.get(&tree_id).is_some_and(|scores| scores.total > 0) {
             self.pause_retries(now, tree_id);
         }
     }
 
-    pub(crate) fn record_refusal(&mut self, now: Instant, tree_id: TreeId) {
+    pub fn record_refusal(&mut self, now: Instant, tree_id: TreeId) {
         self.pause_retries(now, tree_id).disclosed_at = Some(now);
     }
 
-    pub(crate) fn record_signature(&mut self, now: Instant, tree_id: TreeId) {
+    pub fn record_signature(&mut self, now: Instant, tree_id: TreeId) {
         if let Some(budget) = self.find_budget(now, tree_id) {
             budget.credit_count += if budget.paused_until.is_some() { 1 } else { 2 * RETRY_COST };
         }
     }
 
     /// Charges a retry or a hedge of `client`, unless it must wait.
-    pub(crate) fn admit_retry(&mut self, now: Instant, tree_id: TreeId, client: &str) -> bool {
+    pub fn admit_retry(&mut self, now: Instant, tree_id: TreeId, client: &str) -> bool {
         let score =
             self.failure_scores.get(&tree_id).and_then(|scores| scores.by_client.get(client));
         let is_failing = score.is_some_and(|score| *score > 0);

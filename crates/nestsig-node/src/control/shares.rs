@@ -34,23 +34,18 @@ struct FlowLoad {
 }
 
 #[derive(Default)]
-pub(crate) struct Shares {
+pub struct Shares {
     /// By [`Stage::get_index`].
     stages: Vec<StageLoad>,
     flow_loads: FxHashMap<FlowKey, FlowLoad>,
 }
 
 impl Shares {
-    pub(crate) fn set_stage_count(&mut self, count: usize) {
+    pub fn set_stage_count(&mut self, count: usize) {
         self.stages.resize(count, StageLoad::default());
     }
 
-    pub(crate) fn add_round(
-        &mut self,
-        now: Instant,
-        flow: FlowKey,
-        stages: impl Iterator<Item = Stage>,
-    ) {
+    pub fn add_round(&mut self, now: Instant, flow: FlowKey, stages: impl Iterator<Item = Stage>) {
         let flow_load = &mut self.flow_loads.entry(flow).or_default().round_count;
         for stage in stages {
             let stage = &mut self.stages[stage.get_index()];
@@ -62,7 +57,7 @@ impl Shares {
         *flow_load += 1;
     }
 
-    pub(crate) fn remove_round(&mut self, flow: &FlowKey, stages: impl Iterator<Item = Stage>) {
+    pub fn remove_round(&mut self, flow: &FlowKey, stages: impl Iterator<Item = Stage>) {
         for stage in stages {
             let stage = &mut self.stages[stage.get_index()];
             stage.round_count -= 1;
@@ -75,41 +70,36 @@ impl Shares {
     }
 
     /// Notes that only `count` of the rounds of `stage` still occupy its link.
-    pub(crate) fn set_unanswered_count(&mut self, stage: Stage, count: usize) {
+    pub fn set_unanswered_count(&mut self, stage: Stage, count: usize) {
         let stage = &mut self.stages[stage.get_index()];
         stage.answered_count = stage.round_count.saturating_sub(count);
     }
 
     /// Returns the number of unfinished rounds of `flow`.
-    pub(crate) fn get_flow_load(&self, flow: &FlowKey) -> usize {
+    pub fn get_flow_load(&self, flow: &FlowKey) -> usize {
         self.flow_loads.get(flow).map_or(0, |load| load.round_count)
     }
 
-    pub(crate) fn record_signature(&mut self, now: Instant, flow: &FlowKey) {
+    pub fn record_signature(&mut self, now: Instant, flow: &FlowKey) {
         if let Some(load) = self.flow_loads.get_mut(flow) {
             load.signed_at = Some(now);
         }
     }
 
     /// Returns when an attempt of `flow` was last answered, since it has had unfinished rounds.
-    pub(crate) fn get_signature_time(&self, flow: &FlowKey) -> Option<Instant> {
+    pub fn get_signature_time(&self, flow: &FlowKey) -> Option<Instant> {
         self.flow_loads.get(flow)?.signed_at
     }
 
     /// Returns the rounds that a flow may have in `stage`, although its window of `window_size` is full.
-    pub(crate) fn compute_min_share(
-        &self,
-        now: Instant,
-        stage: Stage,
-        window_size: usize,
-    ) -> usize {
+    pub fn compute_min_share(&self, now: Instant, stage: Stage, window_size: usize) -> usize {
         let is_first_round_due = self.stages[stage.get_index()].next_first_round_at <= Some(now);
         (window_size / (SHARE_DIVISOR * self.flow_loads.len().max(1)))
             .max(is_first_round_due.into())
     }
 
     /// Returns the requests that a flow with `flow_load` may add to the link of `stage`.
-    pub(crate) fn count_free_requests(&self, stage: Stage, flow_load: usize) -> usize {
+    pub fn count_free_requests(&self, stage: Stage, flow_load: usize) -> usize {
         let limit = match stage {
             Stage::Signing(_) => MAX_SIGNING_COUNT,
             Stage::Reserving(_) => MAX_RESERVING_COUNT,

@@ -5,14 +5,15 @@
 
 use std::time::{Duration, Instant};
 
+use nestsig_wire::Failure;
+use nestsig_wire::machine::PeerId;
+use nestsig_wire::report::{Finding, Reason};
+
 use super::replica::Health;
 use super::replica_set::ReplicaSet;
 use super::round::{Fault, Reply};
 use crate::control::corruption::Corruption;
 use crate::control::margins::MIN_BLAME_TIMEOUT;
-use crate::machine::PeerId;
-use crate::report::{Finding, Reason};
-use crate::wire::Failure;
 
 /// How long a replica is not asked for refills after an invalid nonce.
 const REFILL_PAUSE: Duration = Duration::from_millis(250);

@@ -5,15 +5,16 @@
 
 use std::collections::BTreeMap;
 
+use nestsig_wire::machine::{Action, Event, PeerId, StateMachine};
+use nestsig_wire::{
+    ANNOUNCEMENT_REQUEST_KEY, Bookmark, Capabilities, ChildRecord, ParentRecord, decode_frame,
+    encode_frame,
+};
+
 use super::ReplicaSet;
 use super::bookmark_confirmation::has_received_bookmark;
 use super::handshake::Handshake;
 use crate::control::ChildId;
-use crate::machine::{Action, Event, PeerId, StateMachine};
-use crate::wire::{
-    ANNOUNCEMENT_REQUEST_KEY, Bookmark, Capabilities, ChildRecord, ParentRecord, decode_frame,
-    encode_frame,
-};
 
 /// Set in the [`PeerId`] of a second link. The other bits are those of its replica.
 const SECOND_LINK_FLAG: u32 = 1 << 31;
@@ -29,10 +30,10 @@ enum Evidence {
 }
 
 /// The bookmarks that one link has returned.
-pub(crate) struct BookmarkAnswer {
-    pub(crate) peer: PeerId,
-    pub(crate) bookmarks: Vec<Bookmark>,
-    pub(crate) keeps_bookmarks: bool,
+pub struct BookmarkAnswer {
+    pub peer: PeerId,
+    pub bookmarks: Vec<Bookmark>,
+    pub keeps_bookmarks: bool,
     evidence: Evidence,
 }
 
@@ -53,7 +54,7 @@ impl BookmarkAnswer {
 /// One request for the bookmarks of all replicas. The default is the one at start-up, which the
 /// replicas' own links answer.
 #[derive(Default)]
-pub(crate) struct BookmarkCollection {
+pub struct BookmarkCollection {
     uses_second_links: bool,
     /// The open or opening second links, by replica.
     handshakes: BTreeMap<PeerId, Handshake>,
@@ -65,14 +66,14 @@ pub(crate) struct BookmarkCollection {
 
 impl BookmarkCollection {
     /// Discards the answers so far.
-    pub(crate) fn restart_collection(&mut self) {
+    pub fn restart_collection(&mut self) {
         let mut stale_peers = std::mem::take(&mut self.stale_peers);
         stale_peers.extend(self.handshakes.keys());
         *self = Self { uses_second_links: true, stale_peers, ..Self::default() };
     }
 
     /// Consumes the event of a second link, and returns any other.
-    pub(crate) fn intercept_event(&mut self, event: Event) -> Option<Event> {
+    pub fn intercept_event(&mut self, event: Event) -> Option<Event> {
         match event {
             Event::OutboundConnected { peer, .. }
             | Event::OutboundOpened { peer }
@@ -88,7 +89,7 @@ impl BookmarkCollection {
     }
 
     /// Records the `answer` of a replica's own link.
-    pub(crate) fn record_new_link(&mut self, answer: &BookmarkAnswer) {
+    pub fn record_new_link(&mut self, answer: &BookmarkAnswer) {
         // Its bookmarks may have been sent before a restart of the collection.
         if !self.uses_second_links {
             self.answered_peers.insert(answer.peer, answer.evidence);
@@ -96,7 +97,7 @@ impl BookmarkCollection {
     }
 
     /// Opens and closes second links, and returns the bookmarks that each has delivered.
-    pub(crate) fn advance_links<M: StateMachine>(
+    pub fn advance_links<M: StateMachine>(
         &mut self,
         replicas: &ReplicaSet,
         actions: &mut Vec<Action<M>>,
@@ -168,7 +169,7 @@ impl BookmarkCollection {
 
     /// Returns whether the replicas that have answered can stand in for the others, given the children
     /// of all `trees`.
-    pub(crate) fn has_sufficient_answers<'a>(
+    pub fn has_sufficient_answers<'a>(
         &self,
         replicas: &ReplicaSet,
         mut trees: impl Iterator<Item = &'a [ChildId]>,
@@ -198,7 +199,7 @@ impl BookmarkCollection {
     }
 
     /// Returns whether every replica has answered, or with `is_link_required` every connected one.
-    pub(crate) fn have_all_answered(&self, replicas: &ReplicaSet, is_link_required: bool) -> bool {
+    pub fn have_all_answered(&self, replicas: &ReplicaSet, is_link_required: bool) -> bool {
         (replicas.list_configured_peers())
             .filter(|peer| !is_link_required || replicas[*peer].is_connected())
             .all(|peer| self.answered_peers.contains_key(&peer))

@@ -9,13 +9,14 @@
 
 use std::time::{Duration, Instant};
 
+use nestsig_wire::machine::PeerId;
+use nestsig_wire::progress::{PROGRESS_QUERY_FLAG, encode_progress_query};
+use nestsig_wire::{Announcement, Bookmark, Capabilities, MAX_BOOKMARKS, ParentRecord};
+
 use super::ReplicaSet;
 use super::replica::Replica;
 use crate::control::ChildId;
 use crate::control::liveness::{HEARTBEAT_INTERVAL, SILENT_TICK_COUNT};
-use crate::machine::PeerId;
-use crate::wire::progress::{PROGRESS_QUERY_FLAG, encode_progress_query};
-use crate::wire::{Announcement, Bookmark, Capabilities, MAX_BOOKMARKS, ParentRecord};
 
 /// The request ID of index 0. It exceeds those of all other queries.
 pub(super) const FIRST_REQUEST_ID: u64 = PROGRESS_QUERY_FLAG | 1 << 62;
@@ -135,7 +136,7 @@ pub(super) fn take_exchanged_bookmarks(
 }
 
 /// Returns whether `peer` has yet to confirm the last exchange on its link.
-pub(crate) fn is_exchange_pending(replicas: &ReplicaSet, peer: PeerId) -> bool {
+pub fn is_exchange_pending(replicas: &ReplicaSet, peer: PeerId) -> bool {
     let confirmation = &replicas[peer].link.bookmark_confirmation;
     confirmation.confirmed_index < confirmation.exchanged_index
 }
@@ -149,19 +150,19 @@ pub(super) fn has_received_bookmark(announcement: Announcement, bookmarks: &[Boo
 }
 
 /// Returns the greatest index that a connected replica has confirmed, or 0.
-pub(crate) fn find_confirmed_index(replicas: &ReplicaSet) -> u64 {
+pub fn find_confirmed_index(replicas: &ReplicaSet) -> u64 {
     let links = replicas.list_peers().map(|peer| &replicas[peer].link);
     links.map(|link| link.bookmark_confirmation.confirmed_index).max().unwrap_or(0)
 }
 
 /// Returns whether `peer` can still be expected to reply. Peer coordinators have no say in this.
-pub(crate) fn is_replica_reachable(replicas: &ReplicaSet, peer: PeerId) -> bool {
+pub fn is_replica_reachable(replicas: &ReplicaSet, peer: PeerId) -> bool {
     let (replica, tick_limit) = (&replicas[peer], replicas[peer].tick_limit);
     let limit = if replica.is_connected() { tick_limit } else { tick_limit.min(SILENT_TICK_COUNT) };
     replica.liveness.get_missed_tick_count() < limit && !replica.liveness.is_link_stalled()
 }
 
 /// Returns whether a replica of `child_id` is [reachable](is_replica_reachable).
-pub(crate) fn is_child_reachable(replicas: &ReplicaSet, child_id: ChildId) -> bool {
+pub fn is_child_reachable(replicas: &ReplicaSet, child_id: ChildId) -> bool {
     replicas.get_peers(child_id).iter().any(|peer| is_replica_reachable(replicas, *peer))
 }

@@ -7,11 +7,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use crate::wire::progress::{
+use nestsig_wire::progress::{
     CANCELLATION_QUERY_ID, CANCELLATION_QUERY_TIMEOUT, PROGRESS_QUERY_FLAG,
 };
-use crate::wire::reservation_id::is_attempt_family;
-use crate::wire::{AttemptId, NonceState, ParentRecord, ReplicaId};
+use nestsig_wire::reservation_id::is_attempt_family;
+use nestsig_wire::{AttemptId, NonceState, ParentRecord, ReplicaId};
 
 /// The request ID of the query for index 0. It exceeds those of all progress queries.
 pub(super) const FIRST_REQUEST_ID: u64 = PROGRESS_QUERY_FLAG | 1 << 61;

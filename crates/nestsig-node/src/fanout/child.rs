@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestsig_musig::{GroupKey, PublicKey};
+use nestsig_wire::KeyBytes;
+use nestsig_wire::machine::PeerId;
 
 use crate::ConfigError;
 use crate::control::estimators::RateEstimate;
 use crate::control::liveness::{HEARTBEAT_INTERVAL, SILENT_TICK_COUNT};
 use crate::control::rotation::Rotation;
-use crate::machine::PeerId;
-use crate::wire::KeyBytes;
 
 /// The default of [`ChildConfig::heartbeat_timeout`].
 pub const DEFAULT_HEARTBEAT_TIMEOUT: Duration =
@@ -32,15 +32,15 @@ pub struct ChildConfig {
 
 /// What a child has done since the previous report.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Progress {
+pub struct Progress {
     /// Its signing and reservation requests that are neither answered nor overdue.
-    pub(crate) in_flight_count: usize,
+    pub in_flight_count: usize,
     /// Its partial signatures and reserved nonces that arrived in time.
-    pub(crate) delivered_count: usize,
-    pub(crate) max_latency: Duration,
+    pub delivered_count: usize,
+    pub max_latency: Duration,
     /// The part of `in_flight_count` at replicas that new pooled nonces avoid.
-    pub(crate) avoided_count: usize,
-    pub(crate) has_supplied_nonces: bool,
+    pub avoided_count: usize,
+    pub has_supplied_nonces: bool,
 }
 
 impl Progress {
@@ -82,7 +82,7 @@ impl Child {
 }
 
 /// Aggregates the keys of the `children` of `node`.
-pub(crate) fn aggregate_child_keys<'a>(
+pub fn aggregate_child_keys<'a>(
     node: &str,
     children: impl IntoIterator<Item = &'a ChildConfig>,
 ) -> Result<GroupKey, ConfigError> {

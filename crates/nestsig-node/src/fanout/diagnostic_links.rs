@@ -6,10 +6,11 @@
 
 use std::collections::BTreeSet;
 
+use nestsig_wire::machine::{Action, Event, PeerId, StateMachine};
+use nestsig_wire::{ParentRecord, encode_frame};
+
 use super::ReplicaSet;
 use crate::control::liveness::{DialStep, HEARTBEAT_INTERVAL};
-use crate::machine::{Action, Event, PeerId, StateMachine};
-use crate::wire::{ParentRecord, encode_frame};
 
 /// Set in the [`PeerId`] of a diagnostic link. The other bits are those of its replica.
 const DIAGNOSTIC_LINK_FLAG: u32 = 1 << 30;

@@ -1,6 +1,6 @@
 //! What a replica says about itself when its link opens.
 
-use crate::wire::{Announcement, Bookmark, Capabilities, ChildRecord, MAX_BOOKMARKS};
+use nestsig_wire::{Announcement, Bookmark, Capabilities, ChildRecord, MAX_BOOKMARKS};
 
 /// The records that precede a child's hello on one link. An older child sends none.
 #[derive(Debug, Default)]

@@ -8,17 +8,17 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
+use nestsig_wire::machine::PeerId;
+use nestsig_wire::reservation_id::{
+    InstallationId, ReplicaTag, get_installation_id, get_issuer_tag, get_replica_tag,
+};
+use nestsig_wire::{Capabilities, NonceId, ReplicaId};
 use rustc_hash::FxHashMap;
 
 use super::nonce::ChildNonce;
 use super::replica::Replica;
 use super::replica_set::ReplicaSet;
 use crate::control::ChildId;
-use crate::machine::PeerId;
-use crate::wire::reservation_id::{
-    InstallationId, ReplicaTag, get_installation_id, get_issuer_tag, get_replica_tag,
-};
-use crate::wire::{Capabilities, NonceId, ReplicaId};
 
 /// The processes that are remembered for one address.
 const MAX_TAG_COUNT: usize = 16;
@@ -206,7 +206,7 @@ impl ReplicaSet {
     }
 
     /// Returns the first holder of a reserved nonce among `nonces` that cannot be asked.
-    pub(crate) fn find_unreachable_holder(&self, nonces: &[ChildNonce]) -> Option<PeerId> {
+    pub fn find_unreachable_holder(&self, nonces: &[ChildNonce]) -> Option<PeerId> {
         let mut reserved = nonces.iter().filter(|nonce| nonce.generation.is_none());
         reserved.find_map(|nonce| {
             Some(self.find_holder(nonce)).filter(|holder| !self.can_answer_for(*holder, nonce))

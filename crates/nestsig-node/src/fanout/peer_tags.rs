@@ -14,13 +14,13 @@
 
 use std::time::{Duration, Instant};
 
+use nestsig_signer_core::hash::hash_parts;
+use nestsig_wire::machine::PeerId;
+use nestsig_wire::reservation_id::ReplicaTag;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::replica_set::ReplicaSet;
 use crate::control::ChildId;
-use crate::hash::hash_parts;
-use crate::machine::PeerId;
-use crate::wire::reservation_id::ReplicaTag;
 
 /// Starts a list that lacks tags. The checksum of the whole list follows.
 const TRUNCATION_MARKER: ReplicaTag = *b"more";
@@ -108,7 +108,7 @@ impl ReplicaSet {
     }
 
     /// Returns at most `max_count` tags for the peer coordinators. `max_count` must be at least 2.
-    pub(crate) fn list_tags(&self, max_count: usize) -> Vec<ReplicaTag> {
+    pub fn list_tags(&self, max_count: usize) -> Vec<ReplicaTag> {
         let mut tags = self.list_all_tags();
         if tags.len() > max_count {
             tags.splice(..0, [TRUNCATION_MARKER, compute_checksum(&tags)]);
@@ -142,7 +142,7 @@ impl ReplicaSet {
     }
 
     /// Returns until when a peer coordinator may take the process at `peer` for gone, if one still may.
-    pub(crate) fn find_publication_time(&self, now: Instant, peer: PeerId) -> Option<Instant> {
+    pub fn find_publication_time(&self, now: Instant, peer: PeerId) -> Option<Instant> {
         let history = &self[peer].tags;
         let published_at = Some(history.changed_at? + MAX_LIST_AGE).filter(|time| now < *time)?;
         let tag = (history.get_latest_tag())
@@ -152,7 +152,7 @@ impl ReplicaSet {
     }
 
     /// Returns whether this node has every replica that a peer coordinator lists, or listed before it stopped.
-    pub(crate) fn has_replicas_of_peers(&self) -> bool {
+    pub fn has_replicas_of_peers(&self) -> bool {
         let PeerTags { lacked_tags, has_silent_peer, had_replicas_of_peers, .. } = &self.peer_tags;
         lacked_tags.is_empty()
             && (!has_silent_peer || *had_replicas_of_peers)

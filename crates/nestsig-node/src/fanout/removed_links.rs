@@ -6,11 +6,12 @@
 
 use std::time::Instant;
 
+use nestsig_wire::machine::{Action, PeerId, StateMachine};
+use nestsig_wire::outbox::MAX_DEFERRAL;
+
 use super::Fanout;
 use super::replica::LinkState;
 use super::round_table::Children;
-use crate::machine::{Action, PeerId, StateMachine};
-use crate::outbox::MAX_DEFERRAL;
 
 /// A link that the driver has yet to disconnect.
 pub(super) struct RemovedLink {

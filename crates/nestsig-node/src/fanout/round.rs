@@ -6,27 +6,27 @@ use std::time::Instant;
 use nestsig_musig::{
     PartialCheck, PartialSignature, PublicKey, SessionValues, verify_partial_signatures,
 };
+use nestsig_wire::machine::PeerId;
+use nestsig_wire::report::{Finding, Reason};
+use nestsig_wire::{AttemptId, KeyBytes, NonceState, Report};
 
 use super::nonce::ChildNonce;
-use crate::machine::PeerId;
-use crate::report::{Finding, Reason};
-use crate::wire::{AttemptId, KeyBytes, NonceState, Report};
 
 /// What every request of a round shares.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct RoundHeader {
-    pub(crate) attempt_id: AttemptId,
-    pub(crate) tree_key: KeyBytes,
-    pub(crate) deadline: Instant,
+pub struct RoundHeader {
+    pub attempt_id: AttemptId,
+    pub tree_key: KeyBytes,
+    pub deadline: Instant,
 }
 
 /// Why a round failed. It is a *verdict* unless it is retryable.
 #[derive(Clone, Debug)]
-pub(crate) struct Fault {
-    pub(crate) finding: Finding,
+pub struct Fault {
+    pub finding: Finding,
     /// The blamed child's own report, if it sent one.
-    pub(crate) report: Option<Report>,
-    pub(crate) is_retryable: bool,
+    pub report: Option<Report>,
+    pub is_retryable: bool,
 }
 
 impl Fault {
@@ -59,7 +59,7 @@ impl Reply {
 
 /// The unverified replies of a signing round, in the order of the children.
 #[derive(Debug)]
-pub(crate) struct Signed {
+pub struct Signed {
     pub(super) nonces: Vec<ChildNonce>,
     pub(super) replies: Vec<(PeerId, Reply)>,
 }
@@ -69,12 +69,12 @@ impl Signed {
         &self.nonces
     }
 
-    pub(crate) fn sum_signatures(&self) -> PartialSignature {
+    pub fn sum_signatures(&self) -> PartialSignature {
         self.list_signatures().sum()
     }
 
     /// Returns the replicas whose partial signatures are wrong.
-    pub(crate) fn find_invalid_peers(
+    pub fn find_invalid_peers(
         &self,
         child_keys: &[PublicKey],
         get_child_values: impl Fn(usize) -> SessionValues,
@@ -102,7 +102,7 @@ impl Signed {
 
 /// How a round ended.
 #[derive(Debug)]
-pub(crate) enum Outcome {
+pub enum Outcome {
     Committed(Vec<ChildNonce>),
     Signed(Signed),
     /// The worst state, and the name of the child that reported a loss.

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::machine::LinkId;
-use crate::wire::{Bookmark, MAX_BOOKMARKS};
+use nestsig_wire::machine::LinkId;
+use nestsig_wire::{Bookmark, MAX_BOOKMARKS};
 
 type Listener = Box<dyn Fn(&Bookmarks) + Send>;
 

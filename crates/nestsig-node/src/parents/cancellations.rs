@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 
+use nestsig_wire::AttemptId;
+use nestsig_wire::reservation_id::get_attempt_family;
+
 use super::Request;
 use crate::recent_set::RecentSet;
-use crate::wire::AttemptId;
-use crate::wire::reservation_id::get_attempt_family;
 
 /// Four seconds of releases at 4,000 per second, which is how long a silent link stays open.
 const CAPACITY: usize = 16_384;

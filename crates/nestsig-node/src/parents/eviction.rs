@@ -2,8 +2,9 @@
 
 use std::time::Instant;
 
+use nestsig_wire::NoticeKind;
+
 use super::{ParentItem, Parents, Request};
-use crate::wire::NoticeKind;
 
 impl<T> Parents<T> {
     /// Withdraws the nonces of another link that holds more than half of the pooled nonce quota. Its

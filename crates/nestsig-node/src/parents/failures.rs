@@ -11,15 +11,15 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Instant;
 
+use nestsig_signer_core::hash::hash_parts;
+use nestsig_wire::machine::{Action, LinkId, Metric, StateMachine, create_timed_job};
+use nestsig_wire::report::{Finding, Reason, create_blank_report, is_blank_report, seal_report};
+use nestsig_wire::{ChildRecord, Failure, NonceId, NonceState, Report, RequestHeader};
 use rand::RngExt;
 
 use super::{Parents, Query, Request};
 use crate::enrollment::Enrollment;
-use crate::hash::hash_parts;
-use crate::machine::{Action, LinkId, Metric, StateMachine, create_timed_job};
-use crate::report::{Finding, Reason, create_blank_report, is_blank_report, seal_report};
 use crate::token_bucket::TokenBucket;
-use crate::wire::{ChildRecord, Failure, NonceId, NonceState, Report, RequestHeader};
 
 /// About one millisecond of sealing.
 const MAX_REPORTS_PER_JOB: usize = 8;

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::machine::LinkId;
+use nestsig_wire::machine::LinkId;
 
 /// The longest wait for the batch of another parent.
 const MAX_MERGE_DELAY: Duration = Duration::from_millis(2);

@@ -2,9 +2,8 @@
 
 use std::collections::VecDeque;
 
+use nestsig_wire::NonceId;
 use rustc_hash::FxHashMap;
-
-use crate::wire::NonceId;
 
 /// A map for which removal in insertion order, the order in which a parent normally uses its pool,
 /// reads memory sequentially. Any other order takes amortized constant time.

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use nestsig_wire::reservation_id::{ClientTag, EXEMPTION_FLAG, get_client_tag};
+use nestsig_wire::{KeyBytes, RequestHeader};
+
 use crate::enrollment::Enrollments;
-use crate::wire::reservation_id::{ClientTag, EXEMPTION_FLAG, get_client_tag};
-use crate::wire::{KeyBytes, RequestHeader};
 
 /// A client may hold this many reserved nonces for each one that it leaves available. Unlike a fixed
 /// share, this needs no list of clients.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use crate::wire::ChildRecord;
+use nestsig_wire::ChildRecord;
 
 /// Over half a second at 30,000 per second. It takes 1 MiB, or 4 MiB if all are nonces.
 const MAX_REPLIES: usize = 16_384;

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use nestsig_wire::NonceId;
 use slab::Slab;
 
 use super::quota::Account;
-use crate::wire::NonceId;
 
 /// A parent's index and the ID of a nonce reserved for it.
 pub(super) type ReservationKey = (usize, NonceId);

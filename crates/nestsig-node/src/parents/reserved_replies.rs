@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use bytes::BytesMut;
+use nestsig_signer_core::hash::hash_parts;
+use nestsig_wire::{NonceId, Record, RequestHeader, SigningContext};
 
 use super::failures::FailedRequest;
 use super::reserved::ReservationKey;
-use crate::hash::hash_parts;
-use crate::wire::{NonceId, Record, RequestHeader, SigningContext};
 
 /// The latest replies that are kept for each parent, if it cancels none. Twice as many take about 12 MiB.
 const MIN_REPLY_COUNT: usize = 32_768;

@@ -10,15 +10,15 @@ use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use nestsig_musig::KeySelector;
+use nestsig_signer_core::hash::hash_parts;
 use nestsig_signer_core::{Nonce, ReleasedSignature, Token};
+use nestsig_wire::{Record, SigningContext, put_bytes};
 
 use super::preapprovals::RequestDigest;
 use super::signing::SigningTask;
 use crate::control::concurrency::{CallStart, ConcurrencyLimit};
 use crate::enrollment::Enrollment;
-use crate::hash::hash_parts;
 use crate::parents::{CheckedRequest, RequestKey};
-use crate::wire::{Record, SigningContext, put_bytes};
 
 /// The most calls for one request within the policy's timeout, however often its parent repeats it.
 pub const MAX_APPROVER_CALLS: u8 = 3;

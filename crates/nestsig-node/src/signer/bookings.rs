@@ -16,11 +16,12 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use nestsig_wire::timers::Timers;
+use nestsig_wire::{AttemptId, KeyBytes, NonceId, RequestHeader};
+
 use super::policy::Backlog;
 use crate::control::estimators::RateEstimate;
 use crate::control::margins::BOOKING_LIFETIME;
-use crate::timers::Timers;
-use crate::wire::{AttemptId, KeyBytes, NonceId, RequestHeader};
 
 /// A booking needs a backlog within this, of which the bucket absorbs one second.
 const MAX_BACKLOG: Duration = Duration::from_secs(3);

@@ -15,14 +15,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use nestsig_signer_core::IncarnationId;
+use nestsig_wire::NonceState;
+use nestsig_wire::report::Reason;
 
 use super::Signer;
 use super::approval::{Approval, Subject};
 use super::policy::Rule;
 use super::preapprovals::{Preapproval, RequestDigest};
 use crate::parents::{CheckedRequest, Query};
-use crate::report::Reason;
-use crate::wire::NonceState;
 
 /// What a check waits for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -6,14 +6,14 @@ use std::time::{Duration, Instant};
 
 use nestsig_musig::KeySelector;
 use nestsig_signer_core::Nonce;
+use nestsig_wire::KeyBytes;
+use nestsig_wire::report::Reason;
 use rustc_hash::FxHashSet;
 
 use super::signing::SigningTask;
 use crate::enrollment::Enrollments;
 use crate::parents::Parents;
-use crate::report::Reason;
 use crate::token_bucket::TokenBucket;
-use crate::wire::KeyBytes;
 
 /// A signer's policy, which applies in addition to the enrollments. A request must satisfy every
 /// rule that is present.

@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use nestsig_signer_core::hash::hash_parts;
+use nestsig_wire::timers::Timers;
+use nestsig_wire::{NonceId, SigningContext};
 
 use super::approval::{Approval, encode_question};
 use crate::enrollment::Enrollment;
-use crate::hash::hash_parts;
-use crate::timers::Timers;
-use crate::wire::{NonceId, SigningContext};
 
 /// The longest timeout of a call. A later check or signing request asks the approver again.
 const DECISION_LIFETIME: Duration = Duration::from_secs(60);

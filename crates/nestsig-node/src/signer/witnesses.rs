@@ -13,6 +13,8 @@ use bytes::Bytes;
 use nestsig_signer_core::{
     Incarnation, IncarnationId, NonceSource, ReleasedSignature, Token, UnreleasedBatch,
 };
+use nestsig_wire::decode_frame;
+use nestsig_wire::machine::{Action, Metric, PeerId};
 
 use super::Signer;
 use super::settings_record::{
@@ -23,8 +25,6 @@ use super::witness_peer::{
     ErasureCause, MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT, ReleasedTasks, WitnessAddress,
     WitnessPeer,
 };
-use crate::machine::{Action, Metric, PeerId};
-use crate::wire::decode_frame;
 
 /// The nonces that can no longer sign.
 pub(super) struct Erasure {

@@ -20,6 +20,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 pub use nestsig_signer_core::{Head, Token, compute_initial_head, compute_next_head};
+use nestsig_wire::decode_frame;
+use nestsig_wire::machine::{Action, Event, LinkId, Metric, StateMachine};
+use nestsig_wire::outbox::Outbox;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -28,9 +31,6 @@ pub(crate) use self::register_value::{EMPTY_REGISTER, RegisterValue};
 use self::registers::Registers;
 pub use self::registers::SavedRegister;
 pub(crate) use self::registers::derive_register_token;
-use crate::machine::{Action, Event, LinkId, Metric, StateMachine};
-use crate::outbox::Outbox;
-use crate::wire::decode_frame;
 
 /// Incarnations kept per signer name, over all of its replicas. Evicting one is always safe: its
 /// signer erases its nonces and registers again.

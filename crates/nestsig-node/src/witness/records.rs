@@ -2,8 +2,7 @@
 
 use bytes::{BufMut, BytesMut};
 use nestsig_signer_core::{Head, Token};
-
-use crate::wire::{DecodeError, Reader, Record};
+use nestsig_wire::{DecodeError, Reader, Record};
 
 /// A record from a signer to a witness. Each has one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

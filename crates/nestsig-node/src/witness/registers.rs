@@ -8,11 +8,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use nestsig_signer_core::hash::hash_parts;
 use nestsig_signer_core::{Head, Token};
 
 use super::WitnessRequest;
 use super::register_value::{EMPTY_REGISTER, RegisterValue};
-use crate::hash::hash_parts;
 
 const TOKEN_PREFIX: &[u8; 16] = b"nestsig/register";
 /// Beyond it, the least recently used register of that signer is emptied.

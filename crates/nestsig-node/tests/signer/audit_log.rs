@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use nestsig_node::report::Reason;
 use nestsig_node::signer::{AuditDecision, Policy};
-use nestsig_node::wire::NonceState;
+use nestsig_wire::NonceState;
+use nestsig_wire::report::Reason;
 
 use crate::network::*;
 

@@ -1,6 +1,6 @@
 use nestsig_musig::PublicKey;
-use nestsig_node::machine::{Event, LinkId};
-use nestsig_node::wire::{
+use nestsig_wire::machine::{Event, LinkId};
+use nestsig_wire::{
     ANNOUNCEMENT_REQUEST_KEY, Announcement, Bookmark, Capabilities, ChildRecord, MAX_BOOKMARKS,
     ParentRecord,
 };

@@ -5,11 +5,11 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_node::machine::LinkId;
-use nestsig_node::report::{Reason, is_blank_report};
 use nestsig_node::signer::{Approval, AuditDecision, Policy};
-use nestsig_node::wire::reservation_id::{create_reservation_attempt, get_attempt_family};
-use nestsig_node::wire::{ChildRecord, NonceState, ParentRecord, RequestHeader, SignRequest};
+use nestsig_wire::machine::LinkId;
+use nestsig_wire::report::{Reason, is_blank_report};
+use nestsig_wire::reservation_id::{create_reservation_attempt, get_attempt_family};
+use nestsig_wire::{ChildRecord, NonceState, ParentRecord, RequestHeader, SignRequest};
 
 use crate::network::*;
 

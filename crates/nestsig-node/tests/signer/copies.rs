@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nestsig_musig::KeySelector;
-use nestsig_node::machine::{Action, Event, LinkId, PeerId, StateMachine};
-use nestsig_node::wire::{ChildRecord, ParentRecord, decode_frame, encode_frame};
 use nestsig_node::witness::{Witness, WitnessReply, WitnessRequest, compute_next_head};
+use nestsig_wire::machine::{Action, Event, LinkId, PeerId, StateMachine};
+use nestsig_wire::{ChildRecord, ParentRecord, decode_frame, encode_frame};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -2,12 +2,12 @@
 
 use std::time::Instant;
 
-use nestsig_node::machine::{Action, Event, StateMachine};
 use nestsig_node::parents::{MAX_LOSS_REPORT_RATE, MAX_QUEUED_REPORTS, MAX_REPEATS_PER_REPLY};
-use nestsig_node::report::is_blank_report;
-use nestsig_node::wire::progress::encode_progress_query;
-use nestsig_node::wire::{ChildRecord, NonceState, ParentRecord, RequestHeader, encode_frame};
 use nestsig_node::witness::{MAX_REQUESTS_PER_FRAME, Witness, WitnessRequest};
+use nestsig_wire::machine::{Action, Event, StateMachine};
+use nestsig_wire::progress::encode_progress_query;
+use nestsig_wire::report::is_blank_report;
+use nestsig_wire::{ChildRecord, NonceState, ParentRecord, RequestHeader, encode_frame};
 
 use crate::network::*;
 

@@ -2,12 +2,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nestsig_node::enrollment::Enrollments;
-use nestsig_node::machine::{Event, LinkId, StateMachine};
-use nestsig_node::outbox::MAX_DEFERRAL;
 use nestsig_node::parents::{EXPIRY_GRACE_PERIOD, MAX_LOSS_REPORT_RATE, POOLED_NONCE_LIFETIME};
-use nestsig_node::report::{Reason, is_blank_report};
-use nestsig_node::wire::reservation_id::{ClientTag, create_reservation_attempt};
-use nestsig_node::wire::{
+use nestsig_wire::machine::{Event, LinkId, StateMachine};
+use nestsig_wire::outbox::MAX_DEFERRAL;
+use nestsig_wire::report::{Reason, is_blank_report};
+use nestsig_wire::reservation_id::{ClientTag, create_reservation_attempt};
+use nestsig_wire::{
     ChildRecord, NonceState, NoticeKind, ParentRecord, RequestHeader, encode_frame,
 };
 

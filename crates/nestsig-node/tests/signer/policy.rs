@@ -3,9 +3,9 @@ use std::time::Duration;
 
 use nestsig_musig::KeySelector;
 use nestsig_node::enrollment::{Enrollment, Enrollments};
-use nestsig_node::report::Reason;
 use nestsig_node::signer::{Approval, MAX_APPROVER_CALLS, Policy};
-use nestsig_node::wire::ParentRecord;
+use nestsig_wire::ParentRecord;
+use nestsig_wire::report::Reason;
 
 use crate::network::*;
 

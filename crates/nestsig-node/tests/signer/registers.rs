@@ -3,9 +3,9 @@
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
-use nestsig_node::machine::StateMachine;
 use nestsig_node::signer::{Policy, RecordState, ReplicaProcess, Signer};
 use nestsig_node::witness::{SavedRegister, Witness};
+use nestsig_wire::machine::StateMachine;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -1,8 +1,8 @@
-use nestsig_node::report::{
+use nestsig_wire::report::{
     AuditPublicKey, AuditSecretKey, Finding, Reason, has_indistinguishable_slots, open_report,
     seal_report,
 };
-use nestsig_node::wire::{AttemptId, Report};
+use nestsig_wire::{AttemptId, Report};
 
 const ATTEMPT_ID: AttemptId = [3; 16];
 

@@ -1,9 +1,9 @@
 //! Clones made by replaying a signer's inputs. `nestsig-rollback` repeats these with `fork`.
 
-use nestsig_node::machine::{Event, PeerId, StateMachine};
 use nestsig_node::signer::{ReplicaProcess, Signer};
-use nestsig_node::wire::ParentRecord;
 use nestsig_node::witness::Witness;
+use nestsig_wire::ParentRecord;
+use nestsig_wire::machine::{Event, PeerId, StateMachine};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

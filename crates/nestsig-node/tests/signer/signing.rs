@@ -1,9 +1,9 @@
 use nestsig_musig::{KeySelector, SecretKey, Taproot};
 use nestsig_node::enrollment::{Enrollment, Enrollments};
-use nestsig_node::outbox::MAX_DEFERRAL;
-use nestsig_node::report::Reason;
 use nestsig_node::synthetic_tree::SyntheticTree;
-use nestsig_node::wire::{ParentRecord, SignRequest};
+use nestsig_wire::outbox::MAX_DEFERRAL;
+use nestsig_wire::report::Reason;
+use nestsig_wire::{ParentRecord, SignRequest};
 
 use crate::network::*;
 

@@ -1,13 +1,11 @@
 use std::time::Duration;
 
-use nestsig_node::machine::{Action, Event, LinkId, StateMachine};
 use nestsig_node::signer::{
     MAX_FAILOVER_TIMEOUT, MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT, WitnessAddress,
 };
-use nestsig_node::wire::{
-    ChildRecord, NonceState, NoticeKind, ParentRecord, decode_frame, encode_frame,
-};
 use nestsig_node::witness::{MAX_INCARNATIONS_PER_SIGNER, Witness, WitnessReply, WitnessRequest};
+use nestsig_wire::machine::{Action, Event, LinkId, StateMachine};
+use nestsig_wire::{ChildRecord, NonceState, NoticeKind, ParentRecord, decode_frame, encode_frame};
 
 use crate::network::*;
 

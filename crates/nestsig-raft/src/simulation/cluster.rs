@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestsig_store::{RecordStore, RocksConfig};
+use nestsig_store::RecordStore;
+use nestsig_store_rocksdb::RocksConfig;
 use parking_lot::Mutex;
 
 use super::PlantedBug;

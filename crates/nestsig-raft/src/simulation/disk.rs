@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use nestsig_store::rocks::Durability;
 use nestsig_store::{Entry, HORIZON_KEY, Horizon};
+use nestsig_store_rocksdb::Durability;
 use parking_lot::Mutex;
 
 use super::PlantedBug;

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use nestsig_store::rocks::Durability;
 use nestsig_store::{Entry, Horizon, VoidedPositions};
+use nestsig_store_rocksdb::Durability;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use nestsig_store::Entry;
-use nestsig_store::rocks::Durability;
+use nestsig_store_rocksdb::Durability;
 use parking_lot::Mutex;
 
 use super::disk::{Change, RecordDatabase};

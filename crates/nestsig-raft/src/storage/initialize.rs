@@ -5,8 +5,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use nestsig_store::rocks::{Database, Durability};
-use nestsig_store::{OpenError, VoidedPositions};
+use nestsig_store::VoidedPositions;
+use nestsig_store_rocksdb::{Database, Durability, OpenError};
 use openraft::BasicNode;
 
 use super::Storage;

@@ -6,8 +6,8 @@
 //! [`Command`](crate::types::Command)). A replay needs the horizon at that position, so an expiry
 //! ends the transfer.
 
-use nestsig_store::rocks::Durability;
 use nestsig_store::{Entry, HORIZON_KEY, Horizon};
+use nestsig_store_rocksdb::Durability;
 
 use super::disk::Change;
 use super::state_machine::{Applied, StateMachine};

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestsig_store::testing::{generate_entry, read_files, wait_for_value, wait_until};
-use nestsig_store::{Consistency, RecordStore, RocksConfig};
+use nestsig_store::{Consistency, RecordStore};
+use nestsig_store_rocksdb::RocksConfig;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use nestsig_store::rocks::Durability;
 use nestsig_store::testing::{generate_entry, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore};
+use nestsig_store_rocksdb::Durability;
 
 use super::cluster::{Cluster, DiskImage};
 use crate::error::{ReplicationError, Result};

@@ -3,7 +3,8 @@
 use std::sync::atomic::Ordering;
 
 use nestsig_store::testing::{generate_entry, wait_for_value, wait_until};
-use nestsig_store::{Consistency, Entry, RecordStore, RocksStore};
+use nestsig_store::{Consistency, Entry, RecordStore};
+use nestsig_store_rocksdb::RocksStore;
 use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteRequest};
 use openraft::{EntryPayload, LogIdOptionExt};
 

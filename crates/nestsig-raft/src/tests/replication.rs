@@ -6,7 +6,8 @@ use nestsig_store::testing::{
     check_status_exchange, generate_entry, is_on_disk, run_conformance_suite, wait_for_value,
     wait_until,
 };
-use nestsig_store::{Entry, RecordStore, RocksStore, VoidedPositions};
+use nestsig_store::{Entry, RecordStore, VoidedPositions};
+use nestsig_store_rocksdb::RocksStore;
 
 use super::cluster::Cluster;
 use crate::recover_store;

@@ -1,7 +1,7 @@
 //! The horizon, on real databases.
 
 use bytes::Bytes;
-use nestsig_store::backup::create_backup;
+use nestsig_backup::create_backup;
 use nestsig_store::testing::{check_expiry, is_on_disk, wait_for_value, wait_until};
 use nestsig_store::{Entry, HORIZON_KEY, Horizon, RecordStore, VoidedPositions};
 use openraft::EntryPayload;

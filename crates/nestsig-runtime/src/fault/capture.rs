@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use bytes::{Buf, BufMut, Bytes};
-use nestsig_node::machine::LinkId;
+use nestsig_wire::machine::LinkId;
 
 use crate::error::describe_failure;
 

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
-use nestsig_node::machine::{Action, Event, LinkId, StateMachine};
-use nestsig_node::wire::{ChildRecord, FRAME_SPLIT_BYTES, Record, decode_frame};
+use nestsig_wire::machine::{Action, Event, LinkId, StateMachine};
+use nestsig_wire::{ChildRecord, FRAME_SPLIT_BYTES, Record, decode_frame};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
@@ -189,7 +189,7 @@ impl Injector {
 
 #[cfg(test)]
 mod tests {
-    use nestsig_node::wire::NoticeKind;
+    use nestsig_wire::NoticeKind;
     use rand::SeedableRng;
 
     use super::*;

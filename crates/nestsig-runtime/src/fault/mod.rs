@@ -11,7 +11,7 @@ use axum::extract::{Path, State};
 use axum::routing::put;
 use axum::{Json, Router};
 use http::StatusCode;
-use nestsig_node::machine::StateMachine;
+use nestsig_wire::machine::StateMachine;
 use serde::{Deserialize, Serialize};
 
 use crate::Monitor;

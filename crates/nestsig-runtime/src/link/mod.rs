@@ -11,8 +11,8 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_node::wire::MAX_FRAME_BYTES;
 use nestsig_tls::{ClientStream, ServerStream};
+use nestsig_wire::MAX_FRAME_BYTES;
 use tonic::Status;
 
 use self::grpc::GrpcLink;

@@ -8,12 +8,12 @@ use std::env::VarError;
 use std::io::{IsTerminal, Write};
 use std::sync::{Arc, OnceLock};
 
-use nestsig_node::machine::Metric;
+use nestsig_wire::machine::Metric;
+use rate_limit::{RateLimitLayer, RateLimiter};
 use tracing_subscriber::prelude::*;
+use writer::LogQueue;
 
 use crate::error::{Error, Result, describe_failure};
-use rate_limit::{RateLimitLayer, RateLimiter};
-use writer::LogQueue;
 
 static QUEUE: OnceLock<Arc<LogQueue>> = OnceLock::new();
 

@@ -7,8 +7,8 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nestsig_node::machine::PeerId;
 use nestsig_tls::{Credentials, Error, Stage, Target};
+use nestsig_wire::machine::PeerId;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;

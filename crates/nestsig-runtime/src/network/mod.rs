@@ -13,10 +13,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use nestsig_node::machine::{Event, LinkId, Metric, PeerId};
-use nestsig_node::outbox::SplicedFrame;
+use dialer::Dialer;
 use nestsig_tls::{Credentials, Identity, Listener};
+use nestsig_wire::machine::{Event, LinkId, Metric, PeerId};
+use nestsig_wire::outbox::SplicedFrame;
+use open_link::{LentLink, OpenLink};
 use rustc_hash::FxHashMap;
+use schedule::{LinkWaker, Schedule};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Interval, MissedTickBehavior};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
@@ -26,9 +29,6 @@ use tracing::Instrument;
 use crate::link::{KEEPALIVE_INTERVAL, Link, LinkError, STREAM_PROTOCOL};
 use crate::timeline::{Timeline, Transfer};
 pub use access::{AccessPolicy, OwnerIdentity};
-use dialer::Dialer;
-use open_link::{LentLink, OpenLink};
-use schedule::{LinkWaker, Schedule};
 
 /// Each replica of a peer needs one link, and briefly two after a network failure.
 const MAX_INBOUND_LINKS_PER_NAME: usize = 256;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nestsig_node::outbox::SplicedFrame;
+use nestsig_wire::outbox::SplicedFrame;
 
 use super::schedule::LinkWaker;
 use crate::link::{Link, LinkError};

@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use nestsig_node::machine::{Action, Event, LinkId, Metric, PeerId, StateMachine};
 use nestsig_runtime::{AccessPolicy, Handle, IoThread, NodeOptions, WorkerPool};
 use nestsig_tls::Credentials;
 use nestsig_tls::testing::TestAuthority;
+use nestsig_wire::machine::{Action, Event, LinkId, Metric, PeerId, StateMachine};
 use tokio::sync::mpsc;
 
 pub(crate) const PEER: PeerId = PeerId(7);

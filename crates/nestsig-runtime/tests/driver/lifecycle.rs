@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nestsig_node::machine::{Action, Event, create_job};
 use nestsig_runtime::{MAX_DRAIN_DURATION, Monitor, WorkerPool};
 use nestsig_tls::testing::TestAuthority;
+use nestsig_wire::machine::{Action, Event, create_job};
 use thread_priority::{NormalThreadSchedulePolicy, ThreadSchedulePolicy};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_node::machine::{Action, Event, PeerId};
-use nestsig_node::wire::MAX_FRAME_BYTES;
 use nestsig_proto::v1::Frame;
 use nestsig_proto::v1::link_client::LinkClient;
 use nestsig_proto::v1::link_server::{Link, LinkServer};
 use nestsig_runtime::{AccessPolicy, MAX_QUEUED_BYTES};
 use nestsig_tls::testing::TestAuthority;
 use nestsig_tls::{Credentials, Listener, Target, create_channel, create_endpoint};
+use nestsig_wire::MAX_FRAME_BYTES;
+use nestsig_wire::machine::{Action, Event, PeerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpSocket;
 use tokio_stream::StreamExt;

@@ -4,13 +4,11 @@ mod benchmark;
 mod conformance;
 mod files;
 mod polling;
-mod postgres_server;
 
 pub use benchmark::{BenchmarkOptions, BenchmarkReport, run_benchmark};
 pub use conformance::{check_expiry, check_status_exchange, run_conformance_suite};
 pub use files::{copy_directory, is_on_disk, read_files};
 pub use polling::{wait_for_value, wait_until};
-pub use postgres_server::PostgresServer;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

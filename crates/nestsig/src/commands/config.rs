@@ -46,7 +46,7 @@ fn check_files(paths: Vec<PathBuf>) -> anyhow::Result<()> {
         let mut report = nestsig_ceremony::check_file(&path)?;
         if let Some(config) = &report.coordinator {
             report.warnings.extend(
-                crate::roles::check_coordinator(config, &path)
+                nestsig_server::check_coordinator(config, &path)
                     .with_context(|| path.display().to_string())?,
             );
         }

@@ -16,7 +16,7 @@ use anyhow::{Context, Result};
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     #[command(flatten)]
-    Role(crate::roles::Command),
+    Role(nestsig_server::Command),
     #[command(flatten)]
     Client(client::Command),
     #[command(flatten)]
@@ -41,7 +41,7 @@ impl Command {
     pub(crate) fn run(self) -> Result<()> {
         dev::bind_lifetime_to_supervisor()?;
         match self {
-            Self::Role(command) => crate::roles::run(command),
+            Self::Role(command) => nestsig_server::run(command),
             Self::Client(command) => client::run(command),
             Self::Ceremony(command) => ceremony::run(command),
             Self::Config(command) => config::run(command),

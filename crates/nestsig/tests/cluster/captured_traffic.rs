@@ -8,8 +8,8 @@ use bytes::BytesMut;
 use nestsig_client::{CounterpartySignRequest, ErrorCode, SignRequest, Taproot};
 use nestsig_faults::check::{CaptureChecker, ChildRecordType, Report, Topology, Traffic};
 use nestsig_harness::{Cluster, Signal, run_command, wait_until};
-use nestsig_node::wire::{ChildRecord, Record, decode_frame};
 use nestsig_runtime::fault::{CAPTURE_DIRECTORY_VARIABLE, CaptureKind, CaptureReader};
+use nestsig_wire::{ChildRecord, Record, decode_frame};
 use tempfile::TempDir;
 
 use crate::support::{

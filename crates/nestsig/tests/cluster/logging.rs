@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 
 use nestsig_config::files;
 use nestsig_harness::{Cluster, Signal};
-use nestsig_store::testing::PostgresServer;
+use nestsig_store_postgres::testing::PostgresServer;
 
 use crate::store_rollback::run_store_command;
 use crate::support::{

@@ -183,8 +183,8 @@ async fn dev_fault_slows_and_corrupts_a_group_until_cleared() {
 #[cfg(feature = "fault-injection")]
 #[tokio::test]
 async fn capture_has_the_released_partial_signature_after_sigkill() {
-    use nestsig_node::wire::{ChildRecord, decode_frame};
     use nestsig_runtime::fault::{CAPTURE_DIRECTORY_VARIABLE, CaptureKind, CaptureReader};
+    use nestsig_wire::{ChildRecord, decode_frame};
 
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     cluster.kill_process("alice", 0).await.unwrap();

@@ -7,9 +7,8 @@ use std::path::{Path, PathBuf};
 
 use nestsig_client::{Client, ClusterFile};
 use nestsig_harness::{Cluster, wait_until};
-use nestsig_store::RocksConfig;
-use nestsig_store::rocks::Database;
 use nestsig_store::testing::{copy_directory, is_on_disk};
+use nestsig_store_rocksdb::{Database, RocksConfig};
 use nix::sys::signal::Signal;
 
 use crate::store_rollback::run_store_command;

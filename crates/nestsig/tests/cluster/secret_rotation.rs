@@ -1,7 +1,7 @@
 //! A reload applies each rotated secret, or says that it needs a restart.
 
 use nestsig_harness::{Cluster, Signal, wait_until};
-use nestsig_store::testing::PostgresServer;
+use nestsig_store_postgres::testing::PostgresServer;
 
 use crate::logging::switch_to_postgres;
 use crate::support::{

@@ -5,7 +5,7 @@ use std::process::Command;
 use nestsig_config::{CoordinatorConfig, StoreConfig, files};
 use nestsig_harness::run_command;
 use nestsig_proto::v1::ErrorCode;
-use nestsig_store::testing::PostgresServer;
+use nestsig_store_postgres::testing::PostgresServer;
 
 use crate::support::{
     BINARY, SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster, wait_until_signing,

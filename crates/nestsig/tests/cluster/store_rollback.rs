@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use nestsig_client::ErrorCode;
 use nestsig_config::{CoordinatorConfig, StoreConfig, files};
 use nestsig_harness::{Cluster, wait_until};
-use nestsig_store::testing::{PostgresServer, copy_directory, read_files};
+use nestsig_store::testing::{copy_directory, read_files};
+use nestsig_store_postgres::testing::PostgresServer;
 
 use crate::support::{SMALL_TOPOLOGY, build_request, replace_text, sign_and_verify, start_cluster};
 use crate::workspace::Workspace;

@@ -172,7 +172,7 @@ impl Parent {
     }
 
     pub(crate) async fn assert_nonce_lost(&mut self, request: &PreparedRequest) {
-        let expected = Some(nestsig_node::report::Reason::NonceLost);
+        let expected = Some(nestsig_wire::report::Reason::NonceLost);
         self.link.expect_failure(&request.request.header, expected).await.unwrap();
     }
 

@@ -9,7 +9,7 @@ mod witness;
 use std::time::Duration;
 
 use nestsig_harness::wait_until;
-use nestsig_node::wire::NonceState;
+use nestsig_wire::NonceState;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 

@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use nestsig_harness::wait_until;
-use nestsig_node::machine::{Action, Event, Metric, StateMachine};
 use nestsig_node::witness::Witness;
 use nestsig_runtime::{AccessPolicy, Handle, IoThread, NodeOptions, WorkerPool};
 use nestsig_tls::{CredentialFiles, Credentials};
+use nestsig_wire::machine::{Action, Event, Metric, StateMachine};
 
 struct GatedWitness {
     witness: Witness,

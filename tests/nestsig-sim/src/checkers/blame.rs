@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, CallError, Culprit, ErrorCode};
-use nestsig_node::coordinator::records::SessionRecord;
+use nestsig_records::call::{Call, CallError, Culprit, ErrorCode};
+use nestsig_records::records::SessionRecord;
 
 use super::reservations::MIN_STALL_DURATION;
 use crate::{COORDINATOR, CallIndex, Simulation};

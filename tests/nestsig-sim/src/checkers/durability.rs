@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{
+use nestsig_records::call::{
     Answer, Call, CallError, ErrorCode, ReservationState, SessionResult, SignCall,
 };
-use nestsig_node::coordinator::records::{
+use nestsig_records::records::{
     CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
     SessionRecord,
 };

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_node::machine::Event;
-use nestsig_node::wire::{ParentRecord, decode_frame};
+use nestsig_wire::machine::Event;
+use nestsig_wire::{ParentRecord, decode_frame};
 
 use super::witnesses::WitnessSet;
 use crate::cluster::Role;

@@ -18,8 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_node::coordinator::call::{Answer, CallError};
-use nestsig_node::machine::LinkId;
+use nestsig_records::call::{Answer, CallError};
+use nestsig_wire::machine::LinkId;
 
 pub(crate) use self::nonces::IssuedNonces;
 pub use self::uniformity::RecordShape;

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{CallError, ErrorCode};
+use nestsig_records::call::{CallError, ErrorCode};
 
 use super::history::FaultPeriod;
 use super::timeouts::{MIN_SUFFICIENT_TIMEOUT, is_slowdown};

@@ -4,12 +4,8 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{
-    Answer, Call, CallError, ErrorCode, ReservationState, SignCall,
-};
-use nestsig_node::coordinator::records::{
-    Consumption, ConsumptionRecord, ReservationRecord, SessionRecord,
-};
+use nestsig_records::call::{Answer, Call, CallError, ErrorCode, ReservationState, SignCall};
+use nestsig_records::records::{Consumption, ConsumptionRecord, ReservationRecord, SessionRecord};
 
 use super::history::Period;
 use super::witnesses::WitnessSet;

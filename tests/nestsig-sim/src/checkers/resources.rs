@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::Call;
-use nestsig_node::coordinator::records::ReservationRecord;
+use nestsig_records::call::Call;
+use nestsig_records::records::ReservationRecord;
 use rand::RngExt;
 
 use crate::cluster::Role;

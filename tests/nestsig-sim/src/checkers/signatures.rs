@@ -1,6 +1,6 @@
 //! Promise 1: every returned signature verifies under the root key for the requested message.
 
-use nestsig_node::coordinator::call::{Answer, Call, SessionResult, SignCall};
+use nestsig_records::call::{Answer, Call, SessionResult, SignCall};
 use secp256k1::schnorr;
 
 use crate::{CallIndex, Simulation};

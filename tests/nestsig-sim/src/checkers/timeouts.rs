@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, CallError, Culprit, ErrorCode, SignCall};
-use nestsig_node::coordinator::records::{Consumption, ConsumptionRecord, SessionRecord};
+use nestsig_records::call::{Call, CallError, Culprit, ErrorCode, SignCall};
+use nestsig_records::records::{Consumption, ConsumptionRecord, SessionRecord};
 
 use super::history::{FaultPeriod, Period, RECOVERY_DURATION};
 use super::witnesses::WitnessSet;

@@ -4,10 +4,10 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_node::machine::{Event, LinkId};
 use nestsig_node::parents::POOLED_NONCE_LIFETIME;
-use nestsig_node::report::is_blank_report;
-use nestsig_node::wire::{ChildRecord, Epoch, NonceState, NoticeKind, ParentRecord, decode_frame};
+use nestsig_wire::machine::{Event, LinkId};
+use nestsig_wire::report::is_blank_report;
+use nestsig_wire::{ChildRecord, Epoch, NonceState, NoticeKind, ParentRecord, decode_frame};
 
 use crate::Simulation;
 use crate::cluster::Role;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nestsig_node::coordinator::records::ReservationRecord;
+use nestsig_records::records::ReservationRecord;
 
 use super::history::Period;
 use crate::Simulation;

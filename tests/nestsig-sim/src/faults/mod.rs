@@ -8,7 +8,7 @@ mod slow_leaves;
 use std::time::Duration;
 
 use nestsig_node::signer::{Policy, SignerSettings};
-use nestsig_node::wire::{ParentRecord, encode_frame};
+use nestsig_wire::{ParentRecord, encode_frame};
 use rand::seq::IndexedRandom;
 
 pub use self::frame_edit::FrameEdit;

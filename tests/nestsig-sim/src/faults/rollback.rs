@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nestsig_node::machine::Event;
-use nestsig_node::wire::ParentRecord;
+use nestsig_wire::ParentRecord;
+use nestsig_wire::machine::Event;
 use rand::RngExt;
 
 use super::rewrite_frame;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_node::machine::{Event, LinkId};
-use nestsig_node::wire::progress::PROGRESS_QUERY_FLAG;
-use nestsig_node::wire::{ChildRecord, ParentRecord, Record, decode_frame, encode_frame};
+use nestsig_wire::machine::{Event, LinkId};
+use nestsig_wire::progress::PROGRESS_QUERY_FLAG;
+use nestsig_wire::{ChildRecord, ParentRecord, Record, decode_frame, encode_frame};
 use rand::RngExt;
 
 use super::rewrite_frame;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::HedgingPolicy;
+use nestsig_coordinator::HedgingPolicy;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{DEFAULT_TIMEOUT, ErrorCode};
+use nestsig_records::call::{DEFAULT_TIMEOUT, ErrorCode};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 

@@ -4,11 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use nestsig_node::coordinator::HedgingPolicy;
-use nestsig_node::coordinator::call::{
-    Answer, Call, DEFAULT_TIMEOUT, ErrorCode, ReservationState, SignCall,
-};
-use nestsig_node::coordinator::records::{Consumption, ConsumptionRecord, SessionRecord};
+use nestsig_coordinator::HedgingPolicy;
+use nestsig_records::call::{Answer, Call, DEFAULT_TIMEOUT, ErrorCode, ReservationState, SignCall};
+use nestsig_records::records::{Consumption, ConsumptionRecord, SessionRecord};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT};
+use nestsig_records::call::{Call, DEFAULT_TIMEOUT};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 

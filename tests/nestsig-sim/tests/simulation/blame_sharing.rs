@@ -3,8 +3,8 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
 use nestsig_node::signer::Policy;
+use nestsig_records::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
 use nestsig_sim::{COORDINATOR, Fault, Misbehavior, Simulation};
 
 use crate::support::*;

@@ -3,12 +3,12 @@
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, ErrorCode};
-use nestsig_node::report::Reason;
+use nestsig_records::call::{Call, ErrorCode};
 use nestsig_sim::{
     COORDINATOR, Capacity, Fault, Options, PlantedBug, RecordDelay, Simulation, StoreFault, Timing,
     WITNESS,
 };
+use nestsig_wire::report::Reason;
 
 use crate::support::*;
 

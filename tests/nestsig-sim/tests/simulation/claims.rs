@@ -3,9 +3,9 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, ErrorCode, MIN_TIMEOUT, ReservationState, SignCall};
-use nestsig_node::coordinator::records::{ConsumptionRecord, SessionRecord};
 use nestsig_node::signer::Policy;
+use nestsig_records::call::{Call, ErrorCode, MIN_TIMEOUT, ReservationState, SignCall};
+use nestsig_records::records::{ConsumptionRecord, SessionRecord};
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation, StoreFault, WITNESS};
 
 use crate::reservations::{CHANNEL, create_reserved_session, execute_on_replica, query_state};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Answer, Call, DEFAULT_TIMEOUT, ErrorCode, ReservationState};
+use nestsig_records::call::{Answer, Call, DEFAULT_TIMEOUT, ErrorCode, ReservationState};
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation};
 
 use crate::reservations::{

@@ -3,7 +3,7 @@
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
+use nestsig_records::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
 use nestsig_sim::{ClusterSpec, Fault, Options, PlantedBug, Simulation, Timing, WITNESS};
 
 use crate::support::{run_sessions, run_successful_sessions};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
 use nestsig_node::signer::Policy;
+use nestsig_records::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
 use nestsig_sim::{COORDINATOR, CallEntry, Capacity, ClusterSpec, Fault, Simulation, StoreFault};
 
 use crate::reservations::{CHANNEL, create_reservation_call};

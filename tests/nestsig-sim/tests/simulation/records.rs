@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Answer, Call, ErrorCode};
+use nestsig_records::call::{Answer, Call, ErrorCode};
 use nestsig_sim::{COORDINATOR, Fault, StoreFault};
 
 use crate::support::*;

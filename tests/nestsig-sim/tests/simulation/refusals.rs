@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT};
+use nestsig_records::call::{Call, DEFAULT_TIMEOUT};
 use nestsig_sim::{CallEntry, Capacity, ClusterSpec, Simulation};
 
 use crate::reservations::{create_reservation_call, reserve_nonce};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, ErrorCode};
+use nestsig_records::call::{Call, ErrorCode};
 use nestsig_sim::{COORDINATOR, CallIndex, ClusterSpec, Fault, Simulation};
 
 use crate::claims::run_until_checked;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::HedgingPolicy;
-use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT};
+use nestsig_coordinator::HedgingPolicy;
+use nestsig_records::call::{Call, DEFAULT_TIMEOUT};
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, RecordDelay, Simulation};
 
 use crate::support::*;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::HedgingPolicy;
-use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
+use nestsig_coordinator::HedgingPolicy;
+use nestsig_records::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Misbehavior, RecordDelay, WITNESS};
 
 use crate::support::*;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{
+use nestsig_records::call::{
     Answer, Call, CallError, ErrorCode, MIN_TIMEOUT, Reservation, ReservationState, SessionResult,
 };
 use nestsig_sim::{COORDINATOR, Fault, Simulation, StoreFault};

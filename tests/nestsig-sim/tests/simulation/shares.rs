@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
+use nestsig_records::call::{Call, DEFAULT_TIMEOUT, ErrorCode};
 use nestsig_sim::{CallEntry, CallIndex, Capacity, Fault, RecordDelay, Simulation};
 
 use crate::support::*;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nestsig_node::coordinator::HedgingPolicy;
-use nestsig_node::coordinator::call::Call;
+use nestsig_coordinator::HedgingPolicy;
+use nestsig_records::call::Call;
 use nestsig_sim::{COORDINATOR, Capacity, ClusterSpec, Fault, Options, Simulation, Timing};
 
 use crate::support::*;

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nestsig_node::coordinator::call::{Call, ErrorCode, ReservationState, SignCall};
-use nestsig_node::coordinator::decision::DecisionRecord;
-use nestsig_node::coordinator::records::{ConsumptionRecord, StoredRecord};
+use nestsig_records::call::{Call, ErrorCode, ReservationState, SignCall};
+use nestsig_records::decision::DecisionRecord;
+use nestsig_records::records::{ConsumptionRecord, StoredRecord};
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation, StoreFault};
 
 use crate::claims::{run_until_checked, run_until_next_attempt};

@@ -6,13 +6,14 @@
 
 use std::time::Instant;
 
+use nestsig_wire::machine::PeerId;
+use nestsig_wire::report::{Finding, Reason};
+use nestsig_wire::{Capabilities, NonceState, ParentRecord, Report, SignRequest, SigningContext};
+
 use super::search::{Targets, select_targets};
 use super::{Children, Round, RoundKind, RoundTable, create_request_header};
 use crate::fanout::round::Reply;
 use crate::fanout::{ChildNonce, Fault, Outcome, ReplicaSet, RoundHeader};
-use crate::machine::PeerId;
-use crate::report::{Finding, Reason};
-use crate::wire::{Capabilities, NonceState, ParentRecord, Report, SignRequest, SigningContext};
 
 impl<T> RoundTable<T> {
     /// Asks the holder of each of the reserved `nonces` about `context`. The round waits for one that cannot be

@@ -3,12 +3,13 @@
 //! One `Live` answer names the holder. `Lost` needs that answer from all of them. The entry of a replica that is
 //! not the holder becomes `Live`, which leaves the round's outcome to the other entries.
 
+use nestsig_wire::machine::PeerId;
+use nestsig_wire::{NonceId, NonceState};
+
 use super::Round;
 use crate::fanout::holders::HolderSearch;
 use crate::fanout::round::Reply;
 use crate::fanout::{ChildNonce, ReplicaSet};
-use crate::machine::PeerId;
-use crate::wire::{NonceId, NonceState};
 
 /// The replicas that one round asks about its reserved nonces.
 #[derive(Default)]

@@ -4,8 +4,8 @@ use std::io::{Cursor, IoSlice};
 
 use bytes::buf::{Chain, Take};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use nestsig_node::wire::MAX_FRAME_BYTES;
 use nestsig_proto::v1::Frame;
+use nestsig_wire::MAX_FRAME_BYTES;
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint};
 use tokio::sync::OwnedSemaphorePermit;

@@ -3,8 +3,8 @@
 use h2::{client, server};
 use http::header::{CONTENT_TYPE, TE};
 use http::{Request, Response};
-use nestsig_node::wire::FRAME_SPLIT_BYTES;
 use nestsig_tls::{ClientStream, ServerStream};
+use nestsig_wire::FRAME_SPLIT_BYTES;
 use tonic::Status;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 

@@ -3,10 +3,10 @@
 use anyhow::{Context, Result, ensure};
 use nestsig_ceremony::{NodeDirectory, file_names};
 use nestsig_config::files;
-use nestsig_node::report::{
+use nestsig_proto::v1::Culprit;
+use nestsig_wire::report::{
     AuditSecretKey, Reason, UNDISCLOSED, export_sealed_slots, open_slots, parse_sealed_slots,
 };
-use nestsig_proto::v1::Culprit;
 
 use crate::commands::print_line;
 

@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use nestsig_ceremony::file_names;
 use nestsig_config::{CoordinatorConfig, files};
 use nestsig_raft::{initialize_store, is_replicated_store};
+use nestsig_server::store_settings::{build_replication_config, create_admin_client};
 
 use super::cluster::Plan;
-use crate::store_settings::{build_replication_config, create_admin_client};
 
 /// Returns the configuration of each coordinator, or none if the store is embedded.
 fn load_member_configs(plan: &Plan) -> Result<Vec<CoordinatorConfig>> {

@@ -4,18 +4,16 @@ use std::io::{self, BufWriter, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use nestsig_node::coordinator::call::Culprit;
-use nestsig_node::coordinator::cancellation_log::LogRecord;
-use nestsig_node::coordinator::decision::DecisionRecord;
-use nestsig_node::coordinator::records::{
+use nestsig_backup::{BackupSource, visit_records};
+use nestsig_coordinator::reservation::cancellation_log::LogRecord;
+use nestsig_records::call::Culprit;
+use nestsig_records::decision::DecisionRecord;
+use nestsig_records::records::{
     CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
     SessionRecord, StoredRecord, decode_record,
 };
-use nestsig_store::backup::{BackupSource, visit_records};
-use nestsig_store::{
-    Consistency, Entry, FIRST_CLIENT_KEY, PostgresConfig, PostgresStore, RecordStore,
-    UNREADABLE_VALUE,
-};
+use nestsig_store::{Consistency, Entry, FIRST_CLIENT_KEY, RecordStore, UNREADABLE_VALUE};
+use nestsig_store_postgres::{PostgresConfig, PostgresStore};
 use serde::Serialize;
 use serde_json::{Value, json};
 

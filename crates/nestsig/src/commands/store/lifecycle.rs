@@ -7,12 +7,13 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use nestsig_ceremony::{NodeDirectory, file_names};
 use nestsig_config::{CoordinatorConfig, StoreConfig};
-use nestsig_store::{PostgresStore, RocksStore};
+use nestsig_server::collect_bookmarks;
+use nestsig_server::store_settings::{build_postgres_config, build_replication_config};
+use nestsig_store_postgres::PostgresStore;
+use nestsig_store_rocksdb::RocksStore;
 
 use super::replication::START_ADVICE;
 use crate::commands::print_line;
-use crate::roles::collect_bookmarks;
-use crate::store_settings::{build_postgres_config, build_replication_config};
 
 /// How long `store recover` waits for a replica that does not connect. If that holds a later
 /// bookmark, the store is refused until the command is repeated.

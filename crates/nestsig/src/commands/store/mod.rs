@@ -7,18 +7,18 @@ mod replication;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use nestsig_config::{CoordinatorConfig, StoreConfig};
-use nestsig_raft::is_replicated_store;
-use nestsig_store::PostgresConfig;
-use nestsig_store::backup::{
+use nestsig_backup::{
     BackupSource, create_backup, create_incremental_backup, import_backup, restore_backup,
     restore_partial_backup, verify_backups,
 };
+use nestsig_config::{CoordinatorConfig, StoreConfig};
+use nestsig_raft::is_replicated_store;
+use nestsig_server::collect_available_bookmarks;
+use nestsig_server::store_settings::{build_postgres_config, create_admin_client};
+use nestsig_store_postgres::PostgresConfig;
 
 pub(crate) use self::lifecycle::create_embedded_store;
 use crate::commands::print_line;
-use crate::roles::collect_available_bookmarks;
-use crate::store_settings::{build_postgres_config, create_admin_client};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

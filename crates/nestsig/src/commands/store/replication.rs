@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use nestsig_config::{Address, CoordinatorConfig};
 use nestsig_raft::{AdminClient, MemberId, MemberReport};
+use nestsig_server::store_settings::create_admin_client;
 
 use crate::commands::print_line;
-use crate::store_settings::create_admin_client;
 
 pub(super) const START_ADVICE: &str =
     "Start every member, the others with empty store directories.";

@@ -9,8 +9,8 @@ use nestsig_faults::check::{
     CallChecker, Check, CheckOptions, Retention, Timeline, Topology, check_files,
 };
 use nestsig_faults::history::{Call, CallKind, Fault, FaultKind, Hex, read_records};
-use nestsig_node::wire::{ChildRecord, Record, decode_frame, encode_frame};
 use nestsig_runtime::fault::{CaptureEntry, CaptureKind, CaptureReader};
+use nestsig_wire::{ChildRecord, Record, decode_frame, encode_frame};
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use nestsig_client::{Client, Error, ErrorCode, Request, Response, Session, SignRequest};
-use nestsig_node::report::Reason;
+use nestsig_wire::report::Reason;
 
 use crate::commands::client::SessionContext;
 

@@ -5,7 +5,7 @@ use std::sync::Once;
 use anyhow::Result;
 use bitcoin::{Psbt, Transaction, TxOut, VarInt, consensus};
 use nestsig_client::Bytes;
-use nestsig_node::wire::MAX_POLICY_DATA_BYTES;
+use nestsig_wire::MAX_POLICY_DATA_BYTES;
 
 /// The last byte is the format's version.
 const SUMMARY_PREFIX: &[u8] = b"tsum\x01";

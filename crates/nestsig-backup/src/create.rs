@@ -1,0 +1,165 @@
+//! Reads a store that another process may have open. A closed store is locked meanwhile.
+
+use std::collections::BTreeSet;
+use std::io::BufWriter;
+use std::path::Path;
+
+use bytes::Bytes;
+use nestsig_store::{Entry, HORIZON_KEY, UNREADABLE_VALUE, is_reserved_key};
+use nestsig_store_rocksdb::change_log::Change;
+use nestsig_store_rocksdb::checkpoint::StoreView;
+use nestsig_store_rocksdb::directory::sync_path;
+
+use crate::file::{BackupHeader, BackupReader, BackupWriter};
+use crate::{BUFFER_BYTES, BackupError, BackupSource, get_parent_directory};
+
+/// Changed keys are sorted and deduplicated in runs of this many, which bounds the memory.
+const MAX_RUN_KEYS: usize = 1 << 20;
+
+/// Passes each client record that is durable in `source` to `visit_record`, in key order. An unreadable
+/// value is [`UNREADABLE_VALUE`]. After any other damage, it fails after the readable records.
+pub fn visit_records<E: From<BackupError>>(
+    source: impl Into<BackupSource>,
+    mut visit_record: impl FnMut(Entry) -> Result<(), E>,
+) -> Result<(), E> {
+    let view = source.into().open_checked_view(StoreView::open)?;
+    view.visit_records(|key, value| {
+        visit_record(Entry::new(key, value.unwrap_or(UNREADABLE_VALUE.into())))
+    })?;
+    view.get_damage().map_or(Ok(()), |cause| Err(BackupError::UnreadableKeys { cause }.into()))
+}
+
+/// Writes every record that is durable in `source` to the new file `output_file`, with
+/// mode 0600, and returns the record count.
+///
+/// If values are unreadable, it fails with [`BackupError::UnreadableValues`], and writes another file in
+/// which their keys have [`UNREADABLE_VALUE`]. After other damage to a table file, that file may omit keys, and the
+/// error is [`BackupError::PartialOutput`].
+pub fn create_backup(
+    source: impl Into<BackupSource>,
+    output_file: &Path,
+) -> Result<u64, BackupError> {
+    write_backup(source, output_file, None, |view, write_record| {
+        if let Some(horizon) = view.read_horizon() {
+            write_record(HORIZON_KEY.into(), Ok(Some(horizon)))?;
+        }
+        view.visit_records(|key, value| write_record(key, value.map(Some)))
+    })
+}
+
+/// Like [`create_backup`], but reads and writes only the records that changed after `base_file`,
+/// which it verifies.
+pub fn create_incremental_backup(
+    source: impl Into<BackupSource>,
+    base_file: &Path,
+    output_file: &Path,
+) -> Result<u64, BackupError> {
+    let create_error = || BackupError::UnusableBase { path: base_file.into() };
+    let mut reader = BackupReader::open(base_file).map_err(BackupError::from_io(base_file))?;
+    reader.verify_records().map_err(BackupError::from_io(base_file))?;
+    if reader.omits_keys {
+        return Err(BackupError::PartialInput { path: base_file.into() });
+    }
+    // Release 9d3e81e counted no changes, so all of its stores have number 0 in every state.
+    let base =
+        reader.header.last_change.filter(|change| change.number > 0).ok_or_else(create_error)?;
+    write_backup(source, output_file, Some(base), |view, write_record| {
+        write_changes(view, base, write_record)?.then_some(()).ok_or_else(create_error)
+    })
+}
+
+/// Takes a key and its value, `None` for a deleted record, or the reason why it is unreadable.
+type WriteRecord<'a> =
+    dyn FnMut(Bytes, Result<Option<Bytes>, String>) -> Result<(), BackupError> + 'a;
+
+/// Returns whether the change log leads from `base` to the state of `view`.
+fn write_changes(
+    view: &StoreView,
+    base: Change,
+    write_record: &mut WriteRecord,
+) -> Result<bool, BackupError> {
+    let mut write_run = |keys: BTreeSet<Bytes>| {
+        keys.into_iter().try_for_each(|key| {
+            write_record(key.clone(), view.get_record(&key).map_err(|error| error.to_string()))
+        })
+    };
+    let (mut number, mut keys) = (base.number, BTreeSet::new());
+    while let entries =
+        view.read_changes(number).map_err(|cause| BackupError::UnreadableChanges { cause })?
+        && !entries.is_empty()
+    {
+        for entry in entries {
+            let previous = entry.previous_change;
+            if previous.number != number || (number == base.number && previous != base) {
+                return Ok(false);
+            }
+            number += 1;
+            keys.extend(entry.into_keys());
+            if keys.len() >= MAX_RUN_KEYS {
+                write_run(std::mem::take(&mut keys))?;
+            }
+        }
+    }
+    write_run(keys)?;
+    let last_change =
+        view.read_last_change().map_err(|cause| BackupError::UnreadableChanges { cause })?;
+    Ok(last_change == base || (number > base.number && number == last_change.number))
+}
+
+fn write_backup(
+    source: impl Into<BackupSource>,
+    output_file: &Path,
+    base: Option<Change>,
+    write_records: impl FnOnce(&StoreView, &mut WriteRecord) -> Result<(), BackupError>,
+) -> Result<u64, BackupError> {
+    let convert_error = BackupError::from_io(output_file);
+    if output_file.symlink_metadata().is_ok() {
+        return Err(BackupError::OutputExists { path: output_file.into() });
+    }
+    let output_directory = get_parent_directory(output_file);
+    let temporary_file = tempfile::Builder::new()
+        .prefix("incomplete-backup-")
+        .tempfile_in(output_directory)
+        .map_err(convert_error)?;
+    let view = source.into().open_checked_view(StoreView::open_for_backup)?;
+    let output = BufWriter::with_capacity(BUFFER_BYTES, temporary_file.as_file());
+    let header = BackupHeader { base, last_change: view.tolerate_error(view.read_last_change()) };
+    let mut writer = BackupWriter::new(output, header).map_err(convert_error)?;
+    let (mut record_count, mut unreadable_count, mut first_cause) = (0, 0, None);
+    write_records(&view, &mut |key, value| {
+        // A restore creates another store, which needs only the horizon of this one.
+        if is_reserved_key(&key) && key != HORIZON_KEY {
+            return Ok(());
+        }
+        record_count += u64::from(key != HORIZON_KEY);
+        let value = match value {
+            Ok(value) => value,
+            Err(_) if key == HORIZON_KEY => match view.read_horizon() {
+                None => return Ok(()),
+                horizon => horizon,
+            },
+            Err(cause) => {
+                unreadable_count += 1;
+                first_cause.get_or_insert(cause);
+                Some(Bytes::from_static(UNREADABLE_VALUE))
+            }
+        };
+        writer.write_record(&key, value.as_deref()).map_err(convert_error)
+    })?;
+
+    let key_error = view.get_damage();
+    writer.write_trailer(key_error.is_some()).map_err(convert_error)?;
+    temporary_file.as_file().sync_all().map_err(convert_error)?;
+    let path = match (&key_error, &first_cause) {
+        (None, None) => output_file.into(),
+        _ => output_file.with_added_extension("partial"),
+    };
+    (temporary_file.persist_noclobber(&path))
+        .map_err(|error| BackupError::from_io(&path)(error.error))?;
+    sync_path(output_directory).map_err(convert_error)?;
+    match (key_error, first_cause) {
+        (Some(cause), _) => Err(BackupError::PartialOutput { path, cause }),
+        (None, Some(cause)) => Err(BackupError::UnreadableValues { path, unreadable_count, cause }),
+        (None, None) => Ok(record_count),
+    }
+}

@@ -1,0 +1,202 @@
+//! Creates or fills a store from backups.
+
+use std::fs::{self, Permissions};
+use std::iter;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use bytes::Bytes;
+use nestsig_store::{Entry, HORIZON_KEY, Horizon};
+use nestsig_store_postgres::{PostgresConfig, PostgresImport};
+use nestsig_store_rocksdb::change_log::Change;
+use nestsig_store_rocksdb::directory::{create_directory, lock_directory};
+use nestsig_store_rocksdb::{Database, Durability, OpenError, RocksConfig};
+
+use crate::file::BackupReader;
+use crate::staging::{create_staging_directory, move_store, remove_incomplete_store};
+use crate::{BUFFER_BYTES, BackupError};
+
+const IMPORT_BATCH_ENTRIES: usize = 1024;
+
+/// Creates an embedded store from a full backup followed by its incremental ones, and returns the
+/// number of records in those files.
+///
+/// `store_directory` must be missing or empty, and may be the root of a volume. An interrupted
+/// restore cannot be mistaken for a complete one, and can be repeated.
+pub fn restore_backup(
+    backup_files: &[impl AsRef<Path>],
+    store_directory: &Path,
+) -> Result<u64, BackupError> {
+    let record_count = verify_backups(backup_files)?;
+    create_store(backup_files, store_directory).map(|()| record_count)
+}
+
+/// Like [`restore_backup`], but accepts a backup that omits keys. Their IDs can be signed again.
+pub fn restore_partial_backup(
+    backup_files: &[impl AsRef<Path>],
+    store_directory: &Path,
+) -> Result<u64, BackupError> {
+    let (record_count, _) = verify_chain(backup_files)?;
+    create_store(backup_files, store_directory).map(|()| record_count)
+}
+
+fn create_store(
+    backup_files: &[impl AsRef<Path>],
+    store_directory: &Path,
+) -> Result<(), BackupError> {
+    let convert_error = BackupError::from_io(store_directory);
+    let backup_files: Vec<_> = backup_files.iter().map(AsRef::as_ref).collect();
+    create_directory(store_directory).map_err(convert_error)?;
+    let output_exists = || BackupError::OutputExists { path: store_directory.into() };
+    let _lock = lock_directory(store_directory).map_err(|error| match error {
+        OpenError::Locked { .. } => output_exists(),
+        error => error.into(),
+    })?;
+    if !remove_incomplete_store(store_directory).map_err(convert_error)? {
+        return Err(output_exists());
+    }
+    // The root of a volume may belong to another user.
+    let _ = fs::set_permissions(store_directory, Permissions::from_mode(0o700));
+    let staging_directory = create_staging_directory(store_directory).map_err(convert_error)?;
+    let result = load_records(&backup_files, &staging_directory)
+        .and_then(|()| move_store(&staging_directory, store_directory).map_err(convert_error));
+    if result.is_err() {
+        // A repeat deletes whatever remains.
+        let _ = remove_incomplete_store(store_directory);
+    }
+    result
+}
+
+/// Checks that `backup_files` are an intact full backup followed by its intact incremental ones,
+/// none of which omits keys, and returns the number of records in them.
+pub fn verify_backups(backup_files: &[impl AsRef<Path>]) -> Result<u64, BackupError> {
+    match verify_chain(backup_files)? {
+        (record_count, None) => Ok(record_count),
+        (_, Some(path)) => Err(BackupError::PartialInput { path: path.into() }),
+    }
+}
+
+/// Returns the number of records, and a file that omits keys.
+fn verify_chain(backup_files: &[impl AsRef<Path>]) -> Result<(u64, Option<&Path>), BackupError> {
+    let mut partial_path = None;
+    let (mut previous_change, mut record_count): (Option<Change>, _) = (None, 0);
+    for (index, path) in backup_files.iter().map(AsRef::as_ref).enumerate() {
+        let mut reader = BackupReader::open(path).map_err(BackupError::from_io(path))?;
+        record_count += reader.verify_records().map_err(BackupError::from_io(path))?;
+        let header = reader.header;
+        if index == 0 && header.base.is_some() {
+            return Err(BackupError::MissingBase { path: path.into() });
+        }
+        if index > 0 && (header.base.is_none() || header.base != previous_change) {
+            return Err(BackupError::WrongBase { path: path.into() });
+        }
+        previous_change = header.last_change;
+        partial_path = partial_path.or(reader.omits_keys.then_some(path));
+    }
+    Ok((record_count, partial_path))
+}
+
+fn load_records(backup_files: &[&Path], directory: &Path) -> Result<(), BackupError> {
+    let database = Database::open_or_create(&RocksConfig::new(directory), &[])?;
+    let mut batch = database.create_batch();
+    for path in backup_files {
+        let convert_error = BackupError::from_io(path);
+        let mut reader = BackupReader::open(path).map_err(convert_error)?;
+        while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
+            match value {
+                _ if key == HORIZON_KEY => batch.expire(Horizon::decode(value.as_deref()), &[])?,
+                Some(value) => batch.overwrite(key, value)?,
+                None => batch.delete(&[key])?,
+            }
+            if batch.as_raw_mut().size_in_bytes() >= BUFFER_BYTES {
+                batch.commit(Durability::Unlogged)?;
+                batch = database.create_batch();
+            }
+        }
+    }
+    batch.commit(Durability::Synced)?;
+    // It flushes the unlogged writes, and removes the values that a later file has erased.
+    Ok(database.purge()?)
+}
+
+/// Makes the PostgreSQL database of `config` hold exactly the records of the full backup
+/// `backup_file`, and returns the record count.
+///
+/// Nothing changes unless the whole file is intact and has every record of the database. An
+/// interrupted import leaves a store that nothing opens, and can be repeated. File reads block the
+/// calling thread.
+pub async fn import_backup(backup_file: &Path, config: PostgresConfig) -> Result<u64, BackupError> {
+    let record_count = verify_backups(&[backup_file])?;
+    let import = PostgresImport::connect(config).await?;
+    check_existing_records(backup_file, &import).await?;
+    import.start_import().await?;
+    let horizon = visit_batches(backup_file, async |entries| {
+        let stored_values = import.insert_entries(entries).await?;
+        iter::zip(entries, stored_values)
+            .try_for_each(|(entry, value)| check_value(entry, value.as_ref()))
+    })
+    .await?;
+    check_record_count(import.count_records().await?, record_count)?;
+    import.finish_import(horizon).await?;
+    Ok(record_count)
+}
+
+/// Fails unless inserts alone can make the records of `import` equal to those of `backup_file`.
+async fn check_existing_records(
+    backup_file: &Path,
+    import: &PostgresImport,
+) -> Result<(), BackupError> {
+    let (stored_count, horizon) = (import.count_records().await?, import.read_horizon().await?);
+    if stored_count == 0 && horizon == Horizon::default() {
+        return Ok(());
+    }
+    let mut matching_count = 0;
+    visit_batches(backup_file, async |entries| {
+        for (entry, value) in iter::zip(entries, import.read_values(entries).await?) {
+            if value.is_some() || horizon.refuses_key(&entry.key) {
+                check_value(entry, value.as_ref())?;
+                matching_count += 1;
+            }
+        }
+        Ok(())
+    })
+    .await?;
+    check_record_count(stored_count, matching_count)
+}
+
+fn check_value(entry: &Entry, stored_value: Option<&Bytes>) -> Result<(), BackupError> {
+    if stored_value != Some(&entry.value) {
+        return Err(BackupError::Conflict { key: entry.key.clone() });
+    }
+    Ok(())
+}
+
+fn check_record_count(actual: u64, expected: u64) -> Result<(), BackupError> {
+    if actual != expected {
+        return Err(BackupError::OtherRecords { expected, actual });
+    }
+    Ok(())
+}
+
+/// Passes the client records of the full backup `backup_file` to `visit_batch`, and returns its
+/// horizon.
+async fn visit_batches(
+    backup_file: &Path,
+    mut visit_batch: impl AsyncFnMut(&[Entry]) -> Result<(), BackupError>,
+) -> Result<Option<Horizon>, BackupError> {
+    let convert_error = BackupError::from_io(backup_file);
+    let mut reader = BackupReader::open(backup_file).map_err(convert_error)?;
+    let (mut entries, mut horizon) = (Vec::new(), None);
+    while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
+        if key == HORIZON_KEY {
+            horizon = Some(Horizon::decode(value.as_deref()));
+        } else if let Some(value) = value {
+            entries.push(Entry { key, value });
+        }
+        if entries.len() == IMPORT_BATCH_ENTRIES {
+            visit_batch(&std::mem::take(&mut entries)).await?;
+        }
+    }
+    visit_batch(&entries).await?;
+    Ok(horizon)
+}

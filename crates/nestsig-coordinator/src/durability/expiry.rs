@@ -1,0 +1,140 @@
+//! Which records retention deletes once their IDs are older than the horizon.
+//!
+//! An idle channel needs its reservation and its commitment, so those records never expire. A released
+//! reservation stays until its release is older than the horizon too, so that the call can read it back.
+
+use bytes::Bytes;
+use nestsig_records::decision::DecisionRecord;
+use nestsig_records::records::{
+    CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
+    SessionRecord, StoredRecord, decode_record, encode_key,
+};
+
+use super::store_queue::EXPIRED_VALUE;
+use crate::reservation::cancellation_log::LogRecord;
+
+/// Returns a key's value, or `None` if that has yet to be read.
+type GetValue<'a> = dyn FnMut(&Bytes) -> Option<Option<Bytes>> + 'a;
+
+enum Undecided {
+    ValueUnread,
+    /// A later version may have written the record, so it is kept.
+    RecordUnreadable,
+}
+
+/// Returns the keys to delete atomically on account of `key`, which is older than `horizon_ms`, or
+/// `None` if `get_value` has returned `None`.
+pub fn select_expired_keys(
+    key: &[u8],
+    horizon_ms: u64,
+    get_value: &mut GetValue,
+) -> Option<Vec<Bytes>> {
+    match select_keys(key, horizon_ms, get_value) {
+        Err(Undecided::ValueUnread) => None,
+        result => Some(result.unwrap_or_default()),
+    }
+}
+
+/// Returns whether the nonces of `nonce_id` can never sign again, or `None` if `get_value` has returned `None`.
+/// That must return [`EXPIRED_VALUE`] for a key that can no longer be inserted.
+pub fn has_nonce_id_ended(nonce_id: &str, get_value: &mut GetValue) -> Option<bool> {
+    match get_value(&encode_key::<ReservationRecord>(nonce_id))? {
+        None => Some(false),
+        Some(value) if value == EXPIRED_VALUE => Some(true),
+        Some(_) => match has_reservation_ended(nonce_id, get_value) {
+            Err(Undecided::ValueUnread) => None,
+            result => Some(result.unwrap_or(false)),
+        },
+    }
+}
+
+fn select_keys(
+    key: &[u8],
+    horizon_ms: u64,
+    get_value: &mut GetValue,
+) -> Result<Vec<Bytes>, Undecided> {
+    let (&prefix, id) = key.split_first().ok_or(Undecided::RecordUnreadable)?;
+    let id = str::from_utf8(id).map_err(|_| Undecided::RecordUnreadable)?;
+    let mut keys = vec![Bytes::copy_from_slice(key)];
+    let is_expired =
+        match prefix {
+            SessionRecord::KEY_PREFIX => match read_record(id, get_value)? {
+                Some(SessionRecord {
+                    outcome: SessionOutcome::PartiallySigned(partial), ..
+                }) if partial.is_complete => false,
+                _ => {
+                    let completion: Option<CompletionRecord> = read_record(id, get_value)?;
+                    keys.extend(completion.is_some().then(|| encode_key::<CompletionRecord>(id)));
+                    completion.is_none_or(|completion| completion.0.is_none())
+                }
+            },
+            ReservationRecord::KEY_PREFIX => {
+                keys.push(encode_key::<ConsumptionRecord>(id));
+                has_reservation_ended(id, get_value)?
+                    && (read_record::<ConsumptionRecord>(id, get_value)?)
+                        .and_then(|record| record.get_release_time_ms())
+                        .is_none_or(|time_ms| time_ms < horizon_ms)
+            }
+            // A call can insert it just after its reservation was deleted.
+            ConsumptionRecord::KEY_PREFIX => {
+                read_record::<ReservationRecord>(ConsumptionRecord::parse_nonce_id(id), get_value)?
+                    .is_none()
+            }
+            DecisionRecord::KEY_PREFIX => true,
+            LogRecord::KEY_PREFIX => match read_record(id, get_value)? {
+                Some(LogRecord::Checkpoint(entry_ids)) => {
+                    keys.extend(entry_ids.iter().map(|id| encode_key::<LogRecord>(id)));
+                    true
+                }
+                _ => false,
+            },
+            _ => false,
+        };
+    Ok(if is_expired { keys } else { Vec::new() })
+}
+
+fn has_reservation_ended(nonce_id: &str, get_value: &mut GetValue) -> Result<bool, Undecided> {
+    if read_record(nonce_id, get_value)?.as_ref().is_none_or(ReservationRecord::is_finished) {
+        return Ok(true);
+    }
+    Ok(match read_record(nonce_id, get_value)? {
+        Some(ConsumptionRecord { consumption: Consumption::Session(session_id), .. }) => {
+            read_record::<SessionRecord>(&session_id, get_value)?.is_some()
+        }
+        consumption => consumption.is_some(),
+    })
+}
+
+fn read_record<R: StoredRecord>(
+    id: &str,
+    get_value: &mut GetValue,
+) -> Result<Option<R>, Undecided> {
+    let value = get_value(&encode_key::<R>(id)).ok_or(Undecided::ValueUnread)?;
+    value.map(decode_record).transpose().map_err(|_| Undecided::RecordUnreadable)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::time::Duration;
+
+    use nestsig_records::records::encode_record;
+
+    use super::*;
+
+    #[test]
+    fn released_reservation_stays_until_the_horizon_passes_its_release() {
+        let release = ConsumptionRecord::create_release(Duration::from_millis(5000));
+        let untimed_release = ConsumptionRecord { attempt_id: [1; _], ..release.clone() };
+        let keys = [encode_key::<ReservationRecord>("id"), encode_key::<ConsumptionRecord>("id")];
+        let reservation = encode_record(&ReservationRecord::create_unreserved("client".into()));
+        for (record, horizon_ms, expected) in
+            [(&release, 5000, &[][..]), (&release, 5001, &keys), (&untimed_release, 1, &keys)]
+        {
+            let values = [reservation.clone(), encode_record(record)];
+            let store = BTreeMap::from_iter(keys.iter().zip(values));
+            let get_value = &mut |key: &Bytes| Some(store.get(key).cloned());
+            assert_eq!(select_expired_keys(&keys[0], horizon_ms, get_value).unwrap(), expected);
+        }
+    }
+}

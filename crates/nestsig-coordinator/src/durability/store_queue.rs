@@ -1,0 +1,338 @@
+//! Batches the coordinator's operations on the record store.
+//!
+//! Retention deletes a reservation together with its consumption, and a call that has read the former can
+//! then insert another. A task therefore receives a consumption only if a later read still finds its
+//! reservation, and otherwise a reply that [is expired](StoreReply::is_expired).
+
+use bytes::Bytes;
+use nestsig_records::call::{CallError, ErrorCode, TaskId};
+use nestsig_records::loss_paths::{find_path_key, join_loss, split_loss};
+use nestsig_records::records::{
+    ConsumptionRecord, StoredRecord, decode_record, encode_key, encode_record,
+};
+
+use crate::reservation::cancellation_log::{Cancellation, LogWriter};
+
+/// The most keys in one operation.
+const MAX_BATCH_SIZE: usize = 1024;
+/// This many [`StoreRequest::Shrink`] are worth a write of their own.
+const MAX_SHRINKING_COUNT: usize = 64;
+
+/// A batch for the record store.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants document their fields")]
+pub enum StoreOperation {
+    /// Reads durable values. Unless `is_linearizable`, a recent one may be missed.
+    Get { keys: Vec<Bytes>, is_linearizable: bool },
+    /// Stores each `(key, value)` whose key has no value.
+    InsertIfAbsent { entries: Vec<(Bytes, Bytes)> },
+    /// Replaces the value of each existing key with the given tombstone.
+    Erase { entries: Vec<(Bytes, Bytes)> },
+}
+
+/// The value that each key of an operation durably holds, or why that is unknown.
+pub type StoreResult = Result<Vec<Option<Bytes>>, String>;
+
+/// In a [`StoreResult`], the value of a key that has no record and is older than the retention
+/// horizon. No record is empty.
+pub const EXPIRED_VALUE: &[u8] = &[];
+/// In a [`StoreResult`], the value of a key that the store cannot return. It is not a valid record.
+pub const UNREADABLE_VALUE: &[u8] = &[0xff];
+
+/// An operation on one record. Its task receives one [`StoreReply`].
+#[derive(Clone)]
+pub(crate) enum StoreRequest {
+    Read {
+        key: Bytes,
+        is_linearizable: bool,
+    },
+    /// The same write logs the cancellation.
+    Insert(Bytes, Bytes, Option<Box<Cancellation>>),
+    Erase(Bytes, Bytes),
+    /// An erasure that only saves space, and so waits to share a write.
+    Shrink(Bytes, Bytes),
+}
+
+impl StoreRequest {
+    /// Reads the record of `id` linearizably.
+    pub(crate) fn read_record<R: StoredRecord>(id: &str) -> Self {
+        Self::Read { key: encode_key::<R>(id), is_linearizable: true }
+    }
+
+    /// Replies with the record that `id` durably holds, which may be an earlier one.
+    pub(crate) fn insert_record<R: StoredRecord>(id: &str, record: &R) -> Self {
+        Self::insert_ending(id, record, None)
+    }
+
+    /// Like [`Self::insert_record`], for a record that makes `cancellation` due.
+    pub(crate) fn insert_ending<R: StoredRecord>(
+        id: &str,
+        record: &R,
+        cancellation: Option<Cancellation>,
+    ) -> Self {
+        Self::Insert(encode_key::<R>(id), encode_record(record), cancellation.map(Box::new))
+    }
+
+    /// Replaces the record that `id` is known to have.
+    pub(crate) fn erase_record<R: StoredRecord>(id: &str, tombstone: &R) -> Self {
+        Self::Erase(encode_key::<R>(id), encode_record(tombstone))
+    }
+}
+
+/// The value that one key durably holds, or why that is unknown.
+#[derive(Debug)]
+pub(crate) struct StoreReply {
+    key_prefix: u8,
+    value: Result<Option<Bytes>, CallError>,
+}
+
+impl StoreReply {
+    pub(crate) fn from_value(key_prefix: u8, value: Bytes) -> Self {
+        Self { key_prefix, value: Ok(Some(value)) }
+    }
+
+    /// Returns whether the request was for a record of type `R`.
+    pub(crate) fn is_for<R: StoredRecord>(&self) -> bool {
+        self.key_prefix == R::KEY_PREFIX
+    }
+
+    /// Returns why the operation has failed. A failed write may have taken effect.
+    pub(crate) fn get_error(&self) -> Option<&CallError> {
+        self.value.as_ref().err()
+    }
+
+    pub(crate) fn is_absent(&self) -> bool {
+        matches!(self.value, Ok(None))
+    }
+
+    pub(crate) fn is_expired(&self) -> bool {
+        matches!(&self.value, Ok(Some(value)) if value == EXPIRED_VALUE)
+    }
+
+    /// Decodes the reply to a read.
+    pub(crate) fn decode_read<R: StoredRecord>(self) -> Result<Option<R>, CallError> {
+        if self.is_expired() && self.is_for::<ConsumptionRecord>() {
+            let message = "the nonce's reservation has ended, and retention has deleted it";
+            return Err(CallError::new(ErrorCode::NotFound, message));
+        }
+        if self.is_expired() {
+            let message =
+                "the ID is older than the retention horizon; it has no record and is never signed";
+            return Err(CallError::new(ErrorCode::Expired, message));
+        }
+        let record = self.value?.map(decode_record).transpose();
+        record.map_err(|error| create_store_error(&format!("unreadable record: {error}")))
+    }
+
+    /// Decodes the reply to an insertion or an erasure.
+    pub(crate) fn decode_write<R: StoredRecord>(self) -> Result<R, CallError> {
+        self.decode_read()?.ok_or_else(|| create_store_error("a written key has no value"))
+    }
+}
+
+/// What the result for one key is needed for.
+enum Requester {
+    Task(TaskId),
+    /// The task receives this consumption if the key, which is its reservation's, has a record.
+    Confirmation(TaskId, Bytes),
+    /// The key may have the path of the task's loss, which has this key and value.
+    LossPath(TaskId, Bytes, Bytes),
+    /// A log entry or a path. If its write fails, so does the insertion that it accompanies.
+    Companion,
+}
+
+/// The requester and the key of each request in one operation.
+pub(crate) struct Requesters(Vec<(Requester, Bytes)>);
+
+impl Requesters {
+    pub(crate) fn count_requests(&self) -> usize {
+        self.0.len()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct StoreQueue {
+    reads: Vec<(Requester, Bytes, Bytes)>,
+    insertions: Vec<(Requester, Bytes, Bytes)>,
+    /// One for each of `insertions`.
+    cancellations: Vec<Option<Box<Cancellation>>>,
+    pub(crate) log: LogWriter,
+    erasures: Vec<(Requester, Bytes, Bytes)>,
+    shrinkings: Vec<(Requester, Bytes, Bytes)>,
+    /// One linearizable read makes all of its batch so, which keeps the batch together.
+    has_linearizable_read: bool,
+}
+
+impl StoreQueue {
+    pub(crate) fn new(log: LogWriter) -> Self {
+        Self { log, ..Self::default() }
+    }
+
+    pub(crate) fn push_request(&mut self, id: TaskId, request: StoreRequest) {
+        self.queue_request(Requester::Task(id), request);
+    }
+
+    /// Returns the replies that `result` completes, and queues the reads that the others wait for.
+    pub(crate) fn handle_result(
+        &mut self,
+        Requesters(requesters): Requesters,
+        result: StoreResult,
+    ) -> Vec<(TaskId, StoreReply)> {
+        let values = match result {
+            Ok(values) if values.len() == requesters.len() => {
+                values.into_iter().map(check_readable).collect()
+            }
+            Ok(_) => vec![Err(create_store_error("wrong number of values")); requesters.len()],
+            Err(cause) => vec![Err(create_store_error(&cause)); requesters.len()],
+        };
+        let replies = requesters.into_iter().zip(values);
+        replies
+            .filter_map(|((requester, key), value)| self.handle_value(requester, key, value))
+            .collect()
+    }
+
+    fn handle_value(
+        &mut self,
+        requester: Requester,
+        key: Bytes,
+        value: Result<Option<Bytes>, CallError>,
+    ) -> Option<(TaskId, StoreReply)> {
+        let (id, key, value) = match (requester, value) {
+            (Requester::Companion, _) => return None,
+            (Requester::Task(id), Ok(Some(value))) => {
+                if let Some(path_key) = find_path_key(&key, &value) {
+                    self.queue_read(Requester::LossPath(id, key, value), path_key);
+                    return None;
+                }
+                (id, key, Ok(Some(value)))
+            }
+            (Requester::Task(id), value) => (id, key, value),
+            (Requester::LossPath(id, key, loss), path) => {
+                let value = path.map(|path| Some(join_loss(&key, loss, path)));
+                (id, key, value)
+            }
+            (Requester::Confirmation(id, consumption), reservation) => {
+                let value = reservation.map(|reservation| {
+                    let exists = reservation.is_some_and(|value| value != EXPIRED_VALUE);
+                    Some(if exists { consumption } else { EXPIRED_VALUE.into() })
+                });
+                return Some((id, StoreReply { key_prefix: ConsumptionRecord::KEY_PREFIX, value }));
+            }
+        };
+        match (ConsumptionRecord::find_reservation_key(&key), value) {
+            (Some(reservation_key), Ok(Some(consumption))) => {
+                self.queue_read(Requester::Confirmation(id, consumption), reservation_key);
+                None
+            }
+            (_, value) => Some((id, StoreReply { key_prefix: key[0], value })),
+        }
+    }
+
+    fn queue_read(&mut self, requester: Requester, key: Bytes) {
+        self.queue_request(requester, StoreRequest::Read { key, is_linearizable: true });
+    }
+
+    fn queue_request(&mut self, requester: Requester, request: StoreRequest) {
+        match request {
+            StoreRequest::Read { key, is_linearizable } => {
+                self.has_linearizable_read |= is_linearizable;
+                self.reads.push((requester, key, Bytes::new()));
+            }
+            StoreRequest::Insert(key, mut value, cancellation) => {
+                if let Some((path_key, path)) = split_loss(&key, &mut value) {
+                    self.insertions.push((Requester::Companion, path_key, path));
+                    self.cancellations.push(None);
+                }
+                self.insertions.push((requester, key, value));
+                self.cancellations.push(cancellation);
+            }
+            StoreRequest::Erase(key, value) => self.erasures.push((requester, key, value)),
+            StoreRequest::Shrink(key, value) => self.shrinkings.push((requester, key, value)),
+        }
+    }
+
+    /// Removes the next operation. Once the coordinator `is_idle`, nothing waits for another.
+    pub(crate) fn pop_operation(&mut self, is_idle: bool) -> Option<(StoreOperation, Requesters)> {
+        if let Some((entries, requesters)) = take_entries(&mut self.reads) {
+            let is_linearizable = self.has_linearizable_read;
+            self.has_linearizable_read &= !self.reads.is_empty();
+            let keys = entries.into_iter().map(|(key, _)| key).collect();
+            return Some((StoreOperation::Get { keys, is_linearizable }, requesters));
+        }
+        if let Some((mut entries, mut requesters)) = take_entries(&mut self.insertions) {
+            let cancellations: Vec<_> =
+                self.cancellations.drain(..entries.len()).flatten().map(|boxed| *boxed).collect();
+            if !cancellations.is_empty() {
+                entries.push(self.log.create_entry(cancellations));
+                requesters.0.push((Requester::Companion, Bytes::new()));
+            }
+            return Some((StoreOperation::InsertIfAbsent { entries }, requesters));
+        }
+        if is_idle || !self.erasures.is_empty() || self.shrinkings.len() >= MAX_SHRINKING_COUNT {
+            self.erasures.append(&mut self.shrinkings);
+        }
+        let (entries, requesters) = take_entries(&mut self.erasures)?;
+        Some((StoreOperation::Erase { entries }, requesters))
+    }
+}
+
+fn take_entries(
+    items: &mut Vec<(Requester, Bytes, Bytes)>,
+) -> Option<(Vec<(Bytes, Bytes)>, Requesters)> {
+    let count = Some(items.len().min(MAX_BATCH_SIZE)).filter(|count| *count > 0)?;
+    let (requesters, entries) = items
+        .drain(..count)
+        .map(|(requester, key, value)| ((requester, key.clone()), (key, value)))
+        .unzip();
+    Some((entries, Requesters(requesters)))
+}
+
+fn check_readable(value: Option<Bytes>) -> Result<Option<Bytes>, CallError> {
+    match value.as_deref() {
+        Some(UNREADABLE_VALUE) => {
+            Err(create_store_error("the record of this ID cannot be read now"))
+        }
+        _ => Ok(value),
+    }
+}
+
+fn create_store_error(cause: &str) -> CallError {
+    CallError::new(
+        ErrorCode::OutcomeUnknown,
+        format!("record store: {cause}; repeat the call with the same ID"),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use nestsig_records::records::{Consumption, ReservationRecord};
+
+    use super::*;
+
+    /// Returns the reply to the insertion of a second claim, after the read of its reservation has `result`.
+    fn insert_claim(result: StoreResult) -> Result<Consumption, ErrorCode> {
+        let mut queue = StoreQueue::default();
+        let claim = ConsumptionRecord::create_claim("session", [1; _], Default::default());
+        let id = ConsumptionRecord::format_id("nonce", 1);
+        queue.push_request(7, StoreRequest::insert_record(&id, &claim));
+        let (_, requesters) = queue.pop_operation(false).unwrap();
+        assert!(queue.handle_result(requesters, Ok(vec![Some(encode_record(&claim))])).is_empty());
+        let (operation, requesters) = queue.pop_operation(false).unwrap();
+        let keys = vec![encode_key::<ReservationRecord>("nonce")];
+        assert_eq!(operation, StoreOperation::Get { keys, is_linearizable: true });
+        let (_, reply) = queue.handle_result(requesters, result).remove(0);
+        let stored = reply.decode_write::<ConsumptionRecord>();
+        stored.map(|record| record.consumption).map_err(|error| error.code)
+    }
+
+    #[test]
+    fn consumption_counts_only_while_its_reservation_exists() {
+        let reservation = encode_record(&ReservationRecord::create_unreserved("client".into()));
+        assert_eq!(
+            insert_claim(Ok(vec![Some(reservation)])),
+            Ok(Consumption::Session("session".into()))
+        );
+        assert_eq!(insert_claim(Ok(vec![Some(EXPIRED_VALUE.into())])), Err(ErrorCode::NotFound));
+        assert_eq!(insert_claim(Err("outage".into())), Err(ErrorCode::OutcomeUnknown));
+    }
+}

@@ -1,0 +1,704 @@
+//! The top node of every tree: sessions, attempts and durable records.
+//!
+//! Every call in progress is a `task`: a state machine that takes events and emits commands.
+//! [`Coordinator`] passes each command to the store, a job or the `dispatcher`, which runs the rounds
+//! on the tree, and routes each result back as an event.
+
+mod access;
+mod blame;
+mod config;
+mod durability;
+mod peers;
+pub mod reservation;
+mod scheduler;
+mod session;
+mod task;
+mod task_table;
+mod timer_batches;
+mod trees;
+mod validation;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use nestsig_node::ConfigError;
+use nestsig_node::control::TreeId;
+use nestsig_node::control::admission::Stage;
+use nestsig_node::control::batching::Batching;
+pub use nestsig_node::control::batching::DEFAULT_MAX_BATCH_DELAY;
+pub use nestsig_node::control::hedging::HedgingPolicy;
+use nestsig_node::control::margins::compute_tree_timeout;
+use nestsig_node::fanout::Signed;
+use nestsig_node::recent_set::RecentSet;
+use nestsig_records::call::{
+    Answer, Call, CallError, ErrorCode, Origin, Request, TaskId, TreeStatus,
+};
+use nestsig_records::decision::DecisionRecord;
+use nestsig_records::records::StoredRecord;
+use nestsig_signer_core::hash::hash_parts;
+use nestsig_wire::AttemptId;
+use nestsig_wire::machine::{Action, Event, Metric, StateMachine, Update, start_batch_jobs};
+
+use self::blame::{Blame, Inquiry};
+pub use self::config::{CoordinatorConfig, TreeConfig};
+pub use self::durability::bookmarks::{BookmarkEvent, BookmarkRelay, CollectionProgress};
+pub use self::durability::expiry::{has_nonce_id_ended, select_expired_keys};
+pub use self::durability::store_queue::{
+    EXPIRED_VALUE, StoreOperation, StoreResult, UNREADABLE_VALUE,
+};
+use self::durability::store_queue::{StoreQueue, StoreReply, StoreRequest};
+pub use self::peers::PEER_STATUS_INTERVAL;
+use self::peers::PeerStatuses;
+use self::reservation::Reserving;
+use self::reservation::cancellation_log::{Cancellation, LogWriter};
+use self::reservation::commitment::aggregate_commitments;
+use self::reservation::reservation_state::{Intent, ReservationCall, list_cancel_commands};
+use self::scheduler::dispatcher::Dispatcher;
+use self::scheduler::rounds::Rounds;
+use self::session::Session;
+use self::session::attempt::{
+    Attempt, NewAttempt, SessionRequest, derive_claimed_attempt_id, derive_missing_keys,
+    prepare_attempts, validate_requests, verify_attempts,
+};
+use self::session::erasure::Erasure;
+use self::session::lookup::Lookup;
+use self::session::unknown_tree::{UnknownTreeReservation, UnknownTreeSession};
+use self::task::{CheckResult, Command, Commands, Counter, Event as TaskEvent, Task, TreeCommand};
+use self::task_table::{PendingCall, TaskTable};
+use self::timer_batches::TimerBatches;
+
+/// How long after start-up a child that supplies no nonces keeps the coordinator unready. Later the
+/// coordinator is ready regardless, since other trees and all recorded sessions still work.
+const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(10);
+/// A repeat waits again for a claim that more than this many have followed.
+const MAX_EXPIRED_CLAIM_COUNT: usize = 65_536;
+
+/// An operation that the driver must perform on the record store.
+pub struct StoreEffect {
+    /// What to do.
+    pub operation: StoreOperation,
+    /// Converts the result into the update that the driver applies.
+    pub complete: Box<dyn FnOnce(StoreResult) -> Update<Coordinator> + Send>,
+}
+
+/// How a call is served.
+enum Route {
+    Answer(Answer),
+    /// The task, its tree if it names one, and the bytes of its message and policy data.
+    Task(Box<dyn Task>, TreeId, usize),
+}
+
+/// The arithmetic that awaits a job.
+#[derive(Default)]
+struct JobQueue {
+    keys: Vec<(TaskId, Arc<SessionRequest>)>,
+    validations:
+        Vec<(TaskId, Arc<SessionRequest>, Arc<nestsig_records::records::ReservationRecord>)>,
+    preparations: Vec<(TaskId, AttemptId, NewAttempt)>,
+    verifications: Vec<(TaskId, Box<Attempt>, Signed)>,
+}
+
+/// The state machine of one coordinator.
+pub struct Coordinator {
+    tasks: TaskTable,
+    batching: Batching<TaskId>,
+    dispatcher: Dispatcher,
+    store: StoreQueue,
+    jobs: JobQueue,
+    timers: TimerBatches,
+    commands: Commands,
+    bookmarks: BookmarkRelay,
+    peers: PeerStatuses,
+    /// The attempt IDs of the claims that a task has abandoned or seen time out.
+    expired_claims: RecentSet<AttemptId, MAX_EXPIRED_CLAIM_COUNT>,
+    /// Whether a peer runs a release that would misread the release of an ID without a reservation.
+    has_old_peer: bool,
+    accepted_losses: Bytes,
+    /// The times of the first and the latest `advance`.
+    uptime: Option<(Instant, Instant)>,
+    has_started_up: bool,
+    is_store_ready: bool,
+    is_draining: bool,
+    /// Indexed by [`Counter`].
+    counts: [u64; 5],
+}
+
+impl Coordinator {
+    /// Creates a coordinator. `seed` must be fresh.
+    pub fn new(config: CoordinatorConfig, seed: [u8; 32]) -> Result<Self, ConfigError> {
+        let run_hash = hash_parts("nestsig/cancellation-log-run", &[&seed]);
+        let run_id = u64::from_be_bytes(std::array::from_fn(|index| run_hash[index]));
+        let mut coordinator = Self {
+            tasks: TaskTable::default(),
+            batching: Batching::new(config.max_batch_delay),
+            dispatcher: Dispatcher::new(&config.audit_key, seed),
+            store: StoreQueue::new(LogWriter::new(run_id)),
+            jobs: JobQueue::default(),
+            timers: TimerBatches::default(),
+            commands: Commands::new(),
+            bookmarks: BookmarkRelay::default(),
+            peers: PeerStatuses::default(),
+            expired_claims: RecentSet::default(),
+            has_old_peer: false,
+            accepted_losses: Bytes::new(),
+            uptime: None,
+            has_started_up: false,
+            is_store_ready: true,
+            is_draining: false,
+            counts: [0; 5],
+        };
+        coordinator.reconfigure(config)?;
+        Ok(coordinator)
+    }
+
+    /// Applies `config` to later calls. On an error nothing changes.
+    pub fn reconfigure(&mut self, config: CoordinatorConfig) -> Result<(), ConfigError> {
+        let max_batch_delay = config.max_batch_delay;
+        self.dispatcher.configure(config)?;
+        self.batching.max_delay = max_batch_delay;
+        Ok(())
+    }
+
+    /// Adds the names and top nodes of trees that an earlier process had, oldest first. They sign nothing,
+    /// but a repeat is compared with its record under them.
+    pub fn add_former_trees(
+        &mut self,
+        former_trees: impl IntoIterator<Item = (Arc<str>, nestsig_musig::GroupKey)>,
+    ) {
+        let trees = Arc::make_mut(&mut self.dispatcher.trees);
+        former_trees.into_iter().for_each(|(name, key)| trees.add_former_key(name, key));
+    }
+
+    /// Removes the trees whose names fail `is_kept`, and keeps the links to their children.
+    pub fn retain_trees(&mut self, is_kept: impl Fn(&str) -> bool) {
+        self.dispatcher.trees = Arc::new(self.dispatcher.trees.filter_trees(is_kept));
+    }
+
+    /// Returns the status that the driver must send to the peer coordinators, every [`PEER_STATUS_INTERVAL`].
+    pub fn create_peer_status(&self, now: Instant) -> Bytes {
+        peers::create_status(self.batching.get_rate(now), &self.dispatcher.rounds.fanout)
+    }
+
+    /// Takes each peer's latest status, with its age. While the coordinator `has_peers`, which it assumes
+    /// at first, they must confirm that a child is silent. While it `has_silent_peer`, the store counts a
+    /// coordinator whose status is overdue or has never arrived.
+    pub fn set_peer_statuses(
+        &mut self,
+        now: Instant,
+        has_peers: bool,
+        has_silent_peer: bool,
+        statuses: Vec<(Duration, Bytes)>,
+    ) {
+        self.dispatcher.rounds.fanout.set_has_peers(has_peers);
+        self.dispatcher.rounds.fanout.set_tags_of_peers(
+            now,
+            peers::collect_replica_tags(now, &statuses),
+            has_silent_peer,
+        );
+        // A member that was last seen with an old release may return with it.
+        self.has_old_peer = peers::has_old_peer(&statuses) || self.has_old_peer && has_silent_peer;
+        self.batching.peer_rate = self.peers.set_statuses(now, statuses);
+    }
+
+    /// Takes bytes that identify the losses of records that were accepted for the store. They are part
+    /// of every nonce epoch, because a reservation is lost with its record.
+    pub fn set_accepted_losses(&mut self, accepted_losses: Bytes) {
+        self.accepted_losses = accepted_losses;
+    }
+
+    /// Tells the time since the Unix epoch, by which coordinators align their batches and logs expire.
+    pub fn set_wall_clock(&mut self, now: Instant, unix_time: Duration) {
+        self.batching.set_wall_clock(now, unix_time);
+        self.store.log.unix_time = unix_time;
+    }
+
+    /// Repeats logged `cancellations`, for each of which [`has_nonce_id_ended`] must hold. Returns their index.
+    pub fn repeat_cancellations(&mut self, now: Instant, cancellations: Vec<Cancellation>) -> u64 {
+        for cancellation in cancellations {
+            let tree = self.dispatcher.trees.get_tree_by_key(&cancellation.tree_key);
+            for command in list_cancel_commands(tree, cancellation) {
+                self.dispatcher.execute_command(now, TaskId::default(), command);
+            }
+        }
+        self.dispatcher.rounds.fanout.get_cancellation_index()
+    }
+
+    /// Returns whether this coordinator has every replica that its peers have. If not, its cancellations can miss a holder.
+    pub fn has_replicas_of_peers(&self) -> bool {
+        self.dispatcher.rounds.fanout.replicas().has_replicas_of_peers()
+    }
+
+    /// Returns whether the cancellations up to `index` have reached every signer.
+    pub fn are_cancellations_confirmed(&self, index: u64) -> bool {
+        self.dispatcher.rounds.fanout.are_cancellations_confirmed(index)
+    }
+
+    /// Sets whether the store expects operations to succeed. While it does not, calls are rejected
+    /// at once, so that clients turn to another coordinator.
+    pub fn set_store_ready(&mut self, is_ready: bool) {
+        self.is_store_ready = is_ready;
+    }
+
+    /// Sets whether a store that is not ready still serves reads. Recorded answers are then returned.
+    pub fn set_store_read_only(&mut self, is_read_only: bool) {
+        self.dispatcher.is_store_read_only = is_read_only;
+    }
+
+    /// Returns the driver's interface to the children's bookmarks.
+    pub fn get_bookmark_relay(&mut self) -> &mut BookmarkRelay {
+        &mut self.bookmarks
+    }
+
+    /// Accepts or rejects a client's call. `request.respond` is called once, by the timeout,
+    /// which counts from `received_at`.
+    pub fn submit(&mut self, received_at: Instant, request: Request) {
+        let Request { call, caller, connection_id, timeout, respond } = request;
+        if let Err(error) =
+            validation::validate_call(&call, timeout).and_then(|()| self.check_availability())
+        {
+            return self.tasks.send_answer(respond, Err(error), &[]);
+        }
+        let session_hash = match &call {
+            Call::Sign(call) => (self.dispatcher.trees.find_tree_key(&call.tree))
+                .map(|tree_key| self.tasks.hash_session(&call.session_id, &tree_key)),
+            _ => None,
+        };
+        let (client, deadline) = (caller.name.clone(), received_at + timeout);
+        let round_deadline = received_at + compute_tree_timeout(timeout);
+        let origin = Origin { caller, opened_at: received_at, round_deadline };
+        let result = match self.route_call(call, origin) {
+            Ok(Route::Task(task, tree_id, bytes)) => {
+                if let Some(permit) = self.tasks.memory.acquire_permit(client, tree_id, bytes) {
+                    let call = PendingCall { respond, connection_id, deadline };
+                    return match self.tasks.insert_task(task, call, permit, session_hash) {
+                        (id, false) => self.batching.push_call(received_at, id),
+                        (id, true) => self.queue_events([id], || TaskEvent::Queued),
+                    };
+                }
+                let message =
+                    "this client and tree have used up their share of the memory for pending calls";
+                Err(CallError::new(ErrorCode::Overloaded, message))
+            }
+            Ok(Route::Answer(answer)) => Ok(answer),
+            Err(error) => Err(error),
+        };
+        self.tasks.send_answer(respond, result, &[]);
+    }
+
+    /// Ends the calls of a closed connection that only wait for another call's session. Its other
+    /// calls run on, so that a repeat finds their outcomes.
+    pub fn cancel_repeats(&mut self, connection_id: u64) {
+        self.tasks.cancel_followers(connection_id);
+    }
+
+    fn check_availability(&self) -> Result<(), CallError> {
+        let message = if self.is_draining {
+            "the coordinator is shutting down"
+        } else if !self.is_store_ready && !self.dispatcher.is_store_read_only {
+            "this coordinator's record store is unavailable"
+        } else {
+            return Ok(());
+        };
+        Err(CallError::new(ErrorCode::Overloaded, message))
+    }
+
+    fn route_call(&self, call: Call, origin: Origin) -> Result<Route, CallError> {
+        let (trees, replicas) = (&self.dispatcher.trees, self.dispatcher.rounds.fanout.replicas());
+        let find_tree = |name: &str| trees.find_tree(&origin.caller, name);
+        let route_task = |task| Route::Task(task, 0, 0);
+        let route_reservation = |origin, id: String, intent| {
+            route_task(Box::new(ReservationCall::new(
+                origin,
+                &id,
+                intent,
+                trees.clone(),
+                self.has_old_peer,
+                self.store.log.unix_time,
+            )))
+        };
+        Ok(match call {
+            Call::GetKey { tree, selector } => {
+                Route::Answer(Answer::Key(find_tree(&tree)?.key.derive_key(&selector)?))
+            }
+            Call::GetFundingKey { tree, channel } => {
+                Route::Answer(Answer::Key(find_tree(&tree)?.key.derive_funding_key(channel)?))
+            }
+            Call::GetNonceEpoch { tree } => Route::Answer(Answer::NonceEpoch(
+                replicas.combine_epochs(&self.accepted_losses, &find_tree(&tree)?.child_ids),
+            )),
+            Call::GetStatus => {
+                let statuses = trees.list_trees(&origin.caller).map(|tree| TreeStatus {
+                    name: tree.name.to_string(),
+                    key: tree.key.key(),
+                    children: (tree.child_ids.iter())
+                        .map(|child_id| self.dispatcher.describe_child(origin.opened_at, *child_id))
+                        .collect(),
+                });
+                Route::Answer(Answer::Status(statuses.collect()))
+            }
+            Call::Sign(call) => {
+                let tree = match find_tree(&call.tree) {
+                    Err(rejection) if !trees.contains_tree(&call.tree) => {
+                        let payload_bytes = call.count_payload_bytes() + call.tree.len();
+                        let task =
+                            UnknownTreeSession::new(origin.caller, trees.clone(), call, rejection);
+                        return Ok(Route::Task(Box::new(task), 0, payload_bytes));
+                    }
+                    result => result?,
+                };
+                let (tree_id, payload_bytes) = (tree.id, call.count_payload_bytes());
+                let session = Session::new(SessionRequest::new(call, tree, origin), trees.clone());
+                Route::Task(Box::new(session), tree_id, payload_bytes)
+            }
+            Call::ReserveNonce { nonce_id, tree, channel } => {
+                let tree = match find_tree(&tree) {
+                    Err(rejection) if !trees.contains_tree(&tree) => {
+                        let (caller, trees, payload_bytes) =
+                            (origin.caller, trees.clone(), tree.len());
+                        let task = UnknownTreeReservation {
+                            caller,
+                            trees,
+                            nonce_id,
+                            tree_name: tree,
+                            channel,
+                            rejection,
+                        };
+                        return Ok(Route::Task(Box::new(task), 0, payload_bytes));
+                    }
+                    result => result?,
+                };
+                let tree_id = tree.id;
+                Route::Task(Box::new(Reserving::new(origin, &nonce_id, tree, channel)), tree_id, 0)
+            }
+            Call::GetSession { session_id } => {
+                route_task(Box::new(Lookup::new(origin.caller, trees.clone(), session_id)))
+            }
+            Call::LookUpRequest(call) => {
+                let payload_bytes = call.count_payload_bytes() + call.tree.len();
+                let lookup = Lookup::for_request(origin, trees.clone(), call)?;
+                Route::Task(Box::new(lookup), 0, payload_bytes)
+            }
+            Call::EraseSession { session_id } => {
+                route_task(Box::new(Erasure::new(origin, session_id)))
+            }
+            Call::GetNonce { nonce_id } => route_reservation(origin, nonce_id, Intent::Query),
+            Call::ReleaseNonce { nonce_id } => route_reservation(origin, nonce_id, Intent::Release),
+        })
+    }
+
+    /// Passes `event` to the task `id`, and then every event that follows from it.
+    fn deliver_event(&mut self, now: Instant, id: TaskId, event: TaskEvent) {
+        self.run_task(now, id, event);
+        self.deliver_queued_events(now);
+    }
+
+    fn queue_events(&mut self, ids: impl IntoIterator<Item = TaskId>, create: fn() -> TaskEvent) {
+        self.dispatcher.rounds.events.extend(ids.into_iter().map(|id| (id, create())));
+    }
+
+    /// Returns whether there was an event.
+    fn deliver_queued_events(&mut self, now: Instant) -> bool {
+        let has_events = !self.dispatcher.rounds.events.is_empty();
+        while let Some((id, event)) = self.dispatcher.rounds.events.pop_front() {
+            self.run_task(now, id, event);
+        }
+        has_events
+    }
+
+    fn run_task(&mut self, now: Instant, id: TaskId, event: TaskEvent) {
+        // The store withholds records, also a session's own failure, until a child holds their bookmark.
+        if matches!(&event, TaskEvent::Stored(reply) if reply.get_error().is_some())
+            && self.bookmarks.lacks_holder()
+        {
+            let find_culprit = |request: &_| self.dispatcher.find_unreachable_child(now, request);
+            self.tasks.set_default_culprit(id, find_culprit);
+        }
+        let Some(task) = self.tasks.get_task_mut(id) else {
+            if let TaskEvent::Granted(nonces, _) | TaskEvent::Prepared(_, nonces) = event {
+                self.dispatcher.execute_command(now, id, TreeCommand::ReturnNonces(nonces));
+            }
+            return;
+        };
+        let mut commands = std::mem::take(&mut self.commands);
+        let result = task.handle_event(now, event, &mut commands).transpose();
+        commands.drain(..).for_each(|command| self.execute_command(now, id, command));
+        self.commands = commands;
+        if let Some(result) = result {
+            self.dispatcher.rounds.slots.release_slots(now, id, usize::MAX);
+            let followers = self.tasks.finish_task(id, result);
+            self.queue_events(followers, || TaskEvent::Started { has_waited: true });
+        }
+    }
+
+    fn execute_command(&mut self, now: Instant, id: TaskId, command: Command) {
+        let has_peers = self.dispatcher.rounds.fanout.replicas().has_peers();
+        match command {
+            Command::Tree(command) => self.dispatcher.execute_command(now, id, command),
+            Command::Store(StoreRequest::Insert(key, value, _))
+                if !has_peers && key.starts_with(&[DecisionRecord::KEY_PREFIX]) =>
+            {
+                let reply = StoreReply::from_value(DecisionRecord::KEY_PREFIX, value);
+                self.dispatcher.rounds.events.push_back((id, TaskEvent::Stored(reply)));
+            }
+            Command::Store(request) => self.store.push_request(id, request),
+            Command::SetTimer(due_at) if due_at <= now => {
+                self.queue_events([id], || TaskEvent::TimerFired)
+            }
+            Command::SetTimer(due_at) => self.timers.insert_timer(due_at, Duration::ZERO, id),
+            Command::WaitForPeer(claim_id, due_at)
+                if has_peers && !self.expired_claims.contains(&claim_id) =>
+            {
+                self.timers.insert_timer(due_at, Duration::ZERO, id)
+            }
+            Command::WaitForPeer(..) => self.queue_events([id], || TaskEvent::ClaimExpired),
+            Command::RecordExpiredClaim(claim_id) => _ = self.expired_claims.insert(claim_id),
+            Command::DeriveKey(request) => self.jobs.keys.push((id, request)),
+            Command::Validate(request, record) => self.jobs.validations.push((id, request, record)),
+            Command::Prepare(attempt) => {
+                let mut attempt_id = self.dispatcher.draw_attempt_id();
+                if let Some(nonce_id) = &attempt.request.call.nonce_id {
+                    attempt_id = derive_claimed_attempt_id(attempt_id, nonce_id);
+                }
+                self.counts[Counter::Attempts as usize] += 1;
+                self.tasks.record_attempt(id, attempt_id);
+                self.jobs.preparations.push((id, attempt_id, attempt));
+            }
+            Command::Verify(attempt, signed) => {
+                self.dispatcher.rounds.slots[Stage::Arithmetic].add_load(now, 1);
+                self.jobs.verifications.push((id, attempt, signed));
+            }
+            Command::Answer(result) => self.tasks.answer_call(id, *result),
+            Command::ShareCulprit(culprit) => self.tasks.share_culprit(now, id, culprit),
+            Command::RecordAttempt(attempt_id) => self.tasks.record_attempt(id, attempt_id),
+            Command::SetCulprits(culprits) => self.tasks.set_culprits(id, culprits),
+            Command::Count(counter) => self.counts[counter as usize] += 1,
+        }
+    }
+
+    /// Ends, grants and starts rounds. Returns whether that may have caused further work.
+    fn advance_rounds(&mut self, now: Instant) -> bool {
+        let record_latency = |latency| self.batching.record_attempt_latency(latency);
+        self.dispatcher.rounds.collect_rounds(now, record_latency);
+        self.deliver_queued_events(now);
+        self.dispatcher.rounds.report_awaited_children();
+        self.dispatcher.serve_waiters(now);
+        let has_events = self.deliver_queued_events(now);
+        self.dispatcher.hedge_timers.drop_unneeded(|id| self.tasks.contains_task(id));
+        self.dispatcher.fire_hedge_timers(now, !self.jobs.preparations.is_empty());
+        let has_released =
+            self.dispatcher.rounds.release_rounds(now, || self.batching.compute_interval(now));
+        self.deliver_queued_events(now)
+            || has_released
+            || has_events
+            || self.dispatcher.rounds.fanout.has_finished_round()
+    }
+
+    fn start_store_operations(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
+        while let Some((operation, requesters)) =
+            self.store.pop_operation(self.tasks.count_calls() == 0)
+        {
+            let is_write = !matches!(operation, StoreOperation::Get { .. });
+            let write_count = if is_write { requesters.count_requests() } else { 0 };
+            self.dispatcher.rounds.slots[Stage::Recording].add_load(now, write_count as isize);
+            let complete = Box::new(move |result| -> Update<Self> {
+                let started_at = now;
+                Box::new(move |coordinator, now| {
+                    if is_write {
+                        let window = &mut coordinator.dispatcher.rounds.slots[Stage::Recording];
+                        window.record_deliveries(now, write_count, now - started_at);
+                        window.add_load(now, -(write_count as isize));
+                    }
+                    for (id, reply) in coordinator.store.handle_result(requesters, result) {
+                        coordinator.deliver_event(now, id, TaskEvent::Stored(reply));
+                    }
+                })
+            });
+            actions.push(Action::Effect(StoreEffect { operation, complete }));
+        }
+    }
+
+    fn start_jobs(&mut self, actions: &mut Vec<Action<Self>>) {
+        let (JobQueue { keys, validations, preparations, verifications }, dispatcher) =
+            (&mut self.jobs, &mut self.dispatcher);
+        start_batch_jobs(validations, actions, validate_requests, |this, now, (id, ..), result| {
+            this.deliver_event(now, id, TaskEvent::Validated(result))
+        });
+        start_batch_jobs(
+            preparations,
+            actions,
+            prepare_attempts,
+            |this, now, (id, _, new), attempt| {
+                if new.request.call.nonce_id.is_some() {
+                    this.dispatcher.rounds.slots.record_claim_start(now, id);
+                }
+                this.deliver_event(now, id, TaskEvent::Prepared(attempt, new.nonces))
+            },
+        );
+        start_batch_jobs(
+            verifications,
+            actions,
+            verify_attempts,
+            |this, now, (id, attempt, _), result| {
+                let window = &mut this.dispatcher.rounds.slots[Stage::Arithmetic];
+                window.record_deliveries(now, 1, now - attempt.request.origin.opened_at);
+                window.add_load(now, -1);
+                let event = match result {
+                    Ok(outcome) => TaskEvent::Verified(Box::new(outcome)),
+                    Err(peers) => this.dispatcher.rounds.reject_signatures(now, &attempt, &peers),
+                };
+                this.deliver_event(now, id, event);
+            },
+        );
+        start_batch_jobs(
+            keys,
+            actions,
+            |batch| {
+                derive_missing_keys(batch.iter().map(|(_, request)| &**request));
+                vec![(); batch.len()]
+            },
+            |this, now, (id, _), ()| this.deliver_event(now, id, TaskEvent::KeyDerived),
+        );
+        start_batch_jobs(
+            &mut dispatcher.rounds.commitments,
+            actions,
+            aggregate_commitments,
+            |this, now, (id, item), result| {
+                let window = &mut this.dispatcher.rounds.slots[Stage::Arithmetic];
+                window.record_deliveries(now, 1, Duration::ZERO);
+                this.deliver_event(now, id, TaskEvent::Committed(Box::new((item, result))))
+            },
+        );
+        let audit_key = dispatcher.audit_key.clone();
+        start_batch_jobs(
+            &mut dispatcher.rounds.failed_checks,
+            actions,
+            move |batch| reservation::check::open_reports(batch, &audit_key),
+            |this, now, (id, check), result| {
+                let result =
+                    check.confirm_result(now, result, this.dispatcher.rounds.fanout.replicas());
+                if matches!(result, CheckResult::Unavailable(Blame::Verdict(_))) {
+                    this.tasks.record_attempt(id, check.id);
+                }
+                this.deliver_event(now, id, TaskEvent::Checked(result))
+            },
+        );
+        let audit_key = dispatcher.audit_key.clone();
+        let open_reports = move |batch: &[(TaskId, Inquiry)]| {
+            batch.iter().map(|(_, inquiry)| inquiry.open_report(&audit_key)).collect()
+        };
+        start_batch_jobs(
+            &mut dispatcher.rounds.finished_traces,
+            actions,
+            open_reports.clone(),
+            |this, now, (id, _), suspicion| {
+                this.dispatcher.finish_trace(id, suspicion);
+                this.deliver_queued_events(now);
+            },
+        );
+        start_batch_jobs(
+            &mut dispatcher.inquiries,
+            actions,
+            open_reports,
+            |this, now, (id, inquiry), suspicion| {
+                this.dispatcher.finish_inquiry(now, id, &inquiry, suspicion);
+                this.deliver_queued_events(now);
+            },
+        );
+    }
+}
+
+impl StateMachine for Coordinator {
+    type Effect = StoreEffect;
+
+    fn handle_event(&mut self, now: Instant, event: Event) {
+        let Some(event) = self.bookmarks.intercept_event(event) else { return };
+        self.dispatcher.rounds.fanout.handle_event(now, event);
+    }
+
+    fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
+        let started_at = self.uptime.map_or(now, |(started_at, _)| started_at);
+        self.uptime = Some((started_at, now));
+        let Dispatcher { trees, rounds: Rounds { fanout, .. }, .. } = &mut self.dispatcher;
+        self.has_started_up = self.has_started_up
+            || now - started_at >= STARTUP_GRACE_PERIOD
+            || fanout.is_supplied(now, trees.get_child_ids());
+
+        fanout.update_state(now, actions);
+        for id in self.batching.take_batch(now) {
+            self.run_task(now, id, TaskEvent::Started { has_waited: false });
+        }
+        while let Some(ids) = self.timers.pop_due_batch(now) {
+            self.queue_events(ids, || TaskEvent::TimerFired);
+        }
+        // Rounds end before waiting calls, and those before their deadlines, so that each outer timeout
+        // already knows the culprits.
+        while self.advance_rounds(now) {}
+        self.tasks.expire_calls(
+            now,
+            || self.dispatcher.rounds.list_waits(),
+            |request, leader| self.dispatcher.find_repeat_culprit(now, request, leader),
+            |request| {
+                let find_culprit = || self.dispatcher.find_unreachable_child(now, request);
+                self.bookmarks.lacks_holder().then(find_culprit)?
+            },
+        );
+        self.timers.drop_unneeded(|id| self.tasks.contains_task(id));
+
+        let fanout = &mut self.dispatcher.rounds.fanout;
+        self.bookmarks.exchange_bookmarks(now, fanout, &self.dispatcher.trees, actions);
+        let watches_all = self.peers.has_missing_replica(now) || self.bookmarks.is_overdue();
+        if fanout.run_heartbeats(now, watches_all) {
+            self.peers.report_statuses(now, fanout);
+        }
+        fanout.flush_links(now, true, actions);
+        self.start_store_operations(now, actions);
+        self.start_jobs(actions);
+    }
+
+    fn get_next_timeout(&self) -> Option<Instant> {
+        let timeouts = [
+            self.dispatcher.get_next_timeout(),
+            self.tasks.get_next_timeout(),
+            self.batching.get_next_timeout(),
+            self.timers.get_next_timeout(),
+            self.bookmarks.get_next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.has_started_up && self.is_store_ready && !self.is_draining
+    }
+
+    fn begin_shutdown(&mut self, _now: Instant) {
+        self.is_draining = true;
+    }
+
+    fn is_idle(&self) -> bool {
+        self.tasks.is_empty()
+    }
+
+    fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let sessions = ("sessions_total", "Sessions that ran on this coordinator.");
+        let counters = [
+            (sessions, Some("signed")),
+            (sessions, Some("failed")),
+            (
+                ("lost_reservations_total", "Reservations that a query or a session found lost."),
+                None,
+            ),
+            (("attempts_total", "Attempts, including hedges and retries."), None),
+            (("hedges_total", "Attempts started while another was in flight."), None),
+        ];
+        for (((name, help), outcome), count) in counters.into_iter().zip(self.counts) {
+            let mut metric = Metric::new(name, help, count as f64);
+            metric.labels.extend(outcome.map(|outcome| ("outcome", outcome.into())));
+            metrics.push(metric);
+        }
+        self.tasks.collect_metrics(metrics);
+        if let Some((_, now)) = self.uptime {
+            self.dispatcher.collect_metrics(now, metrics);
+        }
+    }
+}

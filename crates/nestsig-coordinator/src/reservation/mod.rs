@@ -1,0 +1,249 @@
+//! Reserves a nonce for a counterparty.
+//!
+//! A reservation and its use are two write-once records, so any coordinator can continue after a
+//! failover. The signers, not these records, are what prevents a second signature.
+
+pub mod cancellation_log;
+pub(crate) mod check;
+pub(crate) mod claim;
+pub(crate) mod commitment;
+pub(crate) mod queries;
+pub(crate) mod reservation_state;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use nestsig_node::fanout::ChildId;
+use nestsig_records::call::{Answer, CallError, Culprit, ErrorCode, Origin, Reservation};
+use nestsig_records::records::{ReservationRecord, encode_key};
+use nestsig_wire::AttemptId;
+use nestsig_wire::report::Reason;
+
+use crate::blame::failed_rounds::FailedRounds;
+use crate::blame::{Blame, Inquiry};
+use crate::durability::store_queue::{StoreReply, StoreRequest};
+use crate::reservation::commitment::Commitment;
+use crate::session::final_read::FinalRead;
+use crate::session::retried_insertion::RetriedInsertion;
+use crate::task::{
+    Command, Commands, Demand, Denial, Event, Need, Step, Task, TreeCommand, compute_retry_delay,
+};
+use crate::trees::Tree;
+
+enum State {
+    Reading {
+        is_linearizable: bool,
+    },
+    /// It waits for a slot, a round or the next retry.
+    Committing,
+    /// It writes past the call's deadline, because only the store's answer tells whether the
+    /// signers must keep the nonce or discard it.
+    Recording(AttemptId, RetriedInsertion),
+    Failing(FinalRead),
+}
+
+pub(crate) struct Reserving {
+    origin: Origin,
+    nonce_id: Arc<str>,
+    tree: Arc<Tree>,
+    channel: u32,
+    state: State,
+    failure_count: u32,
+    failed_rounds: FailedRounds,
+}
+
+impl Task for Reserving {
+    fn handle_event(
+        &mut self,
+        now: Instant,
+        event: Event,
+        commands: &mut Commands,
+    ) -> Step<Answer> {
+        match (&mut self.state, event) {
+            (State::Reading { is_linearizable }, Event::Stored(reply)) => {
+                match reply.decode_read()? {
+                    // Retention may have deleted the record before this call started.
+                    Some(_) if !*is_linearizable => self.read_record(true, commands),
+                    Some(record) => return self.match_record(&record),
+                    None => self.acquire_slot(commands),
+                }
+            }
+            // A stale miss only wastes a round, since the insertion returns the earlier record.
+            (State::Reading { .. }, _) => self.read_record(false, commands),
+            (&mut State::Recording(attempt_id, ref mut insertion), event) => {
+                if let Some(reply) = insertion.handle_event(now, event, commands) {
+                    return self.finish_write(attempt_id, reply, commands);
+                }
+            }
+            (State::Failing(read), Event::Stored(reply)) => {
+                let record = read.handle_reply(reply)?;
+                return self.match_record(&record);
+            }
+            (State::Failing(_), _) => {}
+            (_, Event::Committed(committed)) => match *committed {
+                (commitment, Some(reservation)) => {
+                    self.record_commitment(commitment, reservation, commands)
+                }
+                (commitment, None) => {
+                    commands.push(
+                        TreeCommand::Cancel(Some(commitment.tree), commitment.attempt_id).into(),
+                    );
+                    self.retry_round(now, true, commands);
+                }
+            },
+            (_, Event::Failed(_, evidence)) => {
+                // The first round may have been shortened, and a node that is silent may return.
+                let is_retryable = evidence.fault.is_retryable || self.failure_count == 0;
+                self.failed_rounds.record_round(evidence);
+                self.retry_round(now, is_retryable, commands);
+            }
+            (_, Event::TimerFired) => self.acquire_slot(commands),
+            (_, Event::Denied(Denial::Overloaded(error))) => self.report_error(error, commands),
+            (_, Event::Denied(Denial::Expired(blocker))) => self.request_blame(blocker, commands),
+            (_, Event::Blamed(Blame::Awaited(culprit)))
+                if !culprit.as_ref().is_some_and(is_refusal) =>
+            {
+                self.report_error(CallError::report_lateness(culprit), commands);
+            }
+            (_, Event::Blamed(Blame::Verdict(culprit) | Blame::Awaited(Some(culprit)))) => {
+                let summary = "no nonce was reserved, and the ID may be repeated";
+                let error = CallError::blame_culprits(ErrorCode::Failed, summary, vec![culprit]);
+                self.report_error(error, commands);
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+}
+
+impl Reserving {
+    pub(crate) fn new(origin: Origin, nonce_id: &str, tree: Arc<Tree>, channel: u32) -> Self {
+        let nonce_id = nonce_id.into();
+        Self {
+            origin,
+            nonce_id,
+            tree,
+            channel,
+            state: State::Reading { is_linearizable: false },
+            failure_count: 0,
+            failed_rounds: FailedRounds::default(),
+        }
+    }
+
+    fn read_record(&mut self, is_linearizable: bool, commands: &mut Commands) {
+        let key = encode_key::<ReservationRecord>(&self.nonce_id);
+        commands.push(StoreRequest::Read { key, is_linearizable }.into());
+        self.state = State::Reading { is_linearizable };
+    }
+
+    fn report_error(&mut self, error: CallError, commands: &mut Commands) {
+        let read = FinalRead::start::<ReservationRecord>(&self.nonce_id, error, commands);
+        self.state = State::Failing(read);
+    }
+
+    fn acquire_slot(&mut self, commands: &mut Commands) {
+        self.state = State::Committing;
+        let demand = Demand {
+            tree: self.tree.clone(),
+            origin: self.origin.clone(),
+            need: Need::Reservation { nonce_id: self.nonce_id.clone(), channel: self.channel },
+            payload_bytes: 0,
+            ready_at: self.origin.opened_at,
+            is_first: self.failure_count == 0,
+        };
+        commands.push(TreeCommand::Acquire(demand).into());
+    }
+
+    fn retry_round(&mut self, now: Instant, is_retryable: bool, commands: &mut Commands) {
+        self.failure_count += 1;
+        let retry_at = now + compute_retry_delay(self.failure_count);
+        if is_retryable && retry_at < self.origin.round_deadline {
+            commands.push(Command::SetTimer(retry_at));
+        } else {
+            self.request_blame(None, commands);
+        }
+    }
+
+    fn request_blame(&mut self, blocker: Option<ChildId>, commands: &mut Commands) {
+        let (tree, opened_at) = (self.tree.clone(), self.origin.opened_at);
+        let inquiry =
+            Inquiry { tree, opened_at, evidence: self.failed_rounds.take_evidence(), blocker };
+        commands.push(TreeCommand::Blame(inquiry).into());
+    }
+
+    fn record_commitment(
+        &mut self,
+        commitment: Commitment,
+        reservation: Reservation,
+        commands: &mut Commands,
+    ) {
+        let record = ReservationRecord {
+            tree: self.tree.name.clone(),
+            tree_key: self.tree.key_bytes,
+            owner: self.origin.caller.name.clone(),
+            channel: self.channel,
+            attempt_id: commitment.attempt_id,
+            reservation,
+            parts: commitment.parts,
+        };
+        let insertion = RetriedInsertion::start(&self.nonce_id, &record, commands);
+        self.state = State::Recording(record.attempt_id, insertion);
+    }
+
+    fn finish_write(
+        &self,
+        attempt_id: AttemptId,
+        reply: StoreReply,
+        commands: &mut Commands,
+    ) -> Step<Answer> {
+        let stored = reply.decode_write::<ReservationRecord>();
+        if !stored.as_ref().is_ok_and(|stored| stored.attempt_id == attempt_id) {
+            commands.push(TreeCommand::Cancel(Some(self.tree.clone()), attempt_id).into());
+        }
+        self.match_record(&stored?)
+    }
+
+    fn match_record(&self, record: &ReservationRecord) -> Step<Answer> {
+        if record.tree_key == self.tree.key_bytes
+            && record.channel == self.channel
+            && record.owner == self.origin.caller.name
+        {
+            return Ok(Some(Answer::Reservation(restore_reservation(Some(&self.tree), record)?)));
+        }
+        Err(report_conflict(&self.nonce_id, record))
+    }
+}
+
+/// Returns the error for a reservation of `nonce_id` that does not repeat its `record`.
+pub(crate) fn report_conflict(nonce_id: &str, record: &ReservationRecord) -> CallError {
+    let usage = if record.is_unreserved() {
+        "was released before it was reserved; use a new ID"
+    } else {
+        "is recorded for another tree, channel or client"
+    };
+    CallError::new(ErrorCode::Conflict, format!("nonce ID {nonce_id:?} {usage}"))
+}
+
+/// A full quota or a cordon is no verdict on a node, but it is its answer.
+fn is_refusal(culprit: &Culprit) -> bool {
+    [Reason::QuotaExceeded.into(), Reason::Refused.into()].contains(&culprit.reason)
+}
+
+/// Returns what the client received for `record`. Once it has signed, that takes the `tree` with its key.
+pub(crate) fn restore_reservation(
+    tree: Option<&Tree>,
+    record: &ReservationRecord,
+) -> Result<Reservation, CallError> {
+    let funding_key = match (record.get_funding_key(), tree) {
+        (Some(funding_key), _) => funding_key,
+        (None, Some(tree)) => tree.key.derive_funding_key(record.channel)?.to_bytes(),
+        (None, None) => {
+            let (name, key) = (&record.tree, hex::encode(record.tree_key));
+            let message = format!(
+                "the nonce has signed in tree {name:?}, whose key {key} is no longer configured"
+            );
+            return Err(CallError::new(ErrorCode::InvalidRequest, message));
+        }
+    };
+    Ok(Reservation { funding_key, ..record.reservation })
+}

@@ -1,0 +1,5 @@
+//! Decides when each task gets its round on the tree.
+
+pub(crate) mod dispatcher;
+pub(crate) mod rounds;
+pub(crate) mod slots;

@@ -1,0 +1,374 @@
+//! Runs rounds on the tree, and turns their outcomes into events.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nestsig_node::control::TreeId;
+use nestsig_node::control::admission::{Stage, Waiter};
+use nestsig_node::control::retries::RetryBudgets;
+use nestsig_node::fanout::{ChildId, ChildNonce, Fanout, Fault, Outcome, RoundHeader};
+use nestsig_records::call::TaskId;
+use nestsig_wire::AttemptId;
+use nestsig_wire::machine::PeerId;
+use nestsig_wire::report::is_blank_report;
+use rustc_hash::FxHashSet;
+
+use super::slots::{RoundPermit, Slots};
+use crate::blame::{Evidence, Inquiry, RoundWait};
+use crate::reservation::check::FailedCheck;
+use crate::reservation::commitment::{Commitment, HeldCommitments, create_parts, restore_nonces};
+use crate::reservation::queries::{Query, QueryKind};
+use crate::session::attempt::Attempt;
+use crate::task::{CheckResult, Event};
+use crate::trees::Tree;
+
+/// A round waits for a batch for at most this part of its time.
+const MAX_HOLD_DIVISOR: u32 = 8;
+
+/// The attempt with a reserved nonce is sent only with this much time left.
+pub(crate) const MIN_CLAIMED_ROUND_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// What a round is for.
+pub(crate) enum Purpose {
+    /// The nonces stay here until the attempt is sent.
+    Attempt(Box<Attempt>, Vec<ChildNonce>),
+    Reservation {
+        channel: u32,
+    },
+    Query,
+    Check,
+    Trace,
+    Probe(ChildId),
+}
+
+pub(crate) struct Round {
+    id: TaskId,
+    purpose: Purpose,
+    tree: Arc<Tree>,
+    header: RoundHeader,
+    started_at: Instant,
+    permit: Option<RoundPermit>,
+}
+
+impl Round {
+    pub(crate) fn new(
+        id: TaskId,
+        purpose: Purpose,
+        tree: Arc<Tree>,
+        attempt_id: AttemptId,
+        deadline: Instant,
+    ) -> Self {
+        let header = RoundHeader { attempt_id, tree_key: tree.key_bytes, deadline };
+        Self { id, purpose, tree, header, started_at: deadline, permit: None }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Rounds {
+    pub(crate) fanout: Fanout<Round>,
+    pub(crate) slots: Slots,
+    /// What the tasks must learn, in order.
+    pub(crate) events: VecDeque<(TaskId, Event)>,
+    /// The reserved nonces that await aggregation.
+    pub(crate) commitments: Vec<(TaskId, Commitment)>,
+    held_commitments: HeldCommitments,
+    /// The probes that have ended, each with its tree and fault if it has failed.
+    pub(crate) finished_probes: Vec<(ChildId, Arc<Tree>, Option<Box<Evidence>>)>,
+    pub(crate) retry_budgets: RetryBudgets,
+    /// Retryable failures whose reports must be opened, to learn whether a rate limit caused them.
+    pub(crate) failure_samples: Vec<(Arc<Tree>, Box<Evidence>)>,
+    /// The trees of which one such report is being opened.
+    pub(crate) sampled_trees: FxHashSet<TreeId>,
+    /// The checks that await the job that opens their reports.
+    pub(crate) failed_checks: Vec<(TaskId, FailedCheck)>,
+    /// The traces that have found a delay, and await the job that opens their reports.
+    pub(crate) finished_traces: Vec<(TaskId, Inquiry)>,
+    /// The tasks that have asked for [`Event::Awaiting`].
+    pub(crate) overdue_ids: BTreeSet<TaskId>,
+    /// The rounds that wait for the next batch, which costs far less than frames of their own.
+    held_rounds: Vec<Round>,
+    /// Whether an attempt with pooled nonces was sent in this step.
+    has_sent_batch: bool,
+    /// When they stop waiting.
+    held_until: Option<Instant>,
+}
+
+impl Rounds {
+    /// Starts `round` in the slot that its task holds. A batch consists of attempts with pooled nonces, and
+    /// a task's other rounds wait for the next one.
+    pub(crate) fn submit_round(&mut self, now: Instant, round: Round) {
+        match &round.purpose {
+            Purpose::Attempt(attempt, _) if attempt.request.call.nonce_id.is_none() => {
+                self.has_sent_batch = true
+            }
+            Purpose::Probe(_) => {}
+            _ => {
+                let latest_start = now + (round.header.deadline - now) / MAX_HOLD_DIVISOR;
+                self.held_until = self.held_until.min(Some(latest_start));
+                return self.held_rounds.push(round);
+            }
+        }
+        self.start_round(now, round);
+    }
+
+    /// Returns until when work waits for the next batch.
+    pub(crate) fn get_hold_time(&self) -> Option<Instant> {
+        self.held_until
+    }
+
+    /// Starts the held rounds with a batch, or once the one after `get_interval` is overdue. Returns whether
+    /// one started, which frees its slot in the coordinator's arithmetic.
+    pub(crate) fn release_rounds(
+        &mut self,
+        now: Instant,
+        get_interval: impl FnOnce() -> Duration,
+    ) -> bool {
+        let has_rounds = !self.held_rounds.is_empty();
+        let is_due =
+            std::mem::take(&mut self.has_sent_batch) || has_rounds && self.held_until <= Some(now);
+        if is_due {
+            self.held_until = Some(now + get_interval() * 3 / 2);
+            for round in std::mem::take(&mut self.held_rounds) {
+                self.start_round(now, round);
+            }
+            // A pause of this process can have outlasted a held round.
+            self.fanout.expire_rounds(now);
+        }
+        is_due && has_rounds
+    }
+
+    /// Asks the holders of a reserved nonce for its state.
+    pub(crate) fn start_query(&mut self, now: Instant, query: Query) {
+        let nonces = restore_nonces(self.fanout.replicas(), &query.tree, &query.record);
+        let Some(nonces) = nonces.filter(|_| now < query.deadline) else {
+            return self.events.extend(query.create_unanswered_event(None));
+        };
+        let (flow, Query { id, tree, record, deadline, kind, .. }) = (query.get_flow_key(), query);
+        let permit = Some(self.slots.add_round(now, flow, &tree, Stage::Querying));
+        let create_round = |purpose, attempt_id| Round {
+            permit,
+            started_at: now,
+            ..Round::new(id, purpose, tree, attempt_id, deadline)
+        };
+        match kind {
+            QueryKind::State => {
+                let round = create_round(Purpose::Query, record.attempt_id);
+                self.fanout.start_query(now, deadline, &nonces, round)
+            }
+            QueryKind::Check(check_id, request) => {
+                let round = create_round(Purpose::Check, check_id);
+                let context = request.map(|request| request.create_context());
+                self.fanout.start_check(now, round.header, &nonces, context, round)
+            }
+            QueryKind::Trace(attempt_id) => {
+                let round = create_round(Purpose::Trace, attempt_id);
+                self.fanout.start_trace(now, round.header, &nonces, round)
+            }
+        }
+    }
+
+    /// Tells each of `overdue_ids` which child its round waits for.
+    pub(crate) fn report_awaited_children(&mut self) {
+        if self.overdue_ids.is_empty() {
+            return;
+        }
+        let ids = std::mem::take(&mut self.overdue_ids);
+        let rounds = self.fanout.list_awaited_children().filter(|(round, _)| {
+            matches!(round.purpose, Purpose::Attempt(..)) && ids.contains(&round.id)
+        });
+        self.events.extend(rounds.map(|(round, child_id)| (round.id, Event::Awaiting(child_id))));
+    }
+
+    /// Lists the unfinished attempts and checks.
+    pub(crate) fn list_waits(&self) -> Vec<(TaskId, RoundWait)> {
+        (self.fanout.list_awaited_children())
+            .filter(|(round, _)| matches!(round.purpose, Purpose::Attempt(..) | Purpose::Check))
+            .map(|(round, child_id)| (round.id, (round.started_at, child_id)))
+            .collect()
+    }
+
+    /// Turns the finished and the overtaken rounds into events, and passes the duration of each answered
+    /// attempt to `record_latency`.
+    pub(crate) fn collect_rounds(
+        &mut self,
+        now: Instant,
+        mut record_latency: impl FnMut(Duration),
+    ) {
+        while let Some((mut round, outcome)) = self.fanout.pop_finished_round() {
+            if let Some(permit) = round.permit.take() {
+                if matches!(outcome, Outcome::Signed(_)) {
+                    self.slots.record_signature(now, &permit);
+                }
+                self.slots.finish_round(permit);
+            }
+            let is_loss = matches!(outcome, Outcome::Lost(_));
+            if let Outcome::Failed(fault) | Outcome::Lost(fault) = outcome {
+                self.fail_round(now, round, fault, is_loss);
+                continue;
+            }
+            let Round { id, tree, header: RoundHeader { attempt_id, .. }, .. } = round;
+            match (outcome, round.purpose) {
+                (Outcome::Signed(signed), Purpose::Attempt(attempt, _)) => {
+                    record_latency(now - round.started_at);
+                    self.retry_budgets.record_signature(now, tree.id);
+                    self.score_attempt(&attempt, false);
+                    self.events.push_back((id, Event::Answered(attempt, signed)));
+                }
+                (Outcome::Unsent(..), _) => self.events.push_back((id, Event::Unsent)),
+                (Outcome::Queried(..), Purpose::Check) => {
+                    self.events.push_back((id, Event::Checked(CheckResult::Ready)))
+                }
+                (Outcome::Queried(..), Purpose::Trace) => {
+                    self.events.push_back((id, Event::Traced(None)))
+                }
+                (Outcome::Queried(state, subtree), _) => {
+                    self.events.push_back((id, Event::Queried(state, subtree)))
+                }
+                (Outcome::Committed(nonces), Purpose::Reservation { channel }) => {
+                    let parts = create_parts(self.fanout.replicas(), &nonces);
+                    let commitment = Commitment { attempt_id, tree, channel, parts };
+                    self.held_commitments.push_commitment(id, commitment, &nonces);
+                }
+                (Outcome::Committed(nonces), Purpose::Probe(child_id)) => {
+                    self.fanout.return_nonces(now, nonces);
+                    self.finished_probes.push((child_id, tree, None));
+                }
+                (outcome, _) => unreachable!("a round of another kind ended with {outcome:?}"),
+            }
+        }
+        self.held_commitments.release_commitments(
+            now,
+            self.fanout.replicas(),
+            &mut self.commitments,
+        );
+        self.fanout.visit_overtaken_rounds(now, |round| {
+            if let Purpose::Attempt(attempt, _) = &round.purpose {
+                self.events.push_back((round.id, Event::Overtaken(attempt.number)));
+            }
+        });
+    }
+
+    /// Quarantines the `peers` that sent wrong partial signatures for `attempt`, and returns its event.
+    pub(crate) fn reject_signatures(
+        &mut self,
+        now: Instant,
+        attempt: &Attempt,
+        peers: &[PeerId],
+    ) -> Event {
+        let (fault, tree) = (self.fanout.blame_invalid_peers(now, peers), &attempt.request.tree);
+        Event::Failed(
+            attempt.number,
+            Evidence::new(fault, attempt.id, tree, self.fanout.replicas(), now..now),
+        )
+    }
+
+    pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
+        let held_until = self.held_until.filter(|_| !self.held_rounds.is_empty());
+        [held_until, self.held_commitments.get_next_timeout(), self.fanout.get_next_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn start_round(&mut self, now: Instant, mut round: Round) {
+        round.permit = self.slots.use_slot(now, round.id);
+        round.started_at = now;
+        match &mut round.purpose {
+            Purpose::Attempt(attempt, _)
+                if attempt.request.call.nonce_id.is_some()
+                    && round.header.deadline < now + MIN_CLAIMED_ROUND_TIMEOUT =>
+            {
+                round.permit.into_iter().for_each(|permit| self.slots.finish_round(permit));
+                self.events.push_back((round.id, Event::Unsent))
+            }
+            Purpose::Attempt(attempt, nonces) => {
+                let (context, nonces) = (attempt.create_context(), std::mem::take(nonces));
+                self.fanout.start_signing(now, round.header, nonces, context, round);
+            }
+            &mut Purpose::Probe(id) => {
+                self.fanout.start_commit(now, round.header, &[id], false, round)
+            }
+            _ => self.fanout.start_commit(
+                now,
+                round.header,
+                &round.tree.child_ids.clone(),
+                true,
+                round,
+            ),
+        }
+    }
+
+    /// Later attempts do not count, since they belong mostly to the sessions that keep failing.
+    fn score_attempt(&mut self, Attempt { request, number, .. }: &Attempt, has_failed: bool) {
+        if *number == 1 {
+            let client = &request.origin.caller.name;
+            self.retry_budgets.record_first_attempt(request.tree.id, client, has_failed);
+        }
+    }
+
+    fn fail_round(&mut self, now: Instant, round: Round, fault: Fault, is_loss: bool) {
+        let Round { id, purpose, tree, header, started_at, .. } = round;
+        let period = started_at..now.min(header.deadline);
+        let evidence =
+            Evidence::new(fault, header.attempt_id, &tree, self.fanout.replicas(), period);
+        let (number, stage) = match &purpose {
+            Purpose::Attempt(attempt, _) => (attempt.number, evidence.child_id.map(Stage::Signing)),
+            &Purpose::Probe(child_id) => {
+                return self.finished_probes.push((child_id, tree, Some(evidence)));
+            }
+            Purpose::Check | Purpose::Trace => {
+                let inquiry = Inquiry {
+                    tree,
+                    opened_at: started_at,
+                    evidence: Some(evidence),
+                    blocker: None,
+                };
+                if matches!(purpose, Purpose::Trace) {
+                    return self.finished_traces.push((id, inquiry));
+                }
+                let check = FailedCheck { id: header.attempt_id, inquiry, is_loss };
+                return self.failed_checks.push((id, check));
+            }
+            _ => {
+                self.fanout.cancel_reservation(now, &tree.child_ids, header.attempt_id);
+                (0, evidence.child_id.map(Stage::Reserving))
+            }
+        };
+        let has_expired = now - started_at > header.deadline - now;
+        let has_report =
+            evidence.fault.report.as_ref().is_some_and(|report| !is_blank_report(report));
+        match (stage, has_expired, evidence.fault.is_retryable) {
+            (Some(Stage::Signing(_)), false, true) if has_report => {
+                if let Purpose::Attempt(attempt, _) = &purpose {
+                    self.score_attempt(attempt, true);
+                }
+                if self.sampled_trees.insert(tree.id) {
+                    self.failure_samples.push((tree, evidence.clone()));
+                }
+            }
+            // A refusal frees the round's slot at every child. Otherwise the window of one whose own
+            // refusals arrive second would never grow, and the calls behind it would name that child.
+            // Only a child's own answers show that it is not stalled.
+            (Some(Stage::Reserving(refusing_id)), false, _) if has_report => {
+                for &child_id in tree.child_ids.iter() {
+                    let window = &mut self.slots[Stage::Reserving(child_id)];
+                    if child_id == refusing_id
+                        || self.fanout.replicas().has_answered_reservation(child_id, started_at)
+                    {
+                        window.record_deliveries(now, 1, now - started_at)
+                    } else {
+                        window.record_departures(now, 1, now - started_at)
+                    }
+                }
+            }
+            (Some(stage), true, true) => self.slots[stage].record_expiry(now, started_at),
+            // A prompt verdict is work that the child has done. Silence says nothing about its rate.
+            (Some(stage), false, false) => {
+                self.slots[stage].record_deliveries(now, 1, now - started_at)
+            }
+            _ => {}
+        }
+        self.events.push_back((id, Event::Failed(number, evidence)));
+    }
+}

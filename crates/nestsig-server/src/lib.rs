@@ -1,0 +1,47 @@
+//! The long-running commands. Each builds a state machine from its configuration and runs it.
+
+mod audit_spool;
+mod bookmark_file;
+mod call_log;
+mod cancellation_replay;
+mod coordinator;
+mod group;
+mod record_store;
+mod replication_metrics;
+mod status_trailer;
+mod store_bookmarks;
+pub mod store_settings;
+mod tree_history;
+mod unreadable_keys;
+
+use std::path::PathBuf;
+
+use nestsig_host::process::Arguments;
+
+pub use coordinator::check_coordinator;
+pub use store_bookmarks::{collect_available_bookmarks, collect_bookmarks};
+
+/// A role that runs until it is stopped.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// A signer or a witness, or a command for its owner.
+    #[command(flatten)]
+    KeyOwner(nestsig_signer::Command),
+    /// Run one or more groups, each of which aggregates its children.
+    Group {
+        /// A group's TOML configuration. Repeat it for each group. SIGHUP reloads them.
+        #[arg(long = "config", value_name = "FILE", required = true)]
+        config_paths: Vec<PathBuf>,
+    },
+    /// Run a coordinator, which serves clients and records signatures.
+    Coordinator(Arguments),
+}
+
+/// Runs `command` until its process must exit.
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::KeyOwner(command) => command.run(),
+        Command::Group { config_paths } => group::run(config_paths),
+        Command::Coordinator(arguments) => coordinator::run(arguments.config_path),
+    }
+}

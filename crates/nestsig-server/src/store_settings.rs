@@ -1,0 +1,77 @@
+//! Translates a coordinator's configuration for the record stores.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use nestsig_config::{CoordinatorConfig, StoreConfig};
+use nestsig_raft::{AdminClient, ReplicationConfig};
+use nestsig_records::records::is_tombstone_of;
+use nestsig_store_postgres::PostgresConfig;
+use nestsig_store_rocksdb::RocksConfig;
+
+/// Returns the settings of a RocksDB directory, with defaults for absent values.
+pub fn build_rocks_config(
+    directory: &Path,
+    cache_mib: Option<u32>,
+    erasure_purge_delay_s: Option<u32>,
+) -> RocksConfig {
+    let mut config = RocksConfig::new(directory);
+    if let Some(cache_mib) = cache_mib {
+        config.cache_bytes = (cache_mib as usize).saturating_mul(1 << 20);
+    }
+    if let Some(delay_s) = erasure_purge_delay_s {
+        config.erasure_purge_delay = Duration::from_secs(delay_s.into());
+    }
+    config
+}
+
+/// Reads `url_file`. Fails for another kind of store.
+pub fn build_postgres_config(store: &StoreConfig) -> Result<PostgresConfig> {
+    let StoreConfig::Postgres {
+        url_file,
+        ca_certificate,
+        connection_count,
+        failover_is_fenced,
+        ..
+    } = store
+    else {
+        bail!("store.kind: expected \"postgres\"");
+    };
+    Ok(PostgresConfig {
+        ca_certificate: ca_certificate.clone(),
+        connection_count: connection_count.unwrap_or(PostgresConfig::DEFAULT_CONNECTION_COUNT),
+        is_failover_fenced: *failover_is_fenced,
+        ..PostgresConfig::read_url_file(url_file)?
+    })
+}
+
+/// Returns a member's settings. Fails for another kind of store.
+pub fn build_replication_config(store: &StoreConfig) -> Result<ReplicationConfig> {
+    let StoreConfig::Replicated {
+        directory,
+        cache_mib,
+        erasure_purge_delay_s,
+        member_id,
+        members,
+        election_timeout_ms,
+        log_retention_s,
+        ..
+    } = store
+    else {
+        bail!("store.kind: expected \"replicated\"");
+    };
+    let members = members.iter().map(|member| (member.id, member.address.to_string())).collect();
+    let rocks_config = build_rocks_config(directory, *cache_mib, *erasure_purge_delay_s);
+    let mut config = ReplicationConfig::new(rocks_config, *member_id, members, is_tombstone_of);
+    config.election_timeout =
+        election_timeout_ms.map_or(config.election_timeout, Duration::from_millis);
+    config.log_retention = log_retention_s.map_or(config.log_retention, Duration::from_secs);
+    Ok(config)
+}
+
+/// Returns a client of the members that `config` lists.
+pub fn create_admin_client(config: &CoordinatorConfig) -> Result<AdminClient> {
+    let credentials = nestsig_host::settings::load_credentials(&config.node, &config.tls)?;
+    Ok(AdminClient::new(build_replication_config(&config.store)?.members, &credentials))
+}

@@ -1,0 +1,262 @@
+//! The write-once rules, applied to an atomic RocksDB write.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use nestsig_store::reserved::{
+    FIRST_CLIENT_KEY, HORIZON_KEY, IDENTITY_KEY, VOIDED_KEY, VoidedPositions,
+};
+use nestsig_store::{Entry, Horizon, StoreError};
+use rocksdb::{DB, WriteBatch};
+
+use crate::layout::{
+    LocatedValue, MIN_SEPARATE_VALUE_BYTES, VALUES_COLUMN_FAMILY, decode_pointer, encode_pointer,
+};
+use crate::positions::stage_key_list;
+use crate::purge::{PURGE_REQUEST_KEY, PurgeTarget};
+use crate::{Durability, Engine, RECORDS_COLUMN_FAMILY};
+
+/// The horizon that covers every deletion. It exceeds the stored one during a snapshot.
+const REQUIRED_HORIZON_KEY: &[u8] = b"required_horizon";
+
+pub(crate) fn read_required_horizon(rocksdb: &DB) -> Result<Horizon, StoreError> {
+    Ok(Horizon::decode(rocksdb.get(REQUIRED_HORIZON_KEY)?.as_deref()))
+}
+
+/// Record changes that commit atomically. Each call sees the effects of earlier calls.
+///
+/// The returned values are provisional until [`Self::commit`] succeeds. After a failed call the
+/// batch must be dropped.
+pub struct RecordBatch<'engine> {
+    engine: &'engine Engine,
+    write_batch: WriteBatch,
+    /// `None` for a deleted record.
+    staged_values: HashMap<Bytes, Option<LocatedValue>>,
+    /// In the order of the writes, without deletions.
+    written_keys: Vec<Bytes>,
+    purge_targets: BTreeSet<PurgeTarget>,
+    horizon: Horizon,
+}
+
+impl<'engine> RecordBatch<'engine> {
+    pub(crate) fn new(engine: &'engine Engine) -> Self {
+        Self {
+            engine,
+            write_batch: WriteBatch::default(),
+            staged_values: HashMap::new(),
+            written_keys: Vec::new(),
+            purge_targets: BTreeSet::new(),
+            horizon: *engine.horizon.lock(),
+        }
+    }
+
+    /// Stages [`RecordStore::insert_if_absent`](nestsig_store::RecordStore::insert_if_absent).
+    pub fn insert_if_absent(
+        &mut self,
+        entries: &[Entry],
+    ) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let stored_values = self.get_stored_values(entries.iter().map(|entry| &entry.key), true)?;
+        self.staged_values.reserve(entries.len());
+        let mut values = Vec::with_capacity(entries.len());
+        for (entry, stored_value) in entries.iter().zip(stored_values) {
+            values.push(match self.get_current_value(&entry.key, stored_value) {
+                Some(current) => Some(current.value),
+                None if self.horizon.refuses_key(&entry.key) => None,
+                None => {
+                    self.put_record(entry.clone(), entry.value.len() < MIN_SEPARATE_VALUE_BYTES)?;
+                    Some(entry.value.clone())
+                }
+            });
+        }
+        Ok(values)
+    }
+
+    /// Stages [`RecordStore::erase`](nestsig_store::RecordStore::erase) and schedules a purge.
+    pub fn erase(&mut self, entries: &[Entry]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let stored_values =
+            self.get_stored_values(entries.iter().map(|entry| &entry.key), false)?;
+        let mut visited_keys = HashSet::new();
+        let mut values = Vec::with_capacity(entries.len());
+        for (entry, stored_value) in entries.iter().zip(stored_values) {
+            let is_first_entry = visited_keys.insert(&entry.key);
+            values.push(match self.get_current_value(&entry.key, stored_value) {
+                Some(current)
+                    if is_first_entry
+                        && (current.address.is_some() || current.value != entry.value) =>
+                {
+                    self.discard_value(&entry.key, &current)?;
+                    self.put_record(entry.clone(), true)?;
+                    Some(entry.value.clone())
+                }
+                current => current.map(|current| current.value),
+            });
+        }
+        Ok(values)
+    }
+
+    /// Stages [`RecordStore::expire`](nestsig_store::RecordStore::expire).
+    pub fn expire(&mut self, horizon: Horizon, keys: &[Bytes]) -> Result<(), StoreError> {
+        let horizon = self.horizon.merge(horizon);
+        if horizon != self.horizon {
+            self.put_record(Entry::new(HORIZON_KEY, horizon.encode()), true)?;
+        }
+        self.delete(keys)
+    }
+
+    /// Stages an unconditional write, for a snapshot or a restore, and schedules the purge of a
+    /// value that it replaces.
+    pub fn overwrite(&mut self, key: Bytes, value: Bytes) -> Result<(), StoreError> {
+        let is_inline = match self.read_value(&key)? {
+            Some(current) if current.value == value => return Ok(()),
+            Some(current) => self.discard_value(&key, &current).map(|()| true)?,
+            None => value.len() < MIN_SEPARATE_VALUE_BYTES,
+        };
+        self.put_record(Entry { key, value }, is_inline)
+    }
+
+    /// Stages the deletion of records. Only the horizon stops their keys from being inserted again.
+    pub fn delete(&mut self, keys: &[Bytes]) -> Result<(), StoreError> {
+        let records = self.engine.get_column_family(RECORDS_COLUMN_FAMILY)?;
+        for (key, stored_value) in keys.iter().zip(self.get_stored_values(keys.iter(), false)?) {
+            let Some(current) = self.get_current_value(key, stored_value) else { continue };
+            // RocksDB itself compacts the ranges of keys that have many deletions.
+            if current.address.is_some() {
+                self.discard_value(key, &current)?;
+            }
+            self.write_batch.delete_cf(records, key);
+            self.stage_value(key.clone(), None);
+        }
+        Ok(())
+    }
+
+    /// Stages the fact that keys below `horizon` may be deleted before that horizon is stored.
+    pub fn require_horizon(&mut self, horizon: Horizon) {
+        self.write_batch.put(REQUIRED_HORIZON_KEY, horizon.encode());
+    }
+
+    /// Stages an advance to the horizon of the last committed [`Self::require_horizon`].
+    pub fn store_required_horizon(&mut self) -> Result<(), StoreError> {
+        self.expire(read_required_horizon(self.engine.as_raw())?, &[])
+    }
+
+    /// Stages the deletion of the identity and the positions, for a store that joins another one.
+    pub fn delete_reserved_records(&mut self) -> Result<(), StoreError> {
+        let entries = self.engine.scan_records(&[], Some(FIRST_CLIENT_KEY), usize::MAX)?;
+        self.delete(&entries.into_iter().map(|entry| entry.key).collect::<Vec<_>>())
+    }
+
+    /// Stages a new branch that accepts the loss of `positions`. Only for an operator's command.
+    pub fn accept_loss(&mut self, positions: &VoidedPositions) -> Result<(), StoreError> {
+        self.store_required_horizon()?;
+        let values = self.engine.get_records(&[IDENTITY_KEY.into(), VOIDED_KEY.into()])?;
+        let entries = positions.build_branch_entries(values[0].as_deref(), values[1].as_deref())?;
+        entries.into_iter().try_for_each(|entry| self.put_record(entry, true))
+    }
+
+    /// Stages a request to run [`Engine::purge`] within `erasure_purge_delay`.
+    pub fn schedule_purge(&mut self) {
+        self.write_batch.put(PURGE_REQUEST_KEY, []);
+    }
+
+    /// Stages the list for [`find_uncovered_key`](crate::find_uncovered_key). It must be the last call
+    /// before the commit, and the writes must have the order of the store's history.
+    pub fn list_written_keys(&mut self) {
+        if !self.staged_values.is_empty() {
+            stage_key_list(self.engine, &mut self.write_batch, &self.written_keys);
+        }
+    }
+
+    /// Returns the number of records that this batch changes.
+    pub(crate) fn get_changed_record_count(&self) -> usize {
+        self.staged_values.len()
+    }
+
+    /// Returns the RocksDB batch, for writes to the extra column families.
+    pub fn as_raw_mut(&mut self) -> &mut WriteBatch {
+        &mut self.write_batch
+    }
+
+    /// Applies the batch atomically. After an error its outcome is unknown until the database is
+    /// reopened.
+    pub fn commit(mut self, durability: Durability) -> Result<(), StoreError> {
+        self.engine.purge_queue.push_targets(&mut self.write_batch, &self.purge_targets);
+        let result = self.engine.change_log.write_change(
+            self.engine.as_raw(),
+            self.write_batch,
+            self.staged_values.keys(),
+            |batch| self.engine.write(batch, durability),
+        );
+        self.staged_values.keys().for_each(|key| self.engine.absent_keys.invalidate_key(key));
+        if result.is_ok() && self.staged_values.contains_key(HORIZON_KEY) {
+            *self.engine.horizon.lock() = self.horizon;
+        }
+        result
+    }
+
+    fn put_record(&mut self, entry: Entry, is_inline: bool) -> Result<(), StoreError> {
+        let Entry { key, value } = entry;
+        let records = self.engine.get_column_family(RECORDS_COLUMN_FAMILY)?;
+        let address = (!is_inline || decode_pointer(&value).is_some())
+            .then(|| self.engine.next_address.fetch_add(value.len() as u64, Ordering::Relaxed));
+        if let Some(address) = address {
+            let values = self.engine.get_column_family(VALUES_COLUMN_FAMILY)?;
+            self.write_batch.put_cf(values, address.to_be_bytes(), &value);
+            self.write_batch.put_cf(records, &key, encode_pointer(address));
+        } else {
+            self.write_batch.put_cf(records, &key, &value);
+        }
+        self.written_keys.push(key.clone());
+        self.stage_value(key, Some(LocatedValue { value, address }));
+        Ok(())
+    }
+
+    fn stage_value(&mut self, key: Bytes, value: Option<LocatedValue>) {
+        if key == HORIZON_KEY {
+            self.horizon = Horizon::decode(value.as_ref().map(|staged| &staged.value[..]));
+        }
+        self.staged_values.insert(key, value);
+    }
+
+    fn discard_value(&mut self, key: &Bytes, value: &LocatedValue) -> Result<(), StoreError> {
+        self.purge_targets.insert(match value.address {
+            Some(address) => {
+                let values = self.engine.get_column_family(VALUES_COLUMN_FAMILY)?;
+                self.write_batch.delete_cf(values, address.to_be_bytes());
+                PurgeTarget::from_address(address)
+            }
+            None => PurgeTarget::InlineValue(key.clone()),
+        });
+        Ok(())
+    }
+
+    fn read_value(&self, key: &Bytes) -> Result<Option<LocatedValue>, StoreError> {
+        Ok(self.get_current_value(
+            key,
+            self.get_stored_values([key].into_iter(), true)?.pop().flatten(),
+        ))
+    }
+
+    fn get_current_value(&self, key: &Bytes, stored: Option<LocatedValue>) -> Option<LocatedValue> {
+        self.staged_values.get(key).cloned().unwrap_or(stored)
+    }
+
+    fn get_stored_values<'key>(
+        &self,
+        keys: impl ExactSizeIterator<Item = &'key Bytes>,
+        needs_values: bool,
+    ) -> Result<Vec<Option<LocatedValue>>, StoreError> {
+        let mut values = vec![None; keys.len()];
+        let (unresolved_indexes, unresolved_keys): (Vec<_>, Vec<_>) = (keys.enumerate())
+            .filter(|(_, key)| !self.engine.absent_keys.contains_key(key))
+            .map(|(index, key)| (index, key.clone()))
+            .unzip();
+        if !unresolved_keys.is_empty() {
+            let stored_values = self.engine.locate_records(&unresolved_keys, needs_values)?;
+            for (index, value) in unresolved_indexes.into_iter().zip(stored_values) {
+                values[index] = value;
+            }
+        }
+        Ok(values)
+    }
+}

@@ -1,0 +1,135 @@
+//! The layout of records in column families, and reads that follow it.
+//!
+//! [`RECORDS_COLUMN_FAMILY`] maps a key to its value or to a pointer into [`VALUES_COLUMN_FAMILY`],
+//! which is ordered by insertion. Values that are erased together were mostly inserted together, so
+//! a purge rewrites few table files even if their keys are random. See `journal/store-purge.md`.
+
+use bytes::Bytes;
+use nestsig_store::{Entry, SCAN_PAGE_KEYS, StoreError};
+use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions};
+
+/// The column family that has one key per record.
+pub const RECORDS_COLUMN_FAMILY: &str = "records";
+/// Maps a big-endian address to a value. Addresses grow by about the length of each value.
+pub(crate) const VALUES_COLUMN_FAMILY: &str = "values";
+/// The first byte of a pointer. No value of format version 1 starts with it.
+const POINTER_TAG: u8 = 0xff;
+/// A shorter value cannot hold a signature, so it is not expected to be erased.
+pub(crate) const MIN_SEPARATE_VALUE_BYTES: usize = 64;
+
+/// A record's value, with its address unless it is stored inline.
+#[derive(Clone)]
+pub(crate) struct LocatedValue {
+    pub(crate) value: Bytes,
+    pub(crate) address: Option<u64>,
+}
+
+pub(crate) fn encode_pointer(address: u64) -> [u8; 9] {
+    let mut pointer = [POINTER_TAG; 9];
+    pointer[1..].copy_from_slice(&address.to_be_bytes());
+    pointer
+}
+
+pub(crate) fn decode_pointer(content: &[u8]) -> Option<u64> {
+    content.strip_prefix(&[POINTER_TAG])?.try_into().ok().map(u64::from_be_bytes)
+}
+
+pub(crate) fn get_column_family<'db>(
+    rocksdb: &'db DB,
+    name: &str,
+) -> Result<&'db ColumnFamily, StoreError> {
+    rocksdb
+        .cf_handle(name)
+        .ok_or_else(|| StoreError::Unavailable(format!("column family {name:?} is not open")))
+}
+
+pub(crate) fn read_value(rocksdb: &DB, key: &[u8]) -> Result<Option<LocatedValue>, StoreError> {
+    let content = rocksdb.get_cf(get_column_family(rocksdb, RECORDS_COLUMN_FAMILY)?, key)?;
+    content.map_or(Ok(None), |content| resolve_value(rocksdb, key, &content))
+}
+
+/// Returns the value of `key`, whose entry in [`RECORDS_COLUMN_FAMILY`] was just read as `content`.
+pub(crate) fn resolve_value(
+    rocksdb: &DB,
+    key: &[u8],
+    content: &[u8],
+) -> Result<Option<LocatedValue>, StoreError> {
+    let Some(address) = decode_pointer(content) else {
+        return Ok(Some(LocatedValue { value: Bytes::copy_from_slice(content), address: None }));
+    };
+    let values = get_column_family(rocksdb, VALUES_COLUMN_FAMILY)?;
+    if let Some(value) = rocksdb.get_cf(values, address.to_be_bytes())? {
+        return Ok(Some(LocatedValue { value: value.into(), address: Some(address) }));
+    }
+    // The record was erased or deleted between the two reads.
+    match rocksdb.get_cf(get_column_family(rocksdb, RECORDS_COLUMN_FAMILY)?, key)? {
+        Some(current) if current == content => {
+            Err(StoreError::Unavailable(format!("the value at address {address} is missing")))
+        }
+        Some(current) => resolve_value(rocksdb, key, &current),
+        None => Ok(None),
+    }
+}
+
+/// Yields records in key order. It continues after [`StoreError::UnreadableKey`].
+pub(crate) struct RecordIterator<'db> {
+    rocksdb: &'db DB,
+    cursor: DBRawIterator<'db>,
+}
+
+impl<'db> RecordIterator<'db> {
+    /// Starts at the first key that is not below `start_key`.
+    pub(crate) fn new(rocksdb: &'db DB, start_key: &[u8]) -> Result<Self, StoreError> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        let records = get_column_family(rocksdb, RECORDS_COLUMN_FAMILY)?;
+        let mut cursor = rocksdb.raw_iterator_cf_opt(records, options);
+        cursor.seek(start_key);
+        Ok(Self { rocksdb, cursor })
+    }
+
+    /// Returns a page of keys without reading their values.
+    pub(crate) fn take_page(self) -> Result<Vec<Bytes>, StoreError> {
+        let mut keys = Vec::new();
+        self.fill_page(&mut keys).map(|()| keys)
+    }
+
+    /// Extends `keys` to at most [`SCAN_PAGE_KEYS`]. After an error it has those that precede the damage.
+    pub(crate) fn fill_page(mut self, keys: &mut Vec<Bytes>) -> Result<(), StoreError> {
+        while let Some(key) = self.cursor.key().filter(|_| keys.len() < SCAN_PAGE_KEYS) {
+            keys.push(Bytes::copy_from_slice(key));
+            self.cursor.next();
+        }
+        Ok(self.cursor.status()?)
+    }
+
+    /// Returns whether the blocks at the current key could be read.
+    pub(crate) fn is_readable(&self) -> bool {
+        self.cursor.status().is_ok()
+    }
+
+    fn read_record(&mut self) -> Result<Option<Entry>, StoreError> {
+        while let Some((key, content)) = self.cursor.item() {
+            let key = Bytes::copy_from_slice(key);
+            let result = resolve_value(self.rocksdb, &key, content);
+            self.cursor.next();
+            match result {
+                Ok(Some(located)) => return Ok(Some(Entry::new(key, located.value))),
+                Ok(None) => {}
+                Err(error) => {
+                    return Err(StoreError::UnreadableKey { key, cause: error.to_string() });
+                }
+            }
+        }
+        self.cursor.status()?;
+        Ok(None)
+    }
+}
+
+impl Iterator for RecordIterator<'_> {
+    type Item = Result<Entry, StoreError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read_record().transpose()
+    }
+}

@@ -1,0 +1,338 @@
+//! Records that a parent sends to a child.
+
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use nestsig_musig::{Counterparty, KeySelector, PublicKey, PublicNonce, Taproot};
+
+use crate::{
+    AttemptId, Bookmark, DecodeError, KeyBytes, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceId,
+    Reader, Record, put_bytes,
+};
+
+/// Above the longest nonce path of a tree with 256 signers and depth 8.
+const MAX_NONCE_PATH_BYTES: usize = 16 * 1024;
+
+/// A record from a parent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants document their fields")]
+pub enum ParentRecord {
+    /// Opens a link with the aggregate keys of the nodes for which the sender acts as the parent.
+    /// The child closes the link unless it is enrolled directly under one of them.
+    /// [`ANNOUNCEMENT_REQUEST_KEY`](crate::ANNOUNCEMENT_REQUEST_KEY) may be among the keys.
+    Hello { parent_keys: Vec<KeyBytes> },
+    /// Asks for `count` more pooled nonces, without a deadline. Unless `is_urgent`, the child may
+    /// delay them briefly to share a frame.
+    Refill { count: u32, is_urgent: bool },
+    /// Asks for one nonce or a failure by a deadline. A reserved nonce is for a counterparty: it
+    /// outlives the link, and any replica of the parent can use it.
+    Commit { header: RequestHeader, is_reserved: bool },
+    /// Asks for a partial signature or a failure, and consumes the nonce.
+    Sign(SignRequest),
+    /// Asks whether a reserved nonce can still sign.
+    Query { request_id: u64, timeout: Duration, nonce_id: NonceId },
+    /// Like `Query`, but asks for a report if the nonce is lost.
+    Check { header: RequestHeader, nonce_id: NonceId },
+    /// Asks whether a reserved nonce can sign this request now, and for a report if it cannot. It consumes
+    /// nothing, and has neither a nonce path nor hints.
+    CheckSigning(SignRequest),
+    /// Asks for a report of the node that delays the signing request with a reserved nonce and the
+    /// [attempt prefix](crate::progress::AttemptPrefix) of `header`. If none is in progress, the answer is `Live`.
+    Trace { header: RequestHeader },
+    /// Discards a nonce. It has no reply.
+    Release { nonce_id: NonceId },
+    /// Discards the reserved nonce that was committed under `attempt_id`. A group forwards it even
+    /// if it restarted and lost its own part, so that no signer keeps an orphan. It has no reply.
+    Cancel { attempt_id: AttemptId },
+    /// Asks for the partial signature of an earlier request on this link again. It names no nonce
+    /// and has no context, so it cannot cause another signature. It has no reply of its own.
+    Repeat { request_id: u64 },
+    /// Replaces the bookmark that the child keeps for its issuer. It has no reply.
+    Bookmark(Bookmark),
+    /// Like `Bookmark`, but the child first returns the bookmarks that it keeps, and forwards this one to
+    /// the parent's other links that have sent such a record.
+    Exchange(Bookmark),
+}
+
+/// The fields of a request that can fail with a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestHeader {
+    /// Echoed in the reply. Never 0.
+    pub request_id: u64,
+    /// Time left for the reply, in whole microseconds.
+    pub timeout: Duration,
+    /// Binds the failure report.
+    pub attempt_id: AttemptId,
+    /// Selects the child's enrollment.
+    pub tree_key: KeyBytes,
+}
+
+/// Round 2 for one attempt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignRequest {
+    /// Routing and deadline.
+    pub header: RequestHeader,
+    /// The child's nonce.
+    pub nonce_id: NonceId,
+    /// What to sign.
+    pub context: SigningContext,
+}
+
+/// The part of a signing request that is equal for all children of one node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SigningContext {
+    /// Selects the root key.
+    pub selector: KeySelector,
+    /// The message, exactly as the client gave it.
+    pub message: Bytes,
+    /// Client-supplied input for the signers' policies.
+    pub policy_data: Bytes,
+    /// The summed nonce and child digests of each ancestor, top first.
+    pub nonce_path: Bytes,
+    /// The final nonce `R` as `x || y`, only for a child with
+    /// [`Capabilities::HINTS`](crate::Capabilities::HINTS). The child must not trust it.
+    pub final_nonce_hint: Option<[u8; 64]>,
+    /// With a counterparty, a hint for the second point of the root's nonce. It is sent only with the
+    /// other hint, to a child with [`Capabilities::ROOT_POINTS`](crate::Capabilities::ROOT_POINTS).
+    pub root_point: Option<[u8; 64]>,
+}
+
+const HELLO: u8 = 1;
+const REFILL: u8 = 2;
+const COMMIT: u8 = 3;
+const SIGN: u8 = 4;
+const QUERY: u8 = 5;
+const RELEASE: u8 = 6;
+const CANCEL: u8 = 7;
+const REPEAT: u8 = 8;
+const BOOKMARK: u8 = 9;
+const SIGN_WITH_HINT: u8 = 10;
+const SIGN_WITH_ROOT_POINT: u8 = 11;
+const CHECK: u8 = 12;
+const CHECK_SIGNING: u8 = 13;
+const TRACE: u8 = 14;
+const EXCHANGE: u8 = 15;
+
+impl SignRequest {
+    /// Appends the record up to the length of its nonce path.
+    fn encode_head(&self, buffer: &mut BytesMut) {
+        match (&self.context.final_nonce_hint, &self.context.root_point) {
+            (None, _) => buffer.put_u8(SIGN),
+            (Some(hint), None) => {
+                buffer.put_u8(SIGN_WITH_HINT);
+                buffer.put_slice(hint);
+            }
+            (Some(hint), Some(root_point)) => {
+                buffer.put_u8(SIGN_WITH_ROOT_POINT);
+                buffer.put_slice(hint);
+                buffer.put_slice(root_point);
+            }
+        }
+        self.encode_fields(buffer);
+    }
+
+    /// Appends the fields from the header to the length of the nonce path.
+    fn encode_fields(&self, buffer: &mut BytesMut) {
+        let Self { header, nonce_id, context } = self;
+        header.encode(buffer);
+        buffer.put_slice(nonce_id);
+        context.selector.encode(buffer);
+        put_bytes(buffer, &context.message);
+        put_bytes(buffer, &context.policy_data);
+        buffer.put_u32(context.nonce_path.len() as u32);
+    }
+}
+
+impl Record for ParentRecord {
+    fn encode(&self, buffer: &mut BytesMut) {
+        match self {
+            Self::Hello { parent_keys } => {
+                buffer.put_u8(HELLO);
+                buffer.put_u32(parent_keys.len() as u32);
+                buffer.put_slice(parent_keys.as_flattened());
+            }
+            Self::Refill { count, is_urgent } => {
+                buffer.put_u8(REFILL);
+                buffer.put_u32(*count);
+                buffer.put_u8(u8::from(*is_urgent));
+            }
+            Self::Commit { header, is_reserved } => {
+                buffer.put_u8(COMMIT);
+                header.encode(buffer);
+                buffer.put_u8(u8::from(*is_reserved));
+            }
+            Self::Sign(request) => {
+                request.encode_head(buffer);
+                buffer.put_slice(&request.context.nonce_path);
+            }
+            Self::Query { request_id, timeout, nonce_id } => {
+                buffer.put_u8(QUERY);
+                buffer.put_u64(*request_id);
+                timeout.encode(buffer);
+                buffer.put_slice(nonce_id);
+            }
+            Self::Check { header, nonce_id } => {
+                buffer.put_u8(CHECK);
+                header.encode(buffer);
+                buffer.put_slice(nonce_id);
+            }
+            Self::CheckSigning(request) => {
+                buffer.put_u8(CHECK_SIGNING);
+                request.encode_fields(buffer);
+                buffer.put_slice(&request.context.nonce_path);
+            }
+            Self::Trace { header } => {
+                buffer.put_u8(TRACE);
+                header.encode(buffer);
+            }
+            Self::Cancel { attempt_id } => {
+                buffer.put_u8(CANCEL);
+                buffer.put_slice(attempt_id);
+            }
+            Self::Repeat { request_id } => {
+                buffer.put_u8(REPEAT);
+                buffer.put_u64(*request_id);
+            }
+            Self::Bookmark(bookmark) => {
+                buffer.put_u8(BOOKMARK);
+                bookmark.encode(buffer);
+            }
+            Self::Exchange(bookmark) => {
+                buffer.put_u8(EXCHANGE);
+                bookmark.encode(buffer);
+            }
+            Self::Release { nonce_id } => {
+                buffer.put_u8(RELEASE);
+                buffer.put_slice(nonce_id);
+            }
+        }
+    }
+
+    fn encode_head(&self, buffer: &mut BytesMut) -> Option<&Bytes> {
+        let Self::Sign(request) = self else {
+            self.encode(buffer);
+            return None;
+        };
+        request.encode_head(buffer);
+        Some(&request.context.nonce_path)
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match reader.read_u8()? {
+            HELLO => Self::Hello { parent_keys: reader.read_list(Reader::read_array)? },
+            REFILL => Self::Refill {
+                count: reader.read_u32()?,
+                is_urgent: reader.read_bool("is_urgent")?,
+            },
+            COMMIT => Self::Commit {
+                header: Record::decode(reader)?,
+                is_reserved: reader.read_bool("is_reserved")?,
+            },
+            record_type @ (SIGN | SIGN_WITH_HINT | SIGN_WITH_ROOT_POINT | CHECK_SIGNING) => {
+                let mut read_point =
+                    |is_present: bool| is_present.then(|| reader.read_array()).transpose();
+                let final_nonce_hint =
+                    read_point(matches!(record_type, SIGN_WITH_HINT | SIGN_WITH_ROOT_POINT))?;
+                let root_point = read_point(record_type == SIGN_WITH_ROOT_POINT)?;
+                let create_record =
+                    if record_type == CHECK_SIGNING { Self::CheckSigning } else { Self::Sign };
+                create_record(SignRequest {
+                    header: Record::decode(reader)?,
+                    nonce_id: reader.read_array()?,
+                    context: SigningContext {
+                        selector: Record::decode(reader)?,
+                        message: reader.read_bytes("message", MAX_MESSAGE_BYTES)?,
+                        policy_data: reader.read_bytes("policy_data", MAX_POLICY_DATA_BYTES)?,
+                        nonce_path: reader.read_bytes("nonce_path", MAX_NONCE_PATH_BYTES)?,
+                        final_nonce_hint,
+                        root_point,
+                    },
+                })
+            }
+            QUERY => Self::Query {
+                request_id: reader.read_u64()?,
+                timeout: Record::decode(reader)?,
+                nonce_id: reader.read_array()?,
+            },
+            CHECK => {
+                Self::Check { header: Record::decode(reader)?, nonce_id: reader.read_array()? }
+            }
+            TRACE => Self::Trace { header: Record::decode(reader)? },
+            CANCEL => Self::Cancel { attempt_id: reader.read_array()? },
+            RELEASE => Self::Release { nonce_id: reader.read_array()? },
+            REPEAT => Self::Repeat { request_id: reader.read_u64()? },
+            BOOKMARK => Self::Bookmark(Record::decode(reader)?),
+            EXCHANGE => Self::Exchange(Record::decode(reader)?),
+            value => return Err(DecodeError::UnknownTag { field: "parent record type", value }),
+        })
+    }
+}
+
+impl Record for Duration {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_u32(u32::try_from(self.as_micros()).unwrap_or(u32::MAX));
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self::from_micros(reader.read_u32()?.into()))
+    }
+}
+
+impl Record for RequestHeader {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_u64(self.request_id);
+        self.timeout.encode(buffer);
+        buffer.put_slice(&self.attempt_id);
+        buffer.put_slice(&self.tree_key);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            request_id: reader.read_u64()?,
+            timeout: Record::decode(reader)?,
+            attempt_id: reader.read_array()?,
+            tree_key: reader.read_array()?,
+        })
+    }
+}
+
+impl Record for KeySelector {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_u8(u8::from(self.channel.is_some()));
+        if let Some(channel) = self.channel {
+            buffer.put_u32(channel);
+        }
+        match &self.taproot {
+            None => buffer.put_u8(0),
+            Some(Taproot::Bip86) => buffer.put_u8(1),
+            Some(Taproot::MerkleRoot(root)) => {
+                buffer.put_u8(2);
+                buffer.put_slice(root);
+            }
+        }
+        buffer.put_u8(u8::from(self.counterparty.is_some()));
+        if let Some(counterparty) = &self.counterparty {
+            buffer.put_slice(&counterparty.key.to_uncompressed());
+            buffer.put_slice(&counterparty.nonce.to_uncompressed());
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let channel = reader.read_bool("channel flag")?.then(|| reader.read_u32()).transpose()?;
+        let taproot = match reader.read_u8()? {
+            0 => None,
+            1 => Some(Taproot::Bip86),
+            2 => Some(Taproot::MerkleRoot(reader.read_array()?)),
+            value => return Err(DecodeError::UnknownTag { field: "taproot mode", value }),
+        };
+        let counterparty = if reader.read_bool("counterparty flag")? {
+            Some(Counterparty {
+                key: reader.read_parsed("counterparty key", PublicKey::from_uncompressed)?,
+                nonce: reader.read_parsed("counterparty nonce", PublicNonce::from_uncompressed)?,
+            })
+        } else {
+            None
+        };
+        Ok(Self { channel, taproot, counterparty })
+    }
+}
