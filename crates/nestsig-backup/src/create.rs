@@ -5,7 +5,7 @@ use std::io::BufWriter;
 use std::path::Path;
 
 use bytes::Bytes;
-use nestsig_store::{Entry, HORIZON_KEY, UNREADABLE_VALUE, is_reserved_key};
+use nestsig_store::{Entry, HORIZON_KEY, UNREADABLE_VALUE, is_system_key};
 use nestsig_store_rocksdb::change_log::Change;
 use nestsig_store_rocksdb::checkpoint::StoreView;
 use nestsig_store_rocksdb::directory::sync_path;
@@ -128,7 +128,7 @@ fn write_backup(
     let (mut record_count, mut unreadable_count, mut first_cause) = (0, 0, None);
     write_records(&view, &mut |key, value| {
         // A restore creates another store, which needs only the horizon of this one.
-        if is_reserved_key(&key) && key != HORIZON_KEY {
+        if is_system_key(&key) && key != HORIZON_KEY {
             return Ok(());
         }
         record_count += u64::from(key != HORIZON_KEY);

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use nestsig_store::{HORIZON_KEY, Horizon, is_reserved_key};
+use nestsig_store::{HORIZON_KEY, Horizon, is_system_key};
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -112,7 +112,7 @@ fn scan_log(storage: &Storage, keys: &[Bytes]) -> Result<LogView> {
                 EntryPayload::Normal(command) => {
                     if let Command::Expire { horizon, .. } = &command {
                         for (key, pending) in
-                            writes.iter_mut().filter(|(key, _)| !is_reserved_key(key))
+                            writes.iter_mut().filter(|(key, _)| !is_system_key(key))
                         {
                             if horizon.covers_key(key) && !applied_horizon.covers_key(key) {
                                 pending.insertion = Some(entry.log_id);

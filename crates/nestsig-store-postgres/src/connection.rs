@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use nestsig_store::horizon::get_expiry_time_ms;
 use nestsig_store::reserved::{HORIZON_KEY, IDENTITY_KEY, Position, VOIDED_KEY, VoidedPositions};
-use nestsig_store::{Consistency, Entry, Horizon, SCAN_PAGE_KEYS, is_reserved_key};
+use nestsig_store::{Consistency, Entry, Horizon, SCAN_PAGE_KEYS, is_system_key};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio_postgres::error::Severity;
@@ -310,7 +310,7 @@ impl Connection {
         )?;
         // A position's time is no evidence of its age, so it could pass for an expired record.
         let last_key = rows.last().map(|row| row.try_get::<_, &[u8]>(0)).transpose()?;
-        if let Some(key) = last_key.filter(|key| !is_reserved_key(key)) {
+        if let Some(key) = last_key.filter(|key| !is_system_key(key)) {
             self.record_write(AcknowledgedWrite::Insert(Bytes::copy_from_slice(key)));
         }
         let row_count = rows.len();

@@ -34,20 +34,6 @@ pub enum StoreError {
         /// The error of the read.
         cause: String,
     },
-    /// No bookmark covers the answer for `key` yet. A read without that key can succeed.
-    #[error("record store withholds key {key:?}: {cause}")]
-    WithheldKey {
-        /// One such key of the read.
-        key: bytes::Bytes,
-        /// Why no bookmark was confirmed.
-        cause: String,
-    },
-    /// The store lacks acknowledged records. Nothing was written.
-    #[error(
-        "record store is refused: {0}; bring back the current store, or accept the loss with \
-         `nestsig store recover --accept-data-loss` while the coordinator's children run"
-    )]
-    Refused(String),
     /// The store has been shut down.
     #[error("record store is shut down")]
     ShutDown,

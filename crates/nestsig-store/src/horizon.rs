@@ -4,7 +4,7 @@ use bytes::Bytes;
 use uuid::fmt::Hyphenated;
 use uuid::{Uuid, Variant, Version};
 
-use crate::reserved::Position;
+use crate::system_keys::parse_position_time_ms;
 
 /// The first byte of the keys that may be inserted at any age. Such a record ends one that never
 /// expires, as a consumption ends a reservation.
@@ -52,8 +52,7 @@ impl Horizon {
     /// Returns whether retention may delete a record under `key`.
     pub fn covers_key(self, key: &[u8]) -> bool {
         let time_ms = split_timed_key(key).map(|(_, time_ms)| time_ms);
-        (time_ms.or(Position::from_key(key).map(|position| position.time_ms)))
-            .is_some_and(|time_ms| time_ms < self.time_ms)
+        (time_ms.or(parse_position_time_ms(key))).is_some_and(|time_ms| time_ms < self.time_ms)
     }
 
     /// Returns whether `key` is too old to be inserted.
@@ -69,7 +68,7 @@ pub fn get_expiry_time_ms(key: &[u8]) -> Option<u64> {
 }
 
 /// Returns the prefix and the time of a key that ends in a hyphenated UUIDv7.
-pub(crate) fn split_timed_key(key: &[u8]) -> Option<(&[u8], u64)> {
+pub fn split_timed_key(key: &[u8]) -> Option<(&[u8], u64)> {
     let (prefix, text) = key.split_last_chunk::<{ Hyphenated::LENGTH }>()?;
     let uuid = Uuid::try_parse_ascii(text).ok()?;
     let is_version_7 =

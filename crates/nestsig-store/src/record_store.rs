@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{Horizon, PeerView, StoreError, StoreMetrics};
+use crate::{PeerView, Read, Request, Response, Snapshot, StoreError, StoreMetrics, Values, Write};
 
 /// Maximum length of a key.
 pub const MAX_KEY_BYTES: usize = 512;
@@ -60,23 +60,23 @@ pub enum Consistency {
 /// next. A batch is not atomic. Dropping a future does not cancel its write.
 #[async_trait]
 pub trait RecordStore: Send + Sync + 'static {
-    /// Returns the durable value of each key.
-    async fn get(
-        &self,
-        keys: Vec<Bytes>,
-        consistency: Consistency,
-    ) -> Result<Vec<Option<Bytes>>, StoreError>;
+    /// Returns the durable value of each key. No witness can check the result, so it is never an answer.
+    async fn get(&self, keys: Vec<Bytes>, consistency: Consistency) -> Result<Values, StoreError>;
 
-    /// Stores each entry whose key has no value, and returns the value that each key durably
-    /// holds. An absent key that the [`Horizon`] refuses stays absent and yields `None`. If a key
-    /// repeats within `entries`, its first entry takes effect.
-    async fn insert_if_absent(&self, entries: Vec<Entry>)
-    -> Result<Vec<Option<Bytes>>, StoreError>;
+    /// Performs `read`. It also works while writes fail, as on a full disk.
+    async fn read_snapshot(&self, read: Read) -> Result<Snapshot, StoreError>;
 
-    /// Replaces the value of each existing key with the entry's value, the tombstone, and returns
-    /// the value that each key durably holds. An absent key stays absent and yields `None`. If a
-    /// key repeats within `entries`, its first entry takes effect.
-    async fn erase(&self, entries: Vec<Entry>) -> Result<Vec<Option<Bytes>>, StoreError>;
+    /// Performs `write`. The snapshot has the value that each key of the change durably holds.
+    async fn write_change(&self, write: Write) -> Result<Snapshot, StoreError>;
+
+    /// Passes `request` to its method.
+    async fn run_request(&self, request: Request) -> Result<Response, StoreError> {
+        match request {
+            Request::Get(keys) => self.get(keys, Consistency::Local).await.map(Response::Values),
+            Request::Read(read) => self.read_snapshot(read).await.map(Response::Snapshot),
+            Request::Write(write) => self.write_change(write).await.map(Response::Snapshot),
+        }
+    }
 
     /// Returns the first [`SCAN_PAGE_KEYS`] keys from `start_key` on, in ascending order. It may
     /// miss recent changes.
@@ -88,9 +88,6 @@ pub trait RecordStore: Send + Sync + 'static {
         self.scan_keys(start_key).await
     }
 
-    /// Advances the horizon to at least `horizon`, and atomically deletes the records of `keys`.
-    async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError>;
-
     /// Returns whether the store expects calls to succeed. Does not block.
     fn is_ready(&self) -> bool;
 
@@ -99,45 +96,9 @@ pub trait RecordStore: Send + Sync + 'static {
         self.is_ready()
     }
 
-    /// Returns whether writes may succeed through another member although the store is not ready.
-    fn can_forward_writes(&self) -> bool {
-        false
-    }
-
-    /// Returns a number that grows whenever the records behind this store may have been replaced by
-    /// older ones, before those answer a call. It may also grow to have the peers' latest
-    /// positions collected, when writes begin to fail or work again. Does not block.
-    fn get_generation(&self) -> u64;
-
-    /// Returns whether other coordinators can write to this store while this one has it open.
-    fn is_shared(&self) -> bool {
-        true
-    }
-
-    /// Returns whether a correct failover can lose the last acknowledged writes.
-    fn has_lossy_failover(&self) -> bool {
-        false
-    }
-
-    /// Returns whether the store has the record `position_key`. A bookmark must show that its write was
-    /// committed, so a store may answer although it cannot decide that itself.
-    async fn has_position(&self, position_key: Bytes) -> Result<bool, StoreError> {
-        Ok(self
-            .get(vec![position_key], Consistency::Linearizable)
-            .await?
-            .iter()
-            .any(Option::is_some))
-    }
-
-    /// Returns one of `keys` whose value a copy could lack although it has the records `position_keys`.
-    /// It omits a key if the store does not know the order of these writes.
-    async fn find_uncovered_key(
-        &self,
-        _keys: Vec<Bytes>,
-        _position_keys: Vec<Bytes>,
-    ) -> Result<Option<Bytes>, StoreError> {
-        Ok(None)
-    }
+    /// Reports, about once a second, that the witnesses refuse the records behind this store. One that
+    /// knows other servers then tries the next. Does not block.
+    fn report_refusal(&self) {}
 
     /// Sends `payload`, of at most [`MAX_STATUS_BYTES`](crate::MAX_STATUS_BYTES), to the other
     /// coordinators of this store, at most once. Does not block.

@@ -2,26 +2,31 @@
 //!
 //! A horizon is irreversible, so the system time only ever holds it back. Retention therefore starts
 //! with a *waiting period* of running time, which the horizon itself counts from Unix time 0. The
-//! retention clock starts at the store's first position, and during the first half of that wait it
+//! retention clock starts at the store's creation, and during the first half of that wait it
 //! catches up to the times on which a client's ID and the system time agree. From then on it only
 //! advances with running time.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::time::Instant;
 
 use crate::Horizon;
 
+/// Returns the system time.
+pub fn get_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 /// Continues the latest known reading at the rate of the monotonic clock.
 #[derive(Default)]
-pub(crate) struct RetentionClock {
+struct RetentionClock {
     /// An earlier reading, and its instant.
     base: Option<(u64, Instant)>,
 }
 
 impl RetentionClock {
     /// Advances the clock to at least `min_time_ms`, and returns its reading.
-    pub(crate) fn read_time_ms(&mut self, now: Instant, min_time_ms: u64) -> u64 {
+    fn read_time_ms(&mut self, now: Instant, min_time_ms: u64) -> u64 {
         let own_time_ms = (self.base)
             .map(|(time_ms, instant)| time_ms.saturating_add((now - instant).as_millis() as u64));
         (own_time_ms.filter(|time_ms| *time_ms >= min_time_ms))
@@ -42,7 +47,7 @@ impl HorizonSchedule {
         Self { period_ms: period.as_millis() as u64, waiting_clock, retention_clock }
     }
 
-    /// `stored` was read before `now`. `evidence_ms` is a time that the first position or a client's ID
+    /// `stored` was read before `now`. `evidence_ms` is a time that the store's creation or a client's ID
     /// states, or 0.
     pub(super) fn compute_horizon(
         &mut self,

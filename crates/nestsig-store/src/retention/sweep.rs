@@ -7,11 +7,11 @@ use bytes::Bytes;
 use tokio::time::Instant;
 use uuid::Uuid;
 
+use super::ExpiringStore;
 use crate::horizon::split_timed_key;
-use crate::reserved::{FIRST_CLIENT_KEY, Position};
+use crate::system_keys::parse_position_time_ms;
 use crate::{
-    Consistency, Horizon, RecordStore, SCAN_PAGE_KEYS, StoreError, UNREADABLE_VALUE,
-    is_reserved_key,
+    FIRST_CLIENT_KEY, Horizon, SCAN_PAGE_KEYS, StoreError, UNREADABLE_VALUE, is_system_key,
 };
 
 /// Bounds the time for which a deletion delays the inserts behind it.
@@ -27,24 +27,21 @@ pub type SelectExpiredKeys =
 /// Deletes what `select_keys` names for each key that `horizon`, which `store` has reached, covers.
 /// Returns the time spent on finding those keys.
 pub async fn sweep_store(
-    store: &dyn RecordStore,
+    store: &(impl ExpiringStore + ?Sized),
     horizon: Horizon,
     select_keys: SelectExpiredKeys,
 ) -> Result<Duration, StoreError> {
     let mut search_duration = Duration::ZERO;
-    // The last expired position of each issuer stays, as evidence for the earlier ones.
-    let mut last_positions = HashMap::new();
     let mut next_key = (horizon.time_ms > 0).then(Bytes::new);
     while let Some(start_key) = next_key {
         let start_time = Instant::now();
-        let mut keys = store.scan_readable_keys(start_key).await?;
+        let mut keys = store.list_keys(start_key).await?;
         let scan_duration = start_time.elapsed();
         next_key = keys.get(SCAN_PAGE_KEYS - 1).map(|key| find_next_key(key, horizon));
         keys.retain(|key| horizon.covers_key(key));
         let covered_count = keys.len();
-        let superseded_positions = (keys.extract_if(.., |key| is_reserved_key(key)))
-            .filter_map(|key| last_positions.insert(Position::from_key(&key)?.issuer, key));
-        let mut groups = Vec::from_iter(superseded_positions.map(|key| vec![key]));
+        let positions = keys.extract_if(.., |key| is_system_key(key));
+        let mut groups = Vec::from_iter(positions.map(|key| vec![key]));
         groups.extend(select_groups(store, keys, select_keys).await?);
         let is_mostly_expired = groups.len() * 2 > covered_count;
         search_duration += if is_mostly_expired { scan_duration } else { start_time.elapsed() };
@@ -57,12 +54,12 @@ pub async fn sweep_store(
 
 /// Deletes those of `groups` that have no key in a damaged block.
 async fn delete_groups(
-    store: &dyn RecordStore,
+    store: &(impl ExpiringStore + ?Sized),
     horizon: Horizon,
     mut groups: Vec<Vec<Bytes>>,
 ) -> Result<(), StoreError> {
     loop {
-        match store.expire(horizon, groups.concat()).await {
+        match store.expire_keys(horizon, groups.concat()).await {
             Err(StoreError::UnreadableKey { key, .. })
                 if groups.iter().any(|group| group.contains(&key)) =>
             {
@@ -86,7 +83,7 @@ fn find_next_key(last_key: &[u8], horizon: Horizon) -> Bytes {
             next_text = next_text.min(text);
         }
         successor.max([prefix, &next_text].concat()).into()
-    } else if Position::from_key(last_key).is_some() {
+    } else if parse_position_time_ms(last_key).is_some() {
         FIRST_CLIENT_KEY.into()
     } else {
         successor.into()
@@ -107,7 +104,7 @@ fn find_next_covered_spelling(text: &[u8], horizon: Horizon) -> Option<Vec<u8>> 
 
 /// Returns the non-empty result of `select_keys` for each of `undecided_keys`.
 async fn select_groups(
-    store: &dyn RecordStore,
+    store: &(impl ExpiringStore + ?Sized),
     mut undecided_keys: Vec<Bytes>,
     select_keys: SelectExpiredKeys,
 ) -> Result<Vec<Vec<Bytes>>, StoreError> {
@@ -129,7 +126,7 @@ async fn select_groups(
             return Ok(groups);
         }
         let keys = Vec::from_iter(unread_keys);
-        match store.get(keys.clone(), Consistency::Linearizable).await {
+        match store.read_values(keys.clone()).await {
             Err(StoreError::UnreadableKey { key, .. }) if keys.contains(&key) => {
                 values.insert(key, Some(Bytes::from_static(UNREADABLE_VALUE)));
             }

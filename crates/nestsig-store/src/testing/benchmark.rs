@@ -11,6 +11,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use tokio::sync::mpsc;
 
+use super::RecordWrites;
 use super::generate_entry;
 use crate::{Consistency, RecordStore};
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
+use super::RecordWrites;
 use super::{generate_entry, wait_until};
 use crate::{
     Consistency, Entry, HORIZON_KEY, Horizon, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_STATUS_BYTES,

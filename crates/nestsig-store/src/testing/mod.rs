@@ -4,6 +4,7 @@ mod benchmark;
 mod conformance;
 mod files;
 mod polling;
+mod writes;
 
 pub use benchmark::{BenchmarkOptions, BenchmarkReport, run_benchmark};
 pub use conformance::{check_expiry, check_status_exchange, run_conformance_suite};
@@ -11,6 +12,7 @@ pub use files::{copy_directory, is_on_disk, read_files};
 pub use polling::{wait_for_value, wait_until};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+pub use writes::RecordWrites;
 
 use crate::Entry;
 

@@ -1,0 +1,186 @@
+//! The record in which a store describes its chain.
+
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use nestsig_wire::{DecodeError, Reader, Record, encode_frame, put_bytes};
+
+use crate::checkpoint::read_sequence;
+use crate::messages::{read_tag, read_text};
+use crate::{Checkpoint, Heads, WitnessList};
+
+/// Holds the [`Settings`]. A store of an earlier release, and a new one, has none and no link.
+pub const SETTINGS_KEY: &[u8] = b"\0chain";
+const FORMAT_VERSION: u8 = 1;
+
+/// The value of [`SETTINGS_KEY`]. It starts with a version byte and the big-endian `branch`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Settings {
+    /// Grows with each `store recover`.
+    pub branch: u64,
+    /// Drawn at random for each branch, so that no two start with the same link.
+    pub salt: [u8; 16],
+    /// The coordinator's name, a slash and the store's name. Under another one the witnesses would
+    /// answer from another entry.
+    pub owner: Arc<str>,
+    /// The Unix time of the first link, from which the retention clock starts.
+    pub created_at_ms: u64,
+    /// The voters.
+    pub witnesses: WitnessList,
+    /// Confirmed heads of this branch. Lagging witnesses adopt them, so older links can be deleted.
+    pub base: Heads,
+    /// The IDs that an accepted loss has closed.
+    pub closure: Option<Closure>,
+    /// Whether the store serves calls.
+    pub phase: Phase,
+}
+
+/// A store's progress from a restore to its service.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Phase {
+    /// It serves calls.
+    #[default]
+    Active,
+    /// It was restored from a backup, and needs `store recover`.
+    Restored {
+        /// The state whose records it has, or the default value if that is unknown.
+        origin: Checkpoint,
+    },
+    /// Its branch is new. It serves nothing until the witnesses have told what it lacks.
+    Recovering {
+        /// The state whose records it has, or the default value if that is unknown.
+        origin: Checkpoint,
+        /// Takes effect unless nothing is lost.
+        closure: Closure,
+        /// Whether the operator has chosen the cutoff, so that the witnesses do not raise it.
+        is_cutoff_fixed: bool,
+    },
+}
+
+/// Names one accepted loss.
+pub type ClosureId = [u8; 8];
+
+/// The IDs that may have had a record which is lost. They are never signed or reserved again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Closure {
+    /// Drawn at random.
+    pub id: ClosureId,
+    /// An ID that ends in a UUIDv7 is closed if that has at most this Unix time.
+    pub cutoff_ms: u64,
+    /// Any other ID is closed unless it starts with this.
+    pub open_prefix: Option<Arc<str>>,
+}
+
+impl Settings {
+    /// Returns the stored value.
+    pub fn to_value(&self) -> Bytes {
+        encode_frame([self.clone()])
+    }
+
+    /// Parses a stored value.
+    pub fn from_value(value: Bytes) -> Result<Self, DecodeError> {
+        Self::decode(&mut Reader::new(value))
+    }
+
+    /// Returns the branch of a store whose settings are `value`, or 0 without valid ones.
+    pub fn read_branch(value: Option<&[u8]>) -> u64 {
+        let bytes = value.and_then(|value| value.get(1..)?.first_chunk());
+        bytes.copied().map_or(0, u64::from_be_bytes)
+    }
+
+    /// Returns the value that a backup holds in place of the settings `value` and the links of a store
+    /// at `heads`. Pass empty `heads` if the backup may lack records.
+    pub fn create_restored_value(value: Option<Bytes>, heads: Heads) -> Bytes {
+        let settings = value.and_then(|value| Self::from_value(value).ok()).unwrap_or_default();
+        let origin =
+            if heads.is_empty() { Checkpoint::default() } else { settings.find_origin(heads) };
+        Self { base: Heads::default(), phase: Phase::Restored { origin }, ..settings }.to_value()
+    }
+
+    /// Returns the last state in which a store with these settings and `heads` can have answered a call.
+    pub fn find_origin(&self, heads: Heads) -> Checkpoint {
+        match &self.phase {
+            Phase::Active => Checkpoint { branch: self.branch, heads },
+            Phase::Restored { origin } | Phase::Recovering { origin, .. } => origin.clone(),
+        }
+    }
+}
+
+impl Record for Settings {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_u8(FORMAT_VERSION);
+        buffer.put_u64(self.branch);
+        buffer.put_slice(&self.salt);
+        put_bytes(buffer, self.owner.as_bytes());
+        buffer.put_u64(self.created_at_ms);
+        self.witnesses.encode(buffer);
+        self.base.encode(buffer);
+        buffer.put_u8(self.closure.is_some().into());
+        self.closure.iter().for_each(|closure| closure.encode(buffer));
+        self.phase.encode(buffer);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        read_tag(reader, "format version of the store's settings", FORMAT_VERSION)?;
+        Ok(Self {
+            branch: read_sequence(reader)?,
+            salt: reader.read_array()?,
+            owner: read_text(reader, "owner")?,
+            created_at_ms: reader.read_u64()?,
+            witnesses: WitnessList::decode(reader)?,
+            base: Heads::decode(reader)?,
+            closure: reader
+                .read_bool("closure flag")?
+                .then(|| Closure::decode(reader))
+                .transpose()?,
+            phase: Phase::decode(reader)?,
+        })
+    }
+}
+
+impl Record for Phase {
+    fn encode(&self, buffer: &mut BytesMut) {
+        match self {
+            Self::Active => buffer.put_u8(0),
+            Self::Restored { origin } => {
+                buffer.put_u8(1);
+                origin.encode(buffer);
+            }
+            Self::Recovering { origin, closure, is_cutoff_fixed } => {
+                buffer.put_u8(2);
+                origin.encode(buffer);
+                closure.encode(buffer);
+                buffer.put_u8((*is_cutoff_fixed).into());
+            }
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        match reader.read_u8()? {
+            0 => Ok(Self::Active),
+            1 => Ok(Self::Restored { origin: Checkpoint::decode(reader)? }),
+            2 => Ok(Self::Recovering {
+                origin: Checkpoint::decode(reader)?,
+                closure: Closure::decode(reader)?,
+                is_cutoff_fixed: reader.read_bool("cutoff flag")?,
+            }),
+            value => Err(DecodeError::UnknownTag { field: "phase", value }),
+        }
+    }
+}
+
+impl Record for Closure {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_slice(&self.id);
+        buffer.put_u64(self.cutoff_ms);
+        put_bytes(buffer, self.open_prefix.as_deref().unwrap_or_default().as_bytes());
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            id: reader.read_array()?,
+            cutoff_ms: reader.read_u64()?,
+            open_prefix: Some(read_text(reader, "ID prefix")?).filter(|prefix| !prefix.is_empty()),
+        })
+    }
+}

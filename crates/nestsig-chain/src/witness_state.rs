@@ -1,0 +1,238 @@
+//! What a store witness holds, and the rule by which it changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::{BufMut, BytesMut};
+use nestsig_wire::{DecodeError, Reader, Record, put_bytes};
+
+use crate::messages::{read_tag, read_text};
+use crate::{Advance, Chain, Checkpoint, Heads, Proposal, Reply, WitnessId};
+
+/// The most stores of one witness. Each save writes all of them.
+pub const MAX_STORE_COUNT: usize = 64;
+/// An entry keeps between this many and twice as many recent links in memory.
+const RECENT_LINK_COUNT: u64 = 4096;
+const FORMAT_VERSION: u8 = 1;
+
+/// A witness's identity and its entries. The encoding is what it saves.
+#[derive(Clone, Debug)]
+pub struct WitnessState {
+    witness_id: WitnessId,
+    /// By the coordinator's name and the store's name.
+    entries: BTreeMap<(Arc<str>, Arc<str>), Entry>,
+    change_count: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Entry {
+    checkpoint: Checkpoint,
+    replaced: Checkpoint,
+    latest_id_time_ms: u64,
+    /// Ends at `checkpoint`. It shows a coordinator that a peer's later proposal includes its own, which
+    /// saves it a read of the store.
+    recent_links: Chain,
+    /// The next pruning of `recent_links` keeps the links from these on.
+    pruning_mark: Heads,
+}
+
+impl Entry {
+    /// Returns whether the saved state has changed.
+    fn advance(&mut self, request: &Advance) -> bool {
+        let previous = (self.checkpoint.clone(), self.latest_id_time_ms);
+        let confirmed = &request.confirmed;
+        // A lagging, restored or outvoted witness catches up here.
+        if confirmed.supersedes(&self.checkpoint) && *confirmed != self.checkpoint {
+            self.replace_chain(confirmed.branch, Chain::from(&confirmed.heads));
+        }
+        match &request.proposal {
+            Some(Proposal { branch, chain }) if *branch > self.checkpoint.branch => {
+                self.replace_chain(*branch, Chain::from(&chain.get_heads()));
+            }
+            Some(Proposal { branch, chain }) if *branch == self.checkpoint.branch => {
+                self.extend_chain(chain);
+            }
+            _ => {}
+        }
+        self.latest_id_time_ms = self.latest_id_time_ms.max(request.latest_id_time_ms);
+        (&self.checkpoint, self.latest_id_time_ms) != (&previous.0, previous.1)
+    }
+
+    fn replace_chain(&mut self, branch: u64, chain: Chain) {
+        let checkpoint = Checkpoint { branch, heads: chain.get_heads() };
+        (self.recent_links, self.pruning_mark) = (chain, checkpoint.heads.clone());
+        let previous = std::mem::replace(&mut self.checkpoint, checkpoint);
+        if previous.branch != branch {
+            self.replaced = previous;
+        }
+    }
+
+    fn extend_chain(&mut self, chain: &Chain) {
+        if !self.recent_links.extend_with(chain) {
+            return;
+        }
+        let heads = self.recent_links.get_heads();
+        if heads.count_commits() - self.pruning_mark.count_commits() >= RECENT_LINK_COUNT {
+            self.recent_links.prune_links(&self.pruning_mark);
+            self.pruning_mark = heads.clone();
+        }
+        self.checkpoint.heads = heads;
+    }
+
+    fn has_proposal(&self, Proposal { branch, chain }: &Proposal) -> bool {
+        *branch == self.checkpoint.branch && self.recent_links.contains(&chain.get_heads())
+    }
+}
+
+impl WitnessState {
+    /// Creates the state of a new witness. `witness_id` must be random.
+    pub fn new(witness_id: WitnessId) -> Self {
+        Self { witness_id, entries: BTreeMap::new(), change_count: 0 }
+    }
+
+    /// Returns how often the encoding has changed since it was created or decoded.
+    pub(crate) fn get_change_count(&self) -> u64 {
+        self.change_count
+    }
+
+    /// Yields each entry's coordinator name, store name and checkpoint.
+    pub fn iterate_checkpoints(&self) -> impl Iterator<Item = (&str, &str, &Checkpoint)> {
+        (self.entries.iter()).map(|((owner, name), entry)| (&**owner, &**name, &entry.checkpoint))
+    }
+
+    /// Applies a request of the coordinator `peer_name`. The reply must wait until the state is synced.
+    pub(crate) fn advance(
+        &mut self,
+        peer_name: &Arc<str>,
+        request: &Advance,
+    ) -> Result<Reply, String> {
+        let key = (peer_name.clone(), request.store_name.clone());
+        let (entry_count, mut new_entry) = (self.entries.len(), Entry::default());
+        let existing_entry = self.entries.get_mut(&key);
+        let is_new = existing_entry.is_none();
+        let entry = existing_entry.unwrap_or(&mut new_entry);
+        let has_changed = entry.advance(request);
+        let reply = Reply {
+            challenge: request.challenge,
+            witness_id: self.witness_id,
+            checkpoint: entry.checkpoint.clone(),
+            has_proposal: request.proposal.as_ref().is_some_and(|other| entry.has_proposal(other)),
+            latest_id_time_ms: entry.latest_id_time_ms,
+            replaced: entry.replaced.clone(),
+        };
+        if is_new && has_changed {
+            if entry_count >= MAX_STORE_COUNT {
+                return Err(format!("this witness already holds {MAX_STORE_COUNT} other stores"));
+            }
+            self.entries.insert(key, new_entry);
+        }
+        self.change_count += u64::from(has_changed);
+        Ok(reply)
+    }
+}
+
+impl Record for WitnessState {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_u8(FORMAT_VERSION);
+        buffer.put_slice(&self.witness_id);
+        buffer.put_u32(self.entries.len() as u32);
+        for ((peer_name, store_name), entry) in &self.entries {
+            put_bytes(buffer, peer_name.as_bytes());
+            put_bytes(buffer, store_name.as_bytes());
+            entry.checkpoint.encode(buffer);
+            entry.replaced.encode(buffer);
+            buffer.put_u64(entry.latest_id_time_ms);
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        read_tag(reader, "format version of the store witness's state", FORMAT_VERSION)?;
+        let witness_id = reader.read_array()?;
+        let entries = reader.read_list(|reader| {
+            let key = (read_text(reader, "coordinator name")?, read_text(reader, "store name")?);
+            let checkpoint = Checkpoint::decode(reader)?;
+            let entry = Entry {
+                recent_links: Chain::from(&checkpoint.heads),
+                pruning_mark: checkpoint.heads.clone(),
+                checkpoint,
+                replaced: Checkpoint::decode(reader)?,
+                latest_id_time_ms: reader.read_u64()?,
+            };
+            Ok((key, entry))
+        })?;
+        Ok(Self { entries: entries.into_iter().collect(), ..Self::new(witness_id) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nestsig_wire::encode_frame;
+
+    use super::*;
+
+    fn create_chain(digest_bytes: &[u8]) -> Chain {
+        let mut chain = Chain::default();
+        digest_bytes.iter().for_each(|byte| _ = chain.append_commit(0, &[*byte; 32]));
+        chain
+    }
+
+    fn create_checkpoint(branch: u64, digest_bytes: &[u8]) -> Checkpoint {
+        Checkpoint { branch, heads: create_chain(digest_bytes).get_heads() }
+    }
+
+    fn send_request(state: &mut WitnessState, request: &Advance) -> Reply {
+        state.advance(&"coordinator".into(), request).unwrap()
+    }
+
+    fn propose(state: &mut WitnessState, branch: u64, digest_bytes: &[u8]) -> Reply {
+        let proposal = Some(Proposal { branch, chain: create_chain(digest_bytes) });
+        send_request(state, &Advance { proposal, ..Advance::default() })
+    }
+
+    #[test]
+    fn witness_accepts_only_descendants_and_higher_branches() {
+        let state = &mut WitnessState::new([1; _]);
+        let held = create_checkpoint(0, &[1, 2]);
+        for (digest_bytes, expected) in [(&[1, 2][..], true), (&[1], true), (&[1, 3, 4], false)] {
+            let reply = propose(state, 0, digest_bytes);
+            assert_eq!((&reply.checkpoint, reply.has_proposal), (&held, expected));
+        }
+        let reply = propose(state, 1, &[9]);
+        assert_eq!((reply.checkpoint, reply.replaced), (create_checkpoint(1, &[9]), held));
+        assert!(!propose(state, 0, &[9, 9]).has_proposal);
+    }
+
+    #[test]
+    fn witness_adopts_a_confirmed_checkpoint_only_forwards() {
+        let state = &mut WitnessState::new([1; _]);
+        propose(state, 0, &[1, 2]);
+        for (confirmed, expected) in [(&[7][..], &[1, 2][..]), (&[1, 3], &[1, 3])] {
+            let request =
+                Advance { confirmed: create_checkpoint(0, confirmed), ..Advance::default() };
+            assert_eq!(send_request(state, &request).checkpoint, create_checkpoint(0, expected));
+        }
+    }
+
+    #[test]
+    fn saved_state_gives_the_same_reply() {
+        let mut state = WitnessState::new([1; _]);
+        propose(&mut state, 0, &[1]);
+        propose(&mut state, 2, &[3, 4]);
+        let request = Advance { latest_id_time_ms: 5, ..Advance::default() };
+        let expected = send_request(&mut state, &request);
+        let mut decoded = WitnessState::decode(&mut Reader::new(encode_frame([state]))).unwrap();
+        assert_eq!(send_request(&mut decoded, &Advance::default()), expected);
+    }
+
+    #[test]
+    fn full_witness_refuses_only_new_stores() {
+        let mut state = WitnessState::new([1; _]);
+        let mut advance_store = |index: usize| {
+            let store_name = index.to_string().into();
+            let request = Advance { store_name, latest_id_time_ms: 1, ..Advance::default() };
+            state.advance(&"coordinator".into(), &request).is_ok()
+        };
+        assert!((0..MAX_STORE_COUNT).all(&mut advance_store));
+        assert!(!advance_store(MAX_STORE_COUNT) && advance_store(0));
+    }
+}
