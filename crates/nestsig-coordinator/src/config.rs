@@ -6,6 +6,8 @@ use nestsig_node::control::hedging::HedgingPolicy;
 use nestsig_node::fanout::ChildConfig;
 use nestsig_wire::report::AuditSecretKey;
 
+use crate::StoreWitnessConfig;
+
 /// The configuration of a coordinator.
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {
@@ -19,6 +21,8 @@ pub struct CoordinatorConfig {
     pub hedging: HedgingPolicy,
     /// The longest time that a call waits for others to share its batch.
     pub max_batch_delay: Duration,
+    /// The record store's witnesses.
+    pub store: StoreWitnessConfig,
 }
 
 /// One tree, as its top node sees it.

@@ -37,17 +37,19 @@ use nestsig_records::call::{
 use nestsig_records::decision::DecisionRecord;
 use nestsig_records::records::StoredRecord;
 use nestsig_signer_core::hash::hash_parts;
+use nestsig_store::Response;
 use nestsig_wire::AttemptId;
-use nestsig_wire::machine::{Action, Event, Metric, StateMachine, Update, start_batch_jobs};
+use nestsig_wire::machine::{Action, Event, Metric, StateMachine, start_batch_jobs};
 
 use self::blame::{Blame, Inquiry};
 pub use self::config::{CoordinatorConfig, TreeConfig};
-pub use self::durability::bookmarks::{BookmarkEvent, BookmarkRelay, CollectionProgress};
+use self::durability::RollbackDetector;
 pub use self::durability::expiry::{has_nonce_id_ended, select_expired_keys};
-pub use self::durability::store_queue::{
-    EXPIRED_VALUE, StoreOperation, StoreResult, UNREADABLE_VALUE,
+use self::durability::store_queue::{Requesters, StoreQueue, StoreReply, StoreRequest};
+pub use self::durability::{
+    EXPIRED_VALUE, RecoveryOptions, StoreEffect, StoreOperation, StoreResult, StoreState,
+    StoreStatus, StoreWitnessAddress, StoreWitnessConfig,
 };
-use self::durability::store_queue::{StoreQueue, StoreReply, StoreRequest};
 pub use self::peers::PEER_STATUS_INTERVAL;
 use self::peers::PeerStatuses;
 use self::reservation::Reserving;
@@ -74,12 +76,10 @@ const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// A repeat waits again for a claim that more than this many have followed.
 const MAX_EXPIRED_CLAIM_COUNT: usize = 65_536;
 
-/// An operation that the driver must perform on the record store.
-pub struct StoreEffect {
-    /// What to do.
-    pub operation: StoreOperation,
-    /// Converts the result into the update that the driver applies.
-    pub complete: Box<dyn FnOnce(StoreResult) -> Update<Coordinator> + Send>,
+/// Who receives the result of a store operation.
+enum StoreCaller {
+    Tasks { requesters: Requesters, write_count: usize, started_at: Instant },
+    Driver(Box<dyn FnOnce(StoreResult) + Send>),
 }
 
 /// How a call is served.
@@ -108,13 +108,12 @@ pub struct Coordinator {
     jobs: JobQueue,
     timers: TimerBatches,
     commands: Commands,
-    bookmarks: BookmarkRelay,
+    detector: RollbackDetector<StoreCaller>,
     peers: PeerStatuses,
     /// The attempt IDs of the claims that a task has abandoned or seen time out.
     expired_claims: RecentSet<AttemptId, MAX_EXPIRED_CLAIM_COUNT>,
     /// Whether a peer runs a release that would misread the release of an ID without a reservation.
     has_old_peer: bool,
-    accepted_losses: Bytes,
     /// The times of the first and the latest `advance`.
     uptime: Option<(Instant, Instant)>,
     has_started_up: bool,
@@ -137,11 +136,10 @@ impl Coordinator {
             jobs: JobQueue::default(),
             timers: TimerBatches::default(),
             commands: Commands::new(),
-            bookmarks: BookmarkRelay::default(),
+            detector: RollbackDetector::new(hash_parts("nestsig/rollback-detector", &[&seed])),
             peers: PeerStatuses::default(),
             expired_claims: RecentSet::default(),
             has_old_peer: false,
-            accepted_losses: Bytes::new(),
             uptime: None,
             has_started_up: false,
             is_store_ready: true,
@@ -154,8 +152,9 @@ impl Coordinator {
 
     /// Applies `config` to later calls. On an error nothing changes.
     pub fn reconfigure(&mut self, config: CoordinatorConfig) -> Result<(), ConfigError> {
-        let max_batch_delay = config.max_batch_delay;
+        let (max_batch_delay, store_config) = (config.max_batch_delay, config.store.clone());
         self.dispatcher.configure(config)?;
+        self.detector.configure(store_config);
         self.batching.max_delay = max_batch_delay;
         Ok(())
     }
@@ -201,16 +200,11 @@ impl Coordinator {
         self.batching.peer_rate = self.peers.set_statuses(now, statuses);
     }
 
-    /// Takes bytes that identify the losses of records that were accepted for the store. They are part
-    /// of every nonce epoch, because a reservation is lost with its record.
-    pub fn set_accepted_losses(&mut self, accepted_losses: Bytes) {
-        self.accepted_losses = accepted_losses;
-    }
-
     /// Tells the time since the Unix epoch, by which coordinators align their batches and logs expire.
     pub fn set_wall_clock(&mut self, now: Instant, unix_time: Duration) {
         self.batching.set_wall_clock(now, unix_time);
         self.store.log.unix_time = unix_time;
+        self.detector.set_unix_time(unix_time);
     }
 
     /// Repeats logged `cancellations`, for each of which [`has_nonce_id_ended`] must hold. Returns their index.
@@ -245,9 +239,38 @@ impl Coordinator {
         self.dispatcher.is_store_read_only = is_read_only;
     }
 
-    /// Returns the driver's interface to the children's bookmarks.
-    pub fn get_bookmark_relay(&mut self) -> &mut BookmarkRelay {
-        &mut self.bookmarks
+    /// Takes the result of the [`StoreEffect`] with `id`.
+    pub fn finish_store_request(
+        &mut self,
+        now: Instant,
+        id: u64,
+        result: Result<Response, String>,
+    ) {
+        self.detector.finish_request(now, id, result);
+    }
+
+    /// Runs `operation` for the driver. Its result passes the same checks as an answer.
+    pub fn submit_store_operation(
+        &mut self,
+        operation: StoreOperation,
+        respond: impl FnOnce(StoreResult) + Send + 'static,
+    ) {
+        self.detector.submit_operation(StoreCaller::Driver(Box::new(respond)), operation, None);
+    }
+
+    /// Returns what is known of the store and its witnesses.
+    pub fn get_store_status(&self) -> StoreStatus {
+        self.detector.get_status()
+    }
+
+    /// Returns whether the store's witnesses accept it, and answer promptly.
+    pub fn is_store_witnessed(&self) -> bool {
+        self.detector.is_ready()
+    }
+
+    /// Accepts that the store may lack confirmed records. Only for an operator's command.
+    pub fn begin_store_recovery(&mut self, options: RecoveryOptions) -> Result<(), String> {
+        self.detector.begin_recovery(options)
     }
 
     /// Accepts or rejects a client's call. `request.respond` is called once, by the timeout,
@@ -264,6 +287,7 @@ impl Coordinator {
                 .map(|tree_key| self.tasks.hash_session(&call.session_id, &tree_key)),
             _ => None,
         };
+        let ask_index = self.detector.record_call(connection_id, call.get_id().unwrap_or_default());
         let (client, deadline) = (caller.name.clone(), received_at + timeout);
         let round_deadline = received_at + compute_tree_timeout(timeout);
         let origin = Origin { caller, opened_at: received_at, round_deadline };
@@ -271,7 +295,8 @@ impl Coordinator {
             Ok(Route::Task(task, tree_id, bytes)) => {
                 if let Some(permit) = self.tasks.memory.acquire_permit(client, tree_id, bytes) {
                     let call = PendingCall { respond, connection_id, deadline };
-                    return match self.tasks.insert_task(task, call, permit, session_hash) {
+                    return match self.tasks.insert_task(task, call, permit, session_hash, ask_index)
+                    {
                         (id, false) => self.batching.push_call(received_at, id),
                         (id, true) => self.queue_events([id], || TaskEvent::Queued),
                     };
@@ -294,9 +319,11 @@ impl Coordinator {
 
     fn check_availability(&self) -> Result<(), CallError> {
         let message = if self.is_draining {
-            "the coordinator is shutting down"
+            "the coordinator is shutting down".into()
+        } else if let Some(cause) = self.detector.get_state().describe_failure() {
+            format!("this coordinator's record store is unavailable, because {cause}")
         } else if !self.is_store_ready && !self.dispatcher.is_store_read_only {
-            "this coordinator's record store is unavailable"
+            "this coordinator's record store is unavailable".into()
         } else {
             return Ok(());
         };
@@ -324,9 +351,13 @@ impl Coordinator {
             Call::GetFundingKey { tree, channel } => {
                 Route::Answer(Answer::Key(find_tree(&tree)?.key.derive_funding_key(channel)?))
             }
-            Call::GetNonceEpoch { tree } => Route::Answer(Answer::NonceEpoch(
-                replicas.combine_epochs(&self.accepted_losses, &find_tree(&tree)?.child_ids),
-            )),
+            Call::GetNonceEpoch { tree } => {
+                // A reservation is lost with its record.
+                let loss_id = self.detector.get_closure().map_or(&[][..], |closure| &closure.id);
+                Route::Answer(Answer::NonceEpoch(
+                    replicas.combine_epochs(loss_id, &find_tree(&tree)?.child_ids),
+                ))
+            }
             Call::GetStatus => {
                 let statuses = trees.list_trees(&origin.caller).map(|tree| TreeStatus {
                     name: tree.name.to_string(),
@@ -407,13 +438,6 @@ impl Coordinator {
     }
 
     fn run_task(&mut self, now: Instant, id: TaskId, event: TaskEvent) {
-        // The store withholds records, also a session's own failure, until a child holds their bookmark.
-        if matches!(&event, TaskEvent::Stored(reply) if reply.get_error().is_some())
-            && self.bookmarks.lacks_holder()
-        {
-            let find_culprit = |request: &_| self.dispatcher.find_unreachable_child(now, request);
-            self.tasks.set_default_culprit(id, find_culprit);
-        }
         let Some(task) = self.tasks.get_task_mut(id) else {
             if let TaskEvent::Granted(nonces, _) | TaskEvent::Prepared(_, nonces) = event {
                 self.dispatcher.execute_command(now, id, TreeCommand::ReturnNonces(nonces));
@@ -494,27 +518,44 @@ impl Coordinator {
             || self.dispatcher.rounds.fanout.has_finished_round()
     }
 
-    fn start_store_operations(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
+    fn submit_store_operations(&mut self, now: Instant) {
         while let Some((operation, requesters)) =
             self.store.pop_operation(self.tasks.count_calls() == 0)
         {
-            let is_write = !matches!(operation, StoreOperation::Get { .. });
+            let is_write = matches!(operation, StoreOperation::Write(_));
             let write_count = if is_write { requesters.count_requests() } else { 0 };
             self.dispatcher.rounds.slots[Stage::Recording].add_load(now, write_count as isize);
-            let complete = Box::new(move |result| -> Update<Self> {
-                let started_at = now;
-                Box::new(move |coordinator, now| {
-                    if is_write {
-                        let window = &mut coordinator.dispatcher.rounds.slots[Stage::Recording];
-                        window.record_deliveries(now, write_count, now - started_at);
-                        window.add_load(now, -(write_count as isize));
-                    }
-                    for (id, reply) in coordinator.store.handle_result(requesters, result) {
-                        coordinator.deliver_event(now, id, TaskEvent::Stored(reply));
-                    }
-                })
-            });
-            actions.push(Action::Effect(StoreEffect { operation, complete }));
+            let ask_indexes =
+                requesters.iterate_tasks().filter_map(|(id, _)| self.tasks.get_ask_index(id));
+            let ask_index = ask_indexes.max().unwrap_or_default();
+            let caller = StoreCaller::Tasks { requesters, write_count, started_at: now };
+            self.detector.submit_operation(caller, operation, Some(ask_index));
+        }
+    }
+
+    fn deliver_store_results(&mut self, now: Instant) {
+        self.detector.update_results(now);
+        while let Some((caller, result)) = self.detector.pop_result() {
+            let (requesters, write_count, started_at) = match caller {
+                StoreCaller::Tasks { requesters, write_count, started_at } => {
+                    (requesters, write_count, started_at)
+                }
+                StoreCaller::Driver(respond) => {
+                    respond(result);
+                    continue;
+                }
+            };
+            if write_count > 0 {
+                let window = &mut self.dispatcher.rounds.slots[Stage::Recording];
+                window.record_deliveries(now, write_count, now - started_at);
+                window.add_load(now, -(write_count as isize));
+            }
+            let withheld =
+                requesters.iterate_tasks().filter(|(_, key)| self.detector.is_withheld(key));
+            withheld.for_each(|(id, _)| self.tasks.withhold_result(id));
+            for (id, reply) in self.store.handle_result(requesters, result) {
+                self.deliver_event(now, id, TaskEvent::Stored(reply));
+            }
         }
     }
 
@@ -612,13 +653,14 @@ impl StateMachine for Coordinator {
     type Effect = StoreEffect;
 
     fn handle_event(&mut self, now: Instant, event: Event) {
-        let Some(event) = self.bookmarks.intercept_event(event) else { return };
+        let Some(event) = self.detector.intercept_event(event) else { return };
         self.dispatcher.rounds.fanout.handle_event(now, event);
     }
 
     fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
         let started_at = self.uptime.map_or(now, |(started_at, _)| started_at);
         self.uptime = Some((started_at, now));
+        self.deliver_store_results(now);
         let Dispatcher { trees, rounds: Rounds { fanout, .. }, .. } = &mut self.dispatcher;
         self.has_started_up = self.has_started_up
             || now - started_at >= STARTUP_GRACE_PERIOD
@@ -638,21 +680,16 @@ impl StateMachine for Coordinator {
             now,
             || self.dispatcher.rounds.list_waits(),
             |request, leader| self.dispatcher.find_repeat_culprit(now, request, leader),
-            |request| {
-                let find_culprit = || self.dispatcher.find_unreachable_child(now, request);
-                self.bookmarks.lacks_holder().then(find_culprit)?
-            },
         );
         self.timers.drop_unneeded(|id| self.tasks.contains_task(id));
 
         let fanout = &mut self.dispatcher.rounds.fanout;
-        self.bookmarks.exchange_bookmarks(now, fanout, &self.dispatcher.trees, actions);
-        let watches_all = self.peers.has_missing_replica(now) || self.bookmarks.is_overdue();
-        if fanout.run_heartbeats(now, watches_all) {
+        if fanout.run_heartbeats(now, self.peers.has_missing_replica(now)) {
             self.peers.report_statuses(now, fanout);
         }
         fanout.flush_links(now, true, actions);
-        self.start_store_operations(now, actions);
+        self.submit_store_operations(now);
+        self.detector.flush(now, actions);
         self.start_jobs(actions);
     }
 
@@ -662,13 +699,14 @@ impl StateMachine for Coordinator {
             self.tasks.get_next_timeout(),
             self.batching.get_next_timeout(),
             self.timers.get_next_timeout(),
-            self.bookmarks.get_next_timeout(),
+            self.detector.get_next_timeout(),
+            self.uptime.map(|(_, now)| now).filter(|_| self.detector.has_results()),
         ];
         timeouts.into_iter().flatten().min()
     }
 
     fn is_ready(&self) -> bool {
-        self.has_started_up && self.is_store_ready && !self.is_draining
+        self.has_started_up && self.is_store_ready && self.detector.is_ready() && !self.is_draining
     }
 
     fn begin_shutdown(&mut self, _now: Instant) {
@@ -697,6 +735,7 @@ impl StateMachine for Coordinator {
             metrics.push(metric);
         }
         self.tasks.collect_metrics(metrics);
+        self.detector.collect_metrics(metrics);
         if let Some((_, now)) = self.uptime {
             self.dispatcher.collect_metrics(now, metrics);
         }

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::blame::{LeaderState, RoundWait};
+use crate::durability::RequestIndex;
 use crate::session::attempt::SessionRequest;
 use crate::task::Task;
 use crate::timer_batches::TimerBatches;
@@ -64,6 +65,21 @@ struct Entry {
     culprits: Vec<Culprit>,
     attempt_ids: Vec<AttemptId>,
     role: Role,
+    /// The first request to the store's witnesses that followed the call's arrival.
+    ask_index: RequestIndex,
+    /// Whether it has read a session whose erasure may be lost.
+    is_result_withheld: bool,
+}
+
+impl Entry {
+    fn filter_result(&self, result: Result<Answer, CallError>) -> Result<Answer, CallError> {
+        if self.is_result_withheld && matches!(result, Ok(Answer::Session(_))) {
+            let message = "the session precedes an accepted loss of records, which may include its \
+                           erasure; its result is withheld until the operator sets store.repeated_erasures";
+            return Err(CallError::new(ErrorCode::OutcomeUnknown, message));
+        }
+        result
+    }
 }
 
 /// Of the calls with one session ID and tree key, only one runs at a time. The others share its culprits.
@@ -103,6 +119,7 @@ impl TaskTable {
         call: PendingCall,
         permit: Permit,
         session_hash: Option<u64>,
+        ask_index: RequestIndex,
     ) -> (TaskId, bool) {
         let id = self.entries.allocate_id();
         let role = match session_hash.map(|hash| self.followers.entry(hash)) {
@@ -122,12 +139,31 @@ impl TaskTable {
         self.deadlines.insert_timer(call.deadline, DEADLINE_TOLERANCE, id);
         self.call_count += 1;
         let (call, culprits, attempt_ids) = (Some(call), Vec::new(), Vec::new());
-        self.entries.slab.insert((id, Entry { task, call, permit, culprits, attempt_ids, role }));
+        let entry = Entry {
+            task,
+            call,
+            permit,
+            culprits,
+            attempt_ids,
+            role,
+            ask_index,
+            is_result_withheld: false,
+        };
+        self.entries.slab.insert((id, entry));
         (id, matches!(role, Role::Follower(_)))
     }
 
     pub(crate) fn contains_task(&self, id: TaskId) -> bool {
         self.entries.find_index(id).is_some()
+    }
+
+    pub(crate) fn get_ask_index(&self, id: TaskId) -> Option<RequestIndex> {
+        self.entries.find_index(id).map(|index| self.entries.slab[index].1.ask_index)
+    }
+
+    /// Keeps the task `id` from answering with a signature.
+    pub(crate) fn withhold_result(&mut self, id: TaskId) {
+        self.entries.get_mut(id).into_iter().for_each(|entry| entry.is_result_withheld = true);
     }
 
     pub(crate) fn get_task_mut(&mut self, id: TaskId) -> Option<&mut Box<dyn Task>> {
@@ -146,6 +182,7 @@ impl TaskTable {
         let is_recorded = result.as_ref().err().is_none_or(|error| {
             matches!(error.code, ErrorCode::Failed | ErrorCode::NonceLost | ErrorCode::Erased)
         });
+        let result = entry.filter_result(result);
         let mut culprits = match &result {
             Err(error) if error.culprits.is_empty() => entry.culprits,
             Err(error) => error.culprits.clone(),
@@ -181,6 +218,7 @@ impl TaskTable {
             Some(entry) => {
                 let Some(call) = entry.call.take() else { return };
                 let (culprits, attempt_ids) = (entry.culprits.clone(), entry.attempt_ids.clone());
+                let result = entry.filter_result(result);
                 self.answer_pending_call(call, result, culprits, &attempt_ids);
             }
             None => {}
@@ -205,17 +243,6 @@ impl TaskTable {
             if let Role::Leader(hash) = entry.role {
                 self.shared_culprits.remove(&hash);
             }
-        }
-    }
-
-    /// Sets the culprit of the task `id`, if that is a session without one.
-    pub(crate) fn set_default_culprit(
-        &mut self,
-        id: TaskId,
-        find_culprit: impl FnOnce(&SessionRequest) -> Option<Culprit>,
-    ) {
-        if let Some(entry) = self.entries.get_mut(id).filter(|entry| entry.culprits.is_empty()) {
-            entry.culprits.extend(entry.task.get_session_request().and_then(find_culprit));
         }
     }
 
@@ -248,14 +275,12 @@ impl TaskTable {
     }
 
     /// Answers the calls whose deadlines have passed. A follower has no round, and names what `find_culprit`
-    /// makes of its leader's state. `list_waits` returns the unfinished rounds of each task. A session that is
-    /// left without a culprit names that of `find_default_culprit`.
+    /// makes of its leader's state. `list_waits` returns the unfinished rounds of each task.
     pub(crate) fn expire_calls(
         &mut self,
         now: Instant,
         list_waits: impl Fn() -> Vec<(TaskId, RoundWait)>,
         find_culprit: impl Fn(&SessionRequest, LeaderState) -> Option<Culprit>,
-        find_default_culprit: impl Fn(&SessionRequest) -> Option<Culprit>,
     ) {
         self.deadlines.drop_unneeded(|id| self.entries.find_index(id).is_some());
         let (mut leader_waits, mut leader_suspects) = (None, None);
@@ -284,11 +309,6 @@ impl TaskTable {
                         find_culprit(entry.task.get_session_request()?, leader)
                     });
                 }
-                let culprit = culprit.or_else(|| {
-                    let entry =
-                        self.entries.get_mut(id).filter(|entry| entry.culprits.is_empty())?;
-                    find_default_culprit(entry.task.get_session_request()?)
-                });
                 let error = match culprit {
                     None => CallError::new(ErrorCode::OutcomeUnknown, message),
                     culprit => CallError::report_lateness(culprit),

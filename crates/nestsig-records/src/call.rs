@@ -67,6 +67,23 @@ pub struct SignCall {
     pub counterparty_partial_signature: Option<PartialSignature>,
 }
 
+impl Call {
+    /// Returns the session or nonce ID that it concerns.
+    pub fn get_id(&self) -> Option<&str> {
+        match self {
+            Self::Sign(call) | Self::LookUpRequest(call) => Some(&call.session_id),
+            Self::GetSession { session_id } | Self::EraseSession { session_id } => Some(session_id),
+            Self::ReserveNonce { nonce_id, .. }
+            | Self::GetNonce { nonce_id }
+            | Self::ReleaseNonce { nonce_id } => Some(nonce_id),
+            Self::GetKey { .. }
+            | Self::GetFundingKey { .. }
+            | Self::GetNonceEpoch { .. }
+            | Self::GetStatus => None,
+        }
+    }
+}
+
 impl SignCall {
     /// Returns the bytes of its message and policy data.
     pub fn count_payload_bytes(&self) -> usize {
@@ -340,7 +357,8 @@ pub struct Request {
     pub call: Call,
     /// Who asks.
     pub caller: Arc<Caller>,
-    /// Identifies the client's connection in [`Coordinator::cancel_repeats`](nestsig_coordinator::Coordinator).
+    /// Identifies the client's connection. It derives from the TLS session, so a clone of the coordinator
+    /// gives no other connection the same one.
     pub connection_id: u64,
     /// Time until the answer is due.
     pub timeout: Duration,

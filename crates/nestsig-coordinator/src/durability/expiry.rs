@@ -10,7 +10,7 @@ use nestsig_records::records::{
     SessionRecord, StoredRecord, decode_record, encode_key,
 };
 
-use super::store_queue::EXPIRED_VALUE;
+use super::EXPIRED_VALUE;
 use crate::reservation::cancellation_log::LogRecord;
 
 /// Returns a key's value, or `None` if that has yet to be read.

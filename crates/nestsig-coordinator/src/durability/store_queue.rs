@@ -10,34 +10,15 @@ use nestsig_records::loss_paths::{find_path_key, join_loss, split_loss};
 use nestsig_records::records::{
     ConsumptionRecord, StoredRecord, decode_record, encode_key, encode_record,
 };
+use nestsig_store::{Change, Entry, UNREADABLE_VALUE};
 
+use super::{EXPIRED_VALUE, StoreOperation, StoreResult};
 use crate::reservation::cancellation_log::{Cancellation, LogWriter};
 
 /// The most keys in one operation.
 const MAX_BATCH_SIZE: usize = 1024;
 /// This many [`StoreRequest::Shrink`] are worth a write of their own.
 const MAX_SHRINKING_COUNT: usize = 64;
-
-/// A batch for the record store.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(missing_docs, reason = "the variants document their fields")]
-pub enum StoreOperation {
-    /// Reads durable values. Unless `is_linearizable`, a recent one may be missed.
-    Get { keys: Vec<Bytes>, is_linearizable: bool },
-    /// Stores each `(key, value)` whose key has no value.
-    InsertIfAbsent { entries: Vec<(Bytes, Bytes)> },
-    /// Replaces the value of each existing key with the given tombstone.
-    Erase { entries: Vec<(Bytes, Bytes)> },
-}
-
-/// The value that each key of an operation durably holds, or why that is unknown.
-pub type StoreResult = Result<Vec<Option<Bytes>>, String>;
-
-/// In a [`StoreResult`], the value of a key that has no record and is older than the retention
-/// horizon. No record is empty.
-pub const EXPIRED_VALUE: &[u8] = &[];
-/// In a [`StoreResult`], the value of a key that the store cannot return. It is not a valid record.
-pub const UNREADABLE_VALUE: &[u8] = &[0xff];
 
 /// An operation on one record. Its task receives one [`StoreReply`].
 #[derive(Clone)]
@@ -116,8 +97,7 @@ impl StoreReply {
             return Err(CallError::new(ErrorCode::NotFound, message));
         }
         if self.is_expired() {
-            let message =
-                "the ID is older than the retention horizon; it has no record and is never signed";
+            let message = "the ID is older than the retention horizon, or an accepted loss has closed it; it has no record and is never signed";
             return Err(CallError::new(ErrorCode::Expired, message));
         }
         let record = self.value?.map(decode_record).transpose();
@@ -147,6 +127,16 @@ pub(crate) struct Requesters(Vec<(Requester, Bytes)>);
 impl Requesters {
     pub(crate) fn count_requests(&self) -> usize {
         self.0.len()
+    }
+
+    /// Yields the task and the key of each request that has a task.
+    pub(crate) fn iterate_tasks(&self) -> impl Iterator<Item = (TaskId, &Bytes)> {
+        self.0.iter().filter_map(|(requester, key)| match requester {
+            Requester::Task(id) | Requester::Confirmation(id, _) | Requester::LossPath(id, ..) => {
+                Some((*id, key))
+            }
+            Requester::Companion => None,
+        })
     }
 }
 
@@ -256,33 +246,33 @@ impl StoreQueue {
         if let Some((entries, requesters)) = take_entries(&mut self.reads) {
             let is_linearizable = self.has_linearizable_read;
             self.has_linearizable_read &= !self.reads.is_empty();
-            let keys = entries.into_iter().map(|(key, _)| key).collect();
-            return Some((StoreOperation::Get { keys, is_linearizable }, requesters));
+            let keys = entries.into_iter().map(|entry| entry.key).collect();
+            let read = if is_linearizable { StoreOperation::Read } else { StoreOperation::Peek };
+            return Some((read(keys), requesters));
         }
         if let Some((mut entries, mut requesters)) = take_entries(&mut self.insertions) {
             let cancellations: Vec<_> =
                 self.cancellations.drain(..entries.len()).flatten().map(|boxed| *boxed).collect();
             if !cancellations.is_empty() {
-                entries.push(self.log.create_entry(cancellations));
+                let (key, value) = self.log.create_entry(cancellations);
+                entries.push(Entry { key, value });
                 requesters.0.push((Requester::Companion, Bytes::new()));
             }
-            return Some((StoreOperation::InsertIfAbsent { entries }, requesters));
+            return Some((StoreOperation::Write(Change::Insert(entries)), requesters));
         }
         if is_idle || !self.erasures.is_empty() || self.shrinkings.len() >= MAX_SHRINKING_COUNT {
             self.erasures.append(&mut self.shrinkings);
         }
         let (entries, requesters) = take_entries(&mut self.erasures)?;
-        Some((StoreOperation::Erase { entries }, requesters))
+        Some((StoreOperation::Write(Change::Erase(entries)), requesters))
     }
 }
 
-fn take_entries(
-    items: &mut Vec<(Requester, Bytes, Bytes)>,
-) -> Option<(Vec<(Bytes, Bytes)>, Requesters)> {
+fn take_entries(items: &mut Vec<(Requester, Bytes, Bytes)>) -> Option<(Vec<Entry>, Requesters)> {
     let count = Some(items.len().min(MAX_BATCH_SIZE)).filter(|count| *count > 0)?;
     let (requesters, entries) = items
         .drain(..count)
-        .map(|(requester, key, value)| ((requester, key.clone()), (key, value)))
+        .map(|(requester, key, value)| ((requester, key.clone()), Entry { key, value }))
         .unzip();
     Some((entries, Requesters(requesters)))
 }
@@ -319,7 +309,7 @@ mod tests {
         assert!(queue.handle_result(requesters, Ok(vec![Some(encode_record(&claim))])).is_empty());
         let (operation, requesters) = queue.pop_operation(false).unwrap();
         let keys = vec![encode_key::<ReservationRecord>("nonce")];
-        assert_eq!(operation, StoreOperation::Get { keys, is_linearizable: true });
+        assert_eq!(operation, StoreOperation::Read(keys));
         let (_, reply) = queue.handle_result(requesters, result).remove(0);
         let stored = reply.decode_write::<ConsumptionRecord>();
         stored.map(|record| record.consumption).map_err(|error| error.code)

@@ -9,7 +9,7 @@ use nestsig_node::ConfigError;
 use nestsig_node::control::admission::{Admission, Blocker, Removal, Stage, Stages, Waiter};
 use nestsig_node::control::hedging::{HedgeRequest, Hedging, HedgingPolicy, Load};
 use nestsig_node::control::margins::{MIN_BLAME_TIMEOUT, MIN_RETRY_TIMEOUT, compute_tree_timeout};
-use nestsig_node::fanout::{ChildId, is_child_reachable};
+use nestsig_node::fanout::ChildId;
 use nestsig_node::token_bucket::TokenBucket;
 use nestsig_records::call::{
     CallError, ChildStatus, Culprit, CulpritReason, DEFAULT_TIMEOUT, ErrorCode, ReplicaStatus,
@@ -313,19 +313,6 @@ impl Dispatcher {
             (None, None) => self.find_stalled_child(now, request, min_wait).or(leader.suspect)?,
         };
         Some(self.diagnoses.name_late_subtree(child_id, opened_at..now, None, replicas))
-    }
-
-    /// Returns a child of the tree of `request` of which no replica can be expected to reply.
-    pub(crate) fn find_unreachable_child(
-        &self,
-        now: Instant,
-        request: &SessionRequest,
-    ) -> Option<Culprit> {
-        let replicas = self.rounds.fanout.replicas();
-        let child_id =
-            *request.tree.child_ids.iter().find(|id| !is_child_reachable(replicas, **id))?;
-        let period = request.origin.opened_at..now;
-        Some(self.diagnoses.name_late_subtree(child_id, period, None, replicas))
     }
 
     /// Returns the child that the sessions on the tree of `request` are waiting for. A healthy, busy child also owes

@@ -3,12 +3,14 @@
 mod benchmark;
 mod conformance;
 mod files;
+mod memory_store;
 mod polling;
 mod writes;
 
 pub use benchmark::{BenchmarkOptions, BenchmarkReport, run_benchmark};
 pub use conformance::{check_expiry, check_status_exchange, run_conformance_suite};
 pub use files::{copy_directory, is_on_disk, read_files};
+pub use memory_store::MemoryStore;
 pub use polling::{wait_for_value, wait_until};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -1,0 +1,34 @@
+//! Which witnesses a coordinator asks.
+
+use std::sync::Arc;
+
+use nestsig_chain::ClosureId;
+
+/// The store's witnesses, and the names under which they know it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoreWitnessConfig {
+    /// The name in the coordinator's certificate.
+    pub coordinator_name: Arc<str>,
+    /// Tells the stores of one coordinator name apart.
+    pub store_name: Arc<str>,
+    /// The witnesses that the store should list.
+    pub witnesses: Vec<StoreWitnessAddress>,
+    /// The accepted loss after which the clients have repeated their erasures.
+    pub repeated_erasures: Option<ClosureId>,
+}
+
+/// One store witness.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoreWitnessAddress {
+    /// The name in its certificate.
+    pub name: Arc<str>,
+    /// Where it listens.
+    pub address: Arc<str>,
+}
+
+impl StoreWitnessConfig {
+    /// Returns the value of [`Settings::owner`](nestsig_chain::Settings::owner).
+    pub(super) fn format_owner(&self) -> Arc<str> {
+        format!("{}/{}", self.coordinator_name, self.store_name).into()
+    }
+}

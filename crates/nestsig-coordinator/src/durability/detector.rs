@@ -1,0 +1,655 @@
+//! Runs the operations on the store, and withholds each result until the witnesses have checked it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::discriminant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nestsig_chain::{Advance, Closure, Heads, Phase, Settings};
+use nestsig_records::records::{SessionRecord, StoredRecord};
+use nestsig_signer_core::hash::hash_parts;
+use nestsig_store::{Change, Configuration, Read, Request, Response, Snapshot, Values, Write};
+use nestsig_wire::machine::{Action, Event, Metric, StateMachine};
+
+use super::closure::is_closed;
+use super::history::History;
+use super::operation::{Freshness, PendingResult, is_expired, omit_closed_keys};
+use super::recovery::begin_recovery;
+use super::transitions::Transitions;
+use super::witness_links::{ReplyIndex, RequestIndex, WitnessLinks};
+use super::{
+    RecoveryOptions, StoreOperation, StoreResult, StoreState, StoreStatus, StoreWitnessConfig,
+};
+
+/// The store is checked this often even without calls.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after a check, or a change of the settings, that the store has failed.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// While a result has awaited the witnesses for this long, clients are told to use another coordinator.
+const STALL_DURATION: Duration = Duration::from_millis(500);
+/// Once a result has awaited them for this long, operations fail until a check passes.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A request that the driver must run on the record store. It passes the result to
+/// [`Coordinator::finish_store_request`](crate::Coordinator::finish_store_request).
+#[derive(Debug)]
+pub struct StoreEffect {
+    /// Names the request in that call.
+    pub id: u64,
+    /// What to do.
+    pub request: Request,
+}
+
+/// When an operation of the detector itself starts next. Only one of each kind is in progress.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Schedule {
+    Due,
+    At(Instant),
+    Running,
+}
+
+impl Schedule {
+    fn is_due(self, now: Instant) -> bool {
+        self == Self::Due || matches!(self, Self::At(time) if time <= now)
+    }
+
+    fn make_due(&mut self) {
+        if *self != Self::Running {
+            *self = Self::Due;
+        }
+    }
+}
+
+/// Why an operation runs.
+enum Purpose<Caller> {
+    Caller(Caller),
+    /// A read without keys. It finds out the store's state, and brings the history up to date.
+    Check,
+    /// A change of the settings. The check that follows tells whether it has applied.
+    Transition,
+}
+
+struct Operation<Caller> {
+    purpose: Purpose<Caller>,
+    operation: StoreOperation,
+    /// The first request that followed the arrival of each of its calls.
+    ask_index: RequestIndex,
+}
+
+struct RunningOperation<Caller> {
+    operation: Operation<Caller>,
+    since: Heads,
+    first_later_reply: ReplyIndex,
+    closed_indexes: Vec<usize>,
+}
+
+struct WaitingOperation<Caller> {
+    operation: Operation<Caller>,
+    result: PendingResult,
+    is_fresh: bool,
+    /// The request that proposes its checkpoint, until a check has followed the replies to that.
+    proposal_index: Option<RequestIndex>,
+    started_at: Instant,
+}
+
+/// What happens next to a [`WaitingOperation`].
+enum Step {
+    Wait,
+    Repeat,
+    Release,
+    Refuse(String),
+}
+
+/// Detects a store that is an older copy or a fork. `Caller` identifies who receives a result.
+pub(crate) struct RollbackDetector<Caller> {
+    config: StoreWitnessConfig,
+    owner: Arc<str>,
+    seed: [u8; 32],
+    unix_time_ms: u64,
+    state: StoreState,
+    history: History,
+    links: WitnessLinks,
+    transitions: Transitions,
+    /// Whether a snapshot of the history's chain was fresh. An unchecked copy must not advance a lagging witness.
+    may_propose: bool,
+    /// The latest time in the ID of a record that a result had, here or at a witness.
+    latest_id_time_ms: u64,
+    queued: VecDeque<Operation<Caller>>,
+    running: BTreeMap<u64, RunningOperation<Caller>>,
+    waiting: Vec<WaitingOperation<Caller>>,
+    finished: VecDeque<(Caller, StoreResult)>,
+    next_effect_id: u64,
+    /// Whether a reply or a snapshot has arrived since `waiting` was last examined.
+    has_news: bool,
+    is_stalled: bool,
+    next_check: Schedule,
+    next_transition: Schedule,
+}
+
+impl<Caller> RollbackDetector<Caller> {
+    /// `seed` must be fresh.
+    pub(crate) fn new(seed: [u8; 32]) -> Self {
+        Self {
+            config: StoreWitnessConfig::default(),
+            owner: "".into(),
+            seed,
+            unix_time_ms: 0,
+            state: StoreState::Unchecked,
+            history: History::default(),
+            links: WitnessLinks::new(hash_parts("nestsig/store-challenge", &[&seed])),
+            transitions: Transitions::default(),
+            may_propose: false,
+            latest_id_time_ms: 0,
+            queued: VecDeque::new(),
+            running: BTreeMap::new(),
+            waiting: Vec::new(),
+            finished: VecDeque::new(),
+            next_effect_id: 0,
+            has_news: false,
+            is_stalled: false,
+            next_check: Schedule::Due,
+            next_transition: Schedule::Due,
+        }
+    }
+
+    /// Applies `config`, whose names must not change.
+    pub(crate) fn configure(&mut self, config: StoreWitnessConfig) {
+        self.links.configure(&config.witnesses);
+        (self.owner, self.config, self.has_news) = (config.format_owner(), config, true);
+    }
+
+    pub(crate) fn set_unix_time(&mut self, unix_time: Duration) {
+        self.unix_time_ms = unix_time.as_millis() as u64;
+    }
+
+    /// Consumes the event of a witness's link, and returns any other.
+    pub(crate) fn intercept_event(&mut self, event: Event) -> Option<Event> {
+        if !WitnessLinks::owns_event(&event) {
+            return Some(event);
+        }
+        self.links.handle_event(event);
+        self.has_news = true;
+        None
+    }
+
+    /// Notes the arrival of a call for `id`, and returns the `ask_index` of its operations.
+    pub(crate) fn record_call(&mut self, connection_id: u64, id: &str) -> RequestIndex {
+        self.links.record_call(connection_id, id)
+    }
+
+    /// Queues `operation`. Without an `ask_index` it counts as a call that arrives now.
+    pub(crate) fn submit_operation(
+        &mut self,
+        caller: Caller,
+        operation: StoreOperation,
+        ask_index: Option<RequestIndex>,
+    ) {
+        let ask_index = ask_index.unwrap_or(self.links.get_next_request_index());
+        self.queue_operation(Operation { purpose: Purpose::Caller(caller), operation, ask_index });
+    }
+
+    /// Commits a new branch. The store serves again once the witnesses have moved to it.
+    pub(crate) fn begin_recovery(&mut self, options: RecoveryOptions) -> Result<(), String> {
+        if !self.history.is_loaded() || self.next_transition == Schedule::Running {
+            return Err("the store has not been read".into());
+        }
+        let (owner, salt) = (self.owner.clone(), self.draw_salt());
+        let configuration =
+            begin_recovery(options, owner, salt, self.unix_time_ms, &self.history, &self.links)?;
+        self.queue_transition(configuration);
+        Ok(())
+    }
+
+    pub(crate) fn pop_result(&mut self) -> Option<(Caller, StoreResult)> {
+        self.finished.pop_front()
+    }
+
+    pub(crate) fn get_state(&self) -> &StoreState {
+        &self.state
+    }
+
+    /// Returns whether operations are expected to succeed without a long wait.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.state == StoreState::Trusted && !self.is_stalled
+    }
+
+    pub(crate) fn get_closure(&self) -> Option<&Closure> {
+        self.history.get_settings()?.closure.as_ref()
+    }
+
+    /// Returns whether the session under `key` may have had an erasure that is lost.
+    pub(crate) fn is_withheld(&self, key: &[u8]) -> bool {
+        let is_pending = |closure: &&Closure| self.config.repeated_erasures != Some(closure.id);
+        key.first() == Some(&SessionRecord::KEY_PREFIX)
+            && is_closed(self.get_closure().filter(is_pending), key)
+    }
+
+    pub(crate) fn get_status(&self) -> StoreStatus {
+        StoreStatus {
+            state: self.state.clone(),
+            is_loaded: self.history.is_loaded(),
+            settings: self.history.get_settings().cloned(),
+            are_settings_confirmed: self.history.are_settings_confirmed(),
+            horizon: self.history.get_horizon(),
+            witnessed: self.links.iterate_replies().map(|reply| reply.checkpoint.clone()).collect(),
+        }
+    }
+
+    /// Takes the result of the [`StoreEffect`] with `id`.
+    pub(crate) fn finish_request(
+        &mut self,
+        now: Instant,
+        id: u64,
+        result: Result<Response, String>,
+    ) {
+        let Some(running) = self.running.remove(&id) else { return };
+        match result {
+            Ok(Response::Values(values)) => self.finish_peek(running.operation, values),
+            Ok(Response::Snapshot(snapshot)) => self.record_snapshot(now, running, snapshot),
+            Err(cause) => self.fail_operation(now, running.operation, cause),
+        }
+    }
+
+    /// Releases the results that the replies and snapshots allow.
+    pub(crate) fn update_results(&mut self, now: Instant) {
+        if std::mem::take(&mut self.has_news) {
+            self.update_confirmed();
+            for waiting in std::mem::take(&mut self.waiting) {
+                self.examine_operation(now, waiting);
+            }
+            self.plan_transition(now);
+        }
+        let wait = self.find_oldest_wait().map_or(Duration::ZERO, |started_at| now - started_at);
+        self.is_stalled = wait >= STALL_DURATION;
+        if wait >= WITNESS_TIMEOUT {
+            let mut cause = self.links.describe_witnesses(
+                self.get_own_settings().as_ref().map(|settings| &settings.witnesses),
+            );
+            if self.history.get_settings().is_none() {
+                cause += "; a store's first start needs all of them, and a write";
+            }
+            self.set_state(now, StoreState::Unwitnessed(cause));
+            self.next_check.make_due();
+        }
+    }
+
+    /// Starts the queued operations, and sends the witnesses' requests.
+    pub(crate) fn flush<M: StateMachine<Effect = StoreEffect>>(
+        &mut self,
+        now: Instant,
+        actions: &mut Vec<Action<M>>,
+    ) {
+        if self.next_check.is_due(now) {
+            self.next_check = Schedule::Running;
+            let ask_index = self.links.get_next_request_index();
+            let operation = StoreOperation::Read(Vec::new());
+            self.queued.push_front(Operation { purpose: Purpose::Check, operation, ask_index });
+            if self.state != StoreState::Trusted {
+                self.links.redial_witnesses(actions);
+            }
+        }
+        for operation in std::mem::take(&mut self.queued) {
+            if self.state == StoreState::Trusted || !matches!(operation.purpose, Purpose::Caller(_))
+            {
+                actions.push(Action::Effect(self.start_operation(operation)));
+            } else {
+                self.queued.push_back(operation);
+            }
+        }
+        let (settings, history) = (self.get_own_settings(), &self.history);
+        let is_recovering = settings
+            .as_ref()
+            .is_some_and(|settings| matches!(settings.phase, Phase::Recovering { .. }));
+        let create_request = || {
+            let has_proposal = history.is_loaded() && (self.may_propose || is_recovering);
+            let request = Advance {
+                confirmed: history.get_confirmed().clone(),
+                proposal: has_proposal.then(|| history.create_proposal()),
+                latest_id_time_ms: self.latest_id_time_ms,
+                ..Advance::default()
+            };
+            (request, has_proposal.then(|| history.get_checkpoint().clone()))
+        };
+        let voters = settings.as_ref().map(|settings| &settings.witnesses);
+        self.links.flush_links(now, &self.config.store_name, voters, create_request, actions);
+    }
+
+    /// Returns whether [`Self::pop_result`] has something, although no input has arrived.
+    pub(crate) fn has_results(&self) -> bool {
+        !self.finished.is_empty()
+    }
+
+    pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
+        let max_wait = if self.is_stalled { WITNESS_TIMEOUT } else { STALL_DURATION };
+        let check_at = if let Schedule::At(time) = self.next_check { Some(time) } else { None };
+        let timeouts = [
+            self.find_oldest_wait().map(|started_at| started_at + max_wait),
+            check_at,
+            self.links.get_next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    pub(crate) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let samples = [
+            (
+                "store_refused",
+                "1 if the record store may lack confirmed records.",
+                matches!(self.state, StoreState::Refused(_)).into(),
+            ),
+            (
+                "store_horizon_seconds",
+                "Unix time before which UUIDv7 IDs have expired, or 0.",
+                self.history.get_horizon().time_ms as f64 / 1000.0,
+            ),
+        ];
+        metrics.extend(samples.map(|(name, help, value)| Metric::new(name, help, value)));
+        let settings = self.get_own_settings();
+        self.links.collect_metrics(settings.as_ref().map(|settings| &settings.witnesses), metrics);
+    }
+
+    /// Returns the store's settings, unless its witnesses know it under another name.
+    fn get_own_settings(&self) -> Option<Arc<Settings>> {
+        self.history.get_settings().filter(|settings| settings.owner == self.owner).cloned()
+    }
+
+    fn find_oldest_wait(&self) -> Option<Instant> {
+        self.waiting.first().map(|waiting| waiting.started_at)
+    }
+
+    fn draw_salt(&mut self) -> [u8; 16] {
+        self.seed = hash_parts("nestsig/store-seed", &[&self.seed]);
+        let hash = hash_parts("nestsig/store-salt", &[&self.seed]);
+        std::array::from_fn(|index| hash[index])
+    }
+
+    fn queue_operation(&mut self, operation: Operation<Caller>) {
+        match (self.state.describe_failure(), operation) {
+            (Some(cause), Operation { purpose: Purpose::Caller(caller), .. }) => {
+                self.finished.push_back((caller, Err(cause)));
+            }
+            (_, operation) => self.queued.push_back(operation),
+        }
+    }
+
+    fn queue_transition(&mut self, configuration: Configuration) {
+        self.next_transition = Schedule::Running;
+        self.queued.push_back(Operation {
+            purpose: Purpose::Transition,
+            operation: StoreOperation::Write(Change::Configure(Box::new(configuration))),
+            ask_index: RequestIndex::default(),
+        });
+    }
+
+    fn plan_transition(&mut self, now: Instant) {
+        if !self.next_transition.is_due(now) || !self.history.is_loaded() {
+            return;
+        }
+        let configuration = if self.history.get_settings().is_none() {
+            let (owner, salt) = (self.owner.clone(), self.draw_salt());
+            Transitions::create_first_settings(owner, salt, self.unix_time_ms, &self.links)
+        } else {
+            let may_change = |settings: &Arc<Settings>| match settings.phase {
+                Phase::Active => self.state == StoreState::Trusted,
+                Phase::Recovering { .. } => true,
+                Phase::Restored { .. } => false,
+            };
+            let settings = self.get_own_settings().filter(may_change);
+            settings.filter(|_| self.history.are_settings_confirmed()).and_then(|settings| {
+                self.transitions.create_next_settings(&settings, &self.history, &self.links)
+            })
+        };
+        configuration.into_iter().for_each(|configuration| self.queue_transition(configuration));
+    }
+
+    fn start_operation(&mut self, operation: Operation<Caller>) -> StoreEffect {
+        let (since, mut closed_indexes) = (self.history.get_since(), Vec::new());
+        let request = match &operation.operation {
+            StoreOperation::Peek(keys) => Request::Get(keys.clone()),
+            StoreOperation::Read(keys) => {
+                let replies = self.links.iterate_replies();
+                let witnessed = replies.map(|reply| reply.checkpoint.heads.clone()).collect();
+                Request::Read(Read { keys: keys.clone(), since: since.clone(), witnessed })
+            }
+            StoreOperation::Write(change) => {
+                let open_change;
+                (open_change, closed_indexes) = omit_closed_keys(change, self.get_closure());
+                let branch = self.history.get_checkpoint().branch;
+                Request::Write(Write { change: open_change, branch, since: since.clone() })
+            }
+        };
+        // The request for a peek's calls overlaps their signing. The proposal of a running write will serve.
+        let is_write = |running: &RunningOperation<_>| {
+            matches!(running.operation.operation, StoreOperation::Write(_))
+        };
+        if !matches!(request, Request::Get(_)) || !self.running.values().any(is_write) {
+            self.links.require_request(operation.ask_index);
+        }
+        let (id, first_later_reply) = (self.next_effect_id, self.links.get_next_reply_index());
+        self.next_effect_id += 1;
+        self.running
+            .insert(id, RunningOperation { operation, since, first_later_reply, closed_indexes });
+        StoreEffect { id, request }
+    }
+
+    fn finish_peek(&mut self, mut operation: Operation<Caller>, values: Values) {
+        let (horizon, closure) = (self.history.get_horizon(), self.get_closure());
+        let has_expired_key = (operation.operation.iterate_keys().zip(&values))
+            .any(|(key, value)| value.is_none() && is_expired(horizon, closure, key));
+        if has_expired_key {
+            operation.operation =
+                StoreOperation::Read(operation.operation.iterate_keys().cloned().collect());
+            self.queue_operation(operation);
+        } else if let Purpose::Caller(caller) = operation.purpose {
+            self.finished.push_back((caller, Ok(values)));
+        }
+    }
+
+    fn record_snapshot(
+        &mut self,
+        now: Instant,
+        running: RunningOperation<Caller>,
+        snapshot: Snapshot,
+    ) {
+        let RunningOperation { operation, since, first_later_reply, closed_indexes } = running;
+        let settings = match self.history.decode_settings(&snapshot) {
+            Ok(settings) => settings,
+            Err(error) => {
+                let cause = format!("its settings are unreadable: {error}");
+                self.set_state(now, StoreState::Refused(cause.clone()));
+                return self.fail_operation(now, operation, cause);
+            }
+        };
+        let previous = (self.history.get_checkpoint().clone(), self.latest_id_time_ms);
+        let does_fit = self.history.record_snapshot(&snapshot, settings.clone(), &since);
+        if !does_fit || self.history.get_checkpoint().branch != previous.0.branch {
+            self.may_propose = false;
+            if self.state == StoreState::Trusted {
+                self.state = StoreState::Unchecked;
+            }
+            self.next_check.make_due();
+        }
+        self.has_news = true;
+        let result = PendingResult::new(
+            &operation.operation,
+            snapshot,
+            settings,
+            &closed_indexes,
+            first_later_reply,
+        );
+        match (result, &operation.purpose) {
+            (Err(cause), _) => self.fail_operation(now, operation, cause),
+            (Ok(_), Purpose::Transition) => self.next_transition = Schedule::Due,
+            (Ok(_), Purpose::Caller(_)) if self.state.describe_failure().is_some() => {
+                self.queue_operation(operation)
+            }
+            (Ok(result), Purpose::Caller(_) | Purpose::Check) => {
+                self.latest_id_time_ms = self.latest_id_time_ms.max(result.get_latest_id_time_ms());
+                self.waiting.push(WaitingOperation {
+                    operation,
+                    result,
+                    is_fresh: false,
+                    proposal_index: None,
+                    started_at: now,
+                });
+            }
+        }
+        if (self.history.get_checkpoint(), self.latest_id_time_ms) != (&previous.0, previous.1) {
+            self.links.require_request(self.links.get_next_request_index());
+        }
+    }
+
+    fn fail_operation(&mut self, now: Instant, operation: Operation<Caller>, cause: String) {
+        match operation.purpose {
+            Purpose::Caller(caller) => self.finished.push_back((caller, Err(cause))),
+            Purpose::Check => {
+                self.next_check = Schedule::At(now + RETRY_INTERVAL);
+                if self.state == StoreState::Unchecked {
+                    self.fail_callers(&cause);
+                }
+            }
+            Purpose::Transition => {
+                tracing::warn!(cause, "cannot write the record store's settings");
+                self.next_transition = Schedule::At(now + CHECK_INTERVAL);
+            }
+        }
+    }
+
+    /// Fails the operations of callers that are not running.
+    fn fail_callers(&mut self, cause: &str) {
+        let is_caller = |operation: &Operation<_>| matches!(operation.purpose, Purpose::Caller(_));
+        let (mut failed, queued): (Vec<_>, _) = self.queued.drain(..).partition(is_caller);
+        self.queued = queued.into();
+        let waiting = self.waiting.extract_if(.., |waiting| is_caller(&waiting.operation));
+        failed.extend(waiting.map(|waiting| waiting.operation));
+        for operation in failed {
+            if let Purpose::Caller(caller) = operation.purpose {
+                self.finished.push_back((caller, Err(cause.into())));
+            }
+        }
+    }
+
+    fn set_state(&mut self, now: Instant, state: StoreState) {
+        let previous = std::mem::replace(&mut self.state, state);
+        let has_changed = discriminant(&previous) != discriminant(&self.state);
+        let Some(cause) = self.state.describe_failure() else {
+            if has_changed {
+                tracing::info!("the record store's witnesses accept it");
+            }
+            return;
+        };
+        if has_changed {
+            tracing::error!("the record store serves nothing, because {cause}");
+        }
+        self.may_propose &= !matches!(self.state, StoreState::Refused(_));
+        self.fail_callers(&cause);
+        if self.waiting.pop().is_some() {
+            self.next_check = Schedule::At(now + CHECK_INTERVAL);
+        }
+    }
+
+    fn update_confirmed(&mut self) {
+        let Some(settings) = self.get_own_settings() else { return };
+        self.history.update_confirmed(&settings.witnesses, &self.links);
+        let votes = self
+            .links
+            .iterate_replies()
+            .filter(|reply| settings.witnesses.contains(&reply.witness_id));
+        self.latest_id_time_ms =
+            votes.map(|reply| reply.latest_id_time_ms).fold(self.latest_id_time_ms, u64::max);
+    }
+
+    fn examine_operation(&mut self, now: Instant, mut waiting: WaitingOperation<Caller>) {
+        let is_check = matches!(waiting.operation.purpose, Purpose::Check);
+        // An earlier operation has just refused the store.
+        let is_failed = !is_check && self.state.describe_failure().is_some();
+        match if is_failed { Step::Repeat } else { self.select_step(now, &mut waiting) } {
+            Step::Wait => self.waiting.push(waiting),
+            Step::Repeat => self.queue_operation(waiting.operation),
+            Step::Release => match waiting.operation.purpose {
+                Purpose::Caller(caller) => {
+                    self.finished.push_back((caller, Ok(waiting.result.into_values())))
+                }
+                Purpose::Check | Purpose::Transition => {
+                    self.next_check = Schedule::At(now + CHECK_INTERVAL)
+                }
+            },
+            Step::Refuse(cause) => {
+                self.waiting.push(waiting);
+                self.set_state(now, StoreState::Refused(cause));
+            }
+        }
+    }
+
+    fn select_step(&mut self, now: Instant, waiting: &mut WaitingOperation<Caller>) -> Step {
+        let (result, is_check) =
+            (&waiting.result, matches!(waiting.operation.purpose, Purpose::Check));
+        if !self.history.contains(result.get_checkpoint()) {
+            return Step::Repeat;
+        }
+        let (settings, latest_settings) = (result.get_settings(), self.history.get_settings());
+        let is_current = settings == latest_settings.map(Arc::as_ref);
+        let freshness = match settings {
+            Some(Settings { phase: Phase::Restored { .. }, .. }) => {
+                return Step::Refuse("it was restored from a backup".into());
+            }
+            Some(Settings { owner, .. }) if *owner != self.owner => {
+                return Step::Refuse(format!("it belongs to `{owner}`, expected `{}`", self.owner));
+            }
+            None | Some(Settings { phase: Phase::Recovering { .. }, .. })
+                if !is_check || !is_current =>
+            {
+                return Step::Repeat;
+            }
+            None => result.check_novelty(&self.links),
+            Some(Settings { phase: Phase::Recovering { .. }, .. }) => Freshness::Undecided,
+            Some(_) if waiting.is_fresh => Freshness::Fresh,
+            Some(Settings { witnesses, .. }) => result.check_freshness(
+                waiting.operation.ask_index,
+                witnesses,
+                &self.history,
+                &self.links,
+            ),
+        };
+        let voters = settings.map(|settings| &settings.witnesses);
+        match (freshness, voters) {
+            (Freshness::Undecided, _) | (Freshness::Fresh, None) => Step::Wait,
+            (Freshness::Outdated, _) => Step::Repeat,
+            (Freshness::Contradicted, _) => {
+                let witnesses = self.links.describe_witnesses(voters);
+                Step::Refuse(format!("it is at {}, but {witnesses}", result.get_checkpoint()))
+            }
+            (Freshness::Fresh, Some(_)) => self.select_fresh_step(now, waiting),
+        }
+    }
+
+    fn select_fresh_step(&mut self, now: Instant, waiting: &mut WaitingOperation<Caller>) -> Step {
+        let Some(settings) = self.get_own_settings() else { return Step::Repeat };
+        let is_check = matches!(waiting.operation.purpose, Purpose::Check);
+        if !std::mem::replace(&mut waiting.is_fresh, true) {
+            if is_check {
+                self.set_state(now, StoreState::Trusted);
+                if !std::mem::replace(&mut self.may_propose, true) {
+                    self.links.require_request(self.links.get_next_request_index());
+                }
+            }
+            waiting.proposal_index = Some(self.links.get_current_request_index());
+        }
+        let voters = &settings.witnesses;
+        if waiting.result.is_confirmed(voters, &self.history, &self.links) {
+            return Step::Release;
+        }
+        let is_answered = |index: &mut _| {
+            voters.has_quorum(|id| self.links.find_replies(id, *index).next().is_some())
+        };
+        // The witnesses are ahead, or on a fork. A newer snapshot tells which.
+        if waiting.proposal_index.take_if(is_answered).is_some() {
+            if is_check {
+                waiting.operation.ask_index = self.links.get_next_request_index();
+                return Step::Repeat;
+            }
+            self.next_check.make_due();
+        }
+        Step::Wait
+    }
+}

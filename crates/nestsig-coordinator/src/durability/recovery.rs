@@ -1,0 +1,129 @@
+//! The acceptance of a loss: a new branch fences every other copy, and the IDs that it may lack are closed.
+
+use std::sync::Arc;
+
+use nestsig_chain::{Closure, Heads, Phase, Reply, Settings, WitnessList, compute_quorum_size};
+use nestsig_store::Configuration;
+
+use super::history::History;
+use super::witness_links::WitnessLinks;
+
+/// An operator's choices for `store recover`.
+#[derive(Clone, Debug, Default)]
+pub struct RecoveryOptions {
+    /// IDs without a UUIDv7 stay usable only if they start with this.
+    pub id_prefix: Option<Arc<str>>,
+    /// Replaces the witnesses' latest time of a recorded UUIDv7 ID.
+    pub cutoff_ms: Option<u64>,
+    /// Whether the configured witnesses replace those that the store lists, which then fence nothing.
+    pub replaces_witnesses: bool,
+}
+
+/// Returns the settings of a new branch above the store's and the witnesses'.
+pub(super) fn begin_recovery(
+    options: RecoveryOptions,
+    owner: Arc<str>,
+    salt: [u8; 16],
+    unix_time_ms: u64,
+    history: &History,
+    links: &WitnessLinks,
+) -> Result<Configuration, String> {
+    let stored = history.get_settings().map(|settings| (**settings).clone()).unwrap_or_default();
+    let is_own_store = stored.owner == owner;
+    let witnesses = if is_own_store && !options.replaces_witnesses {
+        check_listed_witnesses(&stored.witnesses, links)?
+    } else {
+        list_configured_witnesses(links)?
+    };
+    let knows_store = |id: &_| links.has_reply(id, |reply| !reply.checkpoint.heads.is_empty());
+    // Otherwise any ID up to the present may have been recorded.
+    let has_evidence = !options.replaces_witnesses && witnesses.has_quorum(knows_store);
+    let earlier_cutoff_ms = stored.closure.as_ref().map_or(0, |closure| closure.cutoff_ms);
+    let min_cutoff_ms = earlier_cutoff_ms.max(if has_evidence { 0 } else { unix_time_ms });
+    let closure = Closure {
+        id: std::array::from_fn(|index| salt[index]),
+        cutoff_ms: options.cutoff_ms.unwrap_or(min_cutoff_ms),
+        open_prefix: options.id_prefix,
+    };
+    let heads = history.get_checkpoint().heads.clone();
+    let origin = (is_own_store && has_evidence).then(|| stored.find_origin(heads));
+    let branches = links.iterate_replies().map(|reply| reply.checkpoint.branch);
+    let settings = Settings {
+        branch: branches.fold(stored.branch, u64::max) + 1,
+        salt,
+        owner,
+        created_at_ms: if stored.created_at_ms > 0 { stored.created_at_ms } else { unix_time_ms },
+        witnesses,
+        base: Heads::default(),
+        closure: stored.closure,
+        phase: Phase::Recovering {
+            origin: origin.unwrap_or_default(),
+            closure,
+            is_cutoff_fixed: options.cutoff_ms.is_some(),
+        },
+    };
+    Ok(Configuration {
+        expected_settings: history.get_settings_value().cloned(),
+        required: Heads::default(),
+        settings: settings.to_value(),
+        first_kept: Heads::default(),
+    })
+}
+
+fn check_listed_witnesses(list: &WitnessList, links: &WitnessLinks) -> Result<WitnessList, String> {
+    if list.has_quorum(|id| links.has_reply(id, |_| true)) {
+        return Ok(list.clone());
+    }
+    Err(format!(
+        "expected a quorum of the store's witnesses, but {}; if they are lost for good, stop every \
+         other copy of the store and add --replace-witnesses",
+        links.describe_witnesses(Some(list))
+    ))
+}
+
+fn list_configured_witnesses(links: &WitnessLinks) -> Result<WitnessList, String> {
+    let (current, configured_count) = links.list_configured_ids();
+    let quorum_size = compute_quorum_size(configured_count);
+    if current.len() < quorum_size {
+        let witnesses = links.describe_witnesses(None);
+        return Err(format!(
+            "expected {quorum_size} of store.witnesses to answer, but {witnesses}"
+        ));
+    }
+    Ok(WitnessList { current, next: None })
+}
+
+/// Returns the settings with which a recovering store serves again, once a quorum is on its branch. No
+/// earlier branch can then answer, so these replies cover everything that it has answered.
+pub(super) fn finish_recovery(
+    settings: &Settings,
+    history: &History,
+    links: &WitnessLinks,
+) -> Option<Settings> {
+    let Phase::Recovering { origin, closure, is_cutoff_fixed } = &settings.phase else {
+        return None;
+    };
+    let has_quorum = |predicate: &dyn Fn(&Reply) -> bool| {
+        let is_vote =
+            |reply: &Reply| reply.checkpoint.branch == settings.branch && predicate(reply);
+        settings.witnesses.has_quorum(|id| links.has_reply(id, is_vote))
+    };
+    let is_in_origin = |Reply { replaced, .. }: &Reply| {
+        replaced == origin
+            || replaced.branch == origin.branch
+                && origin.heads.dominates(&replaced.heads)
+                && history.has_links(&replaced.heads)
+    };
+    let is_lossless = !origin.heads.is_empty() && has_quorum(&is_in_origin);
+    let voter_replies =
+        links.iterate_replies().filter(|reply| settings.witnesses.contains(&reply.witness_id));
+    let id_times = voter_replies.map(|reply| reply.latest_id_time_ms).filter(|_| !is_cutoff_fixed);
+    let closure =
+        Closure { cutoff_ms: id_times.fold(closure.cutoff_ms, u64::max), ..closure.clone() };
+    has_quorum(&|_| true).then(|| Settings {
+        base: history.get_confirmed().heads.clone(),
+        closure: if is_lossless { settings.closure.clone() } else { Some(closure) },
+        phase: Phase::Active,
+        ..settings.clone()
+    })
+}

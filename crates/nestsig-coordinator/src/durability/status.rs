@@ -1,0 +1,51 @@
+//! What the detector has found out about the store.
+
+use std::sync::Arc;
+
+use nestsig_chain::{Checkpoint, Settings};
+use nestsig_store::Horizon;
+
+/// Whether the store's answers count.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum StoreState {
+    /// Operations wait for a check.
+    #[default]
+    Unchecked,
+    /// The last check has passed.
+    Trusted,
+    /// Too few witnesses answer, for this reason. Operations fail.
+    Unwitnessed(String),
+    /// The store may lack confirmed records, for this reason. Operations fail.
+    Refused(String),
+}
+
+impl StoreState {
+    /// Returns why operations fail.
+    pub fn describe_failure(&self) -> Option<String> {
+        match self {
+            Self::Unchecked | Self::Trusted => None,
+            Self::Unwitnessed(cause) => Some(format!("its witnesses cannot confirm it: {cause}")),
+            Self::Refused(cause) => Some(format!(
+                "it is refused: {cause}; bring back the current store, or accept the loss with \
+                 `nestsig store recover --accept-data-loss`"
+            )),
+        }
+    }
+}
+
+/// A coordinator's view of its store and the store's witnesses.
+#[derive(Clone, Debug)]
+pub struct StoreStatus {
+    /// The result of the last check.
+    pub state: StoreState,
+    /// Whether the store has been read.
+    pub is_loaded: bool,
+    /// The latest settings that were read.
+    pub settings: Option<Arc<Settings>>,
+    /// Whether a quorum holds a checkpoint with the branch, phase and witness list of `settings`.
+    pub are_settings_confirmed: bool,
+    /// The latest horizon that was read.
+    pub horizon: Horizon,
+    /// The latest reply of each connected witness.
+    pub witnessed: Vec<Checkpoint>,
+}

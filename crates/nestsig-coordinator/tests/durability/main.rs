@@ -1,0 +1,9 @@
+//! A coordinator with a store in memory and four store witnesses, without delays or children.
+
+#![expect(clippy::unwrap_used, reason = "test support")]
+
+mod cluster;
+mod recovery;
+mod rollback;
+mod stale_reads;
+mod witness_changes;
