@@ -4,16 +4,14 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use nestsig_store::reserved::{
-    FIRST_CLIENT_KEY, HORIZON_KEY, IDENTITY_KEY, VOIDED_KEY, VoidedPositions,
-};
-use nestsig_store::{Entry, Horizon, StoreError};
+use nestsig_chain::{Chain, Heads, Link, SETTINGS_KEY};
+use nestsig_store::{Entry, FIRST_CLIENT_KEY, HORIZON_KEY, Horizon, StoreError, is_system_key};
 use rocksdb::{DB, WriteBatch};
 
+use crate::chain_state::ChainUpdate;
 use crate::layout::{
     LocatedValue, MIN_SEPARATE_VALUE_BYTES, VALUES_COLUMN_FAMILY, decode_pointer, encode_pointer,
 };
-use crate::positions::stage_key_list;
 use crate::purge::{PURGE_REQUEST_KEY, PurgeTarget};
 use crate::{Durability, Engine, RECORDS_COLUMN_FAMILY};
 
@@ -26,32 +24,33 @@ pub(crate) fn read_required_horizon(rocksdb: &DB) -> Result<Horizon, StoreError>
 
 /// Record changes that commit atomically. Each call sees the effects of earlier calls.
 ///
-/// The returned values are provisional until [`Self::commit`] succeeds. After a failed call the
+/// The caller stages the link of its changes. The returned values are provisional until [`Self::commit`] succeeds. After a failed call the
 /// batch must be dropped.
 pub struct RecordBatch<'engine> {
     engine: &'engine Engine,
     write_batch: WriteBatch,
     /// `None` for a deleted record.
     staged_values: HashMap<Bytes, Option<LocatedValue>>,
-    /// In the order of the writes, without deletions.
-    written_keys: Vec<Bytes>,
     purge_targets: BTreeSet<PurgeTarget>,
-    horizon: Horizon,
+    /// The last link, including the staged ones.
+    head: Link,
+    update: ChainUpdate,
 }
 
 impl<'engine> RecordBatch<'engine> {
     pub(crate) fn new(engine: &'engine Engine) -> Self {
+        let (head, update) = engine.chain_state.start_update();
         Self {
             engine,
             write_batch: WriteBatch::default(),
             staged_values: HashMap::new(),
-            written_keys: Vec::new(),
             purge_targets: BTreeSet::new(),
-            horizon: *engine.horizon.lock(),
+            head,
+            update,
         }
     }
 
-    /// Stages [`RecordStore::insert_if_absent`](nestsig_store::RecordStore::insert_if_absent).
+    /// Stages [`Change::Insert`](nestsig_store::Change::Insert).
     pub fn insert_if_absent(
         &mut self,
         entries: &[Entry],
@@ -62,7 +61,7 @@ impl<'engine> RecordBatch<'engine> {
         for (entry, stored_value) in entries.iter().zip(stored_values) {
             values.push(match self.get_current_value(&entry.key, stored_value) {
                 Some(current) => Some(current.value),
-                None if self.horizon.refuses_key(&entry.key) => None,
+                None if self.update.horizon.refuses_key(&entry.key) => None,
                 None => {
                     self.put_record(entry.clone(), entry.value.len() < MIN_SEPARATE_VALUE_BYTES)?;
                     Some(entry.value.clone())
@@ -72,7 +71,7 @@ impl<'engine> RecordBatch<'engine> {
         Ok(values)
     }
 
-    /// Stages [`RecordStore::erase`](nestsig_store::RecordStore::erase) and schedules a purge.
+    /// Stages [`Change::Erase`](nestsig_store::Change::Erase) and schedules a purge.
     pub fn erase(&mut self, entries: &[Entry]) -> Result<Vec<Option<Bytes>>, StoreError> {
         let stored_values =
             self.get_stored_values(entries.iter().map(|entry| &entry.key), false)?;
@@ -95,10 +94,10 @@ impl<'engine> RecordBatch<'engine> {
         Ok(values)
     }
 
-    /// Stages [`RecordStore::expire`](nestsig_store::RecordStore::expire).
+    /// Stages [`Change::Expire`](nestsig_store::Change::Expire).
     pub fn expire(&mut self, horizon: Horizon, keys: &[Bytes]) -> Result<(), StoreError> {
-        let horizon = self.horizon.merge(horizon);
-        if horizon != self.horizon {
+        let horizon = self.update.horizon.merge(horizon);
+        if horizon != self.update.horizon {
             self.put_record(Entry::new(HORIZON_KEY, horizon.encode()), true)?;
         }
         self.delete(keys)
@@ -110,7 +109,7 @@ impl<'engine> RecordBatch<'engine> {
         let is_inline = match self.read_value(&key)? {
             Some(current) if current.value == value => return Ok(()),
             Some(current) => self.discard_value(&key, &current).map(|()| true)?,
-            None => value.len() < MIN_SEPARATE_VALUE_BYTES,
+            None => value.len() < MIN_SEPARATE_VALUE_BYTES || is_system_key(&key),
         };
         self.put_record(Entry { key, value }, is_inline)
     }
@@ -140,31 +139,55 @@ impl<'engine> RecordBatch<'engine> {
         self.expire(read_required_horizon(self.engine.as_raw())?, &[])
     }
 
-    /// Stages the deletion of the identity and the positions, for a store that joins another one.
-    pub fn delete_reserved_records(&mut self) -> Result<(), StoreError> {
+    /// Stages the deletion of the system records and the links, for a store that joins another one.
+    pub fn delete_system_records(&mut self) -> Result<(), StoreError> {
+        self.replace_chain(&Chain::default());
         let entries = self.engine.scan_records(&[], Some(FIRST_CLIENT_KEY), usize::MAX)?;
         self.delete(&entries.into_iter().map(|entry| entry.key).collect::<Vec<_>>())
     }
 
-    /// Stages a new branch that accepts the loss of `positions`. Only for an operator's command.
-    pub fn accept_loss(&mut self, positions: &VoidedPositions) -> Result<(), StoreError> {
-        self.store_required_horizon()?;
-        let values = self.engine.get_records(&[IDENTITY_KEY.into(), VOIDED_KEY.into()])?;
-        let entries = positions.build_branch_entries(values[0].as_deref(), values[1].as_deref())?;
-        entries.into_iter().try_for_each(|entry| self.put_record(entry, true))
+    /// Stages the value of [`SETTINGS_KEY`].
+    pub fn set_settings(&mut self, settings: Option<Bytes>) -> Result<(), StoreError> {
+        match settings {
+            Some(value) => self.put_record(Entry::new(SETTINGS_KEY, value), true),
+            None => self.delete(&[SETTINGS_KEY.into()]),
+        }
+    }
+
+    /// Stages `link`, the successor of the last one.
+    pub fn push_link(&mut self, link: Link) {
+        self.head = link;
+        self.update.new_links.push(link);
+    }
+
+    /// Stages [`Chain::prune_links`], which takes effect after the batch's last link.
+    pub fn prune_links(&mut self, first_kept: Heads) {
+        self.update.first_kept = first_kept;
+    }
+
+    /// Stages the replacement of all links with those of `chain`.
+    pub fn replace_chain(&mut self, chain: &Chain) {
+        (self.head, self.update.deletes_all_links) = (Link::default(), true);
+        self.update.new_links.clear();
+        chain.iterate_links().for_each(|(_, link)| self.push_link(link));
+    }
+
+    pub(crate) fn get_head(&self) -> Link {
+        self.head
+    }
+
+    /// Replaces those of `values`, an earlier result for `entries`, that the batch has changed since.
+    pub(crate) fn update_values(&self, entries: &[Entry], values: &mut [Option<Bytes>]) {
+        for (entry, value) in entries.iter().zip(values) {
+            if let Some(staged) = self.staged_values.get(&entry.key) {
+                *value = staged.as_ref().map(|located| located.value.clone());
+            }
+        }
     }
 
     /// Stages a request to run [`Engine::purge`] within `erasure_purge_delay`.
     pub fn schedule_purge(&mut self) {
         self.write_batch.put(PURGE_REQUEST_KEY, []);
-    }
-
-    /// Stages the list for [`find_uncovered_key`](crate::find_uncovered_key). It must be the last call
-    /// before the commit, and the writes must have the order of the store's history.
-    pub fn list_written_keys(&mut self) {
-        if !self.staged_values.is_empty() {
-            stage_key_list(self.engine, &mut self.write_batch, &self.written_keys);
-        }
     }
 
     /// Returns the number of records that this batch changes.
@@ -180,17 +203,18 @@ impl<'engine> RecordBatch<'engine> {
     /// Applies the batch atomically. After an error its outcome is unknown until the database is
     /// reopened.
     pub fn commit(mut self, durability: Durability) -> Result<(), StoreError> {
-        self.engine.purge_queue.push_targets(&mut self.write_batch, &self.purge_targets);
-        let result = self.engine.change_log.write_change(
-            self.engine.as_raw(),
-            self.write_batch,
-            self.staged_values.keys(),
-            |batch| self.engine.write(batch, durability),
-        );
-        self.staged_values.keys().for_each(|key| self.engine.absent_keys.invalidate_key(key));
-        if result.is_ok() && self.staged_values.contains_key(HORIZON_KEY) {
-            *self.engine.horizon.lock() = self.horizon;
+        let Self { engine, staged_values, update, .. } = self;
+        engine.check_writable()?;
+        if !update.new_links.is_empty() {
+            engine.raise_format_version()?;
         }
+        engine.purge_queue.push_targets(&mut self.write_batch, &self.purge_targets);
+        let rocksdb = engine.as_raw();
+        let result = engine.chain_state.write_update(rocksdb, self.write_batch, update, |batch| {
+            let write_batch = |batch| engine.write(batch, durability);
+            engine.change_log.write_change(rocksdb, batch, staged_values.keys(), write_batch)
+        });
+        staged_values.keys().for_each(|key| engine.absent_keys.invalidate_key(key));
         result
     }
 
@@ -206,14 +230,15 @@ impl<'engine> RecordBatch<'engine> {
         } else {
             self.write_batch.put_cf(records, &key, &value);
         }
-        self.written_keys.push(key.clone());
         self.stage_value(key, Some(LocatedValue { value, address }));
         Ok(())
     }
 
     fn stage_value(&mut self, key: Bytes, value: Option<LocatedValue>) {
         if key == HORIZON_KEY {
-            self.horizon = Horizon::decode(value.as_ref().map(|staged| &staged.value[..]));
+            self.update.horizon = Horizon::decode(value.as_ref().map(|staged| &staged.value[..]));
+        } else if key == SETTINGS_KEY {
+            self.update.settings = value.as_ref().map(|staged| staged.value.clone());
         }
         self.staged_values.insert(key, value);
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use nestsig_store::StoreError;
-use nestsig_store::reserved::get_unix_time_ms;
+use nestsig_store::retention::get_unix_time_ms;
 use parking_lot::Mutex;
 use rocksdb::{DB, Direction, IteratorMode, WriteBatch};
 
@@ -71,10 +71,6 @@ impl ChangeLog {
     pub(crate) fn follow_backups(&self, directory: &Path) {
         let logs_keys = has_recent_backup(directory);
         self.0.lock().logs_keys = logs_keys;
-    }
-
-    pub(crate) fn get_next_number(&self) -> u64 {
-        self.0.lock().last_change.number + 1
     }
 
     /// Adds the change of `keys` to `batch`, and passes it to `write_batch`.

@@ -15,11 +15,13 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use bytes::Bytes;
+use nestsig_chain::Chain;
 use nestsig_store::{Entry, FIRST_CLIENT_KEY, HORIZON_KEY, Horizon, StoreError};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rocksdb::checkpoint::Checkpoint;
 
 use crate::batch::read_required_horizon;
+use crate::chain_state::read_chain;
 use crate::change_log::{Change, ChangeEntry, has_recent_backup, iterate_changes, record_backup};
 use crate::damaged_keys::SalvagedKeys;
 use crate::directory::{
@@ -179,6 +181,11 @@ impl StoreView {
         })
     }
 
+    /// Returns the links.
+    pub fn read_chain(&self) -> Result<Chain, StoreError> {
+        self.database.run_read(read_chain)
+    }
+
     /// Returns one page of keys from `start_key` on.
     pub fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>, StoreError> {
         self.database.run_read(|rocksdb| RecordIterator::new(rocksdb, start_key)?.take_page())
@@ -336,15 +343,4 @@ fn request_checkpoint(store_directory: &Path) -> io::Result<Option<(PathBuf, Fil
         thread::sleep(RESPONSE_POLL_INTERVAL);
     }
     Ok(Some((ready_path, lock)))
-}
-
-#[async_trait::async_trait]
-impl nestsig_store::bookmark_check::RecordReader for StoreView {
-    async fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.get_record(key)
-    }
-
-    async fn read_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
-        self.scan_keys(&start_key)
-    }
 }

@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nestsig_store::StoreError;
+use nestsig_chain::Heads;
+use nestsig_store::{Snapshot, StoreError};
 use tokio::sync::Semaphore;
 
 use crate::change_log::trim_change_log;
@@ -70,6 +71,12 @@ impl Database {
         extra_column_families: &[&str],
     ) -> Result<Self, OpenError> {
         Self::open_with_mode(config, extra_column_families, OpenMode::ReadOnly)
+    }
+
+    /// Atomically deletes `name`, the only extra column family of the closed store of `config`.
+    pub fn drop_column_family(config: &RocksConfig, name: &str) -> Result<(), OpenError> {
+        (Engine::open(config, &[name], OpenMode::ReadWrite)?.drop_column_family(name))
+            .map_err(|error| OpenError::from_store(&config.directory, error))
     }
 
     pub(crate) fn open_with_mode(
@@ -210,6 +217,18 @@ pub async fn read_records(
     Ok(values)
 }
 
+/// Performs [`Engine::read_snapshot`] without blocking the async runtime.
+pub async fn read_snapshot(
+    database: Arc<Database>,
+    keys: Vec<Bytes>,
+    since: Heads,
+) -> Result<Snapshot, StoreError> {
+    if keys.is_empty() {
+        return database.read_state(&since);
+    }
+    run_disk_read(database, move |engine| engine.read_snapshot(&keys, &since)).await
+}
+
 /// Looks up `keys` in parallel, so that an insert that follows soon need not. Errors are left for
 /// that insert to report.
 pub async fn prefetch_records(database: Arc<Database>, mut keys: Vec<Bytes>) {
@@ -245,7 +264,7 @@ async fn read_on_blocking_pool(
     run_disk_read(database, move |engine| engine.get_records(&keys)).await
 }
 
-pub(crate) async fn run_disk_read<T: Send + 'static>(
+async fn run_disk_read<T: Send + 'static>(
     database: Arc<Database>,
     read_engine: impl FnOnce(&Engine) -> Result<T, StoreError> + Send + 'static,
 ) -> Result<T, StoreError> {

@@ -7,8 +7,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
-use nestsig_store::reserved::{FIRST_CLIENT_KEY, HORIZON_KEY};
-use nestsig_store::{Entry, Horizon, StoreError};
+use nestsig_chain::{Heads, Link, SETTINGS_KEY};
+use nestsig_store::{Entry, FIRST_CLIENT_KEY, HORIZON_KEY, Horizon, Snapshot, StoreError};
 use parking_lot::Mutex;
 use rocksdb::{
     ColumnFamily, DB, Direction, FlushOptions, IteratorMode, LiveFile, ReadOptions, ReadTier,
@@ -16,6 +16,7 @@ use rocksdb::{
 };
 
 use crate::absent_keys::AbsentKeys;
+use crate::chain_state::ChainState;
 use crate::change_log::{CHANGES_COLUMN_FAMILY, ChangeLog};
 use crate::damaged_tables::{list_damaged_tables, mark_damaged_table};
 use crate::deleted_files::{NewestLog, check_all_files, check_commit_files};
@@ -24,7 +25,7 @@ use crate::directory::{
 };
 use crate::layout::{
     LocatedValue, RecordIterator, VALUES_COLUMN_FAMILY, decode_pointer, get_column_family,
-    resolve_value,
+    read_snapshot_value, resolve_value,
 };
 use crate::options::DatabaseOptions;
 use crate::orphaned_values::PLACEHOLDER_VALUE;
@@ -83,8 +84,7 @@ pub struct Engine {
     pub(crate) purge_queue: PurgeQueue,
     /// The address of the next value that is not stored inline.
     pub(crate) next_address: AtomicU64,
-    /// The value of [`HORIZON_KEY`].
-    pub(crate) horizon: Mutex<Horizon>,
+    pub(crate) chain_state: ChainState,
     /// Set before compactions are cancelled.
     pub(crate) is_closing: AtomicBool,
     /// Declared last, so that it is released after RocksDB has closed its files.
@@ -143,7 +143,7 @@ impl Engine {
                 .map_err(convert_error)?,
             purge_queue: PurgeQueue::read_from_database(&rocksdb).map_err(convert_error)?,
             next_address: read_next_address(&rocksdb).map_err(convert_error)?.into(),
-            horizon: Mutex::default(),
+            chain_state: ChainState::default(),
             is_closing: AtomicBool::new(false),
             rocksdb,
             _directory_lock: DirectoryLock(directory_lock),
@@ -153,8 +153,9 @@ impl Engine {
     }
 
     fn finish_opening(&self, mode: OpenMode) -> Result<(), StoreError> {
-        let values = self.get_records(&[Bytes::from_static(HORIZON_KEY)])?;
-        *self.horizon.lock() = Horizon::decode(values[0].as_deref());
+        let values = self.get_records(&[HORIZON_KEY.into(), SETTINGS_KEY.into()])?;
+        let horizon = Horizon::decode(values[0].as_deref());
+        self.chain_state.load_state(&self.rocksdb, horizon, values[1].clone())?;
         if mode == OpenMode::ReadOnly {
             return Ok(());
         }
@@ -191,6 +192,27 @@ impl Engine {
         Ok(values.map(|located| located.map(|located| located.value)).collect())
     }
 
+    /// Returns the horizon, the settings and the links from `since` on, without values.
+    pub fn read_state(&self, since: &Heads) -> Result<Snapshot, StoreError> {
+        self.chain_state.read_state(&self.rocksdb, since)
+    }
+
+    /// Like [`Self::read_state`], with only the last link.
+    pub fn read_head_state(&self) -> Result<Snapshot, StoreError> {
+        self.read_state(&Heads::from_iter([Link { sequence: u64::MAX, ..Link::default() }]))
+    }
+
+    /// Like [`Self::read_state`], with the value that each of `keys` has in that state.
+    pub fn read_snapshot(&self, keys: &[Bytes], since: &Heads) -> Result<Snapshot, StoreError> {
+        let (state, records) = self.chain_state.take_snapshot(&self.rocksdb, since)?;
+        let values = keys.iter().map(|key| {
+            read_snapshot_value(&self.rocksdb, &records, key).map_err(|error| {
+                StoreError::UnreadableKey { key: key.clone(), cause: error.to_string() }
+            })
+        });
+        Ok(Snapshot { values: values.collect::<Result<_, _>>()?, ..state })
+    }
+
     /// Returns the records from `start_key` up to but excluding `end_key`, ending with the one at
     /// which they occupy `max_bytes` of memory.
     pub fn scan_records(
@@ -216,7 +238,7 @@ impl Engine {
         RecordIterator::new(&self.rocksdb, start_key)?.take_page()
     }
 
-    /// Returns whether a record has a key above the reserved ones.
+    /// Returns whether a record has a key above the system keys.
     pub fn has_client_records(&self) -> Result<bool, StoreError> {
         Ok(!self.scan_keys(FIRST_CLIENT_KEY)?.is_empty())
     }
@@ -296,6 +318,16 @@ impl Engine {
             };
             result.inspect_err(|error| self.stop_writes(error))
         })
+    }
+
+    /// Keeps a release that appends no links from opening the store.
+    pub(crate) fn raise_format_version(&self) -> Result<(), StoreError> {
+        self.watermark.raise_format_version().inspect_err(|error| self.stop_writes(error))
+    }
+
+    /// Deletes the extra column family `name`, and closes the database.
+    pub(crate) fn drop_column_family(mut self, name: &str) -> Result<(), StoreError> {
+        Ok(self.rocksdb.drop_cf(name)?)
     }
 
     /// Fails from the first failed write, or other fault that loses writes, until a reopen.

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use nestsig_store::{Entry, SCAN_PAGE_KEYS, StoreError};
-use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions};
+use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions, Snapshot};
 
 /// The column family that has one key per record.
 pub const RECORDS_COLUMN_FAMILY: &str = "records";
@@ -63,12 +63,29 @@ pub(crate) fn resolve_value(
     }
     // The record was erased or deleted between the two reads.
     match rocksdb.get_cf(get_column_family(rocksdb, RECORDS_COLUMN_FAMILY)?, key)? {
-        Some(current) if current == content => {
-            Err(StoreError::Unavailable(format!("the value at address {address} is missing")))
-        }
+        Some(current) if current == content => Err(build_missing_value_error(address)),
         Some(current) => resolve_value(rocksdb, key, &current),
         None => Ok(None),
     }
+}
+
+/// Returns the value that `key` has in `snapshot`.
+pub(crate) fn read_snapshot_value(
+    rocksdb: &DB,
+    snapshot: &Snapshot,
+    key: &[u8],
+) -> Result<Option<Bytes>, StoreError> {
+    let content = snapshot.get_cf(get_column_family(rocksdb, RECORDS_COLUMN_FAMILY)?, key)?;
+    let Some(address) = content.as_deref().and_then(decode_pointer) else {
+        return Ok(content.map(Bytes::from));
+    };
+    let values = get_column_family(rocksdb, VALUES_COLUMN_FAMILY)?;
+    let value = snapshot.get_cf(values, address.to_be_bytes())?;
+    Ok(Some(value.ok_or_else(|| build_missing_value_error(address))?.into()))
+}
+
+fn build_missing_value_error(address: u64) -> StoreError {
+    StoreError::Unavailable(format!("the value at address {address} is missing"))
 }
 
 /// Yields records in key order. It continues after [`StoreError::UnreadableKey`].

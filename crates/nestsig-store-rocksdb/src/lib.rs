@@ -5,8 +5,10 @@
 
 mod absent_keys;
 mod batch;
+mod chain_state;
 pub mod change_log;
 pub mod checkpoint;
+mod commit_group;
 mod corrupt_block;
 mod damaged_keys;
 mod damaged_tables;
@@ -20,7 +22,6 @@ mod maintenance;
 mod open_error;
 mod options;
 mod orphaned_values;
-mod positions;
 mod purge;
 mod rebuilt_table;
 mod recovery;
@@ -32,12 +33,12 @@ mod write_counter;
 mod writer;
 
 pub use batch::RecordBatch;
-pub use database::{Database, prefetch_records, read_records, scan_keys};
+pub use chain_state::STREAM_INDEX;
+pub use database::{Database, prefetch_records, read_records, read_snapshot, scan_keys};
 pub use directory::{has_space_for_recovery, measure_disk_usage};
 pub use engine::{Durability, Engine};
 pub use layout::RECORDS_COLUMN_FAMILY;
 pub use open_error::OpenError;
 pub use options::RocksConfig;
-pub use positions::find_uncovered_key;
 pub use rocksdb;
 pub use store::RocksStore;

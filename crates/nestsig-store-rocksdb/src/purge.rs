@@ -123,10 +123,11 @@ pub(crate) fn is_purge_pending(rocksdb: &DB) -> Result<bool, rocksdb::Error> {
 
 impl Engine {
     /// Rewrites the table files that hold erased values, and the extra column families. An open
-    /// iterator or snapshot keeps the values that it can see on disk. Damage outside the column family of
+    /// iterator keeps the values that it can see on disk. Damage outside the column family of
     /// the values postpones only its own part to the next purge.
     pub fn purge(&self) -> Result<(), StoreError> {
         let end_index = read_queue_end(self.as_raw())?;
+        self.wait_for_snapshots()?;
         self.flush()?;
         let (mut segments, mut postponed_targets) = (BTreeSet::new(), BTreeSet::new());
         let mut may_have_orphans = false;
@@ -171,6 +172,19 @@ impl Engine {
         }
         self.write(batch, Durability::Synced)?;
         names.into_iter().try_for_each(|name| self.compact_range(name, None))
+    }
+
+    /// Waits until the current snapshots are released. A compaction would keep the values that they see.
+    fn wait_for_snapshots(&self) -> Result<(), StoreError> {
+        let rocksdb = self.as_raw();
+        let latest_sequence = rocksdb.latest_sequence_number();
+        // The property is 0 without a snapshot.
+        let read_oldest_sequence =
+            || rocksdb.property_int_value("rocksdb.oldest-snapshot-sequence");
+        while (1..latest_sequence).contains(&read_oldest_sequence()?.unwrap_or(0)) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
     }
 
     /// Makes the next purge repeat the deletions that a replaced block may have held.

@@ -8,21 +8,21 @@ use std::thread::{self, JoinHandle};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use nestsig_store::merged_requests::{MAX_QUEUED_REQUESTS, ReplySender, WriteRequest};
+use nestsig_store::merged_requests::MAX_QUEUED_REQUESTS;
 use nestsig_store::{
-    Consistency, Entry, Horizon, RecordStore, StoreError, StoreMetrics, VoidedPositions,
-    validate_entries, validate_keys,
+    Consistency, Read, RecordStore, Snapshot, StoreError, StoreMetrics, Values, Write,
+    validate_keys,
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
+use crate::commit_group::WriteRequest;
 use crate::database::scan_readable_keys;
 use crate::directory::check_no_incomplete_restore;
 use crate::engine::OpenMode;
-use crate::positions::find_uncovered_key;
 use crate::watermark::contains_created_store;
 use crate::writer::{SharedState, Writer};
-use crate::{Database, Durability, OpenError, RocksConfig, read_records, scan_keys};
+use crate::{Database, OpenError, RocksConfig, read_records, read_snapshot, scan_keys};
 
 /// A [`RecordStore`] in a local directory.
 ///
@@ -44,21 +44,13 @@ impl RocksStore {
         Database::open_or_create(&RocksConfig::new(directory), &[]).map(drop)
     }
 
-    /// Makes the closed store in `directory` pass the bookmarks that name `positions`.
-    pub fn accept_loss(directory: &Path, positions: &VoidedPositions) -> Result<(), OpenError> {
-        let database = Database::open(&RocksConfig::new(directory), &[])?;
-        let mut batch = database.create_batch();
-        (batch.accept_loss(positions).and_then(|()| batch.commit(Durability::Synced)))
-            .map_err(|error| OpenError::from_store(directory, error))
-    }
-
     /// Opens an existing store. Blocks during log recovery.
     pub fn open(config: RocksConfig) -> Result<Self, OpenError> {
         Self::open_with_mode(config, OpenMode::ReadWrite)
     }
 
-    /// Opens an existing store, and modifies no file before the first write. Until that write has
-    /// succeeded or failed, a read may return a record that is not durable.
+    /// Opens an existing store, and modifies no file before the first write. Until then, it
+    /// runs no purge and creates no checkpoint. A write of no entries suffices.
     pub fn open_for_inspection(config: RocksConfig) -> Result<Self, OpenError> {
         Self::open_with_mode(config, OpenMode::ReadOnly)
     }
@@ -67,7 +59,7 @@ impl RocksStore {
         let state = Arc::new(SharedState {
             database: RwLock::new(Ok(Arc::new(Database::open_with_mode(&config, &[], mode)?))),
             is_writable: AtomicBool::new(true),
-            generation: 0.into(),
+            is_enabling_writes: watch::Sender::new(false),
             metrics: Mutex::default(),
         });
         let (request_sender, request_receiver) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
@@ -83,20 +75,13 @@ impl RocksStore {
         })
     }
 
-    async fn submit_request<T>(
-        &self,
-        create_request: impl FnOnce(ReplySender<T>) -> WriteRequest,
-    ) -> Result<Vec<T>, StoreError> {
-        let (reply_sender, reply_receiver) = oneshot::channel();
-        let request = create_request(reply_sender);
-        match self.request_sender.read().as_ref().map(|sender| sender.try_send(request)) {
-            Some(Ok(())) => {}
-            Some(Err(TrySendError::Full(_))) => {
-                return Err(StoreError::QueueFull { limit: MAX_QUEUED_REQUESTS });
-            }
-            Some(Err(TrySendError::Disconnected(_))) | None => return Err(StoreError::ShutDown),
+    async fn get_database(&self) -> Result<Arc<Database>, StoreError> {
+        if let Ok(database) = &*self.state.database.read() {
+            return Ok(database.clone());
         }
-        reply_receiver.await.map_err(|_| StoreError::ShutDown)?
+        // `self` holds the sender, so the channel is open.
+        let _ = self.state.is_enabling_writes.subscribe().wait_for(|is_set| !is_set).await;
+        self.state.database.read().clone()
     }
 
     /// Tells the writer to exit after the queued requests, and returns its thread on the first call.
@@ -108,67 +93,44 @@ impl RocksStore {
 
 #[async_trait]
 impl RecordStore for RocksStore {
-    async fn get(
-        &self,
-        keys: Vec<Bytes>,
-        _consistency: Consistency,
-    ) -> Result<Vec<Option<Bytes>>, StoreError> {
+    async fn get(&self, keys: Vec<Bytes>, _: Consistency) -> Result<Values, StoreError> {
         validate_keys(&keys)?;
-        let database = self.state.database.read().clone()?;
-        read_records(database, keys).await
+        read_records(self.get_database().await?, keys).await
     }
 
-    async fn insert_if_absent(
-        &self,
-        entries: Vec<Entry>,
-    ) -> Result<Vec<Option<Bytes>>, StoreError> {
-        validate_entries(&entries)?;
-        self.submit_request(|reply| WriteRequest::Insert(entries, reply)).await
+    async fn read_snapshot(&self, read: Read) -> Result<Snapshot, StoreError> {
+        validate_keys(&read.keys)?;
+        read_snapshot(self.get_database().await?, read.keys, read.since).await
     }
 
-    async fn erase(&self, entries: Vec<Entry>) -> Result<Vec<Option<Bytes>>, StoreError> {
-        validate_entries(&entries)?;
-        self.submit_request(|reply| WriteRequest::Erase(entries, reply)).await
+    async fn write_change(&self, write: Write) -> Result<Snapshot, StoreError> {
+        write.change.validate()?;
+        let (reply, reply_receiver) = oneshot::channel();
+        let request = WriteRequest { write, reply };
+        match self.request_sender.read().as_ref().map(|sender| sender.try_send(request)) {
+            Some(Ok(())) => {}
+            Some(Err(TrySendError::Full(_))) => {
+                return Err(StoreError::QueueFull { limit: MAX_QUEUED_REQUESTS });
+            }
+            Some(Err(TrySendError::Disconnected(_))) | None => return Err(StoreError::ShutDown),
+        }
+        reply_receiver.await.map_err(|_| StoreError::ShutDown)?
     }
 
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
-        let database = self.state.database.read().clone()?;
-        scan_keys(database, start_key).await
+        scan_keys(self.get_database().await?, start_key).await
     }
 
     async fn scan_readable_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
-        let database = self.state.database.read().clone()?;
-        scan_readable_keys(database, start_key).await
-    }
-
-    async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError> {
-        validate_keys(&keys)?;
-        self.submit_request(|reply| WriteRequest::Expire(horizon, keys, reply)).await.map(drop)
+        scan_readable_keys(self.get_database().await?, start_key).await
     }
 
     fn is_readable(&self) -> bool {
-        self.state.database.read().is_ok()
+        self.state.database.read().is_ok() || *self.state.is_enabling_writes.borrow()
     }
 
     fn is_ready(&self) -> bool {
         self.state.is_writable.load(Ordering::Relaxed)
-    }
-
-    fn get_generation(&self) -> u64 {
-        self.state.generation.load(Ordering::SeqCst)
-    }
-
-    fn is_shared(&self) -> bool {
-        false
-    }
-
-    async fn find_uncovered_key(
-        &self,
-        keys: Vec<Bytes>,
-        position_keys: Vec<Bytes>,
-    ) -> Result<Option<Bytes>, StoreError> {
-        let database = self.state.database.read().clone()?;
-        find_uncovered_key(database, keys, position_keys).await
     }
 
     fn get_metrics(&self) -> StoreMetrics {

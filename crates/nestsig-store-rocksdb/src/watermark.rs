@@ -11,7 +11,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use nestsig_store::StoreError;
 use parking_lot::Mutex;
@@ -24,7 +24,9 @@ use crate::write_counter::read_integer;
 /// The file with the number of the last synced commit.
 pub const WATERMARK_FILE_NAME: &str = "NESTSIG_WATERMARK";
 const MAGIC: [u8; 8] = *b"nestsigS";
-const FORMAT_VERSION: u64 = 2;
+const FORMAT_VERSION: u64 = 3;
+/// The version without links. The first link upgrades it.
+const UNLINKED_FORMAT_VERSION: u64 = 2;
 /// The version without a write counter, whose values are all inline. The first write upgrades it.
 const UNCOUNTED_FORMAT_VERSION: u64 = 1;
 /// Every synced commit stores its number under this key. RocksDB's own sequence number cannot
@@ -36,12 +38,15 @@ const COMMIT_NUMBER_KEY: &[u8] = b"commit_number";
 pub(crate) struct StoredWatermark {
     pub(crate) synced_commit: u64,
     pub(crate) has_write_counter: bool,
+    format_version: u64,
 }
 
 pub(crate) struct Watermark {
     file: File,
     /// Locked during a commit, so that the numbers in the log increase.
     commit_number: Mutex<u64>,
+    /// Changes only under that lock.
+    format_version: AtomicU64,
     is_dirty: AtomicBool,
 }
 
@@ -49,7 +54,7 @@ impl Watermark {
     /// Creates the file of a new store.
     pub(crate) fn create_file(directory: &Path) -> io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(encode_fields(0).as_flattened())?;
+        file.write_all(encode_fields(UNLINKED_FORMAT_VERSION, 0).as_flattened())?;
         file.as_file().sync_all()?;
         file.persist(directory.join(WATERMARK_FILE_NAME))?;
         sync_path(directory)
@@ -58,7 +63,9 @@ impl Watermark {
     /// Opens the file of the recovered database `rocksdb` for updates.
     pub(crate) fn open(rocksdb: &DB, directory: &Path) -> io::Result<Self> {
         let commit_number = read_commit_number(rocksdb).map_err(io::Error::other)?;
+        let stored = read_watermark(directory).map_err(io::Error::other)?;
         Ok(Self {
+            format_version: stored.format_version.max(UNLINKED_FORMAT_VERSION).into(),
             file: File::options().write(true).open(directory.join(WATERMARK_FILE_NAME))?,
             commit_number: Mutex::new(commit_number),
             is_dirty: AtomicBool::new(true),
@@ -80,14 +87,21 @@ impl Watermark {
         let mut options = WriteOptions::default();
         options.set_sync(true);
         rocksdb.write_opt(batch, &options)?;
-        self.file.write_all_at(encode_fields(*commit_number).as_flattened(), 0).map_err(
-            |error| {
-                StoreError::Unavailable(format!(
-                    "cannot update file {WATERMARK_FILE_NAME}: {error}"
-                ))
-            },
-        )?;
+        let fields = encode_fields(self.format_version.load(Ordering::SeqCst), *commit_number);
+        self.file.write_all_at(fields.as_flattened(), 0).map_err(convert_update_error)?;
         self.is_dirty.store(true, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Durably stores the latest format version, unless the file has it.
+    pub(crate) fn raise_format_version(&self) -> Result<(), StoreError> {
+        if self.format_version.load(Ordering::SeqCst) < FORMAT_VERSION {
+            let _commit_lock = self.commit_number.lock();
+            (self.file.write_all_at(&FORMAT_VERSION.to_be_bytes(), MAGIC.len() as u64))
+                .and_then(|()| self.file.sync_data())
+                .map_err(convert_update_error)?;
+            self.format_version.store(FORMAT_VERSION, Ordering::SeqCst);
+        }
         Ok(())
     }
 
@@ -161,7 +175,7 @@ pub(crate) fn read_watermark(directory: &Path) -> Result<StoredWatermark, OpenEr
         })?;
     match *content.as_chunks().0 {
         [MAGIC, version, ..]
-            if ![UNCOUNTED_FORMAT_VERSION, FORMAT_VERSION]
+            if !(UNCOUNTED_FORMAT_VERSION..=FORMAT_VERSION)
                 .contains(&u64::from_be_bytes(version)) =>
         {
             Err(OpenError::UnsupportedVersion {
@@ -176,6 +190,7 @@ pub(crate) fn read_watermark(directory: &Path) -> Result<StoredWatermark, OpenEr
             Ok(StoredWatermark {
                 synced_commit: u64::from_be_bytes(commit_number),
                 has_write_counter: u64::from_be_bytes(version) != UNCOUNTED_FORMAT_VERSION,
+                format_version: u64::from_be_bytes(version),
             })
         }
         _ => Err(OpenError::Corrupt {
@@ -185,11 +200,15 @@ pub(crate) fn read_watermark(directory: &Path) -> Result<StoredWatermark, OpenEr
     }
 }
 
-fn encode_fields(commit_number: u64) -> [[u8; 8]; 4] {
+fn encode_fields(format_version: u64, commit_number: u64) -> [[u8; 8]; 4] {
     [
         MAGIC,
-        FORMAT_VERSION.to_be_bytes(),
+        format_version.to_be_bytes(),
         commit_number.to_be_bytes(),
         (!commit_number).to_be_bytes(),
     ]
+}
+
+fn convert_update_error(error: io::Error) -> StoreError {
+    StoreError::Unavailable(format!("cannot update file {WATERMARK_FILE_NAME}: {error}"))
 }

@@ -1,19 +1,19 @@
 //! The embedded store's writer thread: group commit, and recovery from write errors.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use nestsig_store::merged_requests::{CommitGroup, WriteRequest};
-use nestsig_store::{StoreError, StoreMetrics};
+use nestsig_store::{Snapshot, StoreError, StoreMetrics, Values};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
 
+use crate::commit_group::{CommitGroup, WriteRequest};
 use crate::directory::{has_space_for_recovery, sync_logs};
 use crate::engine::OpenMode;
-use crate::{Database, Durability, OpenError, RocksConfig};
+use crate::{Database, Durability, OpenError, RecordBatch, RocksConfig};
 
 const REOPEN_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -22,8 +22,8 @@ pub(crate) struct SharedState {
     /// The open database, or the reason why it is closed.
     pub(crate) database: RwLock<Result<Arc<Database>, StoreError>>,
     pub(crate) is_writable: AtomicBool,
-    /// Grows whenever the database closes: the directory may be replaced before it reopens.
-    pub(crate) generation: AtomicU64,
+    /// Set while the first write reopens the database. Reads wait for that.
+    pub(crate) is_enabling_writes: watch::Sender<bool>,
     pub(crate) metrics: Mutex<StoreMetrics>,
 }
 
@@ -43,7 +43,12 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub(crate) fn new(config: RocksConfig, state: Arc<SharedState>, mode: OpenMode) -> Self {
-        Self { config, state, failure: None, is_read_only: mode == OpenMode::ReadOnly }
+        let is_read_only = mode == OpenMode::ReadOnly;
+        let mut writer = Self { config, state, failure: None, is_read_only };
+        if is_read_only {
+            writer.ensure_synced_reads();
+        }
+        writer
     }
 
     /// Serves `requests` until their sender is dropped, then closes the database.
@@ -51,65 +56,69 @@ impl Writer {
         loop {
             match requests.recv_timeout(REOPEN_INTERVAL) {
                 Ok(request) => {
-                    let queued_requests = std::iter::once(request).chain(requests.try_iter());
-                    self.serve_group(CommitGroup::collect_requests(queued_requests));
+                    let mut queued = std::iter::once(request).chain(requests.try_iter()).peekable();
+                    while queued.peek().is_some() {
+                        self.serve_group(CommitGroup::collect_requests(&mut queued));
+                        self.recover_from_failure();
+                    }
                 }
-                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Timeout) => self.recover_from_failure(),
                 Err(RecvTimeoutError::Disconnected) => break,
-            }
-            self.detect_failure();
-            if let Some(failure) =
-                self.failure.take_if(|failure| failure.next_reopen_time <= Instant::now())
-            {
-                self.reopen_database(failure.error);
             }
         }
         self.state.is_writable.store(false, Ordering::Relaxed);
         self.close_database(StoreError::ShutDown);
     }
 
-    fn serve_group(&mut self, group: CommitGroup) {
+    fn recover_from_failure(&mut self) {
+        self.detect_failure();
+        if let Some(failure) =
+            self.failure.take_if(|failure| failure.next_reopen_time <= Instant::now())
+        {
+            self.reopen_database(failure.error);
+        }
+    }
+
+    fn serve_group(&mut self, mut group: CommitGroup) {
         if std::mem::take(&mut self.is_read_only) {
             self.enable_writes();
         }
-        let result = self.commit_group(&group);
+        let result = self.commit_group(&mut group);
         // Without a write failure, a lookup has failed, which concerns only the call with that key.
-        if result.is_err() && self.failure.is_none() && group.get_request_count() > 1 {
-            let first_count = group.get_request_count() / 2;
-            let mut requests = group.into_requests();
-            self.serve_group(CommitGroup::collect_requests(requests.by_ref().take(first_count)));
-            self.serve_group(CommitGroup::collect_requests(requests));
-            return;
+        if result.is_err()
+            && self.failure.is_none()
+            && let Some(later_half) = group.split_off_half()
+        {
+            self.serve_group(group);
+            return self.serve_group(later_half);
         }
-        let (insert_result, erase_result) = match result {
-            Ok([inserted_values, erased_values]) => (Ok(inserted_values), Ok(erased_values)),
-            Err(error) => (Err(error.clone()), Err(error)),
-        };
-        group
-            .expired_keys
-            .send_replies(erase_result.as_ref().map(|_| Vec::new()).map_err(Clone::clone));
-        group.inserts.send_replies(insert_result);
-        group.erasures.send_replies(erase_result);
+        group.send_replies(result);
     }
 
-    fn commit_group(&mut self, group: &CommitGroup) -> Result<[Vec<Option<Bytes>>; 2], StoreError> {
+    /// Returns the values of each request, and the state in which the keys have them.
+    fn commit_group(
+        &mut self,
+        group: &mut CommitGroup,
+    ) -> Result<(Vec<Values>, Snapshot), StoreError> {
         let database = self.state.database.read().clone()?;
+        group.reject_other_branches(&database)?;
+        if group.is_empty() {
+            return Ok(Default::default());
+        }
         let mut batch = database.create_batch();
-        let values =
-            [batch.insert_if_absent(&group.inserts.inputs)?, batch.erase(&group.erasures.inputs)?];
-        if let Some(horizon) = group.horizon {
-            batch.expire(horizon, &group.expired_keys.inputs)?;
+        let values = group.stage_changes(&database, &mut batch)?;
+        // Without a change, every visible value is already durable.
+        if batch.get_changed_record_count() > 0 {
+            self.commit_batch(batch)?;
         }
-        let record_count = batch.get_changed_record_count();
-        if record_count == 0 {
-            // Every visible value is already durable.
-            return Ok(values);
-        }
+        Ok((values, database.read_state(&group.find_earliest_heads())?))
+    }
+
+    fn commit_batch(&mut self, batch: RecordBatch) -> Result<(), StoreError> {
         if let Some(failure) = &self.failure {
             return Err(failure.error.clone());
         }
-        batch.list_written_keys();
-        let start_time = Instant::now();
+        let (start_time, record_count) = (Instant::now(), batch.get_changed_record_count());
         if let Err(error) = batch.commit(Durability::Synced) {
             tracing::error!(%error, "commit failed; writes fail until the record store is reopened");
             self.state.metrics.lock().failed_sync_count += 1;
@@ -117,7 +126,7 @@ impl Writer {
             return Err(error);
         }
         self.state.metrics.lock().record_sync(start_time.elapsed(), record_count);
-        Ok(values)
+        Ok(())
     }
 
     /// Notices a failure that a background task has met.
@@ -134,16 +143,24 @@ impl Writer {
         }
     }
 
-    /// On a full disk the database stays read-only, once all of its log is synced.
-    fn enable_writes(&mut self) {
-        let error =
-            StoreError::Unavailable("it cannot be opened for writing; its disk may be full".into());
+    /// A read-only open also replays log records whose sync was interrupted or has failed.
+    fn ensure_synced_reads(&mut self) {
         let is_synced = (self.state.database.read().as_ref())
             .is_ok_and(|database| database.watermark.covers_last_commit(&self.config.directory));
         if !is_synced {
+            let error = StoreError::Unavailable("its write-ahead log cannot be synced".into());
             self.close_database(error.clone());
+            self.reopen_database(error);
         }
-        self.reopen_database(error);
+    }
+
+    /// On a full disk the database stays read-only.
+    fn enable_writes(&mut self) {
+        let message = "it cannot be opened for writing; its disk may be full";
+        self.failure = None;
+        self.state.is_enabling_writes.send_replace(true);
+        self.reopen_database(StoreError::Unavailable(message.into()));
+        self.state.is_enabling_writes.send_replace(false);
     }
 
     fn reopen_for_reads(&self) -> Result<(), OpenError> {
@@ -164,10 +181,14 @@ impl Writer {
     /// sync instead is unsafe: Linux marks the pages of a failed sync as clean.
     fn reopen_database(&mut self, previous_error: StoreError) {
         // While the disk is full a reopen would fail, and the open database still serves reads.
-        if matches!(has_space_for_recovery(&self.config.directory), Ok(false)) {
+        if self.is_read_only || matches!(has_space_for_recovery(&self.config.directory), Ok(false))
+        {
             let is_closed = self.state.database.read().is_err();
             if is_closed && let Err(error) = self.reopen_for_reads() {
                 tracing::warn!(%error, "cannot reopen the record store for reading");
+            }
+            if self.is_read_only && self.state.database.read().is_ok() {
+                return self.state.is_writable.store(true, Ordering::Relaxed);
             }
             return self.record_failure(previous_error);
         }
@@ -187,7 +208,6 @@ impl Writer {
 
     fn close_database(&self, reason: StoreError) {
         let previous = std::mem::replace(&mut *self.state.database.write(), Err(reason));
-        self.state.generation.fetch_add(previous.is_ok().into(), Ordering::SeqCst);
         let Ok(mut database) = previous else { return };
         // Reads in progress hold references, and the directory stays locked until the last drop.
         while let Err(shared_database) = Arc::try_unwrap(database) {

@@ -34,6 +34,14 @@ pub enum StoreError {
         /// The error of the read.
         cause: String,
     },
+    /// The store is not on the branch of the write. Nothing was written.
+    #[error("record store is on branch {actual}, expected {expected}")]
+    WrongBranch {
+        /// The branch of the write.
+        expected: u64,
+        /// The branch of the store.
+        actual: u64,
+    },
     /// The store has been shut down.
     #[error("record store is shut down")]
     ShutDown,

@@ -6,8 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use super::RecordWrites;
-use super::{generate_entry, wait_until};
+use super::chain_conformance::{
+    check_branch, check_configuration_is_conditional, check_every_change_appends_a_link,
+    check_first_link, check_pruning, check_snapshots_are_atomic,
+};
+use super::{RecordWrites, generate_entry, wait_until};
 use crate::{
     Consistency, Entry, HORIZON_KEY, Horizon, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_STATUS_BYTES,
     MAX_VALUE_BYTES, RecordStore, SCAN_PAGE_KEYS, StoreError,
@@ -19,6 +22,7 @@ use crate::{
 ///
 /// If the store violates the contract or returns an unexpected error.
 pub async fn run_conformance_suite(store: Arc<dyn RecordStore>) {
+    check_first_link(&*store).await;
     check_empty_batches(&*store).await;
     check_write_once(&*store).await;
     check_opaque_bytes(&*store).await;
@@ -28,6 +32,11 @@ pub async fn run_conformance_suite(store: Arc<dyn RecordStore>) {
     check_concurrent_inserts(&store).await;
     check_concurrent_erasures(&store).await;
     check_scan(&*store).await;
+    check_every_change_appends_a_link(&*store).await;
+    check_configuration_is_conditional(&*store).await;
+    check_snapshots_are_atomic(&store).await;
+    check_pruning(&*store).await;
+    check_branch(&*store).await;
     check_metrics(&*store);
     check_shutdown(&*store).await;
 }

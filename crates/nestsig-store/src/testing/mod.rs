@@ -1,6 +1,7 @@
 //! Test and benchmark support for any [`RecordStore`](crate::RecordStore).
 
 mod benchmark;
+mod chain_conformance;
 mod conformance;
 mod files;
 mod memory_store;
@@ -8,6 +9,7 @@ mod polling;
 mod writes;
 
 pub use benchmark::{BenchmarkOptions, BenchmarkReport, run_benchmark};
+pub use chain_conformance::{configure_store, read_full_snapshot};
 pub use conformance::{check_expiry, check_status_exchange, run_conformance_suite};
 pub use files::{copy_directory, is_on_disk, read_files};
 pub use memory_store::MemoryStore;
