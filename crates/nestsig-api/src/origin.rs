@@ -1,7 +1,6 @@
 //! The connection from which a call came, with its quotas.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use nestsig_proto::v1::Error;
 use nestsig_tls::Identity;
@@ -64,6 +63,7 @@ impl Pools {
     /// Admits a connection, which holds the returned leases while it is open.
     pub(crate) fn admit_connection(
         &self,
+        connection_id: u64,
         identity: Identity,
     ) -> Result<(Arc<Origin>, [Lease; 2]), Error> {
         let bytes = self.bytes.create_quota(&identity.name, MAX_CONNECTION_BYTES);
@@ -72,8 +72,6 @@ impl Pools {
             self.connections.create_quota(&identity.name, 1).acquire(1)?,
             bytes.acquire(CONNECTION_OVERHEAD_BYTES)?,
         ];
-        static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
-        let connection_id = NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed);
         Ok((Arc::new(Origin { connection_id, identity, bytes, polls }), leases))
     }
 }

@@ -83,7 +83,8 @@ async fn serve_connection(
 ) {
     let (identity, remote_address) = (connection.peer.clone(), connection.remote_address);
     let is_client = api.find_client(&identity).is_ok();
-    let (origin, _leases) = match api.get_pools(is_client).admit_connection(identity) {
+    let (origin, _leases) = match api.get_pools(is_client).admit_connection(connection.id, identity)
+    {
         Ok(admission) => admission,
         Err(error) => {
             let client = &connection.peer.name;

@@ -37,7 +37,7 @@ use nestsig_records::call::{
 use nestsig_records::decision::DecisionRecord;
 use nestsig_records::records::StoredRecord;
 use nestsig_signer_core::hash::hash_parts;
-use nestsig_store::Response;
+use nestsig_store::{Response, StoreError};
 use nestsig_wire::AttemptId;
 use nestsig_wire::machine::{Action, Event, Metric, StateMachine, start_batch_jobs};
 
@@ -244,7 +244,7 @@ impl Coordinator {
         &mut self,
         now: Instant,
         id: u64,
-        result: Result<Response, String>,
+        result: Result<Response, StoreError>,
     ) {
         self.detector.finish_request(now, id, result);
     }
@@ -268,8 +268,8 @@ impl Coordinator {
         self.detector.is_ready()
     }
 
-    /// Accepts that the store may lack confirmed records. Only for an operator's command.
-    pub fn begin_store_recovery(&mut self, options: RecoveryOptions) -> Result<(), String> {
+    /// Accepts that the store may lack confirmed records, and returns its new branch. Only for an operator's command.
+    pub fn begin_store_recovery(&mut self, options: RecoveryOptions) -> Result<u64, String> {
         self.detector.begin_recovery(options)
     }
 

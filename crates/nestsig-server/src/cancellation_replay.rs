@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
@@ -15,12 +14,12 @@ use nestsig_coordinator::reservation::cancellation_log::{
 };
 use nestsig_coordinator::{Coordinator, StoreOperation, has_nonce_id_ended};
 use nestsig_records::records::decode_record;
-use nestsig_runtime::{Dependency, Handle};
-use nestsig_store::SCAN_PAGE_KEYS;
+use nestsig_runtime::Handle;
+use nestsig_store::retention::ExpiringStore;
+use nestsig_store::{Change, Entry, SCAN_PAGE_KEYS};
 use tokio::time::sleep;
 
-use crate::record_store::StoreAdapter;
-use crate::unreadable_keys::WithheldKeyPolicy;
+use crate::checked_store::CheckedStore;
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after a pass is at least this multiple of the time of its scan, which grows with the number of runs.
@@ -30,7 +29,7 @@ const MAX_ENTRIES_PER_CHECKPOINT: usize = 64;
 const MAX_IDS_PER_READ: usize = 1024;
 
 pub(crate) struct CancellationReplay {
-    store: Arc<StoreAdapter>,
+    store: CheckedStore,
     handle: Handle<Coordinator>,
     /// By run ID, the number of the latest new entry in the previous scan. Concurrent writes can become visible in
     /// any order, so a later one waits for the next scan.
@@ -44,7 +43,7 @@ pub(crate) struct CancellationReplay {
 }
 
 impl CancellationReplay {
-    pub(crate) fn new(store: Arc<StoreAdapter>, handle: Handle<Coordinator>) -> Self {
+    pub(crate) fn new(store: CheckedStore, handle: Handle<Coordinator>) -> Self {
         let (scanned_numbers, repeated_numbers, unconfirmed) = Default::default();
         Self {
             store,
@@ -104,7 +103,7 @@ impl CancellationReplay {
         let (mut entries, mut finished_run_id) = (Vec::new(), None);
         let mut start_key = Some(LogKey::encode_run_start(0));
         while let Some(key) = start_key {
-            let page = self.store.scan_keys(key).await?;
+            let page = self.store.list_keys(key).await?;
             for key in page.iter().filter_map(|key| LogKey::decode(key)) {
                 if !key.is_entry || self.repeated_numbers.get(&key.run_id) >= Some(&key.number) {
                     finished_run_id = Some(key.run_id);
@@ -173,16 +172,15 @@ impl CancellationReplay {
             if is_confirmed.await != Some(true) {
                 break;
             }
-            let entries = Vec::from_iter(create_checkpoint(keys, UNIX_EPOCH.elapsed()?));
-            let operation = StoreOperation::InsertIfAbsent { entries };
-            self.store.run_operation(operation, WithheldKeyPolicy::Fail).await?;
+            let entries = create_checkpoint(keys, UNIX_EPOCH.elapsed()?).into_iter();
+            let change = Change::Insert(entries.map(|(key, value)| Entry { key, value }).collect());
+            self.store.run_operation(StoreOperation::Write(change)).await?;
             self.unconfirmed.pop_front();
         }
         Ok(())
     }
 
     async fn read_values(&self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>> {
-        let operation = StoreOperation::Get { keys, is_linearizable: true };
-        Ok(self.store.run_operation(operation, WithheldKeyPolicy::Fail).await?)
+        Ok(self.store.run_operation(StoreOperation::Read(keys)).await?)
     }
 }

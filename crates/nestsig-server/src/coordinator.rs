@@ -3,12 +3,14 @@
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use nestsig_api::{Api, ApiEvent, AuditSink};
 use nestsig_config::{CoordinatorConfig, HedgingPolicy, StoreConfig, ValidSettings, files};
-use nestsig_coordinator::{Coordinator, DEFAULT_MAX_BATCH_DELAY, TreeConfig};
+use nestsig_coordinator::{
+    Coordinator, DEFAULT_MAX_BATCH_DELAY, StoreWitnessAddress, StoreWitnessConfig, TreeConfig,
+};
 use nestsig_host::audit_log::AuditLog;
 use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
 use nestsig_host::reload::{
@@ -24,11 +26,10 @@ use nestsig_wire::report::AuditSecretKey;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::bookmark_file::BookmarkFile;
 use crate::call_log::CallLog;
 use crate::cancellation_replay::CancellationReplay;
+use crate::checked_store::CheckedStore;
 use crate::record_store::StoreAdapter;
-use crate::store_bookmarks::BookmarkExchange;
 use crate::tree_history::TreeHistory;
 
 /// Threads for the API servers and the store's network traffic.
@@ -48,8 +49,7 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
     let mut coordinator =
         create_machine(&initial).with_context(|| config_path.display().to_string())?;
     let audit_log = initial.audit_log.as_ref().map(AuditLog::open).transpose()?;
-    let spool_path =
-        BookmarkFile::new(&initial, &config_path).get_path().with_added_extension("audit");
+    let spool_path = config_path.with_file_name("store.bookmark.audit");
     ensure!(
         initial.audit_log.as_ref().is_none_or(|log| log.file != spool_path),
         "audit_log.file: expected another path than that of the spool, got {}",
@@ -60,27 +60,28 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
         store = StoreAdapter::open(&initial, &credentials) => store?,
         () = signals.wait_for_shutdown() => return Ok(()),
     };
-    let bookmark_file = Arc::new(BookmarkFile::new(&initial, &config_path));
-    let bookmarks =
-        BookmarkExchange::new(store.get_gate(), bookmark_file.clone(), &mut coordinator)?;
 
-    let tree_history = TreeHistory::new(bookmark_file.get_path());
+    let tree_history = TreeHistory::new(&initial, &config_path);
     tree_history.restore_trees(&initial, &mut coordinator);
     tree_history.record_trees(&initial);
 
     let (thread, effect_store) = (IoThread::start()?, store.clone());
     let handle = thread.spawn_node(coordinator, options, move |effect, handle| {
-        effect_store.start_operation(effect, handle);
+        effect_store.start_request(effect, handle);
     })?;
 
     let api = create_api(&initial, handle.clone(), call_log.clone().map(CallLog::create_sink));
-    store.forward_readiness(handle.clone(), api.clone(), call_log.clone());
     let mut store_tasks = JoinSet::new();
-    store_tasks.spawn(bookmarks.run_tasks(handle.clone()));
+    store_tasks.spawn(store.clone().forward_readiness(
+        handle.clone(),
+        api.clone(),
+        call_log.clone(),
+    ));
     store_tasks.spawn(store.clone().exchange_statuses(handle.clone()));
-    store_tasks.spawn(store.clone().forward_accepted_losses(handle.clone()));
     store_tasks.spawn(store.clone().run_maintenance());
-    store_tasks.spawn(CancellationReplay::new(store.clone(), handle.clone()).run_passes());
+    let checked_store = CheckedStore::new(store.clone(), handle.clone());
+    store_tasks.spawn(checked_store.clone().maintain_records(initial.store.get_retention_period()));
+    store_tasks.spawn(CancellationReplay::new(checked_store, handle.clone()).run_passes());
     let stop_servers = start_servers(
         &api,
         Listener::bind(initial.grpc_listen, &credentials)?,
@@ -97,7 +98,6 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
     let node = RunningNode::new(handle, Arc::new(host), config_path, initial);
     let mut dependencies = Vec::from_iter(audit_log.map(|log| log as Arc<dyn Dependency>));
     dependencies.push(store.clone());
-    dependencies.push(bookmark_file);
     dependencies.push(Arc::new(move |metrics: &mut _| measured_api.collect_metrics(metrics)));
     let result = serve_nodes(signals, &mut [node], dependencies, stop_servers).await;
     if let Some(call_log) = call_log {
@@ -111,13 +111,6 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
 /// Does what start-up does before it opens a socket or the store, and returns warnings.
 pub fn check_coordinator(config: &CoordinatorConfig, config_path: &Path) -> Result<Vec<String>> {
     create_machine(config)?;
-    config
-        .bookmark_file
-        .as_deref()
-        .map(files::check_file_path)
-        .transpose()
-        .context("bookmark_file")?;
-    BookmarkFile::new(config, config_path).read_bookmark()?;
     let StoreConfig::Postgres { url_file, .. } = &config.store else { return Ok(Vec::new()) };
     let postgres_config = crate::store_settings::build_postgres_config(&config.store)?;
     postgres_config.check_settings().with_context(|| url_file.display().to_string())
@@ -133,7 +126,23 @@ pub(crate) fn build_node_options(config: &CoordinatorConfig) -> Result<NodeOptio
 }
 
 pub(crate) fn create_machine(config: &CoordinatorConfig) -> Result<Coordinator> {
-    Ok(Coordinator::new(build_machine_config(config, read_audit_key(config)?)?, *generate_seed()?)?)
+    start_machine(build_machine_config(config, read_audit_key(config)?)?)
+}
+
+/// Returns a machine that only talks to the store and its witnesses.
+pub(crate) fn create_childless_machine(config: &CoordinatorConfig) -> Result<Coordinator> {
+    let config = build_machine_config(config, AuditSecretKey::from_bytes(&*generate_seed()?))?;
+    start_machine(nestsig_coordinator::CoordinatorConfig {
+        children: Vec::new(),
+        trees: Vec::new(),
+        ..config
+    })
+}
+
+fn start_machine(config: nestsig_coordinator::CoordinatorConfig) -> Result<Coordinator> {
+    let mut coordinator = Coordinator::new(config, *generate_seed()?)?;
+    coordinator.set_wall_clock(Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
+    Ok(coordinator)
 }
 
 fn read_audit_key(config: &CoordinatorConfig) -> Result<AuditSecretKey> {
@@ -202,7 +211,9 @@ impl NodeHost for CoordinatorHost {
             config,
             [audit_log, audit_secret_key, bookmark_file, grpc_listen, http_listen, store]
         );
-        let machine_config = build_machine_config(&config, self.audit_key.clone())?;
+        let mut machine_config = build_machine_config(&config, self.audit_key.clone())?;
+        machine_config.store.coordinator_name = self.initial.node.name.as_str().into();
+        machine_config.store.store_name = self.initial.store.get_name().into();
         // A new `url_file` may be for another server, so it counts only once the old one is gone.
         let has_moved = matches!(&self.initial.store, StoreConfig::Postgres { url_file, .. } if !url_file.exists());
         self.store.reload_secrets(if has_moved { &config.store } else { &self.initial.store })?;
@@ -224,6 +235,19 @@ impl NodeHost for CoordinatorHost {
             let names: HashSet<_> = config.trees.keys().map(|name| name.as_str()).collect();
             coordinator.retain_trees(|name| names.contains(name));
         })
+    }
+}
+
+fn build_witness_config(config: &CoordinatorConfig) -> StoreWitnessConfig {
+    let witnesses = config.store.get_witnesses().iter().map(|witness| StoreWitnessAddress {
+        name: witness.name.as_str().into(),
+        address: witness.address.to_string().into(),
+    });
+    StoreWitnessConfig {
+        coordinator_name: config.node.name.as_str().into(),
+        store_name: config.store.get_name().into(),
+        witnesses: witnesses.collect(),
+        repeated_erasures: config.store.get_repeated_erasures(),
     }
 }
 
@@ -249,5 +273,6 @@ fn build_machine_config(
             .node
             .max_batch_delay_us
             .map_or(DEFAULT_MAX_BATCH_DELAY, Duration::from_micros),
+        store: build_witness_config(config),
     })
 }

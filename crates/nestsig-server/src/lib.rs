@@ -1,16 +1,15 @@
 //! The long-running commands. Each builds a state machine from its configuration and runs it.
 
 mod audit_spool;
-mod bookmark_file;
 mod call_log;
 mod cancellation_replay;
+mod checked_store;
 mod coordinator;
 mod group;
 mod record_store;
 mod replication_metrics;
-mod status_trailer;
-mod store_bookmarks;
 pub mod store_settings;
+pub mod store_witnesses;
 mod tree_history;
 mod unreadable_keys;
 
@@ -19,7 +18,6 @@ use std::path::PathBuf;
 use nestsig_host::process::Arguments;
 
 pub use coordinator::check_coordinator;
-pub use store_bookmarks::{collect_available_bookmarks, collect_bookmarks};
 
 /// A role that runs until it is stopped.
 #[derive(clap::Subcommand)]

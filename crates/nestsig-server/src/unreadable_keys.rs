@@ -1,66 +1,49 @@
-//! Keeps a key that is withheld, or in a damaged block, from failing the other calls of its batch.
+//! Keeps a key in a damaged block from failing the other calls of its batch.
 
 use bytes::Bytes;
-use nestsig_coordinator::{StoreOperation, UNREADABLE_VALUE};
-use nestsig_store::StoreError;
+use nestsig_store::{
+    Change, Read, RecordStore, Request, Response, Snapshot, StoreError, UNREADABLE_VALUE, Write,
+};
 
-// A restored backup may hold the store's placeholder, which the coordinator must recognize.
-const _: () =
-    assert!(matches!((UNREADABLE_VALUE, nestsig_store::UNREADABLE_VALUE), ([a], [b]) if *a == *b));
-
-/// The indexes at which keys were removed from an operation, in the order of their removal.
-pub(crate) struct UnreadableKeys {
-    indexes: Vec<usize>,
-    withheld_key_policy: WithheldKeyPolicy,
-}
-
-/// What an operation does with a key that no bookmark covers yet.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum WithheldKeyPolicy {
-    /// It returns a placeholder, as for a damaged key.
-    Skip,
-    /// It fails, because its caller would never read a skipped key again.
-    Fail,
-}
-
-impl UnreadableKeys {
-    pub(crate) fn new(withheld_key_policy: WithheldKeyPolicy) -> Self {
-        Self { indexes: Vec::new(), withheld_key_policy }
-    }
-
-    /// Removes the key that `error` reports as unreadable. Fails with any other error.
-    pub(crate) fn remove_key(
-        &mut self,
-        operation: &mut StoreOperation,
-        error: StoreError,
-    ) -> Result<(), StoreError> {
-        let key = match (&error, self.withheld_key_policy) {
-            (StoreError::UnreadableKey { key, .. }, _)
-            | (StoreError::WithheldKey { key, .. }, WithheldKeyPolicy::Skip) => key,
-            _ => return Err(error),
-        };
-        tracing::error!(%error, "a record is unreadable");
-        let index = match operation {
-            StoreOperation::Get { keys, .. } => keys
-                .iter()
-                .position(|other| other == key)
-                .inspect(|index| drop(keys.remove(*index))),
-            StoreOperation::InsertIfAbsent { entries } | StoreOperation::Erase { entries } => {
-                let index = entries.iter().position(|(other, _)| other == key);
-                index.inspect(|index| drop(entries.remove(*index)))
-            }
-        };
-        self.indexes.push(index.ok_or(error)?);
-        Ok(())
-    }
-
-    /// Extends the `values` of the remaining keys to a result of the original operation.
-    pub(crate) fn insert_placeholders(self, mut values: Vec<Option<Bytes>>) -> Vec<Option<Bytes>> {
-        for index in self.indexes.into_iter().rev() {
-            values.insert(index, Some(Bytes::from_static(UNREADABLE_VALUE)));
+/// Runs `request`. Each key that the store cannot read gets [`UNREADABLE_VALUE`].
+pub(crate) async fn run_request(
+    store: &dyn RecordStore,
+    mut request: Request,
+) -> Result<Response, StoreError> {
+    let mut removed_indexes = Vec::new();
+    loop {
+        match store.run_request(request.clone()).await {
+            Ok(response) => return Ok(insert_placeholders(response, removed_indexes)),
+            Err(error) => removed_indexes.push(remove_key(&mut request, error)?),
         }
-        values
     }
+}
+
+/// Removes the key that `error` reports as unreadable, and returns its index. Fails with any other error.
+fn remove_key(request: &mut Request, error: StoreError) -> Result<usize, StoreError> {
+    let StoreError::UnreadableKey { key, .. } = &error else { return Err(error) };
+    let index = match request {
+        Request::Get(keys) | Request::Read(Read { keys, .. }) => {
+            keys.iter().position(|other| other == key).inspect(|index| drop(keys.remove(*index)))
+        }
+        Request::Write(Write {
+            change: Change::Insert(entries) | Change::Erase(entries), ..
+        }) => {
+            let index = entries.iter().position(|entry| entry.key == key);
+            index.inspect(|index| drop(entries.remove(*index)))
+        }
+        Request::Write(Write { change: Change::Expire { .. } | Change::Configure(_), .. }) => None,
+    };
+    index.inspect(|_| tracing::error!(%error, "a record is unreadable")).ok_or(error)
+}
+
+/// Extends the `response` for the remaining keys to one for the original request.
+fn insert_placeholders(mut response: Response, removed_indexes: Vec<usize>) -> Response {
+    let (Response::Values(values) | Response::Snapshot(Snapshot { values, .. })) = &mut response;
+    for index in removed_indexes.into_iter().rev() {
+        values.insert(index, Some(Bytes::from_static(UNREADABLE_VALUE)));
+    }
+    response
 }
 
 #[cfg(test)]
@@ -68,27 +51,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn policy_decides_whether_a_withheld_key_fails_the_operation() {
-        for policy in [WithheldKeyPolicy::Skip, WithheldKeyPolicy::Fail] {
-            let mut operation =
-                StoreOperation::Get { keys: vec!["a".into()], is_linearizable: true };
-            let error = StoreError::WithheldKey { key: "a".into(), cause: String::new() };
-            let result = UnreadableKeys::new(policy).remove_key(&mut operation, error);
-            assert_eq!(result.is_ok(), policy == WithheldKeyPolicy::Skip);
-        }
-    }
-
-    #[test]
     fn remaining_values_keep_their_indexes() {
-        let keys = ["a", "b", "c", "b", "d"].map(Bytes::from).into();
-        let mut operation = StoreOperation::Get { keys, is_linearizable: false };
-        let mut unreadable_keys = UnreadableKeys::new(WithheldKeyPolicy::Fail);
+        let mut request = Request::Get(["a", "b", "c", "b", "d"].map(Bytes::from).into());
+        let mut removed_indexes = Vec::new();
         for (key, is_present) in [("b", true), ("d", true), ("b", true), ("b", false)] {
             let error = StoreError::UnreadableKey { key: key.into(), cause: String::new() };
-            assert_eq!(unreadable_keys.remove_key(&mut operation, error).is_ok(), is_present);
+            let result = remove_key(&mut request, error);
+            assert_eq!(result.is_ok(), is_present);
+            removed_indexes.extend(result);
         }
-        let StoreOperation::Get { keys, .. } = operation else { unreachable!() };
-        let values = unreadable_keys.insert_placeholders(keys.into_iter().map(Some).collect());
+        let Request::Get(keys) = request else { unreachable!() };
+        let response = Response::Values(keys.into_iter().map(Some).collect());
+        let Response::Values(values) = insert_placeholders(response, removed_indexes) else {
+            unreachable!()
+        };
         let expected = [b"a", UNREADABLE_VALUE, b"c", UNREADABLE_VALUE, UNREADABLE_VALUE];
         assert_eq!(values, expected.map(|value| Some(Bytes::from_static(value))));
     }

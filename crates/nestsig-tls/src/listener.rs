@@ -20,6 +20,8 @@ use crate::socket::STALLED_PEER_TIMEOUT;
 use crate::verified_stream::Peer;
 use crate::{Credentials, Error, HANDSHAKE_TIMEOUT, Identity, Result, ServerStream, Side};
 
+const CONNECTION_ID_LABEL: &[u8] = b"EXPORTER-nestsig-connection-id";
+
 /// Connections beyond this many handshakes wait in the kernel's backlog.
 pub const MAX_CONCURRENT_HANDSHAKES: usize = 512;
 const BACKLOG: u32 = 4096;
@@ -140,13 +142,17 @@ async fn perform_handshake(
         verified_state: state,
         generation,
     };
-    let stream = ServerStream::new(stream, peer, &credentials)?;
-    Ok(Connection { stream, peer: identity, remote_address, pending_preface: None })
+    let exported = stream.get_ref().1.export_keying_material([0; 8], CONNECTION_ID_LABEL, None)?;
+    let (id, stream) =
+        (u64::from_be_bytes(exported), ServerStream::new(stream, peer, &credentials)?);
+    Ok(Connection { id, stream, peer: identity, remote_address, pending_preface: None })
 }
 
 /// An accepted connection. Under tonic, each request has the peer's [`Identity`] as an extension.
 #[derive(Debug)]
 pub struct Connection {
+    /// Derives from the TLS session, so it depends on the client's random numbers too.
+    pub id: u64,
     /// The encrypted stream.
     pub stream: ServerStream,
     /// The identity that the client proved.

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use nestsig_chain::{Advance, Closure, Heads, Phase, Settings};
 use nestsig_records::records::{SessionRecord, StoredRecord};
 use nestsig_signer_core::hash::hash_parts;
-use nestsig_store::{Change, Configuration, Read, Request, Response, Snapshot, Values, Write};
+use nestsig_store::{
+    Change, Configuration, Read, Request, Response, Snapshot, StoreError, Values, Write,
+};
 use nestsig_wire::machine::{Action, Event, Metric, StateMachine};
 
 use super::closure::is_closed;
@@ -188,16 +190,17 @@ impl<Caller> RollbackDetector<Caller> {
         self.queue_operation(Operation { purpose: Purpose::Caller(caller), operation, ask_index });
     }
 
-    /// Commits a new branch. The store serves again once the witnesses have moved to it.
-    pub(crate) fn begin_recovery(&mut self, options: RecoveryOptions) -> Result<(), String> {
+    /// Commits a new branch, and returns its number. The store serves again once the witnesses have moved to it.
+    pub(crate) fn begin_recovery(&mut self, options: RecoveryOptions) -> Result<u64, String> {
         if !self.history.is_loaded() || self.next_transition == Schedule::Running {
-            return Err("the store has not been read".into());
+            return Err("the store cannot be read, or is being written; repeat the command".into());
         }
         let (owner, salt) = (self.owner.clone(), self.draw_salt());
         let configuration =
             begin_recovery(options, owner, salt, self.unix_time_ms, &self.history, &self.links)?;
+        let branch = Settings::read_branch(Some(&configuration.settings));
         self.queue_transition(configuration);
-        Ok(())
+        Ok(branch)
     }
 
     pub(crate) fn pop_result(&mut self) -> Option<(Caller, StoreResult)> {
@@ -240,7 +243,7 @@ impl<Caller> RollbackDetector<Caller> {
         &mut self,
         now: Instant,
         id: u64,
-        result: Result<Response, String>,
+        result: Result<Response, StoreError>,
     ) {
         let Some(running) = self.running.remove(&id) else { return };
         match result {
@@ -366,7 +369,7 @@ impl<Caller> RollbackDetector<Caller> {
     fn queue_operation(&mut self, operation: Operation<Caller>) {
         match (self.state.describe_failure(), operation) {
             (Some(cause), Operation { purpose: Purpose::Caller(caller), .. }) => {
-                self.finished.push_back((caller, Err(cause)));
+                self.finished.push_back((caller, Err(StoreError::Unavailable(cause))));
             }
             (_, operation) => self.queued.push_back(operation),
         }
@@ -457,7 +460,7 @@ impl<Caller> RollbackDetector<Caller> {
             Err(error) => {
                 let cause = format!("its settings are unreadable: {error}");
                 self.set_state(now, StoreState::Refused(cause.clone()));
-                return self.fail_operation(now, operation, cause);
+                return self.fail_operation(now, operation, StoreError::Unavailable(cause));
             }
         };
         let previous = (self.history.get_checkpoint().clone(), self.latest_id_time_ms);
@@ -478,7 +481,7 @@ impl<Caller> RollbackDetector<Caller> {
             first_later_reply,
         );
         match (result, &operation.purpose) {
-            (Err(cause), _) => self.fail_operation(now, operation, cause),
+            (Err(cause), _) => self.fail_operation(now, operation, StoreError::Unavailable(cause)),
             (Ok(_), Purpose::Transition) => self.next_transition = Schedule::Due,
             (Ok(_), Purpose::Caller(_)) if self.state.describe_failure().is_some() => {
                 self.queue_operation(operation)
@@ -499,7 +502,7 @@ impl<Caller> RollbackDetector<Caller> {
         }
     }
 
-    fn fail_operation(&mut self, now: Instant, operation: Operation<Caller>, cause: String) {
+    fn fail_operation(&mut self, now: Instant, operation: Operation<Caller>, cause: StoreError) {
         match operation.purpose {
             Purpose::Caller(caller) => self.finished.push_back((caller, Err(cause))),
             Purpose::Check => {
@@ -509,14 +512,14 @@ impl<Caller> RollbackDetector<Caller> {
                 }
             }
             Purpose::Transition => {
-                tracing::warn!(cause, "cannot write the record store's settings");
+                tracing::warn!(%cause, "cannot write the record store's settings");
                 self.next_transition = Schedule::At(now + CHECK_INTERVAL);
             }
         }
     }
 
     /// Fails the operations of callers that are not running.
-    fn fail_callers(&mut self, cause: &str) {
+    fn fail_callers(&mut self, cause: &StoreError) {
         let is_caller = |operation: &Operation<_>| matches!(operation.purpose, Purpose::Caller(_));
         let (mut failed, queued): (Vec<_>, _) = self.queued.drain(..).partition(is_caller);
         self.queued = queued.into();
@@ -524,7 +527,7 @@ impl<Caller> RollbackDetector<Caller> {
         failed.extend(waiting.map(|waiting| waiting.operation));
         for operation in failed {
             if let Purpose::Caller(caller) = operation.purpose {
-                self.finished.push_back((caller, Err(cause.into())));
+                self.finished.push_back((caller, Err(cause.clone())));
             }
         }
     }
@@ -542,7 +545,7 @@ impl<Caller> RollbackDetector<Caller> {
             tracing::error!("the record store serves nothing, because {cause}");
         }
         self.may_propose &= !matches!(self.state, StoreState::Refused(_));
-        self.fail_callers(&cause);
+        self.fail_callers(&StoreError::Unavailable(cause));
         if self.waiting.pop().is_some() {
             self.next_check = Schedule::At(now + CHECK_INTERVAL);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nestsig_chain::{Checkpoint, Closure, Settings, WitnessList};
-use nestsig_store::{Change, Entry, Horizon, Snapshot, UNREADABLE_VALUE, Values};
+use nestsig_store::{Change, Entry, Horizon, Snapshot, StoreError, UNREADABLE_VALUE, Values};
 
 use super::closure::{is_closed, parse_id_time_ms};
 use super::history::History;
@@ -26,7 +26,7 @@ pub enum StoreOperation {
 }
 
 /// The value that each key of an operation durably holds, or why that is unknown.
-pub type StoreResult = Result<Values, String>;
+pub type StoreResult = Result<Values, StoreError>;
 
 impl StoreOperation {
     /// Returns the key of each value in its result.

@@ -173,7 +173,7 @@ impl StoreQueue {
                 values.into_iter().map(check_readable).collect()
             }
             Ok(_) => vec![Err(create_store_error("wrong number of values")); requesters.len()],
-            Err(cause) => vec![Err(create_store_error(&cause)); requesters.len()],
+            Err(cause) => vec![Err(create_store_error(&cause.to_string())); requesters.len()],
         };
         let replies = requesters.into_iter().zip(values);
         replies
@@ -323,6 +323,9 @@ mod tests {
             Ok(Consumption::Session("session".into()))
         );
         assert_eq!(insert_claim(Ok(vec![Some(EXPIRED_VALUE.into())])), Err(ErrorCode::NotFound));
-        assert_eq!(insert_claim(Err("outage".into())), Err(ErrorCode::OutcomeUnknown));
+        assert_eq!(
+            insert_claim(Err(nestsig_store::StoreError::ShutDown)),
+            Err(ErrorCode::OutcomeUnknown)
+        );
     }
 }

@@ -14,7 +14,7 @@ use nestsig_musig::SecretKey;
 use nestsig_node::{ChildConfig, DEFAULT_HEARTBEAT_TIMEOUT};
 use nestsig_records::call::{Answer, Call, Caller, DEFAULT_TIMEOUT, ErrorCode, Request};
 use nestsig_store::testing::MemoryStore;
-use nestsig_store::{Change, Entry, Request as StoreRequest};
+use nestsig_store::{Change, Entry, Request as StoreRequest, StoreError};
 use nestsig_wire::machine::{Action, Event, LinkId, PeerId, StateMachine};
 use nestsig_wire::report::AuditSecretKey;
 
@@ -127,12 +127,12 @@ impl Cluster {
         &mut self,
         key: &Bytes,
         value: impl Into<Bytes>,
-    ) -> Result<Bytes, String> {
+    ) -> Result<Bytes, StoreError> {
         let change = Change::Insert(vec![Entry::new(key.clone(), value)]);
         Ok(self.run_operation(StoreOperation::Write(change))?.remove(0).unwrap())
     }
 
-    pub(crate) fn read_value(&mut self, key: &Bytes) -> Result<Option<Bytes>, String> {
+    pub(crate) fn read_value(&mut self, key: &Bytes) -> Result<Option<Bytes>, StoreError> {
         Ok(self.run_operation(StoreOperation::Read(vec![key.clone()]))?.remove(0))
     }
 

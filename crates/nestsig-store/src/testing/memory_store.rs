@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, HashSet};
 use bytes::Bytes;
 use nestsig_chain::{Chain, Heads, SETTINGS_KEY, Settings};
 
-use crate::{Change, CommitDigest, HORIZON_KEY, Horizon, Request, Response, Snapshot, Write};
+use crate::{
+    Change, CommitDigest, HORIZON_KEY, Horizon, Request, Response, Snapshot, StoreError, Write,
+};
 
 /// A store whose clones are copies. Each commit uses the next of its streams.
 #[derive(Clone, Debug, Default)]
@@ -38,7 +40,7 @@ impl MemoryStore {
     }
 
     /// Performs `request`.
-    pub fn run_request(&mut self, request: &Request) -> Result<Response, String> {
+    pub fn run_request(&mut self, request: &Request) -> Result<Response, StoreError> {
         Ok(match request {
             Request::Get(keys) => {
                 Response::Values(self.read_snapshot(keys, &self.chain.get_heads()).values)
@@ -48,7 +50,9 @@ impl MemoryStore {
                 let actual =
                     Settings::read_branch(self.records.get(SETTINGS_KEY).map(|value| &value[..]));
                 if actual != *branch {
-                    return Err(format!("the store is on branch {actual}, expected {branch}"));
+                    return Err(StoreError::Unavailable(format!(
+                        "it is on branch {actual}, expected {branch}"
+                    )));
                 }
                 self.apply_change(change);
                 let keys = match change {

@@ -1,23 +1,51 @@
-//! The commands that create a store or accept a loss. Only the latter voids bookmarks.
+//! The commands that create a store or accept a loss. Only the latter moves the witnesses to another history.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::Duration;
+use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use nestsig_ceremony::{NodeDirectory, file_names};
+use nestsig_chain::compute_quorum_size;
 use nestsig_config::{CoordinatorConfig, StoreConfig};
-use nestsig_server::collect_bookmarks;
+use nestsig_coordinator::RecoveryOptions;
+use nestsig_records::records::{ReservationRecord, SessionRecord, encode_key};
 use nestsig_server::store_settings::{build_postgres_config, build_replication_config};
+use nestsig_server::store_witnesses::{Recovery, collect_checkpoints, recover_store};
+use nestsig_store::RecordStore;
 use nestsig_store_postgres::PostgresStore;
-use nestsig_store_rocksdb::RocksStore;
+use nestsig_store_rocksdb::{RocksConfig, RocksStore};
 
 use super::replication::START_ADVICE;
 use crate::commands::print_line;
 
-/// How long `store recover` waits for a replica that does not connect. If that holds a later
-/// bookmark, the store is refused until the command is repeated.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+#[derive(clap::Args)]
+pub(crate) struct RecoverArguments {
+    /// A coordinator's configuration file.
+    #[arg(long, value_name = "FILE")]
+    config: std::path::PathBuf,
+    /// Confirm that the records which this store lacks are lost. Every ID that may have had one is closed.
+    #[arg(long, required = true)]
+    accept_data_loss: bool,
+    /// A prefix that no client has used. After a loss, an ID must end in a new UUIDv7 or start with this.
+    #[arg(long, value_name = "PREFIX", value_parser = parse_id_prefix)]
+    id_prefix: Option<Arc<str>>,
+    /// Close the UUIDv7 IDs up to this Unix time, instead of the latest time that the witnesses have seen in one.
+    #[arg(long, value_name = "MILLISECONDS")]
+    cutoff_ms: Option<u64>,
+    /// Use store.witnesses although the store lists others. That does not stop another copy of the store.
+    #[arg(long)]
+    replace_witnesses: bool,
+}
+
+fn parse_id_prefix(text: &str) -> Result<Arc<str>> {
+    let is_valid = |byte: u8| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte);
+    ensure!(
+        (1..=64).contains(&text.len()) && text.bytes().all(is_valid),
+        "expected 1 to 64 characters of A-Z a-z 0-9 . _ : -"
+    );
+    Ok(text.into())
+}
 
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn create_store(config_path: &Path) -> Result<()> {
@@ -37,25 +65,72 @@ pub(super) async fn create_store(config_path: &Path) -> Result<()> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub(super) async fn accept_loss(config_path: &Path) -> Result<()> {
-    let config = CoordinatorConfig::load(config_path)?;
+pub(super) async fn accept_loss(arguments: RecoverArguments) -> Result<()> {
+    let RecoverArguments { config, id_prefix, cutoff_ms, replace_witnesses, .. } = arguments;
+    let config = &CoordinatorConfig::load(&config)?;
     check_user(&config.store)?;
-    let bookmarks = collect_bookmarks(&config, config_path, RECOVERY_TIMEOUT).await?;
-    let (store, positions) = (&config.store, &bookmarks.collect_positions());
-    match store {
-        StoreConfig::Embedded { directory, .. } => RocksStore::accept_loss(directory, positions)?,
-        StoreConfig::Postgres { .. } => {
-            PostgresStore::accept_loss(&build_postgres_config(store)?, positions).await?
+    let replication_config = matches!(config.store, StoreConfig::Replicated { .. })
+        .then(|| build_replication_config(&config.store))
+        .transpose()?;
+    if let Some(replication_config) = &replication_config {
+        let expected = compute_quorum_size(config.store.get_witnesses().len());
+        let actual = collect_checkpoints(config).await?.len();
+        ensure!(
+            actual >= expected,
+            "expected {expected} of store.witnesses to answer, got {actual}"
+        );
+        nestsig_raft::detach_store(replication_config)?;
+    }
+    let store: Arc<dyn RecordStore> = match &config.store {
+        StoreConfig::Embedded { directory, .. } | StoreConfig::Replicated { directory, .. } => {
+            Arc::new(RocksStore::open(RocksConfig::new(directory))?)
         }
-        StoreConfig::Replicated { .. } => {
-            nestsig_raft::recover_store(&build_replication_config(store)?, positions)?;
-            return print_line(format!(
-                "Created a new store from this member. {START_ADVICE} Delete the others' bookmark files first."
-            ));
+        StoreConfig::Postgres { .. } => {
+            Arc::new(PostgresStore::connect(build_postgres_config(&config.store)?).await?)
+        }
+    };
+    if let Some(prefix) = &id_prefix {
+        check_unused_prefix(&*store, prefix).await?;
+    }
+    let options = RecoveryOptions { id_prefix, cutoff_ms, replaces_witnesses: replace_witnesses };
+    let result = recover_store(config, store.clone(), options).await;
+    store.shutdown().await;
+    let summary = describe_recovery(&result?);
+    let Some(replication_config) = replication_config else {
+        return print_line(format!("{summary}\nStart the coordinators."));
+    };
+    nestsig_raft::initialize_store(&replication_config)?;
+    print_line(format!("{summary}\nCreated a new store from this member. {START_ADVICE}"))
+}
+
+async fn check_unused_prefix(store: &dyn RecordStore, prefix: &str) -> Result<()> {
+    for key in [encode_key::<SessionRecord>(prefix), encode_key::<ReservationRecord>(prefix)] {
+        let keys = store.scan_readable_keys(key.clone()).await?;
+        if let Some(used) = keys.first().filter(|used| used.starts_with(&key)) {
+            let id = String::from_utf8_lossy(&used[1..]);
+            bail!("--id-prefix: expected one that no ID has, but the store has {id:?}");
         }
     }
-    print_line(
-        "Accepted the store as it is. Delete the other coordinators' bookmark files, and start all.",
+    Ok(())
+}
+
+fn describe_recovery(Recovery { is_lossless, closure }: &Recovery) -> String {
+    let verdict = if *is_lossless {
+        "The store has every record that its witnesses confirmed."
+    } else {
+        "Accepted the loss."
+    };
+    let Some(closure) = closure else { return verdict.into() };
+    let other_ids = match &closure.open_prefix {
+        Some(prefix) => format!("other IDs that do not start with {prefix:?}"),
+        None => "all other IDs".into(),
+    };
+    format!(
+        "{verdict}\nClosed: UUIDv7 IDs up to Unix time {} ms, and {other_ids}.\nTheir signatures are \
+         withheld. Once the clients have repeated their erasures, add this to each coordinator's \
+         [store] and reload:\nrepeated_erasures = \"{}\"",
+        closure.cutoff_ms,
+        hex::encode(closure.id)
     )
 }
 

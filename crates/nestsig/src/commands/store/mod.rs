@@ -11,10 +11,11 @@ use nestsig_backup::{
     BackupSource, create_backup, create_incremental_backup, import_backup, restore_backup,
     restore_partial_backup, verify_backups,
 };
+use nestsig_chain::compute_quorum_size;
 use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_raft::is_replicated_store;
-use nestsig_server::collect_available_bookmarks;
 use nestsig_server::store_settings::{build_postgres_config, create_admin_client};
+use nestsig_server::store_witnesses::collect_checkpoints;
 use nestsig_store_postgres::PostgresConfig;
 
 pub(crate) use self::lifecycle::create_embedded_store;
@@ -29,16 +30,9 @@ pub(crate) enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Continue with a store that lacks acknowledged records. Stop the coordinators first, and leave
-    /// their children running. From a member of a replicated store, it creates a new replicated store.
-    Recover {
-        /// A coordinator's configuration file.
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-        /// Confirm that records which this store lacks are lost, and their IDs can be signed again.
-        #[arg(long, required = true)]
-        accept_data_loss: bool,
-    },
+    /// Continue with a store that may lack confirmed records. Stop the coordinators first, and leave the
+    /// store's witnesses running. From a member of a replicated store, it creates a new replicated store.
+    Recover(lifecycle::RecoverArguments),
     /// Write the records of a running or stopped coordinator to a new file.
     Backup(BackupArguments),
     /// Check that backup files are intact, and form a chain that `restore` accepts.
@@ -104,7 +98,7 @@ pub(crate) struct RestoreArguments {
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Init { config } => lifecycle::create_store(&config),
-        Command::Recover { config, .. } => lifecycle::accept_loss(&config),
+        Command::Recover(arguments) => lifecycle::accept_loss(arguments),
         Command::Backup(arguments) => run_backup(&arguments),
         Command::Verify { input } => {
             print_line(format!("Verified {} records.", verify_backups(&input)?))
@@ -155,7 +149,7 @@ fn run_export(source: &Source) -> Result<()> {
 }
 
 /// Returns the store's directory once it must hold every record that was acknowledged before the
-/// call, with the bookmarks that show whether it does.
+/// call, with the witnesses' checkpoints, which show whether it does.
 #[tokio::main(flavor = "current_thread")]
 async fn wait_for_current_directory(config_path: &Path) -> Result<BackupSource> {
     let config = &CoordinatorConfig::load(config_path)?;
@@ -168,11 +162,22 @@ async fn wait_for_current_directory(config_path: &Path) -> Result<BackupSource> 
             bail!("store.kind is \"postgres\": use PostgreSQL's backup tools")
         }
     };
-    let bookmarks = Some(collect_available_bookmarks(config, config_path).await);
+    // An outage or an expired certificate must not prevent a backup.
+    let witnessed = collect_checkpoints(config)
+        .await
+        .inspect_err(|error| eprintln!("warning: {error:#}"))
+        .unwrap_or_default();
+    let quorum_size = compute_quorum_size(config.store.get_witnesses().len());
+    if witnessed.len() < quorum_size {
+        eprintln!(
+            "warning: {} of store.witnesses answered, expected {quorum_size}; an older copy may go unnoticed",
+            witnessed.len()
+        );
+    }
     if let Some(member_id) = member_id {
         create_admin_client(config)?.wait_until_current(member_id).await?;
     }
-    Ok(BackupSource { directory, bookmarks, is_owner_required: member_id.is_some() })
+    Ok(BackupSource { directory, witnessed, quorum_size, is_owner_required: member_id.is_some() })
 }
 
 fn run_restore(arguments: RestoreArguments) -> Result<()> {
@@ -195,9 +200,8 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
     };
     print_line(format!("Restored {record_count} records."))?;
     eprintln!(
-        "warning: an ID recorded after the backup can be signed again, and a result erased after \
-         the backup is readable again; to put this store into service, run `nestsig store \
-         recover --accept-data-loss`"
+        "warning: the store lacks the records and erasures that followed the backup, and serves \
+         nothing until `nestsig store recover --accept-data-loss`"
     );
     Ok(())
 }

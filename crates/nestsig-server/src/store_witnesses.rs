@@ -1,0 +1,116 @@
+//! The dialogue of an operator's command with the store's witnesses.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use nestsig_chain::{Checkpoint, Closure, Phase};
+use nestsig_config::CoordinatorConfig;
+use nestsig_coordinator::{Coordinator, RecoveryOptions, StoreEffect, StoreState, StoreStatus};
+use nestsig_runtime::{Handle, IoThread};
+use nestsig_store::RecordStore;
+use tokio::time::sleep;
+
+use crate::coordinator::{build_node_options, create_childless_machine};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a command waits for a witness that does not answer.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long `store recover` waits for each of its two commits.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A coordinator without children or clients.
+struct WitnessClient {
+    handle: Handle<Coordinator>,
+    _thread: IoThread,
+}
+
+impl WitnessClient {
+    /// Returns once every witness has answered, or after [`CONNECT_TIMEOUT`].
+    async fn connect(
+        config: &CoordinatorConfig,
+        store: Option<Arc<dyn RecordStore>>,
+    ) -> Result<Self> {
+        let perform_effect = move |StoreEffect { id, request }, handle: &Handle<Coordinator>| {
+            let (Some(store), handle) = (store.clone(), handle.clone()) else { return };
+            tokio::spawn(async move {
+                let result = store.run_request(request).await;
+                handle.apply_update(Box::new(move |machine, now| {
+                    machine.finish_store_request(now, id, result)
+                }));
+            });
+        };
+        let (thread, options) = (IoThread::start()?, build_node_options(config)?);
+        let handle =
+            thread.spawn_node(create_childless_machine(config)?, options, perform_effect)?;
+        let (client, witness_count) =
+            (Self { handle, _thread: thread }, config.store.get_witnesses().len());
+        client
+            .wait_for_status(CONNECT_TIMEOUT, |status| status.witnessed.len() == witness_count)
+            .await?;
+        Ok(client)
+    }
+
+    async fn get_status(&self) -> Result<StoreStatus> {
+        let status = self.handle.call_machine(|machine, _| machine.get_store_status()).await;
+        status.context("the connection to the witnesses has stopped")
+    }
+
+    /// Returns the first status that satisfies `predicate`, or the last one within `timeout`.
+    async fn wait_for_status(
+        &self,
+        timeout: Duration,
+        predicate: impl Fn(&StoreStatus) -> bool,
+    ) -> Result<StoreStatus> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let status = self.get_status().await?;
+            if predicate(&status) || Instant::now() >= deadline {
+                return Ok(status);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns the checkpoint of each witness that answers.
+pub async fn collect_checkpoints(config: &CoordinatorConfig) -> Result<Vec<Checkpoint>> {
+    Ok(WitnessClient::connect(config, None).await?.get_status().await?.witnessed)
+}
+
+/// What `store recover` has found.
+pub struct Recovery {
+    /// Whether the store had everything that the witnesses had confirmed.
+    pub is_lossless: bool,
+    /// The IDs that this recovery or an earlier one has closed.
+    pub closure: Option<Closure>,
+}
+
+/// Moves `store` and its witnesses to a new branch.
+pub async fn recover_store(
+    config: &CoordinatorConfig,
+    store: Arc<dyn RecordStore>,
+    options: RecoveryOptions,
+) -> Result<Recovery> {
+    let client = WitnessClient::connect(config, Some(store)).await?;
+    let previous = client.wait_for_status(RECOVERY_TIMEOUT, |status| status.is_loaded).await?;
+    let branch =
+        (client.handle.call_machine(|machine, _| machine.begin_store_recovery(options)).await)
+            .context("the connection to the witnesses has stopped")?
+            .map_err(|cause| anyhow!(cause))?;
+    let is_finished = |status: &StoreStatus| {
+        let settings = status.settings.as_ref();
+        settings
+            .is_some_and(|settings| settings.branch == branch && settings.phase == Phase::Active)
+            && status.are_settings_confirmed
+            && status.state == StoreState::Trusted
+    };
+    let status = client.wait_for_status(2 * RECOVERY_TIMEOUT, is_finished).await?;
+    if !is_finished(&status) {
+        let cause = status.state.describe_failure().unwrap_or("it has not committed".into());
+        bail!("the store is not on branch {branch}, because {cause}; repeat the command");
+    }
+    let get_closure = |status: StoreStatus| status.settings?.closure.clone();
+    let closure = get_closure(status);
+    Ok(Recovery { is_lossless: closure == get_closure(previous), closure })
+}
