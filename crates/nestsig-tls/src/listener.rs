@@ -142,7 +142,11 @@ async fn perform_handshake(
         verified_state: state,
         generation,
     };
-    let exported = stream.get_ref().1.export_keying_material([0; 8], CONNECTION_ID_LABEL, None)?;
+    let exported = stream
+        .get_ref()
+        .1
+        .export_keying_material([0; 8], CONNECTION_ID_LABEL, None)
+        .map_err(io::Error::other)?;
     let (id, stream) =
         (u64::from_be_bytes(exported), ServerStream::new(stream, peer, &credentials)?);
     Ok(Connection { id, stream, peer: identity, remote_address, pending_preface: None })
