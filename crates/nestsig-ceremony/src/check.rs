@@ -110,16 +110,17 @@ fn summarize_file(path: &Path, kind: FileKind, report: &mut CheckReport) -> Resu
             let config = WitnessConfig::load(path)?;
             let pin = HexBytes(load_credentials(&config.node, &config.tls)?.get_identity().pin);
             Ok(format!(
-                "witness `{}`, pin {pin}, signers: {}",
+                "witness `{}`, pin {pin}, signers: {}, coordinators: {}",
                 config.node.name,
-                config.signers.len()
+                config.signers.len(),
+                config.coordinators.len()
             ))
         }
         FileKind::Coordinator => {
             let config = report.coordinator.insert(CoordinatorConfig::load(path)?);
             load_credentials(&config.node, &config.tls)?;
             config.audit_log.iter().try_for_each(audit_log::check_path)?;
-            report.warnings = checklist::review_coordinator(path, config);
+            report.warnings = checklist::review_coordinator(config);
             if read_hosts(&config.tls.certificate)?.is_empty() {
                 let certificate = config.tls.certificate.display();
                 report.warnings.push(format!("{certificate} lists no host for clients' URLs"));

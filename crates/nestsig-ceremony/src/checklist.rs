@@ -50,13 +50,13 @@ pub(crate) fn review_signer(path: &Path, config: &SignerConfig) -> Vec<String> {
     ])
 }
 
-pub(crate) fn review_coordinator(path: &Path, config: &CoordinatorConfig) -> Vec<String> {
-    let (store_directory, is_replicated) = match &config.store {
-        StoreConfig::Embedded { directory, .. } => (Some(directory), false),
-        StoreConfig::Replicated { directory, members, .. } => (Some(directory), members.len() >= 3),
-        StoreConfig::Postgres { .. } => (None, true),
+pub(crate) fn review_coordinator(config: &CoordinatorConfig) -> Vec<String> {
+    let is_replicated = match &config.store {
+        StoreConfig::Embedded { .. } => false,
+        StoreConfig::Replicated { members, .. } => members.len() >= 3,
+        StoreConfig::Postgres { .. } => true,
     };
-    let bookmark_path = config.bookmark_file.as_deref().unwrap_or(path);
+    let witnesses = config.store.get_witnesses();
     let has_incomplete_calls = |calls: &[CallKind]| {
         calls.contains(&CallKind::Counterparty)
             && CHANNEL_CALLS.iter().any(|call| !calls.contains(call))
@@ -64,8 +64,8 @@ pub(crate) fn review_coordinator(path: &Path, config: &CoordinatorConfig) -> Vec
     list_unmet_items([
         (!is_replicated, "store: expected at least 3 replicated members, or PostgreSQL"),
         (
-            store_directory.is_some_and(|store| find_device(store) == find_device(bookmark_path)),
-            "bookmark_file is on the store's volume, where one snapshot rolls back both",
+            witnesses.iter().any(|witness| witness.address.is_loopback()),
+            "store.witnesses: one is on this host, where one restore rolls it back with the store",
         ),
         (config.audit_log.is_none(), "there is no audit_log"),
         (
@@ -82,10 +82,4 @@ pub(crate) fn review_pins(pins: &nestsig_client::TreePins) -> Vec<String> {
 fn get_host(address: &Address) -> String {
     let host = address.rsplit_once(':').unwrap_or_default().0;
     host.trim_matches(['[', ']']).to_ascii_lowercase()
-}
-
-/// Returns the file system of `path`, which need not exist yet.
-fn find_device(path: &Path) -> Option<u64> {
-    let path = std::path::absolute(path).ok()?;
-    path.ancestors().find_map(|path| Some(path.metadata().ok()?.dev()))
 }

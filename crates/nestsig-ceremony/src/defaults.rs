@@ -22,12 +22,14 @@ pub(crate) fn build_tls_files() -> TlsFiles {
     }
 }
 
-/// Returns the configuration of a witness that accepts no signer yet.
+/// Returns the configuration of a witness that accepts no signer or coordinator yet.
 pub fn build_witness_config(node: NodeConfig, listen: SocketAddr) -> WitnessConfig {
     WitnessConfig {
         version: FormatVersion,
         listen,
         signers: Vec::new(),
+        coordinators: Vec::new(),
+        checkpoint_file: None,
         node,
         tls: build_tls_files(),
     }
@@ -87,7 +89,8 @@ pub fn build_coordinator_config(
         grpc_listen,
         http_listen,
         audit_secret_key: file_names::AUDIT_KEY.into(),
-        bookmark_file: None,
+        tree_history_file: None,
+        audit_spool_file: None,
         hedging: Default::default(),
         node,
         tls: build_tls_files(),

@@ -2,7 +2,7 @@
 
 use std::borrow::{Borrow, Cow};
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Deref;
 use std::str::FromStr;
 
@@ -114,6 +114,26 @@ fn validate_address(text: &str) -> Result<()> {
         "invalid address {text:?}: expected host:port"
     );
     Ok(())
+}
+
+impl Address {
+    /// Returns the host in a canonical spelling. No name is resolved.
+    pub fn get_host(&self) -> String {
+        match self.parse::<SocketAddr>() {
+            Ok(address) => address.ip().to_canonical().to_string(),
+            Err(_) => {
+                let host = self.rsplit_once(':').unwrap_or_default().0;
+                host.trim_end_matches('.').to_ascii_lowercase()
+            }
+        }
+    }
+
+    /// Returns whether a connection to this address stays on the dialing host.
+    pub fn is_loopback(&self) -> bool {
+        let host = self.get_host();
+        host.rsplit('.').next() == Some("localhost")
+            || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback() || ip.is_unspecified())
+    }
 }
 
 impl From<SocketAddr> for Address {

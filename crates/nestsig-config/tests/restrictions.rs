@@ -19,7 +19,8 @@ const NAME_LINE: &str = "node.name = 'node'";
 // `|` separates the variants of a line, and `@` stands for 31 bytes in hex.
 const COMMON_LINES: &str = "tls = { ca = 'ca.crt', certificate = 'tls.crt', key = 'tls.key' }";
 const WITNESS_LINES: &str = "listen = '127.0.0.1:1'
-    signers = ['a', 'b'] | signers = ['a'] | signers = []";
+    signers = ['a', 'b'] | signers = ['a'] | signers = []
+    coordinators = ['c', 'd'] | coordinators = ['c'] | # no coordinator";
 const CHILD_LINES: &str = "listen = '127.0.0.1:1'
     enrollments = 'enrollments.jsonl'
     parents = ['a', 'b'] | parents = ['a'] | parents = []
@@ -55,7 +56,8 @@ const SIGNER_LINES: &str = "key = { file = 'key', protection = { passphrase_file
 const COORDINATOR_LINES: &str = "grpc_listen = '127.0.0.1:1'
     http_listen = '127.0.0.1:2'
     audit_secret_key = 'audit.key'
-    store = { kind = 'embedded', directory = 'store' }
+    store = { kind = 'embedded', directory = 'store', witnesses = [{ name = 'w', address = 'w:1' }] }
+    node.test_cluster = true
     [[clients]]
     name = 'first' | name = 'second'
     calls = ['sign', 'erase'] | calls = ['sign'] | calls = []
@@ -158,7 +160,7 @@ fn check_failed_reloads<C: RoleConfig>(parts: &[&str], list_permissions: fn(&C) 
 #[test]
 fn failed_reload_only_restricts_a_witness() {
     check_failed_reloads(&[WITNESS_LINES], |config: &WitnessConfig| {
-        list_names("signer", &config.signers)
+        &list_names("signer", &config.signers) | &list_names("coordinator", &config.coordinators)
     });
 }
 

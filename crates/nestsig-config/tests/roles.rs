@@ -116,3 +116,66 @@ fn store_settings_are_checked_without_opening_the_store() {
         assert_errors("Coordinator", CoordinatorConfig::load, &[case]);
     }
 }
+
+#[test]
+fn witness_rejects_a_name_in_both_lists() {
+    let case = ("[\"coordinator\"]", "[\"alice\"]", "coordinators: `alice` appears twice");
+    assert_errors("Witness", WitnessConfig::load, &[case]);
+}
+
+#[test]
+fn store_needs_four_witnesses_on_distinct_hosts() {
+    let last_entry = "{ name = \"witness-4\", address = \"w4.example.com:7100\" },";
+    let add_entries = |first: &str, second: &str| {
+        format!("{{ name = 'a', address = '{first}' }}, {{ name = 'b', address = '{second}' }},")
+    };
+    let too_many: String =
+        (0..14).map(|index| format!("{{ name = 'n{index}', address = 'h{index}:1' }},")).collect();
+    assert_errors(
+        "Coordinator",
+        CoordinatorConfig::load,
+        &[
+            (last_entry, "", "number of store.witnesses: expected 4 to 16, got 3"),
+            (last_entry, &too_many, "expected 4 to 16, got 17"),
+            ("witness-4", "witness-1", "names of store.witnesses: `witness-1` appears twice"),
+            ("w4.example.com:7100", "W1.example.com.:1", "`w1.example.com` appears twice"),
+            (
+                last_entry,
+                &add_entries("192.0.2.1:1", "[::ffff:192.0.2.1]:2"),
+                "`192.0.2.1` appears",
+            ),
+            (last_entry, &add_entries("localhost:1", "127.0.0.2:1"), "loopback address, got 2"),
+            (last_entry, &add_entries("[::1]:1", "0.0.0.0:1"), "loopback address, got 2"),
+            ("[store]", "[store]\nrepeated_erasures = 'ab'", "expected 8 bytes in hex"),
+        ],
+    );
+}
+
+#[test]
+fn test_cluster_may_have_all_store_witnesses_on_loopback() {
+    let mut text = read_example("Coordinator");
+    for index in 1..=4 {
+        text = text.replace(&format!("w{index}.example.com:7100"), &format!("127.0.0.1:{index}"));
+    }
+    assert!(load_text(&text, CoordinatorConfig::load).is_err());
+    let text = text.replace("[node]", "[node]\ntest_cluster = true");
+    let store = load_text(&text, CoordinatorConfig::load).unwrap().store;
+    assert_eq!((store.get_name(), store.get_witnesses().len()), ("default", 4));
+}
+
+#[test]
+fn configuration_without_store_witnesses_names_the_upgrade_step() {
+    let example = read_example("Coordinator");
+    let start = example.find("witnesses = [").unwrap();
+    let list = &example[start..start + example[start..].find("\n]").unwrap() + 2];
+    let step = "run `nestsig store upgrade --config FILE --witness NAME=ADDRESS...`";
+    assert_errors(
+        "Coordinator",
+        CoordinatorConfig::load,
+        &[
+            (list, "", step),
+            ("version = 1", "bookmark_file = 'bookmark'", step),
+            ("[store]", "[store]\nfailover_is_fenced = false", step),
+        ],
+    );
+}

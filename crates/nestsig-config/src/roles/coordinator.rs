@@ -14,8 +14,15 @@ use super::common::{
 };
 use super::restrictions::{RoleConfig, ValidSettings, parse_entries, parse_field, parse_value};
 use super::store::StoreConfig;
+use super::store_witness::{UPGRADE_STEP, validate_store_witnesses};
 use crate::error::{FileContext, Result, ensure, invalid};
 use crate::{FormatVersion, HexBytes, Name, SecretBytes, files};
+
+// Existing directories hold files with these names.
+const DEFAULT_TREE_HISTORY_FILE: &str = "trees.store.bookmark";
+const DEFAULT_AUDIT_SPOOL_FILE: &str = "store.bookmark.audit";
+
+const REMOVED_SETTINGS: [&str; 2] = ["bookmark_file", "store.failover_is_fenced"];
 
 /// A coordinator's configuration file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +37,10 @@ pub struct CoordinatorConfig {
     pub http_listen: SocketAddr,
     /// A private file with the X25519 key that opens failure reports, in hex.
     pub audit_secret_key: PathBuf,
-    /// The file that keeps the store's latest bookmark. `store.bookmark` if absent.
-    pub bookmark_file: Option<PathBuf>,
+    /// The file that keeps every past definition of a tree. See [`Self::get_tree_history_path`].
+    pub tree_history_file: Option<PathBuf>,
+    /// The file that keeps lines until the audit log has them. See [`Self::get_audit_spool_path`].
+    pub audit_spool_file: Option<PathBuf>,
     /// When a session starts further attempts.
     #[serde(default)]
     pub hedging: HedgingPolicy,
@@ -72,14 +81,33 @@ pub enum HedgingPolicy {
 impl CoordinatorConfig {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> Result<Self> {
-        let mut config: Self = files::read_toml(path)?;
+        Self::parse(&files::read_text(path)?, path)
+    }
+
+    /// Validates `text` as the contents of the file at `path`.
+    pub fn parse(text: &str, path: &Path) -> Result<Self> {
+        reject_removed_settings(&files::parse_toml(text).in_file(path)?).in_file(path)?;
+        let mut config: Self = files::parse_toml(text).in_file(path)?;
         config.validate().in_file(path)?;
         resolve_paths(path, config.tls.paths_mut());
         resolve_paths(path, [&mut config.audit_secret_key]);
-        resolve_paths(path, &mut config.bookmark_file);
+        resolve_paths(path, &mut config.tree_history_file);
+        resolve_paths(path, &mut config.audit_spool_file);
         resolve_paths(path, config.store.paths_mut());
         resolve_paths(path, config.audit_log.as_mut().map(|log| &mut log.file));
         Ok(config)
+    }
+
+    /// Returns `tree_history_file`, or its default beside `config_path`.
+    pub fn get_tree_history_path(&self, config_path: &Path) -> PathBuf {
+        (self.tree_history_file.clone())
+            .unwrap_or_else(|| config_path.with_file_name(DEFAULT_TREE_HISTORY_FILE))
+    }
+
+    /// Returns `audit_spool_file`, or its default beside `config_path`.
+    pub fn get_audit_spool_path(&self, config_path: &Path) -> PathBuf {
+        (self.audit_spool_file.clone())
+            .unwrap_or_else(|| config_path.with_file_name(DEFAULT_AUDIT_SPOOL_FILE))
     }
 
     /// Reads the key in the `audit_secret_key` file.
@@ -91,6 +119,7 @@ impl CoordinatorConfig {
     pub fn validate(&self) -> Result<()> {
         self.node.validate()?;
         self.store.validate()?;
+        validate_store_witnesses(self.store.get_witnesses(), self.node.test_cluster)?;
         validate_children(&self.children)?;
         ensure_unique("clients", self.clients.iter().map(|client| &client.name))?;
         let aliases = validate_trees(&self.children, &self.trees)?;
@@ -180,6 +209,14 @@ impl CoordinatorConfig {
             entries.is_some()
         });
     }
+}
+
+fn reject_removed_settings(document: &toml::Value) -> Result<()> {
+    for name in REMOVED_SETTINGS {
+        let value = name.split('.').try_fold(document, toml::Value::get);
+        ensure!(value.is_none(), "{name}: store witnesses replace this setting; {UPGRADE_STEP}");
+    }
+    Ok(())
 }
 
 fn validate_trees(

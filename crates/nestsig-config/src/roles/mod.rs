@@ -9,6 +9,7 @@ mod policy;
 mod restrictions;
 mod signer;
 mod store;
+mod store_witness;
 mod witness;
 
 pub use audit_log::AuditLogConfig;
@@ -22,4 +23,5 @@ pub use policy::{ChannelRange, PolicyConfig, PolicyKind};
 pub use restrictions::{RoleConfig, ValidSettings};
 pub use signer::{NonceQuotas, SignerConfig, WitnessPeer};
 pub use store::{StoreConfig, StoreMember};
+pub use store_witness::StoreWitnessPeer;
 pub use witness::WitnessConfig;

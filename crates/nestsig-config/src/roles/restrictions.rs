@@ -91,6 +91,15 @@ impl ValidSettings {
         names.retain(|name| allowed_names.contains(name));
     }
 
+    /// Like [`restrict_names`](Self::restrict_names), for a list that is empty if absent.
+    pub(super) fn restrict_optional_names(&mut self, setting: &'static str, names: &mut Vec<Name>) {
+        if self.is_absent(setting) { names.clear() } else { self.restrict_names(setting, names) }
+    }
+
+    fn is_absent(&self, name: &str) -> bool {
+        self.fields.as_ref().is_some_and(|fields| fields.find_value(name).is_none())
+    }
+
     pub(super) fn get_required<T: DeserializeOwned>(&mut self, name: &'static str) -> Option<T> {
         let value = self.fields.as_ref().and_then(|fields| fields.get(name));
         self.require_value(name, value)
@@ -100,7 +109,7 @@ impl ValidSettings {
         &mut self,
         name: &'static str,
     ) -> Option<T> {
-        if self.fields.as_ref().is_some_and(|fields| fields.find_value(name).is_none()) {
+        if self.is_absent(name) {
             return Some(T::default());
         }
         self.get_required(name)

@@ -9,8 +9,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::common::{ensure_in_range, ensure_unique};
-use crate::Address;
+use super::store_witness::StoreWitnessPeer;
 use crate::error::{Result, ensure, invalid};
+use crate::{Address, HexBytes, Name};
+
+const DEFAULT_STORE_NAME: &str = "default";
 
 /// The record store, selected by its `kind`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +29,13 @@ pub enum StoreConfig {
         erasure_purge_delay_s: Option<u32>,
         /// The age after which a UUIDv7 ID expires. Records are kept forever if absent.
         retention_s: Option<NonZeroU32>,
+        /// Tells the stores of one coordinator name apart at the witnesses. `default` if absent.
+        name: Option<Name>,
+        /// The ID of the recovery whose lost erasures the clients have repeated.
+        repeated_erasures: Option<HexBytes<8>>,
+        /// The processes that hold the head of the store's hash chain.
+        #[serde(default)]
+        witnesses: Vec<StoreWitnessPeer>,
     },
     /// Raft over RocksDB. Peers must have the coordinator's own identity.
     Replicated {
@@ -37,6 +47,13 @@ pub enum StoreConfig {
         erasure_purge_delay_s: Option<u32>,
         /// The age after which a UUIDv7 ID expires. Records are kept forever if absent.
         retention_s: Option<NonZeroU32>,
+        /// Tells the stores of one coordinator name apart at the witnesses. `default` if absent.
+        name: Option<Name>,
+        /// The ID of the recovery whose lost erasures the clients have repeated.
+        repeated_erasures: Option<HexBytes<8>>,
+        /// The processes that hold the head of the store's hash chain.
+        #[serde(default)]
+        witnesses: Vec<StoreWitnessPeer>,
         /// This member's ID.
         member_id: u64,
         /// The address on which the other members connect.
@@ -56,11 +73,15 @@ pub enum StoreConfig {
         ca_certificate: Option<PathBuf>,
         /// The number of connections. The store chooses if absent.
         connection_count: Option<usize>,
-        /// States that the primary is always stopped before a standby is promoted.
-        #[serde(default)]
-        failover_is_fenced: bool,
         /// The age after which a UUIDv7 ID expires. Records are kept forever if absent.
         retention_s: Option<NonZeroU32>,
+        /// Tells the stores of one coordinator name apart at the witnesses. `default` if absent.
+        name: Option<Name>,
+        /// The ID of the recovery whose lost erasures the clients have repeated.
+        repeated_erasures: Option<HexBytes<8>>,
+        /// The processes that hold the head of the store's hash chain.
+        #[serde(default)]
+        witnesses: Vec<StoreWitnessPeer>,
     },
 }
 
@@ -89,6 +110,9 @@ impl StoreConfig {
             cache_mib: None,
             erasure_purge_delay_s: None,
             retention_s: None,
+            name: None,
+            repeated_erasures: None,
+            witnesses: Vec::new(),
         }
     }
 
@@ -98,6 +122,49 @@ impl StoreConfig {
         | Self::Replicated { retention_s, .. }
         | Self::Postgres { retention_s, .. }) = self;
         retention_s.map(|seconds| Duration::from_secs(seconds.get().into()))
+    }
+
+    /// Returns the value of `name`, or its default.
+    pub fn get_name(&self) -> &str {
+        let (Self::Embedded { name, .. }
+        | Self::Replicated { name, .. }
+        | Self::Postgres { name, .. }) = self;
+        name.as_deref().unwrap_or(DEFAULT_STORE_NAME)
+    }
+
+    /// Returns the value of `repeated_erasures`.
+    pub fn get_repeated_erasures(&self) -> Option<[u8; 8]> {
+        let (Self::Embedded { repeated_erasures, .. }
+        | Self::Replicated { repeated_erasures, .. }
+        | Self::Postgres { repeated_erasures, .. }) = self;
+        repeated_erasures.map(|id| id.0)
+    }
+
+    /// Returns the entries of `witnesses`.
+    pub fn get_witnesses(&self) -> &[StoreWitnessPeer] {
+        let (Self::Embedded { witnesses, .. }
+        | Self::Replicated { witnesses, .. }
+        | Self::Postgres { witnesses, .. }) = self;
+        witnesses
+    }
+
+    /// Replaces the entries of `witnesses`.
+    pub fn with_witnesses(mut self, new_witnesses: Vec<StoreWitnessPeer>) -> Self {
+        let (Self::Embedded { witnesses, .. }
+        | Self::Replicated { witnesses, .. }
+        | Self::Postgres { witnesses, .. }) = &mut self;
+        *witnesses = new_witnesses;
+        self
+    }
+
+    /// Returns a copy without `witnesses` and `repeated_erasures`, which a reload applies.
+    pub fn copy_fixed_settings(&self) -> Self {
+        let mut copy = self.clone().with_witnesses(Vec::new());
+        let (Self::Embedded { repeated_erasures, .. }
+        | Self::Replicated { repeated_erasures, .. }
+        | Self::Postgres { repeated_erasures, .. }) = &mut copy;
+        *repeated_erasures = None;
+        copy
     }
 
     pub(super) fn paths_mut(&mut self) -> Vec<&mut PathBuf> {

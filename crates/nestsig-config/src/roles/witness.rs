@@ -1,7 +1,7 @@
 //! The configuration of `nestsig witness`.
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -17,10 +17,15 @@ pub struct WitnessConfig {
     /// The format version.
     #[serde(default)]
     pub version: FormatVersion,
-    /// The address on which signers connect.
+    /// The address on which signers and coordinators connect.
     pub listen: SocketAddr,
     /// The identities that may register.
     pub signers: Vec<Name>,
+    /// The identities whose record stores this process witnesses.
+    #[serde(default)]
+    pub coordinators: Vec<Name>,
+    /// The file that keeps those stores' checkpoints. See [`Self::get_checkpoint_path`].
+    pub checkpoint_file: Option<PathBuf>,
     /// Settings common to all roles.
     pub node: NodeConfig,
     /// The TLS identity, whose public key the signers pin.
@@ -33,13 +38,21 @@ impl WitnessConfig {
         let mut config: Self = files::read_toml(path)?;
         config.validate().in_file(path)?;
         resolve_paths(path, config.tls.paths_mut());
+        resolve_paths(path, &mut config.checkpoint_file);
         Ok(config)
+    }
+
+    /// Returns `checkpoint_file`, or else `config_path` with the extension `checkpoints`.
+    pub fn get_checkpoint_path(&self, config_path: &Path) -> PathBuf {
+        self.checkpoint_file.clone().unwrap_or_else(|| config_path.with_extension("checkpoints"))
     }
 
     /// Checks the limits and cross-references of the values. Reads no file.
     pub fn validate(&self) -> Result<()> {
         self.node.validate()?;
-        ensure_unique("signers", &self.signers)
+        ensure_unique("signers", &self.signers)?;
+        // A link's peer name selects the protocol that it speaks.
+        ensure_unique("signers and coordinators", self.signers.iter().chain(&self.coordinators))
     }
 }
 
@@ -58,5 +71,6 @@ impl RoleConfig for WitnessConfig {
 
     fn restrict_access(&mut self, settings: &mut ValidSettings) {
         settings.restrict_names("signers", &mut self.signers);
+        settings.restrict_optional_names("coordinators", &mut self.coordinators);
     }
 }
