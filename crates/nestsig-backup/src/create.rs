@@ -5,6 +5,7 @@ use std::io::BufWriter;
 use std::path::Path;
 
 use bytes::Bytes;
+use nestsig_chain::{SETTINGS_KEY, Settings};
 use nestsig_store::{Entry, HORIZON_KEY, UNREADABLE_VALUE, is_system_key};
 use nestsig_store_rocksdb::change_log::Change;
 use nestsig_store_rocksdb::checkpoint::StoreView;
@@ -127,7 +128,7 @@ fn write_backup(
     let mut writer = BackupWriter::new(output, header).map_err(convert_error)?;
     let (mut record_count, mut unreadable_count, mut first_cause) = (0, 0, None);
     write_records(&view, &mut |key, value| {
-        // A restore creates another store, which needs only the horizon of this one.
+        // The settings follow the records, and a restore needs no other system record.
         if is_system_key(&key) && key != HORIZON_KEY {
             return Ok(());
         }
@@ -147,7 +148,12 @@ fn write_backup(
         writer.write_record(&key, value.as_deref()).map_err(convert_error)
     })?;
 
+    let settings = view.tolerate_error(view.get_record(SETTINGS_KEY)).flatten();
+    let chain = view.tolerate_error(view.read_chain());
     let key_error = view.get_damage();
+    let heads = chain.filter(|_| key_error.is_none()).unwrap_or_default().get_heads();
+    let settings = Settings::create_restored_value(settings, heads);
+    writer.write_record(SETTINGS_KEY, Some(&settings)).map_err(convert_error)?;
     writer.write_trailer(key_error.is_some()).map_err(convert_error)?;
     temporary_file.as_file().sync_all().map_err(convert_error)?;
     let path = match (&key_error, &first_cause) {

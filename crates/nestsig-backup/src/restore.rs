@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use bytes::Bytes;
+use nestsig_chain::{Heads, SETTINGS_KEY, Settings};
 use nestsig_store::{Entry, HORIZON_KEY, Horizon};
 use nestsig_store_postgres::{PostgresConfig, PostgresImport};
 use nestsig_store_rocksdb::change_log::Change;
@@ -96,14 +97,21 @@ fn verify_chain(backup_files: &[impl AsRef<Path>]) -> Result<(u64, Option<&Path>
     Ok((record_count, partial_path))
 }
 
+/// Returns the settings that a backup of release 21bc6881 or earlier implies.
+fn create_unknown_settings() -> Bytes {
+    Settings::create_restored_value(None, Heads::default())
+}
+
 fn load_records(backup_files: &[&Path], directory: &Path) -> Result<(), BackupError> {
     let database = Database::open_or_create(&RocksConfig::new(directory), &[])?;
     let mut batch = database.create_batch();
     for path in backup_files {
         let convert_error = BackupError::from_io(path);
         let mut reader = BackupReader::open(path).map_err(convert_error)?;
+        batch.set_settings(Some(create_unknown_settings()))?;
         while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
             match value {
+                _ if key == SETTINGS_KEY => batch.set_settings(value)?,
                 _ if key == HORIZON_KEY => batch.expire(Horizon::decode(value.as_deref()), &[])?,
                 Some(value) => batch.overwrite(key, value)?,
                 None => batch.delete(&[key])?,
@@ -130,14 +138,14 @@ pub async fn import_backup(backup_file: &Path, config: PostgresConfig) -> Result
     let import = PostgresImport::connect(config).await?;
     check_existing_records(backup_file, &import).await?;
     import.start_import().await?;
-    let horizon = visit_batches(backup_file, async |entries| {
+    let (horizon, settings) = visit_batches(backup_file, async |entries| {
         let stored_values = import.insert_entries(entries).await?;
         iter::zip(entries, stored_values)
             .try_for_each(|(entry, value)| check_value(entry, value.as_ref()))
     })
     .await?;
     check_record_count(import.count_records().await?, record_count)?;
-    import.finish_import(horizon).await?;
+    import.finish_import(horizon, settings).await?;
     Ok(record_count)
 }
 
@@ -179,17 +187,19 @@ fn check_record_count(actual: u64, expected: u64) -> Result<(), BackupError> {
 }
 
 /// Passes the client records of the full backup `backup_file` to `visit_batch`, and returns its
-/// horizon.
+/// horizon and settings.
 async fn visit_batches(
     backup_file: &Path,
     mut visit_batch: impl AsyncFnMut(&[Entry]) -> Result<(), BackupError>,
-) -> Result<Option<Horizon>, BackupError> {
+) -> Result<(Option<Horizon>, Bytes), BackupError> {
     let convert_error = BackupError::from_io(backup_file);
     let mut reader = BackupReader::open(backup_file).map_err(convert_error)?;
-    let (mut entries, mut horizon) = (Vec::new(), None);
+    let (mut entries, mut horizon, mut settings) = (Vec::new(), None, None);
     while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
         if key == HORIZON_KEY {
             horizon = Some(Horizon::decode(value.as_deref()));
+        } else if key == SETTINGS_KEY {
+            settings = value;
         } else if let Some(value) = value {
             entries.push(Entry { key, value });
         }
@@ -198,5 +208,5 @@ async fn visit_batches(
         }
     }
     visit_batch(&entries).await?;
-    Ok(horizon)
+    Ok((horizon, settings.unwrap_or_else(create_unknown_settings)))
 }

@@ -2,7 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use nestsig_store::{CollectedBookmarks, StoreError};
+use nestsig_chain::{Checkpoint, SETTINGS_KEY, Settings};
+use nestsig_store::StoreError;
 use nestsig_store_rocksdb::OpenError;
 use nestsig_store_rocksdb::checkpoint::StoreView;
 use nestsig_store_rocksdb::directory::lock_directory;
@@ -13,15 +14,22 @@ use crate::BackupError;
 pub struct BackupSource {
     /// The directory of an embedded store or a replicated member.
     pub directory: PathBuf,
-    /// Bookmarks that the records must pass.
-    pub bookmarks: Option<CollectedBookmarks>,
+    /// The replies of the store's witnesses, from before the backup.
+    pub witnessed: Vec<Checkpoint>,
+    /// How many witnesses are a quorum.
+    pub quorum_size: usize,
     /// Whether a process must have the directory open.
     pub is_owner_required: bool,
 }
 
 impl<P: AsRef<Path> + ?Sized> From<&P> for BackupSource {
     fn from(directory: &P) -> Self {
-        Self { directory: directory.as_ref().into(), bookmarks: None, is_owner_required: false }
+        Self {
+            directory: directory.as_ref().into(),
+            witnessed: Vec::new(),
+            quorum_size: 0,
+            is_owner_required: false,
+        }
     }
 }
 
@@ -31,21 +39,46 @@ impl BackupSource {
         self,
         open_view: fn(&Path) -> Result<StoreView, OpenError>,
     ) -> Result<StoreView, BackupError> {
-        let Self { directory, bookmarks, is_owner_required } = self;
+        let Self { directory, witnessed, quorum_size, is_owner_required } = self;
         if is_owner_required && lock_directory(&directory).is_ok() {
             let cause = "the member is running, but no process has this directory open".into();
             return Err(BackupError::StaleDirectory { directory, cause });
         }
         let view = open_view(&directory)?;
-        let Some(bookmarks) = bookmarks else { return Ok(view) };
-        match futures::executor::block_on(bookmarks.check_store(&view)) {
-            Err(StoreError::Refused(cause)) => {
-                Err(BackupError::StaleDirectory { directory, cause })
-            }
-            result => {
-                view.tolerate_error(result);
-                Ok(view)
-            }
+        if witnessed.is_empty() {
+            return Ok(view);
+        }
+        match view.tolerate_error(describe_missing_checkpoint(&view, &witnessed, quorum_size)) {
+            Some(Some(cause)) => Err(BackupError::StaleDirectory { directory, cause }),
+            _ => Ok(view),
         }
     }
+}
+
+/// Returns why `view` is not the witnessed store, if so many of `witnessed` contradict it that the other
+/// witnesses are no quorum.
+fn describe_missing_checkpoint(
+    view: &StoreView,
+    witnessed: &[Checkpoint],
+    quorum_size: usize,
+) -> Result<Option<String>, StoreError> {
+    let chain = view.read_chain()?;
+    let branch = Settings::read_branch(view.get_record(SETTINGS_KEY)?.as_deref());
+    let first_sequence = chain.iterate_links().next().map_or(0, |(_, link)| link.sequence);
+    // A witness on an earlier branch, or before the first link that is kept, only lags.
+    let is_missing = |checkpoint: &&Checkpoint| {
+        let mut links = checkpoint.heads.iterate_links();
+        checkpoint.branch > branch
+            || checkpoint.branch == branch
+                && links.any(|(index, link)| {
+                    link.sequence >= first_sequence && !chain.has_link(index, link)
+                })
+    };
+    let missing = Vec::from_iter(witnessed.iter().filter(is_missing));
+    // A quorum leaves out at most `quorum_size - 2` witnesses.
+    let checkpoint = missing.get(quorum_size.saturating_sub(2));
+    Ok(checkpoint.map(|checkpoint| {
+        let (own, count) = (Checkpoint { branch, heads: chain.get_heads() }, missing.len());
+        format!("it is at {own}, and lacks the commits of {count} witnesses, such as {checkpoint}")
+    }))
 }

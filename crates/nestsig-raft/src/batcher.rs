@@ -7,14 +7,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use nestsig_chain::Heads;
 use nestsig_store::{Entry, StoreError};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::network::message::{MAX_OPERATION_ENTRIES, Operation, PAGE_BYTES};
+use crate::network::message::{MAX_OPERATION_ENTRIES, Operation, Outcome, PAGE_BYTES};
 use crate::router::Router;
 use crate::runtime::spawn_task;
-use crate::types::{Values, get_entry_bytes};
+use crate::types::{StoreSnapshot, get_entry_bytes};
 
 const MAX_PENDING_OPERATIONS: usize = 16;
 /// The pause after an operation, for each one that is pending. It spaces operations evenly, so that
@@ -24,11 +25,16 @@ const MAX_QUEUED_CALLS: usize = 65_536;
 /// How long a call waits for a quorum.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Builds an operation from its entries, its branch and its `since`.
+pub(crate) type BuildOperation = fn(Vec<Entry>, u64, Heads) -> Operation;
+
 struct Call {
     entries: Vec<Entry>,
+    branch: u64,
+    since: Heads,
     byte_count: usize,
     deadline: Instant,
-    responder: oneshot::Sender<Result<Values, StoreError>>,
+    responder: oneshot::Sender<Result<StoreSnapshot, StoreError>>,
 }
 
 pub(crate) struct Batcher {
@@ -36,53 +42,47 @@ pub(crate) struct Batcher {
 }
 
 impl Batcher {
-    pub(crate) fn spawn(router: Arc<Router>, build_operation: fn(Vec<Entry>) -> Operation) -> Self {
+    pub(crate) fn spawn(router: Arc<Router>, build_operation: BuildOperation) -> Self {
         let (calls, receiver) = mpsc::channel(MAX_QUEUED_CALLS);
         spawn_task(merge_calls(receiver, router, build_operation));
         Self { calls }
     }
 
-    pub(crate) async fn submit_entries(&self, entries: Vec<Entry>) -> Result<Values, StoreError> {
-        if self.calls.is_closed() {
-            return Err(StoreError::ShutDown);
-        }
-        let deadline = Instant::now() + CALL_TIMEOUT;
-        let mut values = Values::with_capacity(entries.len());
-        let mut remaining = entries.into_iter();
-        let mut receivers = Vec::new();
-        while remaining.len() > 0 {
-            let (responder, receiver) = oneshot::channel();
-            let mut call = Call { entries: Vec::new(), byte_count: 0, deadline, responder };
-            while call.entries.len() < MAX_OPERATION_ENTRIES
-                && call.byte_count < PAGE_BYTES
-                && let Some(entry) = remaining.next()
-            {
-                call.byte_count += get_entry_bytes(&entry);
-                call.entries.push(entry);
-            }
-            match self.calls.try_send(call) {
-                Ok(()) => {}
-                // `QueueFull` promises that nothing was written, so only the first part may fail.
-                Err(mpsc::error::TrySendError::Full(_)) if receivers.is_empty() => {
-                    return Err(StoreError::QueueFull { limit: MAX_QUEUED_CALLS });
-                }
-                Err(error) => {
-                    self.calls.send(error.into_inner()).await.map_err(|_| StoreError::ShutDown)?;
-                }
-            }
-            receivers.push(receiver);
-        }
-        for receiver in receivers {
-            values.extend(receiver.await.map_err(|_| StoreError::ShutDown)??);
-        }
-        Ok(values)
+    /// Makes `entries` a part of one operation.
+    pub(crate) async fn submit_entries(
+        &self,
+        entries: Vec<Entry>,
+        branch: u64,
+        since: Heads,
+    ) -> Result<StoreSnapshot, StoreError> {
+        let (responder, receiver) = oneshot::channel();
+        let (byte_count, deadline) =
+            (entries.iter().map(get_entry_bytes).sum(), Instant::now() + CALL_TIMEOUT);
+        let call = Call { entries, branch, since, byte_count, deadline, responder };
+        self.calls.try_send(call).map_err(|error| match error {
+            mpsc::error::TrySendError::Full(_) => StoreError::QueueFull { limit: MAX_QUEUED_CALLS },
+            mpsc::error::TrySendError::Closed(_) => StoreError::ShutDown,
+        })?;
+        receiver.await.map_err(|_| StoreError::ShutDown)?
     }
+}
+
+/// Returns the snapshot of a write on `branch`, unless the leader has rejected that.
+pub(crate) fn check_write_outcome(
+    outcome: Outcome,
+    branch: u64,
+) -> Result<StoreSnapshot, StoreError> {
+    if outcome.log_id.is_none() {
+        let actual = outcome.snapshot.get_checkpoint().branch;
+        return Err(StoreError::WrongBranch { expected: branch, actual });
+    }
+    Ok(outcome.snapshot)
 }
 
 async fn merge_calls(
     mut receiver: mpsc::Receiver<Call>,
     router: Arc<Router>,
-    build_operation: fn(Vec<Entry>) -> Operation,
+    build_operation: BuildOperation,
 ) {
     let permits = Arc::new(Semaphore::new(MAX_PENDING_OPERATIONS));
     let mut deferred_call = None;
@@ -96,7 +96,10 @@ async fn merge_calls(
         while let Ok(call) = receiver.try_recv() {
             entry_count += call.entries.len();
             byte_count += call.byte_count;
-            if entry_count > MAX_OPERATION_ENTRIES || byte_count > PAGE_BYTES {
+            if entry_count > MAX_OPERATION_ENTRIES
+                || byte_count > PAGE_BYTES
+                || call.branch != calls[0].branch
+            {
                 deferred_call = Some(call);
                 break;
             }
@@ -115,30 +118,39 @@ async fn merge_calls(
     }
 }
 
-async fn execute_calls(
-    calls: Vec<Call>,
-    router: &Router,
-    build_operation: fn(Vec<Entry>) -> Operation,
-) {
+async fn execute_calls(calls: Vec<Call>, router: &Router, build_operation: BuildOperation) {
     let (mut entries, mut responders, mut timeout) = (Vec::new(), Vec::new(), Duration::ZERO);
-    let now = Instant::now();
+    let (now, branch, mut since) = (Instant::now(), calls[0].branch, calls[0].since.clone());
     for call in calls {
         timeout = timeout.max(call.deadline.saturating_duration_since(now));
-        responders.push((call.responder, call.entries.len()));
+        since = since.compute_minimum(&call.since);
+        responders.push((call.responder, call.entries.len(), call.since));
         entries.extend(call.entries);
     }
     let expected_count = entries.len();
-    let mut result = match router.execute_operation(build_operation(entries), timeout).await {
-        Ok(outcome) if outcome.values.len() == expected_count => Ok(outcome.values.into_iter()),
-        Ok(outcome) => Err(StoreError::Unavailable(format!(
-            "the leader returned {} values, expected {expected_count}",
-            outcome.values.len()
-        ))),
-        Err(error) => Err(error.into()),
+    let operation = build_operation(entries, branch, since);
+    let is_write = matches!(operation, Operation::Write { .. });
+    let execution = async {
+        let outcome = router.execute_operation(operation, timeout).await?;
+        let mut snapshot =
+            if is_write { check_write_outcome(outcome, branch)? } else { outcome.snapshot };
+        if snapshot.values.len() != expected_count {
+            return Err(StoreError::Unavailable(format!(
+                "the leader returned {} values, expected {expected_count}",
+                snapshot.values.len()
+            )));
+        }
+        Ok((std::mem::take(&mut snapshot.values).into_iter(), snapshot))
     };
-    for (responder, entry_count) in responders {
-        let values = result.as_mut().map(|values| values.take(entry_count).collect());
+    let mut result = execution.await;
+    for (responder, entry_count, since) in responders {
+        let snapshot = result.as_mut().map(|(values, state)| StoreSnapshot {
+            values: values.take(entry_count).collect(),
+            horizon: state.horizon,
+            settings: state.settings.clone(),
+            chain: state.chain.copy_suffix(&since),
+        });
         // The caller may have dropped its future.
-        let _ = responder.send(values.map_err(|error| error.clone()));
+        let _ = responder.send(snapshot.map_err(|error| error.clone()));
     }
 }

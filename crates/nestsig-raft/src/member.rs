@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use nestsig_store::{StatusExchange, StoreMetrics};
 use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, RwLock};
@@ -22,7 +21,7 @@ use crate::history::ForkDetector;
 use crate::log_copy::{copy_missing_entries, read_entries_after};
 use crate::monitor::monitor_replica;
 use crate::network::Transport;
-use crate::network::message::{Phase, Status};
+use crate::network::message::{Phase, ReadOperation, Status};
 use crate::network::peers::Peers;
 use crate::quorum_read::{DiskView, read_view};
 use crate::replica::Replica;
@@ -113,7 +112,6 @@ impl Member {
     }
 
     pub(crate) fn set_ready(&self, is_ready: bool) {
-        self.peers.generations.set_ready(is_ready);
         self.has_storage_failed.fetch_and(!is_ready, Ordering::Relaxed);
         self.is_ready.send_if_modified(|value| std::mem::replace(value, is_ready) != is_ready);
     }
@@ -155,13 +153,9 @@ impl Member {
         storage.ok_or_else(|| self.build_state_error("has no floor"))
     }
 
-    pub(crate) async fn read_disk(
-        &self,
-        keys: Vec<Bytes>,
-        position_keys: Vec<Bytes>,
-    ) -> Result<DiskView> {
+    pub(crate) async fn read_disk(&self, read: ReadOperation) -> Result<DiskView> {
         let (storage, floor) = self.get_storage_with_floor()?;
-        read_view(storage, floor.log_id, keys, position_keys).await
+        read_view(storage, floor.log_id, read).await
     }
 
     /// Fails while the storage works, because Raft then delivers the entries.

@@ -82,6 +82,9 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
             _ if !is_current => Phase::CatchingUp,
             None => Phase::NoLeader,
             _ if is_lagging || metrics.last_applied < replica.floor.log_id => Phase::CatchingUp,
+            _ if replica.state_machine.check_valid_at(metrics.last_applied).is_err() => {
+                Phase::CatchingUp
+            }
             Some(id) if id == config.member_id => Phase::Leader,
             Some(_) if replica.state_machine.has_unreadable_records() => Phase::CatchingUp,
             Some(_) => Phase::Follower,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
+use nestsig_chain::{Heads, Settings};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{
     ClientWriteResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -25,7 +25,7 @@ use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
 use crate::guard::Floor;
 use crate::member::Member;
-use crate::network::message::{ConsensusState, Operation, Outcome, Phase};
+use crate::network::message::{ConsensusState, Operation, Outcome, Phase, ReadOperation};
 use crate::network::peers::{Peers, run_with_timeout};
 use crate::network::raft_client::RaftClientFactory;
 use crate::quorum_pair::{FollowerVote, is_quorum_pair};
@@ -33,7 +33,7 @@ use crate::retention::{ExpiryLock, check_expiry_allowed};
 use crate::storage::Storage;
 use crate::storage::log::{LogReader, LogStore};
 use crate::storage::state_machine::StateMachine;
-use crate::types::{Command, LogId, Membership, Types, Values, Vote};
+use crate::types::{Command, LogId, Membership, StoreSnapshot, Types, Vote};
 
 pub(crate) struct Replica {
     pub(crate) raft: Raft<Types, StateMachine>,
@@ -221,18 +221,44 @@ impl Replica {
     /// Unlike a lease read, this does not depend on clocks.
     async fn read_as_leader(
         &self,
-        keys: Vec<Bytes>,
+        read: ReadOperation,
         follower: Option<FollowerVote>,
-    ) -> Result<Values> {
+    ) -> Result<StoreSnapshot> {
         // A follower may have committed entries beyond this member's commit index.
-        let last_write = self.log.find_last_write(&keys, self.state_machine.get_applied_log_id());
+        let last_log_id = self.log.get_summary().last;
         if !follower.is_some_and(|follower| is_quorum_pair(self, follower)) {
             let barrier = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
             barrier.map_err(ReplicationError::from_unavailable)?;
         }
         let mut progress = self.raft.watch_apply_progress();
-        progress.wait_until_ge(&last_write).await.map_err(ReplicationError::from_unavailable)?;
-        self.state_machine.read_records(keys).await
+        progress.wait_until_ge(&last_log_id).await.map_err(ReplicationError::from_unavailable)?;
+        self.state_machine.read_snapshot(read.keys, read.since).await
+    }
+
+    /// Only `store recover` changes the branch, while the member is stopped, so the log need not check it.
+    async fn write_as_leader(
+        &self,
+        command: Command,
+        branch: u64,
+        since: Heads,
+    ) -> Result<Outcome> {
+        let store_id = self.floor.store_id;
+        if Settings::read_branch(self.state_machine.get_head_state().settings.as_deref()) != branch
+        {
+            // A member that does not lead, or has not applied its log, may have outdated settings.
+            let read = ReadOperation { keys: Vec::new(), since: since.clone() };
+            let snapshot = self.read_as_leader(read, None).await?;
+            if snapshot.get_checkpoint().branch != branch {
+                return Ok(Outcome { store_id, log_id: None, snapshot });
+            }
+        }
+        if let Command::Expire { .. } = command {
+            check_expiry_allowed(self)?;
+        }
+        let response =
+            self.raft.client_write(command).await.map_err(ReplicationError::from_unavailable)?;
+        let snapshot = self.state_machine.add_links(response.data, &since)?;
+        Ok(Outcome { store_id, log_id: Some(response.log_id), snapshot })
     }
 
     /// Fails unless this member is the leader.
@@ -250,15 +276,12 @@ impl Replica {
             Box::pin(self.raft.change_membership(change, true))
         };
         let result = match operation {
-            Operation::Get(keys) => {
-                let values = self.read_as_leader(keys, follower).await?;
-                return Ok(Outcome { store_id, log_id: None, values });
+            Operation::Read(read) => {
+                let snapshot = self.read_as_leader(read, follower).await?;
+                return Ok(Outcome { store_id, log_id: None, snapshot });
             }
-            Operation::Write(command) => {
-                if let Command::Expire { .. } = command {
-                    check_expiry_allowed(self)?;
-                }
-                self.raft.client_write(command).await
+            Operation::Write { command, branch, since } => {
+                return self.write_as_leader(command, branch, since).await;
             }
             Operation::Barrier => self.raft.write_blank().await,
             Operation::AddLearner { member_id, address } => {
@@ -279,7 +302,7 @@ impl Replica {
             }
         };
         let response = result.map_err(ReplicationError::from_unavailable)?;
-        Ok(Outcome { store_id, log_id: Some(response.log_id), values: response.data })
+        Ok(Outcome { store_id, log_id: Some(response.log_id), snapshot: StoreSnapshot::default() })
     }
 
     /// Promotes or demotes a member through a joint consensus, which openraft would skip. After a

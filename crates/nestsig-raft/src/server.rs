@@ -22,7 +22,7 @@ use crate::quorum_pair::{FollowerVote, wait_for_leader_sync};
 use crate::replica::Replica;
 use crate::runtime::run_blocking;
 use crate::storage::snapshot::SnapshotMerge;
-use crate::types::{Command, LogId, Records, Types, Vote, decode, decode_prefix, encode};
+use crate::types::{LogId, Types, Vote, decode, decode_prefix, encode};
 
 type Requests = BoxStream<'static, Result<Request>>;
 type Responses = BoxStream<'static, Result<Response>>;
@@ -63,14 +63,13 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
         Request::Execute { operation, may_relay: true } => {
             Response::Execute(member.router.send_to_leader(operation).await?)
         }
-        Request::Execute { operation, may_relay: false } => match (operation, follower) {
-            (Operation::Write(Command::Insert(records)), Some(follower)) => {
-                return Ok(insert_for_follower(member.get_replica()?, records, follower));
+        Request::Execute { operation, may_relay: false } => {
+            let replica = member.get_replica()?;
+            match follower {
+                Some(follower) => return Ok(execute_for_follower(replica, operation, follower)),
+                None => Response::Execute(replica.execute_operation(operation, None).await?),
             }
-            (operation, _) => Response::Execute(
-                member.get_replica()?.execute_operation(operation, follower).await?,
-            ),
-        },
+        }
         Request::Append(first_request) => {
             return Ok(append_entries(&*member.get_replica()?, first_request, requests));
         }
@@ -80,24 +79,20 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
         Request::TransferLeader(request) => {
             Response::TransferLeader(member.get_replica()?.handle_transfer_leader(request).await?)
         }
-        Request::BeginSnapshot { vote, applied } => {
+        Request::BeginSnapshot { vote, start } => {
             let replica = member.get_replica()?;
-            tracing::info!(log_index = applied.log_id.index(), "receiving a snapshot of the store");
+            tracing::info!(
+                log_index = start.applied.log_id.index(),
+                "receiving a snapshot of the store"
+            );
             let (state_machine, history) =
                 (replica.state_machine.clone(), history.unwrap_or_default());
             let is_tombstone_of = member.config.is_tombstone_of;
             let begin_merge =
-                move || Ok(SnapshotMerge::new(state_machine, is_tombstone_of, applied, history));
+                move || Ok(SnapshotMerge::new(state_machine, is_tombstone_of, start, history));
             receive_snapshot(&replica, vote, run_blocking(begin_merge).await?, requests).await?
         }
-        Request::ReadDisk(keys) => Response::DiskView(member.read_disk(keys, Vec::new()).await?),
-        Request::CheckCoverage { keys, position_keys } => {
-            let view = member.read_disk(keys.clone(), position_keys.clone()).await?;
-            // It is read after the view, so it reflects every entry that the view has applied.
-            let database = member.get_storage_with_floor()?.0.state_machine.database;
-            let uncovered_key = database.find_uncovered_key(keys, position_keys).await?;
-            Response::Coverage { view, uncovered_key }
-        }
+        Request::ReadDisk(read) => Response::DiskView(member.read_disk(read).await?),
         Request::ReadLog { previous } => Response::LogEntries(member.read_log(previous).await?),
         Request::ScanDisk { start_key } => {
             let state_machine = member.get_storage_with_floor()?.0.state_machine;
@@ -107,7 +102,6 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
         Request::ListMemberIds => {
             Response::MemberIds(member.fork_detector.history.lock().member_ids.clone())
         }
-        Request::CheckRetentionSupport => Response::Acknowledgement,
         Request::PeerStatus { sender_id, payload } => {
             member.statuses.receive_status(sender_id, payload);
             Response::Acknowledgement
@@ -120,22 +114,21 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
 }
 
 /// Yields the outcome, preceded by a notice if this member syncs the entry before it commits it.
-fn insert_for_follower(
+fn execute_for_follower(
     replica: Arc<Replica>,
-    records: Records,
+    operation: Operation,
     follower: FollowerVote,
 ) -> Responses {
     let (sender, notice) = oneshot::channel();
     let outcome = async move {
-        let sync = wait_for_leader_sync(&replica, records.clone(), follower);
-        let operation = Operation::Write(Command::Insert(records));
-        let mut write = pin!(replica.execute_operation(operation, Some(follower)));
+        let sync = wait_for_leader_sync(&replica, &operation, follower);
+        let mut execution = pin!(replica.execute_operation(operation, Some(follower)));
         tokio::select! {
             biased;
-            result = &mut write => return result.map(Response::Execute),
+            result = &mut execution => return result.map(Response::Execute),
             Some(log_id) = sync => drop(sender.send(Ok(Response::Synced(log_id)))),
         }
-        write.await.map(Response::Execute)
+        execution.await.map(Response::Execute)
     };
     let notice = notice.into_stream().filter_map(|notice| ready(notice.ok()));
     stream::select(notice, outcome.into_stream()).boxed()
@@ -173,7 +166,7 @@ fn parse_request(member: &Member, frame: &[u8]) -> Result<(Envelope, Option<Exte
                     is_next && is_valid_leader(&append.vote, log_id)
                 })
         }
-        Request::BeginSnapshot { vote, applied } => is_valid_leader(vote, applied.log_id),
+        Request::BeginSnapshot { vote, start } => is_valid_leader(vote, start.applied.log_id),
         Request::Vote { request, .. } => {
             !request.vote.is_committed() && request.vote.leader_id.node_id != member_id
         }
@@ -211,13 +204,16 @@ async fn receive_snapshot(
 ) -> Result<Response> {
     let (mut record_count, mut is_complete) = (0, false);
     while !is_complete {
-        let page = match requests.try_next().await? {
-            Some(Request::SnapshotPage(records)) if !records.0.is_empty() => records.0,
-            Some(Request::FinishSnapshot) => Arc::default(),
+        let (page, last_log_id) = match requests.try_next().await? {
+            Some(Request::SnapshotPage(page)) if !page.records.0.is_empty() => {
+                (page.records.0, page.last_log_id)
+            }
+            Some(Request::FinishSnapshot) => Default::default(),
             _ => return Err(build_sequence_error("a snapshot page")),
         };
         (record_count, is_complete) = (record_count + page.len(), page.is_empty());
-        let result = run_blocking(move || merge.merge_page(&page).map(|()| merge)).await;
+        let result =
+            run_blocking(move || merge.merge_page(&page, last_log_id).map(|()| merge)).await;
         if let Err(ReplicationError::Storage(error)) = &result {
             // RocksDB refuses further writes until the member reopens it.
             tracing::error!(error, "cannot write a snapshot page");

@@ -7,26 +7,22 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use nestsig_store::{
-    Consistency, Entry, Horizon, PeerView, RecordStore, StoreError, StoreMetrics, validate_entries,
-    validate_keys,
+    Consistency, PeerView, Read, RecordStore, StoreError, StoreMetrics, Write, validate_keys,
 };
 use nestsig_tls::{Credentials, Listener};
 use tokio::sync::watch;
 
-use crate::batcher::Batcher;
+use crate::client::Client;
 use crate::config::ReplicationConfig;
 use crate::error::{ReplicationError, Result};
 use crate::member::Member;
 use crate::network::grpc::{GrpcTransport, serve_calls};
-use crate::network::message::{MAX_OPERATION_ENTRIES, Operation};
 use crate::network::{Handler, Transport};
 use crate::peer_status::send_statuses;
-use crate::quorum_read::{
-    find_uncovered_key_in_quorum, has_position_in_quorum, read_from_quorum, scan_from_quorum,
-};
+use crate::quorum_read::{read_from_quorum, scan_from_quorum};
 use crate::server::create_handler;
 use crate::storage::Storage;
-use crate::types::{Command, Values};
+use crate::types::{StoreSnapshot, Values, build_head_only_bound};
 
 /// One member of a replicated record store.
 ///
@@ -34,9 +30,7 @@ use crate::types::{Command, Values};
 /// It runs on its own thread, so that an overloaded caller does not delay heartbeats.
 pub struct ReplicatedStore {
     pub(crate) member: Arc<Member>,
-    reads: Batcher,
-    inserts: Batcher,
-    erasures: Batcher,
+    client: Client,
     /// A message or a drop stops the thread, which drops the receiver once the files are closed.
     stop_signal: watch::Sender<()>,
 }
@@ -111,43 +105,8 @@ impl ReplicatedStore {
 
     /// Spawns the batchers on the current runtime. Also returns the receiver for [`run_member`].
     pub(crate) fn from_member(member: Arc<Member>) -> (Self, watch::Receiver<()>) {
-        let spawn_batcher = |build| Batcher::spawn(member.router.clone(), build);
         let (stop_signal, stop_receiver) = watch::channel(());
-        let store = Self {
-            reads: spawn_batcher(|entries| {
-                Operation::Get(entries.into_iter().map(|entry| entry.key).collect())
-            }),
-            inserts: spawn_batcher(|entries| Operation::Write(Command::Insert(entries.into()))),
-            erasures: spawn_batcher(|entries| Operation::Write(Command::Erase(entries.into()))),
-            member,
-            stop_signal,
-        };
-        (store, stop_receiver)
-    }
-
-    /// Fails as soon as the member stops being ready, which leaves the client time to repeat its
-    /// request on another coordinator.
-    async fn submit_entries(
-        &self,
-        batcher: &Batcher,
-        entries: Vec<Entry>,
-    ) -> Result<Values, StoreError> {
-        self.member.check_not_diverged()?;
-        let mut is_ready = self.member.is_ready.subscribe();
-        let member_id = self.member.config.member_id;
-        let relay_timeout = tokio::time::sleep(self.member.config.get_leader_lease());
-        let was_ready = *is_ready.borrow();
-        tokio::select! {
-            biased;
-            result = batcher.submit_entries(entries) => result,
-            // If the other disks are full too, no leader will appear.
-            () = relay_timeout, if self.member.has_storage_failed() => {
-                Err(StoreError::Unavailable(format!("member {member_id} has no storage or leader")))
-            }
-            _ = is_ready.wait_for(|is_ready| !is_ready), if was_ready => {
-                Err(StoreError::Unavailable(format!("member {member_id} is no longer in a quorum")))
-            }
-        }
+        (Self { client: Client::spawn(member.clone()), member, stop_signal }, stop_receiver)
     }
 }
 
@@ -174,24 +133,27 @@ impl RecordStore for ReplicatedStore {
         validate_keys(&keys)?;
         if consistency == Consistency::Local
             && let Some(replica) = self.member.get_ready_replica()
+            // After an error, the leader has another copy.
+            && let Ok(values) = replica.state_machine.read_records(keys.clone()).await
         {
-            match replica.state_machine.read_records(keys.clone()).await {
-                // The leader has another copy.
-                Err(ReplicationError::Storage(_)) => {}
-                result => return Ok(result?),
-            }
+            return Ok(values);
         }
-        // The other disks may be full too, and then there is no leader.
-        if self.member.has_storage_failed() {
-            return Ok(read_from_quorum(&self.member, &keys).await?);
-        }
-        let entries = keys.into_iter().map(|key| Entry::new(key, Bytes::new()));
-        self.submit_entries(&self.reads, entries.collect()).await
+        let read = Read { keys, since: build_head_only_bound(), witnessed: Vec::new() };
+        Ok(self.read_snapshot(read).await?.values)
     }
 
-    async fn insert_if_absent(&self, entries: Vec<Entry>) -> Result<Values, StoreError> {
-        validate_entries(&entries)?;
-        self.submit_entries(&self.inserts, entries).await
+    async fn read_snapshot(&self, read: Read) -> Result<StoreSnapshot, StoreError> {
+        validate_keys(&read.keys)?;
+        // The other disks may be full too, and then there is no leader.
+        if self.member.has_storage_failed() {
+            return read_from_quorum(&self.member, &read).await;
+        }
+        self.client.read_snapshot(read.keys, read.since).await
+    }
+
+    async fn write_change(&self, write: Write) -> Result<StoreSnapshot, StoreError> {
+        write.change.validate()?;
+        self.client.write_change(write).await
     }
 
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
@@ -200,37 +162,6 @@ impl RecordStore for ReplicatedStore {
             None if self.is_readable() => Ok(scan_from_quorum(&self.member, &start_key).await?),
             None => Err(StoreError::Unavailable("this member is not current".to_owned())),
         }
-    }
-
-    async fn expire(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError> {
-        validate_keys(&keys)?;
-        // A snapshot would not convey the deletion.
-        if let Some(key) = keys.iter().find(|key| !horizon.covers_key(key)) {
-            return Err(StoreError::Unavailable(format!("{horizon:?} does not cover key {key:?}")));
-        }
-        let mut entries = keys.into_iter().map(|key| Entry::new(key, Bytes::new()));
-        loop {
-            let records = Vec::from_iter(entries.by_ref().take(MAX_OPERATION_ENTRIES)).into();
-            let operation = Operation::Write(Command::Expire { horizon, records });
-            self.member.router.send_to_leader(operation).await?;
-            if entries.len() == 0 {
-                return Ok(());
-            }
-        }
-    }
-
-    async fn erase(&self, entries: Vec<Entry>) -> Result<Values, StoreError> {
-        validate_entries(&entries)?;
-        // `Command::Erase` may name only keys that exist.
-        let mut values = self.submit_entries(&self.reads, entries.clone()).await?;
-        let existing = entries.into_iter().zip(&values).filter(|(_, value)| value.is_some());
-        let existing = existing.map(|(entry, _)| entry).collect();
-        let tombstones = self.submit_entries(&self.erasures, existing).await?;
-        for (value, tombstone) in values.iter_mut().filter(|value| value.is_some()).zip(tombstones)
-        {
-            *value = tombstone;
-        }
-        Ok(values)
     }
 
     fn is_ready(&self) -> bool {
@@ -244,33 +175,6 @@ impl RecordStore for ReplicatedStore {
                 .member
                 .get_replica()
                 .is_ok_and(|replica| replica.state_machine.has_unreadable_records())
-    }
-
-    fn can_forward_writes(&self) -> bool {
-        self.is_readable()
-    }
-
-    fn get_generation(&self) -> u64 {
-        self.member.peers.generations.get_generation()
-    }
-
-    async fn has_position(&self, position_key: Bytes) -> Result<bool, StoreError> {
-        if self.member.has_storage_failed() {
-            return Ok(has_position_in_quorum(&self.member, position_key).await?);
-        }
-        Ok(self
-            .get(vec![position_key], Consistency::Linearizable)
-            .await?
-            .iter()
-            .any(Option::is_some))
-    }
-
-    async fn find_uncovered_key(
-        &self,
-        keys: Vec<Bytes>,
-        position_keys: Vec<Bytes>,
-    ) -> Result<Option<Bytes>, StoreError> {
-        Ok(find_uncovered_key_in_quorum(&self.member, &keys, &position_keys).await?)
     }
 
     fn publish_status(&self, payload: Bytes) -> Result<(), StoreError> {

@@ -4,17 +4,20 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nestsig_store::{Entry, HORIZON_KEY, Horizon};
+use nestsig_chain::{Heads, Link};
+use nestsig_store::{Configuration, Entry, Horizon};
+pub(crate) use nestsig_store::{Snapshot as StoreSnapshot, Values};
 use openraft::type_config::alias;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::config::{MemberAddresses, MemberId};
+use crate::encoding::{ConfigurationFields, HorizonFields, SnapshotFields};
 use crate::error::{ReplicationError, Result};
 use crate::runtime::Runtime;
 use crate::storage::snapshot::SnapshotMerge;
 
-openraft::declare_raft_types!(pub(crate) Types: D = Command, R = Values, AsyncRuntime = Runtime);
+openraft::declare_raft_types!(pub(crate) Types: D = Command, R = CommandResult, AsyncRuntime = Runtime);
 
 pub(crate) type LogEntry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
@@ -24,8 +27,14 @@ pub(crate) type Vote = alias::VoteOf<Types>;
 /// Holds no records, which stream from one live database into another. The sender has `None`.
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Option<SnapshotMerge>>;
 
-/// The value of each key of an operation, in input order.
-pub(crate) type Values = Vec<Option<Bytes>>;
+/// The state right after a command, with only the last link.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CommandResult(#[serde(with = "SnapshotFields")] pub(crate) StoreSnapshot);
+
+/// Returns the `since` of a read that needs only the last link.
+pub(crate) fn build_head_only_bound() -> Heads {
+    Heads::from_iter([Link { sequence: u64::MAX / 2, ..Link::default() }])
+}
 
 /// The payload of a log entry.
 ///
@@ -43,25 +52,17 @@ pub(crate) enum Command {
         /// Their values are empty.
         records: Records,
     },
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Horizon")]
-struct HorizonFields {
-    time_ms: u64,
-    clock_ms: u64,
+    Configure(#[serde(with = "ConfigurationFields")] Configuration),
 }
 
 impl Command {
     pub(crate) fn get_entries(&self) -> &[Entry] {
-        let (Self::Insert(records) | Self::Erase(records) | Self::Expire { records, .. }) = self;
-        &records.0
-    }
-
-    /// Yields every key whose value the command may change.
-    pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = &[u8]> {
-        let horizon_key = matches!(self, Self::Expire { .. }).then_some(HORIZON_KEY);
-        self.get_entries().iter().map(|entry| &entry.key[..]).chain(horizon_key)
+        match self {
+            Self::Insert(records) | Self::Erase(records) | Self::Expire { records, .. } => {
+                &records.0
+            }
+            Self::Configure(_) => &[],
+        }
     }
 }
 

@@ -22,8 +22,8 @@ use super::message::{MAX_OPERATION_ENTRIES, PAGE_BYTES};
 use super::{Frames, Handler, Transport};
 use crate::error::{ReplicationError, Result};
 
-/// A page of the log may end with an entry of a page plus one record.
-const MAX_REQUEST_BYTES: usize = 4 * PAGE_BYTES;
+/// Exceeds the keys of the largest read. It also admits a snapshot's two million links.
+const MAX_REQUEST_BYTES: usize = 64 << 20;
 const MAX_RESPONSE_BYTES: usize = MAX_OPERATION_ENTRIES * MAX_VALUE_BYTES + PAGE_BYTES;
 /// Far below the connection's window, so that a stalled snapshot cannot block heartbeats.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;

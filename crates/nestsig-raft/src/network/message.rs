@@ -1,12 +1,11 @@
 //! Messages between members. A request frame is an [`Envelope`] and an optional [`Extension`], and
 //! a response frame is a `Result<Response>`.
-//!
-//! New variants go last. A member of an earlier release refuses a request that it does not know.
 
 use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
+use nestsig_chain::{Chain, Heads};
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -14,18 +13,19 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::config::MemberId;
+use crate::encoding::{SnapshotFields, record};
 use crate::error::ReplicationError;
 use crate::history::History;
 use crate::quorum_pair::FollowerVote;
 use crate::quorum_read::DiskView;
 use crate::storage::StoreId;
 use crate::storage::state_machine::Applied;
-use crate::types::{Command, LogEntry, LogId, Membership, Records, Types, Values, Vote};
+use crate::types::{Command, LogEntry, LogId, Membership, Records, StoreSnapshot, Types, Vote};
 
-pub(crate) const PROTOCOL_VERSION: u32 = 1;
+pub(crate) const PROTOCOL_VERSION: u32 = 2;
 /// A batch, a page of the log or a page of a snapshot ends with the item that reaches this size.
 pub(crate) const PAGE_BYTES: usize = 512 << 10;
-/// A larger call is split. With the limit on values, this bounds the size of a response.
+/// A larger write is split. A read is atomic, so only its merging stops at this size.
 pub(crate) const MAX_OPERATION_ENTRIES: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
@@ -66,13 +66,11 @@ pub(crate) enum Request {
     /// Followed by any number of `SnapshotPage` and one `FinishSnapshot`.
     BeginSnapshot {
         vote: Vote,
-        applied: Applied,
+        start: SnapshotStart,
     },
-    SnapshotPage(Records),
+    SnapshotPage(SnapshotPage),
     FinishSnapshot,
-    ReadDisk(Vec<Bytes>),
-    /// Sent only by release 972cbe9.
-    CheckRetentionSupport,
+    ReadDisk(ReadOperation),
     PeerStatus {
         sender_id: MemberId,
         payload: Bytes,
@@ -85,11 +83,6 @@ pub(crate) enum Request {
     ScanDisk {
         start_key: Bytes,
     },
-    /// Like `ReadDisk` of both lists, and also asks for one of `keys` that was written after all `position_keys`.
-    CheckCoverage {
-        keys: Vec<Bytes>,
-        position_keys: Vec<Bytes>,
-    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,7 +93,7 @@ pub(crate) enum Response {
     Vote(VoteResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
     Snapshot(SnapshotResponse<Types>),
-    /// May precede the outcome of an insertion that came with a [`FollowerVote`].
+    /// May precede the outcome of a read or an insertion that came with a [`FollowerVote`].
     Synced(LogId),
     DiskView(DiskView),
     Acknowledgement,
@@ -110,17 +103,43 @@ pub(crate) enum Response {
         applied: Applied,
         keys: Vec<Bytes>,
     },
-    Coverage {
-        view: DiskView,
-        uncovered_key: Option<Bytes>,
-    },
+}
+
+/// The state at a snapshot's position, except for the records and the horizon.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SnapshotStart {
+    pub(crate) applied: Applied,
+    pub(crate) settings: Option<Bytes>,
+    #[serde(with = "record")]
+    pub(crate) chain: Chain,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotPage {
+    pub(crate) records: Records,
+    /// The records reflect no later entry.
+    pub(crate) last_log_id: Option<LogId>,
+}
+
+/// The keys and the first links that a snapshot must have.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReadOperation {
+    pub(crate) keys: Vec<Bytes>,
+    #[serde(with = "record")]
+    pub(crate) since: Heads,
 }
 
 /// Work for the leader. Every operation may be repeated.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Operation {
-    Get(Vec<Bytes>),
-    Write(Command),
+    Read(ReadOperation),
+    /// On another branch than `branch`, the leader proposes nothing, and returns no log ID.
+    Write {
+        command: Command,
+        branch: u64,
+        #[serde(with = "record")]
+        since: Heads,
+    },
     /// Commits an empty entry, for the rejoin guard.
     Barrier,
     AddLearner {
@@ -137,7 +156,8 @@ pub(crate) struct Outcome {
     pub(crate) store_id: StoreId,
     /// The entry that the operation committed. `None` for a read.
     pub(crate) log_id: Option<LogId>,
-    pub(crate) values: Values,
+    #[serde(with = "SnapshotFields")]
+    pub(crate) snapshot: StoreSnapshot,
 }
 
 /// What Raft assumes that a member never loses.

@@ -17,7 +17,6 @@ use super::message::{
 };
 use crate::config::{MemberAddresses, MemberId};
 use crate::error::{ReplicationError, Result};
-use crate::generation::GenerationCounter;
 use crate::history::{ForkDetector, History};
 use crate::quorum_pair::FollowerVote;
 use crate::storage::StoreId;
@@ -34,7 +33,6 @@ pub(crate) struct Peers {
     pub(crate) store_id: Arc<OnceLock<StoreId>>,
     /// Whether this process has had a current log, which shows that its disk is not an old one.
     pub(crate) has_been_current: AtomicBool,
-    pub(crate) generations: GenerationCounter,
     /// Lets tests observe that the rejoin guard has refused.
     #[cfg(test)]
     pub(crate) failed_poll_count: std::sync::atomic::AtomicU64,
@@ -58,7 +56,6 @@ impl Peers {
             replicated_addresses: Mutex::default(),
             store_id: Arc::default(),
             has_been_current: AtomicBool::new(false),
-            generations: GenerationCounter::default(),
             #[cfg(test)]
             failed_poll_count: 0.into(),
             fork_detector: None,
@@ -115,7 +112,6 @@ impl Peers {
             }
         });
         let responses = self.transport.exchange_frames(&address, frames.boxed()).await;
-        self.generations.record_call(target_id, responses.is_ok());
         Ok(responses?.map(|frame| decode::<Result<Response>>(&frame?)?).boxed())
     }
 

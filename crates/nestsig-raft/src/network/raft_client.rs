@@ -89,10 +89,10 @@ impl RaftClient {
         let expiry_guard = ExpiryGuard::new(self.shared.expiry_lock.clone());
         // openraft repeats a failed transfer with its first position, which an expiry may have
         // passed. The receiver skips the entries up to the later one.
-        let applied = self.shared.state_machine.get_applied();
-        let reader = SnapshotReader::new(self.shared.state_machine.clone(), applied.log_id);
+        let state_machine = self.shared.state_machine.clone();
+        let (reader, start) = run_blocking(move || SnapshotReader::open(state_machine)).await?;
         let (sender, receiver) = mpsc::channel(1);
-        let first_request = Request::BeginSnapshot { vote, applied };
+        let first_request = Request::BeginSnapshot { vote, start };
         let requests = futures::stream::iter([first_request]).chain(ReceiverStream::new(receiver));
         let response = tokio::select! {
             biased;
@@ -132,11 +132,11 @@ impl RaftClient {
             }
             let page;
             (page, reader) = run_blocking(move || Ok((reader.read_page()?, reader))).await?;
-            if page.is_empty() {
+            if page.records.0.is_empty() {
                 permit.send(Request::FinishSnapshot);
                 break;
             }
-            permit.send(Request::SnapshotPage(page.into()));
+            permit.send(Request::SnapshotPage(page));
         }
         drop(sender);
         tokio::time::sleep(SNAPSHOT_STALL_TIMEOUT).await;

@@ -10,13 +10,14 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use nestsig_store::{Entry, Horizon, VoidedPositions};
+use nestsig_chain::{Chain, Heads, Link};
+use nestsig_store::{Entry, Horizon};
 use nestsig_store_rocksdb::Durability;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::Result;
-use crate::types::{Command, LogEntry, LogId, Values, Vote, decode, encode};
+use crate::types::{Command, LogEntry, LogId, StoreSnapshot, Values, Vote, decode, encode};
 
 /// An empty disk yields empty databases, and a full one may yield databases whose writes fail.
 pub(crate) trait Disk: Send + Sync + 'static {
@@ -69,16 +70,21 @@ pub(crate) trait LogDatabase: Send + Sync {
 }
 
 pub(crate) enum Change<'a> {
+    /// Changes only records and the horizon.
     Execute(&'a Command),
+    SetSettings(Option<Bytes>),
+    PushLink(Link),
+    /// Follows the last link of a write.
+    PruneLinks(&'a Heads),
+    ReplaceChain(&'a Chain),
     Overwrite(&'a Entry),
     Delete(&'a Bytes),
     /// Precedes deletions that the stored horizon does not cover yet.
     RequireHorizon(Horizon),
     /// Stores the horizon of the last [`Self::RequireHorizon`].
     StoreRequiredHorizon,
-    /// Removes the identity of the empty embedded store that a new member may start with.
-    DeleteReservedRecords,
-    AcceptLoss(&'a VoidedPositions),
+    /// Removes the chain of the empty embedded store that a new member may start with.
+    DeleteSystemRecords,
     SaveMetadata(&'static str, Bytes),
 }
 
@@ -103,12 +109,10 @@ pub(crate) trait RecordDatabase: Send + Sync {
 
     async fn read_records(&self, keys: Vec<Bytes>) -> Result<Values>;
 
-    /// Returns one of `keys` that an entry has written after all `position_keys`.
-    async fn find_uncovered_key(
-        &self,
-        keys: Vec<Bytes>,
-        position_keys: Vec<Bytes>,
-    ) -> Result<Option<Bytes>>;
+    /// Returns a snapshot without values. It does not block.
+    fn read_state(&self, since: &Heads) -> Result<StoreSnapshot>;
+
+    async fn read_snapshot(&self, keys: Vec<Bytes>, since: Heads) -> Result<StoreSnapshot>;
 
     /// Speeds up an insertion of `keys` that follows soon.
     async fn prefetch_records(&self, keys: Vec<Bytes>);

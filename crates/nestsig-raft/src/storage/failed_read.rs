@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use nestsig_chain::Heads;
 use nestsig_store::Entry;
 use nestsig_store_rocksdb::Durability;
 use parking_lot::Mutex;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use super::disk::{Change, RecordDatabase};
 use crate::error::Result;
 use crate::runtime::run_blocking;
-use crate::types::Values;
+use crate::types::{StoreSnapshot, Values};
 
 #[derive(Clone)]
 enum Read {
@@ -90,12 +91,13 @@ impl RecordDatabase for MonitoredRecords {
         result.inspect_err(|_| self.record_failure(Read::Records(keys)))
     }
 
-    async fn find_uncovered_key(
-        &self,
-        keys: Vec<Bytes>,
-        position_keys: Vec<Bytes>,
-    ) -> Result<Option<Bytes>> {
-        self.database.find_uncovered_key(keys, position_keys).await
+    fn read_state(&self, since: &Heads) -> Result<StoreSnapshot> {
+        self.database.read_state(since)
+    }
+
+    async fn read_snapshot(&self, keys: Vec<Bytes>, since: Heads) -> Result<StoreSnapshot> {
+        let result = self.database.read_snapshot(keys.clone(), since).await;
+        result.inspect_err(|_| self.record_failure(Read::Records(keys)))
     }
 
     async fn prefetch_records(&self, keys: Vec<Bytes>) {

@@ -1,17 +1,18 @@
-//! Offline creation of a replicated store.
+//! Offline conversion of an embedded store into a replicated one, and back.
 //!
 //! A member never creates a store by itself, so an empty disk is never mistaken for a new store.
 
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use nestsig_store::VoidedPositions;
+use nestsig_store_rocksdb::directory::sync_path;
 use nestsig_store_rocksdb::{Database, Durability, OpenError};
 use openraft::BasicNode;
 
 use super::Storage;
 use super::disk::{Change, Disk, Mutation};
-use super::rocks::LOG_DIRECTORY_NAME;
+use super::rocks::{LOG_DIRECTORY_NAME, METADATA_COLUMN_FAMILY};
 use super::state_machine::{Applied, StateMachine};
 use crate::config::{MAX_MEMBERS, ReplicationConfig};
 use crate::error::{ReplicationError, Result};
@@ -38,35 +39,61 @@ pub(crate) fn initialize_disk(config: &ReplicationConfig, disk: &dyn Disk) -> Re
             config.database.directory.display()
         )));
     }
-    write_initial_state(config, &Storage { log: disk.open_log()?, state_machine }, membership, None)
+    write_initial_state(config, &Storage { log: disk.open_log()?, state_machine }, membership)
 }
 
-/// Creates a new replicated store from one stopped member of a store that has lost its majority.
-/// Records that never reached this member are lost, and the bookmarks that name `positions` are void.
-pub fn recover_store(config: &ReplicationConfig, positions: &VoidedPositions) -> Result<()> {
-    let membership = build_membership(config)?;
-    let no_data_error = ReplicationError::Invalid(format!(
-        "directory {} holds no complete copy of a replicated store",
-        config.database.directory.display()
-    ));
+/// Turns the directory of a stopped member into an embedded store that has every entry of its log.
+/// Records that never reached this member are lost. It leaves an embedded store as it is, so an
+/// interrupted call can be repeated.
+pub fn detach_store(config: &ReplicationConfig) -> Result<()> {
+    let directory = &config.database.directory;
     // A writable open would create a missing store, and convert an embedded one.
-    if let Ok(_) | Err(OpenError::Missing { .. }) = Database::open_read_only(&config.database, &[])
-    {
-        return Err(no_data_error);
+    match Database::open_read_only(&config.database, &[]).map(drop) {
+        Ok(()) => {}
+        Err(OpenError::Missing { .. }) => return Err(build_no_copy_error(directory)),
+        Err(OpenError::UnexpectedColumnFamily { .. }) => {
+            apply_whole_log(config)?;
+            Database::drop_column_family(&config.database, METADATA_COLUMN_FAMILY)
+                .map_err(ReplicationError::from_storage)?;
+        }
+        Err(error) => return Err(ReplicationError::from_storage(error)),
     }
+    if is_replicated_store(directory) {
+        let log_directory = directory.join(LOG_DIRECTORY_NAME);
+        (fs::remove_dir_all(&log_directory).and_then(|()| sync_path(directory))).map_err(
+            |error| {
+                ReplicationError::Storage(format!(
+                    "cannot delete {}: {error}",
+                    log_directory.display()
+                ))
+            },
+        )?;
+    }
+    Ok(())
+}
+
+fn apply_whole_log(config: &ReplicationConfig) -> Result<()> {
     let state_machine = StateMachine::open(config, &config.database, Arc::default())?;
-    if state_machine.get_applied().log_id.is_none() {
-        return Err(no_data_error);
+    if state_machine.get_applied_log_id().is_none() {
+        // An interrupted `initialize_store` has converted the database, but has not stored its ID.
+        let has_content = state_machine.get_head_state().settings.is_some()
+            || state_machine.database.has_client_records()?;
+        let is_complete = has_content && state_machine.read_store_id()?.is_none();
+        return is_complete
+            .then_some(())
+            .ok_or_else(|| build_no_copy_error(&config.database.directory));
     }
-    let storage = Storage { log: config.database.open_log()?, state_machine };
     // Otherwise the log could insert another value for a key that a partial snapshot has deleted.
-    storage
-        .state_machine
-        .database
-        .write_changes(&[Change::StoreRequiredHorizon], Durability::Synced)?;
+    state_machine.database.write_changes(&[Change::StoreRequiredHorizon], Durability::Synced)?;
     // Any entry in the log may have been acknowledged, even if this member never learned that.
-    storage.apply_log(u64::MAX)?;
-    write_initial_state(config, &storage, membership, Some(Change::AcceptLoss(positions)))
+    Storage { log: config.database.open_log()?, state_machine }.apply_log(u64::MAX)
+}
+
+fn build_no_copy_error(directory: &Path) -> ReplicationError {
+    let directory = directory.display();
+    ReplicationError::Invalid(format!(
+        "directory {directory} holds no complete copy of a replicated store"
+    ))
 }
 
 fn build_membership(config: &ReplicationConfig) -> Result<Membership> {
@@ -86,7 +113,6 @@ fn write_initial_state(
     config: &ReplicationConfig,
     storage: &Storage,
     membership: Membership,
-    change: Option<Change>,
 ) -> Result<()> {
     let vote = Vote::new(1, config.member_id);
     let log_id = LogId::new(*vote.leader_id(), 0);
@@ -102,5 +128,5 @@ fn write_initial_state(
         log_id: Some(log_id),
         membership: StoredMembership::new(Some(log_id), membership),
     };
-    storage.state_machine.save_store_id(generate_random_number(), applied, change)
+    storage.state_machine.save_store_id(generate_random_number(), applied, None)
 }

@@ -3,14 +3,13 @@
 //! An appended entry is readable at once, so the leader replicates it while its own sync runs, and
 //! a leader with a slow disk commits at the speed of its followers.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use nestsig_store::StoreMetrics;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
@@ -130,23 +129,6 @@ impl LogReader {
             }
             _ => None,
         })
-    }
-
-    /// Returns an upper bound on the entries after `applied` that change one of `keys`.
-    pub(crate) fn find_last_write(&self, keys: &[Bytes], applied: Option<LogId>) -> Option<LogId> {
-        let keys: HashSet<&[u8]> = keys.iter().map(|key| &key[..]).collect();
-        let cache = self.cache.lock();
-        for entry in cache.entries.iter().rev() {
-            if Some(entry.log_id) <= applied {
-                return None;
-            }
-            if let EntryPayload::Normal(command) = &entry.payload
-                && command.iterate_keys().any(|key| keys.contains(key))
-            {
-                return Some(entry.log_id);
-            }
-        }
-        cache.summary.last
     }
 }
 

@@ -1,5 +1,6 @@
 //! openraft's log storage and state machine, on a member's [`Disk`].
 
+pub(crate) mod chain_effect;
 pub(crate) mod disk;
 mod failed_read;
 pub(crate) mod initialize;

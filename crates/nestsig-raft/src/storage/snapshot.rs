@@ -5,15 +5,20 @@
 //! sent is committed, and the entries after the snapshot's position can be replayed (see
 //! [`Command`](crate::types::Command)). A replay needs the horizon at that position, so an expiry
 //! ends the transfer.
+//!
+//! The links and the settings are those at the position, so the replay computes every later link. Until
+//! it has passed the last page, the records are ahead of the chain, and the receiver serves no read.
 
+use nestsig_chain::{Heads, SETTINGS_KEY};
 use nestsig_store::{Entry, HORIZON_KEY, Horizon};
 use nestsig_store_rocksdb::Durability;
 
 use super::disk::Change;
-use super::state_machine::{Applied, StateMachine};
+use super::state_machine::StateMachine;
 use crate::config::TombstonePredicate;
 use crate::error::{ReplicationError, Result};
 use crate::history::History;
+use crate::network::message::{SnapshotPage, SnapshotStart};
 use crate::types::{LogId, Snapshot};
 
 /// Returns the first key after the last one of `page`.
@@ -29,21 +34,28 @@ pub(crate) struct SnapshotReader {
 }
 
 impl SnapshotReader {
-    pub(crate) fn new(state_machine: StateMachine, position: Option<LogId>) -> Self {
-        Self { state_machine, position, next_key: Vec::new() }
+    /// Starts at the applied position. Blocks.
+    pub(crate) fn open(state_machine: StateMachine) -> Result<(Self, SnapshotStart)> {
+        let write_lock = state_machine.write_generation.lock();
+        let state = state_machine.database.read_state(&Heads::default())?;
+        let applied = state_machine.get_applied();
+        drop(write_lock);
+        let reader = Self { state_machine, position: applied.log_id, next_key: Vec::new() };
+        Ok((reader, SnapshotStart { applied, settings: state.settings, chain: state.chain }))
     }
 
     /// Returns an empty page at the end. Blocks.
-    pub(crate) fn read_page(&mut self) -> Result<Vec<Entry>> {
+    pub(crate) fn read_page(&mut self) -> Result<SnapshotPage> {
         let page = self.state_machine.database.read_page(&self.next_key, None)?;
         self.state_machine.check_valid_at(self.position)?;
-        if *self.state_machine.last_expiry.lock() > self.position {
+        let started = *self.state_machine.started_entries.lock();
+        if started.last_expiry > self.position {
             return Err(build_superseded_error());
         }
         if let Some(next_key) = compute_next_key(&page) {
             self.next_key = next_key;
         }
-        Ok(page)
+        Ok(SnapshotPage { records: page.into(), last_log_id: started.last.max(self.position) })
     }
 }
 
@@ -51,7 +63,7 @@ impl SnapshotReader {
 pub(crate) struct SnapshotMerge {
     state_machine: StateMachine,
     is_tombstone_of: TombstonePredicate,
-    applied: Applied,
+    start: SnapshotStart,
     history: History,
     generation: u64,
     /// Stored only together with the position. Its key precedes every key that it covers.
@@ -65,14 +77,14 @@ impl SnapshotMerge {
     pub(crate) fn new(
         state_machine: StateMachine,
         is_tombstone_of: TombstonePredicate,
-        applied: Applied,
+        start: SnapshotStart,
         history: History,
     ) -> Self {
         let generation = *state_machine.acquire_write_lock();
         Self {
             state_machine,
             is_tombstone_of,
-            applied,
+            start,
             history,
             generation,
             horizon: None,
@@ -81,30 +93,35 @@ impl SnapshotMerge {
     }
 
     /// An empty page ends the snapshot.
-    pub(crate) fn merge_page(&mut self, page: &[Entry]) -> Result<()> {
+    pub(crate) fn merge_page(&mut self, page: &[Entry], last_log_id: Option<LogId>) -> Result<()> {
         let StateMachine { database, write_generation, .. } = &self.state_machine;
         let generation = write_generation.lock();
-        if self.applied.log_id <= self.state_machine.get_applied_log_id() {
+        let position = self.start.applied.log_id;
+        if position <= self.state_machine.get_applied_log_id() {
             return Ok(());
         }
         if *generation != self.generation {
             return Err(build_superseded_error());
         }
-        self.state_machine.check_valid_at(self.applied.log_id)?;
+        if self.next_key.is_empty() {
+            self.state_machine.check_valid_at(position)?;
+        }
+        let mut changes =
+            Vec::from_iter(self.state_machine.require_position(last_log_id.max(position))?);
         if let Some(horizon) = page.iter().find(|entry| entry.key == HORIZON_KEY) {
             self.horizon = Some(horizon.clone());
-            let changes = [
-                self.state_machine.require_position(self.applied.log_id)?,
-                Change::RequireHorizon(Horizon::decode(Some(&horizon.value))),
-            ];
+            changes.push(Change::RequireHorizon(Horizon::decode(Some(&horizon.value))));
+        }
+        if !changes.is_empty() {
             database.write_changes(&changes, Durability::Buffered)?;
         }
+        let is_merged = |entry: &&Entry| entry.key != HORIZON_KEY && entry.key != SETTINGS_KEY;
         let end_key = compute_next_key(page);
-        let mut received = page.iter().filter(|entry| entry.key != HORIZON_KEY).peekable();
+        let mut received = page.iter().filter(is_merged).peekable();
         loop {
             let held_page = database.read_page(&self.next_key, end_key.as_deref())?;
             let mut changes = Vec::new();
-            for held in held_page.iter().filter(|entry| entry.key != HORIZON_KEY) {
+            for held in held_page.iter().filter(is_merged) {
                 while let Some(entry) = received.next_if(|entry| entry.key < held.key) {
                     changes.push(Change::Overwrite(entry));
                 }
@@ -161,14 +178,16 @@ impl SnapshotMerge {
         if self.horizon.is_some() && *generation != self.generation + 1 {
             return Err(build_superseded_error());
         }
-        let changes = self.horizon.iter().map(Change::Overwrite).collect();
-        self.state_machine.replace_position(changes, self.applied, self.history)
+        let SnapshotStart { applied, settings, chain } = self.start;
+        let changes = [Change::SetSettings(settings), Change::ReplaceChain(&chain)];
+        let changes = self.horizon.iter().map(Change::Overwrite).chain(changes).collect();
+        self.state_machine.replace_position(changes, applied, self.history)
     }
 }
 
 impl From<SnapshotMerge> for Snapshot {
     fn from(merge: SnapshotMerge) -> Self {
-        Self { meta: Self::from(merge.applied.clone()).meta, snapshot: Some(merge) }
+        Self { meta: Self::from(merge.start.applied.clone()).meta, snapshot: Some(merge) }
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
+use nestsig_chain::{Chain, Heads};
 use nestsig_store_rocksdb::Durability;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::SnapshotMetaOf;
@@ -13,6 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use super::StoreId;
+use super::chain_effect::advance_state;
 use super::disk::{Change, Disk, RecordDatabase};
 use super::failed_read::MonitoredRecords;
 use super::prefetch::Prefetcher;
@@ -21,10 +23,13 @@ use crate::config::ReplicationConfig;
 use crate::error::{ReplicationError, Result};
 use crate::history::{ForkDetector, History};
 use crate::runtime::run_blocking;
-use crate::types::{Command, LogEntry, LogId, Snapshot, StoredMembership, Types, Values};
+use crate::types::{
+    Command, CommandResult, LogEntry, LogId, Snapshot, StoreSnapshot, StoredMembership, Types,
+    Values, build_head_only_bound,
+};
 
 /// Covers the metadata of both databases and the log entries. Version 1 has no expiries, and
-/// becomes version 2 with the first one.
+/// becomes version 2 with the first one. The first link raises the record database's own version.
 const FORMAT_VERSION: u32 = 2;
 const FORMAT_VERSION_KEY: &str = "format_version";
 const STORE_ID_KEY: &str = "store_id";
@@ -55,6 +60,13 @@ impl From<Applied> for Snapshot {
     }
 }
 
+/// The last entries that this process has started to apply.
+#[derive(Clone, Copy, Default)]
+pub(super) struct StartedEntries {
+    pub(super) last: Option<LogId>,
+    pub(super) last_expiry: Option<LogId>,
+}
+
 /// The inherent methods that touch the database block, unless they are `async`.
 #[derive(Clone)]
 pub(crate) struct StateMachine {
@@ -63,12 +75,12 @@ pub(crate) struct StateMachine {
     monitored_records: Arc<MonitoredRecords>,
     pub(super) prefetcher: Prefetcher,
     pub(super) fork_detector: Arc<ForkDetector>,
-    applied: Arc<Mutex<Applied>>,
-    /// The position of the last snapshot with a horizon that was merged, even in part. A replay of
-    /// earlier entries can briefly give a key that it deleted a value that the key never had.
+    /// The applied position, and the state at it with only the last link.
+    position: Arc<Mutex<(Applied, StoreSnapshot)>>,
+    /// The last entry that a merged page of a snapshot may reflect. Before it, the records do not match
+    /// the chain, and a replay can briefly give a deleted key a value that the key never had.
     required_position: Arc<Mutex<Option<LogId>>>,
-    /// The last expiry that this process has started to apply.
-    pub(super) last_expiry: Arc<Mutex<Option<LogId>>>,
+    pub(super) started_entries: Arc<Mutex<StartedEntries>>,
     /// Serializes writes, and counts changes of the writer. Without the count, a page of an older
     /// snapshot could undo a later write.
     pub(super) write_generation: Arc<Mutex<u64>>,
@@ -100,11 +112,14 @@ impl StateMachine {
         Ok(Self {
             prefetcher: Prefetcher::new(database.clone()),
             fork_detector,
-            applied: Arc::new(Mutex::new(applied)),
+            position: Arc::new(Mutex::new((
+                applied,
+                database.read_state(&build_head_only_bound())?,
+            ))),
             required_position: Arc::new(Mutex::new(
                 database.decode_metadata(REQUIRED_POSITION_KEY)?.flatten(),
             )),
-            last_expiry: Arc::default(),
+            started_entries: Arc::default(),
             write_generation: Arc::default(),
             database,
             monitored_records,
@@ -121,11 +136,20 @@ impl StateMachine {
     }
 
     pub(crate) fn get_applied(&self) -> Applied {
-        self.applied.lock().clone()
+        self.position.lock().0.clone()
+    }
+
+    /// Returns the applied position, and the state at it with only the last link.
+    pub(crate) fn get_position(&self) -> (Applied, StoreSnapshot) {
+        self.position.lock().clone()
+    }
+
+    pub(crate) fn get_head_state(&self) -> StoreSnapshot {
+        self.position.lock().1.clone()
     }
 
     pub(crate) fn get_applied_log_id(&self) -> Option<LogId> {
-        self.applied.lock().log_id
+        self.position.lock().0.log_id
     }
 
     /// Returns `None` for an empty disk.
@@ -133,8 +157,8 @@ impl StateMachine {
         self.database.decode_metadata(STORE_ID_KEY)
     }
 
-    /// Fails if the records may reflect an expiry after `position`.
-    pub(super) fn check_valid_at(&self, position: Option<LogId>) -> Result<()> {
+    /// Fails if the records may reflect an entry of a snapshot after `position`.
+    pub(crate) fn check_valid_at(&self, position: Option<LogId>) -> Result<()> {
         match *self.required_position.lock() {
             Some(log_id) if Some(log_id) > position => Err(ReplicationError::Unavailable(format!(
                 "the records are not valid before log index {}",
@@ -144,11 +168,17 @@ impl StateMachine {
         }
     }
 
-    /// Returns the change that must precede records of a snapshot at `position` that has a horizon.
-    pub(super) fn require_position(&self, position: Option<LogId>) -> Result<Change<'static>> {
-        self.check_valid_at(position)?;
-        *self.required_position.lock() = position;
-        Change::encode_metadata(REQUIRED_POSITION_KEY, &position)
+    /// Returns any change that must precede records that may reflect the entry `position`.
+    pub(super) fn require_position(
+        &self,
+        position: Option<LogId>,
+    ) -> Result<Option<Change<'static>>> {
+        let mut required_position = self.required_position.lock();
+        if position <= *required_position {
+            return Ok(None);
+        }
+        *required_position = position;
+        Change::encode_metadata(REQUIRED_POSITION_KEY, &position).map(Some)
     }
 
     /// Returns committed values that are at least as recent as the applied position.
@@ -158,9 +188,34 @@ impl StateMachine {
         self.check_valid_at(position).map(|()| values)
     }
 
+    /// Returns a snapshot that is at least as recent as the applied position.
+    pub(crate) async fn read_snapshot(
+        &self,
+        keys: Vec<Bytes>,
+        since: Heads,
+    ) -> Result<StoreSnapshot> {
+        let position = self.get_applied_log_id();
+        let snapshot = self.database.read_snapshot(keys, since).await?;
+        self.check_valid_at(position).map(|()| snapshot)
+    }
+
+    /// Adds the links from `since` on to `result`, unless its own link has been pruned.
+    pub(crate) fn add_links(&self, result: CommandResult, since: &Heads) -> Result<StoreSnapshot> {
+        let CommandResult(snapshot) = result;
+        let heads = snapshot.chain.get_heads();
+        let stored = self.database.read_state(&since.compute_minimum(&heads))?.chain;
+        if !stored.contains(&heads) {
+            return Ok(snapshot);
+        }
+        let links = stored.iterate_links();
+        let links =
+            links.take_while(|(index, link)| link.sequence <= heads.get_link(*index).sequence);
+        Ok(StoreSnapshot { chain: links.collect(), ..snapshot })
+    }
+
     /// Durably makes an empty directory a part of the store `store_id`.
     pub(crate) fn join_store(&self, store_id: StoreId) -> Result<()> {
-        self.save_store_id(store_id, Applied::default(), Some(Change::DeleteReservedRecords))
+        self.save_store_id(store_id, Applied::default(), Some(Change::DeleteSystemRecords))
     }
 
     /// Durably makes the records, after `change`, the state of the store `store_id` at `applied`.
@@ -208,23 +263,48 @@ impl StateMachine {
         changes.push(Change::encode_metadata(HISTORY_KEY, &history)?);
         self.database.write_changes(&changes, Durability::Synced)?;
         *self.fork_detector.history.lock() = history;
-        *self.applied.lock() = applied;
+        *self.position.lock() = (applied, self.database.read_state(&build_head_only_bound())?);
         Ok(())
     }
 
     /// Needs no sync: the log keeps each entry until `build_snapshot` has synced its effect.
-    pub(super) fn apply_entries(&self, entries: &[LogEntry]) -> Result<Vec<Values>> {
+    pub(super) fn apply_entries(&self, entries: &[LogEntry]) -> Result<Vec<CommandResult>> {
         let _write_lock = self.acquire_write_lock();
-        let (mut applied, mut changes) = (self.get_applied(), Vec::new());
+        // A configuration may prune the links that a later one requires.
+        let is_configuration =
+            |entry: &LogEntry| matches!(entry.payload, EntryPayload::Normal(Command::Configure(_)));
+        let mut results = Vec::with_capacity(entries.len());
+        for entries in entries.split_inclusive(is_configuration) {
+            results.extend(self.write_entries(entries)?);
+        }
+        Ok(results)
+    }
+
+    fn write_entries(&self, entries: &[LogEntry]) -> Result<Vec<CommandResult>> {
+        let ((mut applied, mut state), mut changes) = (self.get_position(), Vec::new());
+        let mut results = Vec::with_capacity(entries.len());
         for entry in entries {
             applied.log_id = Some(entry.log_id);
+            self.started_entries.lock().last = applied.log_id;
             match &entry.payload {
                 EntryPayload::Normal(command) => {
-                    if let Command::Expire { .. } = command {
-                        *self.last_expiry.lock() = applied.log_id;
-                        changes.push(Change::encode_metadata(FORMAT_VERSION_KEY, &FORMAT_VERSION)?);
-                    }
                     changes.push(Change::Execute(command));
+                    let link = advance_state(&mut state, command, &*self.database)?;
+                    changes.extend(link.map(Change::PushLink));
+                    match command {
+                        Command::Expire { .. } => {
+                            self.started_entries.lock().last_expiry = applied.log_id;
+                            changes.push(Change::encode_metadata(
+                                FORMAT_VERSION_KEY,
+                                &FORMAT_VERSION,
+                            )?);
+                        }
+                        Command::Configure(configuration) if link.is_some() => changes.extend([
+                            Change::SetSettings(state.settings.clone()),
+                            Change::PruneLinks(&configuration.first_kept),
+                        ]),
+                        _ => {}
+                    }
                 }
                 EntryPayload::Membership(membership) => {
                     applied.membership = StoredMembership::new(applied.log_id, membership.clone());
@@ -235,20 +315,27 @@ impl StateMachine {
             if history.push_position(&applied) {
                 changes.push(Change::encode_metadata(HISTORY_KEY, &*history)?);
             }
+            results.push(CommandResult(copy_head_state(&state)));
         }
         changes.push(Change::encode_metadata(APPLIED_KEY, &applied)?);
-        let mut results = self.database.write_changes(&changes, Durability::Buffered)?.into_iter();
-        *self.applied.lock() = applied;
-        let values = entries.iter().map(|entry| match entry.payload {
-            EntryPayload::Normal(_) => results.next().unwrap_or_default(),
-            _ => Values::new(),
-        });
-        Ok(values.collect())
+        let mut values = self.database.write_changes(&changes, Durability::Buffered)?.into_iter();
+        *self.position.lock() = (applied, copy_head_state(&state));
+        for (entry, CommandResult(snapshot)) in entries.iter().zip(&mut results) {
+            if let EntryPayload::Normal(_) = entry.payload {
+                snapshot.values = values.next().unwrap_or_default();
+            }
+        }
+        Ok(results)
     }
 
     pub(super) fn sync_records(&self) -> Result<()> {
         self.database.write_changes(&[], Durability::Synced).map(drop)
     }
+}
+
+fn copy_head_state(state: &StoreSnapshot) -> StoreSnapshot {
+    let (settings, chain) = (state.settings.clone(), Chain::from(&state.chain.get_heads()));
+    StoreSnapshot { values: Values::new(), horizon: state.horizon, settings, chain }
 }
 
 impl RaftStateMachine<Types> for StateMachine {
@@ -271,9 +358,9 @@ impl RaftStateMachine<Types> for StateMachine {
             self.prefetcher.finish_lookups(&entries).await;
             let state_machine = self.clone();
             let results = run_blocking(move || state_machine.apply_entries(&entries)).await?;
-            for (responder, values) in responders.into_iter().zip(results) {
+            for (responder, result) in responders.into_iter().zip(results) {
                 if let Some(responder) = responder {
-                    responder.send(values);
+                    responder.send(result);
                 }
             }
         }

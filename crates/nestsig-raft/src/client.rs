@@ -1,0 +1,188 @@
+//! Turns a member's reads and writes into operations for the leader.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use nestsig_chain::Heads;
+use nestsig_store::{Change, Entry, Horizon, StoreError, Write};
+
+use crate::batcher::{Batcher, CALL_TIMEOUT, check_write_outcome};
+use crate::member::Member;
+use crate::network::message::{MAX_OPERATION_ENTRIES, Operation, PAGE_BYTES, ReadOperation};
+use crate::types::{Command, StoreSnapshot, get_entry_bytes};
+
+type CallResult = Result<StoreSnapshot, StoreError>;
+
+pub(crate) struct Client {
+    member: Arc<Member>,
+    reads: Batcher,
+    inserts: Batcher,
+    erasures: Batcher,
+}
+
+impl Client {
+    /// Spawns the batchers on the current runtime.
+    pub(crate) fn spawn(member: Arc<Member>) -> Self {
+        let spawn_batcher = |build| Batcher::spawn(member.router.clone(), build);
+        Self {
+            reads: spawn_batcher(|entries, _, since| {
+                let keys = entries.into_iter().map(|entry| entry.key).collect();
+                Operation::Read(ReadOperation { keys, since })
+            }),
+            inserts: spawn_batcher(|entries, branch, since| Operation::Write {
+                command: Command::Insert(entries.into()),
+                branch,
+                since,
+            }),
+            erasures: spawn_batcher(|entries, branch, since| Operation::Write {
+                command: Command::Erase(entries.into()),
+                branch,
+                since,
+            }),
+            member,
+        }
+    }
+
+    pub(crate) async fn read_snapshot(&self, keys: Vec<Bytes>, since: Heads) -> CallResult {
+        self.await_call(self.reads.submit_entries(build_empty_entries(keys), 0, since)).await
+    }
+
+    pub(crate) async fn write_change(&self, write: Write) -> CallResult {
+        let Write { change, branch, since } = write;
+        match change {
+            Change::Insert(entries) => {
+                self.write_entries(&self.inserts, entries, branch, &since).await
+            }
+            Change::Erase(entries) => self.erase_records(entries, branch, &since).await,
+            Change::Expire { horizon, keys } => {
+                self.expire_keys(horizon, keys, branch, &since).await
+            }
+            Change::Configure(configuration) => {
+                let command = Command::Configure(*configuration);
+                let operation = Operation::Write { command, branch, since };
+                let execution = self.member.router.execute_operation(operation, CALL_TIMEOUT);
+                self.await_call(async { check_write_outcome(execution.await?, branch) }).await
+            }
+        }
+    }
+
+    async fn write_entries(
+        &self,
+        batcher: &Batcher,
+        entries: Vec<Entry>,
+        branch: u64,
+        since: &Heads,
+    ) -> CallResult {
+        let byte_count: usize = entries.iter().map(get_entry_bytes).sum();
+        if (1..=MAX_OPERATION_ENTRIES).contains(&entries.len()) && byte_count <= PAGE_BYTES {
+            return self.await_call(batcher.submit_entries(entries, branch, since.clone())).await;
+        }
+        let calls = (split_entries(&entries).into_iter())
+            .map(|part| self.await_call(batcher.submit_entries(part, branch, since.clone())));
+        // `QueueFull` would promise that no part was written.
+        try_join_all(calls).await.map_err(|error| match error {
+            StoreError::QueueFull { .. } => StoreError::Unavailable(error.to_string()),
+            error => error,
+        })?;
+        self.read_entries(&entries, branch, since).await
+    }
+
+    /// Returns the snapshot of a write of `entries` that took no operation, or several.
+    async fn read_entries(&self, entries: &[Entry], branch: u64, since: &Heads) -> CallResult {
+        let keys = entries.iter().map(|entry| entry.key.clone()).collect();
+        let snapshot = self.read_snapshot(keys, since.clone()).await?;
+        match snapshot.get_checkpoint().branch {
+            actual if actual == branch => Ok(snapshot),
+            actual => Err(StoreError::WrongBranch { expected: branch, actual }),
+        }
+    }
+
+    /// [`Command::Erase`] may name only keys that exist, and a key may appear during the call.
+    async fn erase_records(&self, entries: Vec<Entry>, branch: u64, since: &Heads) -> CallResult {
+        let mut erased_keys = HashSet::new();
+        loop {
+            let snapshot = self.read_entries(&entries, branch, since).await?;
+            let existing: Vec<_> = (entries.iter().zip(&snapshot.values))
+                .filter(|(entry, value)| value.is_some() && erased_keys.insert(&entry.key))
+                .map(|(entry, _)| entry.clone())
+                .collect();
+            if existing.is_empty() {
+                return Ok(snapshot);
+            }
+            let has_all_entries = existing.len() == entries.len();
+            let snapshot = self.write_entries(&self.erasures, existing, branch, since).await?;
+            if has_all_entries {
+                return Ok(snapshot);
+            }
+        }
+    }
+
+    async fn expire_keys(
+        &self,
+        horizon: Horizon,
+        keys: Vec<Bytes>,
+        branch: u64,
+        since: &Heads,
+    ) -> CallResult {
+        // A snapshot would not convey the deletion.
+        if let Some(key) = keys.iter().find(|key| !horizon.covers_key(key)) {
+            return Err(StoreError::Unavailable(format!("{horizon:?} does not cover key {key:?}")));
+        }
+        let mut entries = build_empty_entries(keys).into_iter();
+        loop {
+            let records = Vec::from_iter(entries.by_ref().take(MAX_OPERATION_ENTRIES)).into();
+            let command = Command::Expire { horizon, records };
+            let operation = Operation::Write { command, branch, since: since.clone() };
+            let outcome = self.member.router.send_to_leader(operation).await?;
+            let snapshot = check_write_outcome(outcome, branch)?;
+            if entries.len() == 0 {
+                return Ok(snapshot);
+            }
+        }
+    }
+
+    /// Fails as soon as the member stops being ready, which leaves the client time to repeat its
+    /// request on another coordinator.
+    async fn await_call(&self, call: impl Future<Output = CallResult>) -> CallResult {
+        self.member.check_not_diverged()?;
+        let mut is_ready = self.member.is_ready.subscribe();
+        let member_id = self.member.config.member_id;
+        let relay_timeout = tokio::time::sleep(self.member.config.get_leader_lease());
+        let was_ready = *is_ready.borrow();
+        tokio::select! {
+            biased;
+            result = call => result,
+            // If the other disks are full too, no leader will appear.
+            () = relay_timeout, if self.member.has_storage_failed() => {
+                Err(StoreError::Unavailable(format!("member {member_id} has no storage or leader")))
+            }
+            _ = is_ready.wait_for(|is_ready| !is_ready), if was_ready => {
+                Err(StoreError::Unavailable(format!("member {member_id} is no longer in a quorum")))
+            }
+        }
+    }
+}
+
+fn build_empty_entries(keys: Vec<Bytes>) -> Vec<Entry> {
+    keys.into_iter().map(|key| Entry::new(key, Bytes::new())).collect()
+}
+
+/// Returns the first entry of each key, in parts that fit one operation each.
+fn split_entries(entries: &[Entry]) -> Vec<Vec<Entry>> {
+    let (mut parts, mut byte_count, mut keys) = (Vec::<Vec<Entry>>::new(), 0, HashSet::new());
+    for entry in entries.iter().filter(|entry| keys.insert(&entry.key)) {
+        match parts.last_mut() {
+            Some(part) if part.len() < MAX_OPERATION_ENTRIES && byte_count < PAGE_BYTES => {
+                part.push(entry.clone());
+            }
+            _ => {
+                parts.push(vec![entry.clone()]);
+                byte_count = 0;
+            }
+        }
+        byte_count += get_entry_bytes(entry);
+    }
+    parts
+}
