@@ -49,7 +49,7 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
     let mut coordinator =
         create_machine(&initial).with_context(|| config_path.display().to_string())?;
     let audit_log = initial.audit_log.as_ref().map(AuditLog::open).transpose()?;
-    let spool_path = config_path.with_file_name("store.bookmark.audit");
+    let spool_path = initial.get_audit_spool_path(&config_path);
     ensure!(
         initial.audit_log.as_ref().is_none_or(|log| log.file != spool_path),
         "audit_log.file: expected another path than that of the spool, got {}",
@@ -61,7 +61,7 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
         () = signals.wait_for_shutdown() => return Ok(()),
     };
 
-    let tree_history = TreeHistory::new(&initial, &config_path);
+    let tree_history = TreeHistory::new(initial.get_tree_history_path(&config_path));
     tree_history.restore_trees(&initial, &mut coordinator);
     tree_history.record_trees(&initial);
 
@@ -209,8 +209,18 @@ impl NodeHost for CoordinatorHost {
         warn_about_fixed_fields!(
             self.initial,
             config,
-            [audit_log, audit_secret_key, bookmark_file, grpc_listen, http_listen, store]
+            [
+                audit_log,
+                audit_secret_key,
+                audit_spool_file,
+                grpc_listen,
+                http_listen,
+                tree_history_file
+            ]
         );
+        if self.initial.store.copy_fixed_settings() != config.store.copy_fixed_settings() {
+            tracing::warn!(field = "store", "this change takes effect only on a restart");
+        }
         let mut machine_config = build_machine_config(&config, self.audit_key.clone())?;
         machine_config.store.coordinator_name = self.initial.node.name.as_str().into();
         machine_config.store.store_name = self.initial.store.get_name().into();

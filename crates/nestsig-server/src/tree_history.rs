@@ -4,10 +4,9 @@
 //! under the tree that signed. The file has one line of JSON per definition, and only grows.
 
 use std::collections::{BTreeSet, HashMap};
-use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use nestsig_config::{CoordinatorConfig, HexBytes, Name};
 use nestsig_coordinator::Coordinator;
@@ -27,12 +26,8 @@ pub(crate) struct TreeHistory {
 }
 
 impl TreeHistory {
-    /// The file's name is that of `bookmark_path` with a prefix, since copies of a coordinator's directory
-    /// exclude `store*`.
-    pub(crate) fn new(bookmark_path: &Path) -> Self {
-        let mut name = OsString::from("trees.");
-        name.extend(bookmark_path.file_name());
-        Self { path: bookmark_path.with_file_name(name) }
+    pub(crate) fn new(path: PathBuf) -> Self {
+        Self { path }
     }
 
     /// Passes each recorded definition that `config` lacks to `coordinator`.

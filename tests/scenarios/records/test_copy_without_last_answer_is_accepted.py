@@ -1,14 +1,13 @@
 """Expected: a copy of the store that lacks a confirmed session is refused.
 
-The coordinator crashes directly after an answer, before its next bookmark, and restarts on a copy
-from directly before that session. Each attempt has 100 ms for this; after a refusal, the next one
-starts from the current store. With `--control`, the crash comes 1 s after the answer.
+The coordinator crashes directly after an answer, and restarts on a copy from directly before that
+session. After a refusal, the next attempt starts from the current store.
+With `--control`, the crash comes 1 s after the answer.
 """
 
 import shutil
 import signal
 import time
-from pathlib import Path
 
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
@@ -30,18 +29,10 @@ def test_copy_without_last_answer_is_accepted():
         [coordinator] = cluster.find_processes("coordinator")
         store = get_store_directory(coordinator)
         older_store, current_store = store.with_name("older"), store.with_name("current")
-        bookmark_path = Path(coordinator["data_dir"]) / "store.bookmark"
-
-        def start_bookmark_interval():
-            time.sleep(0.3)
-            bookmark, deadline = bookmark_path.read_bytes(), time.monotonic() + 10
-            cluster.wait_until_signing("t")
-            while bookmark_path.read_bytes() == bookmark:
-                require(time.monotonic() < deadline, "no bookmark was issued")
 
         for index in range(ATTEMPT_COUNT):
             session_id = f"payment-{index}"
-            start_bookmark_interval()
+            cluster.wait_until_signing("t")
             copy_live_directory(store, older_store)
             require("signature" in cluster.sign(session_id, "t", b"pay alice"), "no signature")
             if IS_CONTROL:

@@ -1,23 +1,17 @@
 """Fault: a coordinator starts with its system time 120 s behind, and the time is corrected right
-afterwards. Its positions keep the wrong time until it stops, so they are below the horizon
-(`retention_s` is 60). On a store that release 972cbe9 once used, such a bookmark counts as swept,
-and an older copy is accepted although the children and the bookmark file contradict it.
+afterwards. It signs a session, and an older copy then replaces its store (`retention_s` is 60).
 
-Expected (R7, R8; docs/storage.md): the older copy is refused, and "no clock decides whether a
-bookmark counts". With `--control`, the time is always correct.
+Expected: that copy is refused, whatever the clock was. With `--control`, the time is always
+correct.
 """
 
-import os
 import shutil
 import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
-from support.commands import BINARY
 from support.concurrency import wait_until
 from support.config import get_store_directory
 from support.processes import is_ready, read_log_tail, restart_with_log, stop_process
@@ -40,11 +34,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 CLOCK_OFFSET_S, RETENTION_S = 120, 60
 
 
-@pytest.mark.skipif("NESTSIG_RELEASED_DIR" not in os.environ, reason="needs an earlier release")
 def test_corrected_clock_accepts_older_store():
-    cluster = create_two_signer_cluster("--retention-s", RETENTION_S)
-    cluster.command[0] = Path(os.environ["NESTSIG_RELEASED_DIR"]) / "nestsig-972cbe9"
-    with cluster:
+    with create_two_signer_cluster("--retention-s", RETENTION_S) as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         library, offset_file, copy = (
             Path(cluster.directory.name) / name for name in ("clock.so", "offset", "copy")
@@ -56,10 +47,6 @@ def test_corrected_clock_accepts_older_store():
             check=True,
         )
         store = get_store_directory(coordinator)
-        for process in cluster.info["processes"]:
-            stop_process(process)
-            process["command"][0] = str(BINARY)
-            restart_with_log(cluster, process)
         cluster.wait_until_signing("t")
         time.sleep(1.5)
         stop_process(coordinator)

@@ -1,5 +1,5 @@
-"""Expected (O6): `store backup --config` writes every durable record, also if `bookmark_file` has
-the wrong length or the audit key is unreadable. With `--control`, both files are intact.
+"""Expected (O6): `store backup --config` writes every durable record, also if the history of
+trees is damaged or the audit key is unreadable. With `--control`, both files are intact.
 """
 
 from pathlib import Path
@@ -13,7 +13,7 @@ from support.config import get_config_path
 from support.processes import stop_process
 
 
-@pytest.mark.parametrize("file_name", ["store.bookmark", "audit.key"])
+@pytest.mark.parametrize("file_name", ["trees.store.bookmark", "audit.key"])
 def test_damaged_file_blocks_backup(file_name: str) -> None:
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -1,6 +1,6 @@
 """Expected: a coordinator serves nothing from a log whose last acknowledged commit is damaged.
 
-The coordinator loses power directly after an answer, before its next bookmark, so the unsynced
+The coordinator loses power directly after an answer, so the unsynced
 watermark returns to an earlier value. One byte of that commit changes. Attempts are repeated until
 no commit follows the session's. With `--control`, no byte changes.
 """

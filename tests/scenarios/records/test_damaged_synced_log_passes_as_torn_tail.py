@@ -17,15 +17,15 @@ from support.concurrency import wait_until
 from support.config import get_store_directory
 from support.disk_faults import FaultyDisk
 from support.processes import is_ready, restart_with_log
+from support.store_witnesses import find_store_witnesses
 
 
 def test_damaged_synced_log_passes_as_torn_tail():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         disk, store = FaultyDisk(cluster, coordinator), get_store_directory(coordinator)
-        bookmark_file = Path(coordinator["data_dir"]) / "store.bookmark"
         disk.stop_process()
-        disk.start_process(FAULT_STORE_DIRECTORY=str(bookmark_file.parent.resolve()))
+        disk.start_process(FAULT_STORE_DIRECTORY=str(Path(coordinator["data_dir"]).resolve()))
         cluster.wait_until_signing("t")
 
         def list_synced_watermarks():
@@ -38,17 +38,14 @@ def test_damaged_synced_log_passes_as_torn_tail():
 
         sync_count = len(list_synced_watermarks())
         sign_until(lambda: len(list_synced_watermarks()) > sync_count, 3)
-        earlier_bookmark = bookmark_file.read_bytes()
         cluster.sign("payment", "t", b"pay alice")["signature"]
         sign_until(lambda: False, 0.3)
         disk.stop_process()
-        for signer in cluster.find_processes("signer"):
-            cluster.kill_process(signer)
-            restart_with_log(cluster, signer)
+        for process in [*cluster.find_processes("signer"), *find_store_witnesses(cluster)]:
+            cluster.kill_process(process)
+            restart_with_log(cluster, process)
         for watermark in list_synced_watermarks()[-1:]:
             (store / "NESTSIG_WATERMARK").write_bytes(bytes.fromhex(watermark))
-        if bookmark_file.name not in disk.journal_path.read_text():
-            bookmark_file.write_bytes(earlier_bookmark)
         [log_path] = [path for path in store.glob("*.log") if b"payment" in path.read_bytes()]
         log = bytearray(log_path.read_bytes())
         offset = log.index(b"payment")

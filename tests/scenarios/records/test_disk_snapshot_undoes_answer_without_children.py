@@ -1,8 +1,8 @@
 """Expected: a disk snapshot of the coordinator that lacks an answered record is refused.
 
 While no signer is reachable, a client erases a session or lets one fail. The coordinator then
-returns from an earlier disk snapshot, with its bookmark file, and all signers are reachable. With
-`--control`, one signer is reachable again before the rollback, and gets a later bookmark.
+returns from an earlier disk snapshot, and all signers are reachable. With `--control`, one signer
+is reachable again before the rollback.
 Either may stay unconfirmed, but promise 4 requires a culprit.
 """
 

@@ -1,6 +1,6 @@
 """Fault: `store backup --config` and `store export --config` of an embedded store fail once the
-coordinator's certificate has expired, because they now load it to ask the children for bookmarks.
-Unreachable children only cause a warning.
+coordinator's certificate has expired, because they load it to ask the store's witnesses.
+Unreachable witnesses only cause a warning.
 
 Expected (O6): `store backup` writes every durable record, as it does at 8f30687. With `--control`,
 the certificate is valid.

@@ -1,4 +1,4 @@
-"""Expected: a signature that no bookmark covers is withheld, or a copy without it is refused.
+"""Expected: a signature that no witness covers is withheld, or a copy without it is refused.
 
 The signature is the first record after a restart, and the last write to an embedded store. The
 coordinator restarts on a full disk, and the client repeats its call. An older copy then replaces
@@ -42,7 +42,7 @@ def test_first_record_after_restart_passes_as_covered() -> None:
             require(wait_until(lambda: is_ready(coordinator), 10), "the coordinator is not ready")
         require(wait_until(is_idle, 10), "the store is not idle")
         shutil.copytree(store, store.with_name("old-copy"))
-        # The write's sync never ends, so no position follows it.
+        # The write's sync never ends, so no proposal follows it.
         disk.set_faults(sync_delay_ms=600_000, path_filter=".log")
         require(not is_signed("payment", b"pay alice"), "the call did not wait for its sync")
         require(b"payment" in read_logs(), "the write is not in the log")

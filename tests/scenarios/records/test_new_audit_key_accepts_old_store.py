@@ -1,6 +1,4 @@
-"""Fault: replacing `audit_secret_key` voids all bookmarks, so a coordinator serves an older copy of
-its store that it had refused, without `store recover --accept-data-loss`. A recorded ID is then
-signed for another message.
+"""Fault: `audit_secret_key` is replaced on a coordinator that has refused an older store.
 
 Expected (docs/storage.md, Detecting lost records): only `store recover --accept-data-loss` makes a
 coordinator continue on a store that it refuses. With `--control`, the audit key stays.
@@ -33,7 +31,7 @@ def test_new_audit_key_accepts_old_store():
         copy.rename(store)
         restart_with_log(cluster, coordinator)
         require(
-            wait_until(lambda: "which this store lacks" in read_log_tail(coordinator), 15),
+            wait_until(lambda: "it is refused" in read_log_tail(coordinator), 15),
             "the older copy is not refused",
         )
         stop_process(coordinator)

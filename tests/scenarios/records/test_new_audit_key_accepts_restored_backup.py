@@ -1,7 +1,7 @@
-"""A coordinator's volume is lost, with its store, bookmark file and audit key. It restarts with a
+"""A coordinator's volume is lost, with its store and audit key. It restarts with a
 new key on a restored backup, or in the variant `init` on a new store.
 
-Expected: the children's bookmarks refuse that store. With `--control`, the audit key stays.
+Expected: the witnesses refuse that store. With `--control`, the audit key stays.
 """
 
 import secrets
@@ -36,7 +36,6 @@ def test_new_audit_key_accepts_restored_backup(variant):
         time.sleep(0.5)
         stop_process(coordinator)
         shutil.rmtree(store)
-        config.with_name("store.bookmark").unlink()
         if not IS_CONTROL:
             config.with_name("audit.key").write_text(secrets.token_hex(32))
         arguments = (

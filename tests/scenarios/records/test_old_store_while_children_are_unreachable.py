@@ -1,9 +1,7 @@
-"""Fault: the coordinator's machine returns from an older disk snapshot, with its bookmark file in
-the default location, and its children do not answer for the first seconds. After 1 s it serves the
-older store: a confirmed ID is `not_found`, and an erased signature is returned. Argument `restart`
-restarts the children instead, and then the ID is signed again.
+"""Fault: the coordinator's machine returns from an older disk snapshot, and its children and store
+witnesses do not answer for the first seconds. In the variant `restart` they restart instead.
 
-Expected: no answer comes from an older store. With `--control` the children answer at once.
+Expected: no answer comes from an older store. With `--control` they answer at once.
 """
 
 import os
@@ -20,13 +18,15 @@ from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import copy_live_directory
 from support.processes import restart_with_log
+from support.store_witnesses import find_store_witnesses
 
 
 @pytest.mark.parametrize("variant", ["default", "restart"])
 def test_old_store_while_children_are_unreachable(variant):
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
-        directory, children = Path(coordinator["data_dir"]), cluster.find_processes("signer")
+        directory = Path(coordinator["data_dir"])
+        children = [*cluster.find_processes("signer"), *find_store_witnesses(cluster)]
         require("signature" in cluster.sign("revoked", "t", b"old commitment"), "no signature")
         time.sleep(1)
         copy_live_directory(directory, directory.with_name("snapshot"))

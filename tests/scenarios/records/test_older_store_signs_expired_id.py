@@ -2,7 +2,7 @@
 with an earlier one is refused, or its horizon is advanced before it serves.
 
 Trigger: the store directory returns from a copy that is 12 s old, and no session was recorded in
-that time. The children and `bookmark_file` are current. With `--control` the coordinator restarts
+that time. The witnesses are current. With `--control` the coordinator restarts
 on the current store.
 """
 

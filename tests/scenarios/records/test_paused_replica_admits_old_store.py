@@ -1,8 +1,8 @@
-"""Expected: an older store is not used while the replicas with later bookmarks are unreachable.
+"""Expected: an older store is not used while a witness with a later checkpoint is unreachable.
 
-The first replica of each signer is paused during a session, and does not restart. The coordinator
-then returns from an older disk snapshot, with its bookmark file, while the first replicas run and
-the second ones are paused. With `--control`, the second replicas answer too.
+The first replica of each signer and one store witness are paused during a session. The coordinator
+then returns from an older disk snapshot while those run, and the second replicas and another
+witness are paused. With `--control`, those answer too.
 """
 
 import os
@@ -11,19 +11,23 @@ import signal
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import get_process, is_ready, restart_with_log, stop_process
+from support.store_witnesses import find_store_witnesses
 
 
-@known_issue
 def test_paused_replica_admits_old_store() -> None:
     with create_two_signer_cluster("--signer-replicas", 2) as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         directory = Path(coordinator["data_dir"])
         first_replicas, second_replicas = (
-            [get_process(cluster, name, replica) for name in "ab"] for replica in range(2)
+            [
+                *(get_process(cluster, name, index) for name in "ab"),
+                find_store_witnesses(cluster)[index],
+            ]
+            for index in range(2)
         )
         cluster.wait_until_signing("t")
         time.sleep(1)

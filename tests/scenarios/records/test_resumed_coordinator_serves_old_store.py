@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload
 from support.concurrency import wait_until
@@ -69,6 +69,5 @@ def test_resumed_coordinator_serves_old_store() -> None:
     check_resumption("memory_snapshot")
 
 
-@known_issue
 def test_coordinator_restored_with_its_clocks_serves_old_store() -> None:
     check_resumption("machine_snapshot")

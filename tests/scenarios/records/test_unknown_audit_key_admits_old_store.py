@@ -1,7 +1,7 @@
 """A coordinator's audit key is replaced. Later its store and key are restored from a file-level
-copy that precedes the replacement, and its `bookmark_file` is lost.
+copy that precedes the replacement.
 
-Expected: the children's later bookmarks refuse the copy. With `--control`, the key never changes.
+Expected: the witnesses refuse the copy. With `--control`, the key never changes.
 """
 
 import secrets
@@ -35,7 +35,6 @@ def test_unknown_audit_key_admits_old_store() -> None:
         shutil.rmtree(store_directory)
         store_copy.rename(store_directory)
         key_path.write_text(original_key)
-        key_path.with_name("store.bookmark").unlink()
         restart_with_log(cluster, coordinator)
         can_sign(cluster, 8)
         answer = cluster.sign("payment", "t", b"pay bob")

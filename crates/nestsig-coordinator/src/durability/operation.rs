@@ -78,7 +78,7 @@ pub(super) struct PendingResult {
     settings: Option<Arc<Settings>>,
     /// The replies from this one on arrived after the snapshot was requested.
     first_later_reply: ReplyIndex,
-    /// The latest time in the ID of a record in `values`.
+    /// The latest time in an ID that has a record or is expired.
     latest_id_time_ms: u64,
     /// Whether the result only says that keys have no record yet.
     is_absence: bool,
@@ -105,11 +105,12 @@ impl PendingResult {
         let is_write = matches!(operation, StoreOperation::Write(_));
         let mut latest_id_time_ms = 0;
         for (key, value) in operation.iterate_keys().zip(&mut values) {
+            // Only keys that were read are erased, so only expiry leaves a written key absent.
+            if value.is_none() && (is_write || is_expired(snapshot.horizon, closure, key)) {
+                *value = Some(EXPIRED_VALUE.into());
+            }
             if value.is_some() {
                 latest_id_time_ms = latest_id_time_ms.max(parse_id_time_ms(key).unwrap_or(0));
-            } else if is_write || is_expired(snapshot.horizon, closure, key) {
-                // Only keys that were read are erased, so only expiry leaves a written key absent.
-                *value = Some(EXPIRED_VALUE.into());
             }
         }
         let is_absence = !is_write && !values.is_empty() && values.iter().all(Option::is_none);

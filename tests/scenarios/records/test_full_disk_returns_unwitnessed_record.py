@@ -1,8 +1,8 @@
-"""Fault: the signers are lost during a commit, so its answer is withheld. The coordinator restarts
-on a full disk, and the signers return. Then its directory is rolled back, with `bookmark_file`.
+"""Fault: the store's witnesses are lost during a commit, so its answer is withheld. The coordinator
+restarts on a full disk, and the witnesses return. Then its directory is rolled back.
 
-Expected (R2, R7): the signature stays withheld until a child holds a bookmark that covers it, or
-the older store is refused. With `--control`, the disk is not full.
+Expected: the signature stays withheld until the witnesses hold its commit, or the older store is
+refused. With `--control`, the disk is not full.
 """
 
 import shutil
@@ -17,13 +17,14 @@ from support.concurrency import wait_until
 from support.config import copy_live_directory, get_store_directory
 from support.disk_faults import FaultyDisk
 from support.processes import restart_with_log, stop_process
+from support.store_witnesses import find_store_witnesses
 
 
-def test_full_disk_returns_record_that_no_child_holds() -> None:
+def test_full_disk_returns_unwitnessed_record() -> None:
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         directory, store = Path(coordinator["data_dir"]), get_store_directory(coordinator)
-        snapshot, signers = directory.with_name("snapshot"), cluster.find_processes("signer")
+        snapshot, witnesses = directory.with_name("snapshot"), find_store_witnesses(cluster)
         disk = FaultyDisk(cluster, coordinator)
         disk.stop_process()
         disk.start_process()
@@ -46,21 +47,20 @@ def test_full_disk_returns_record_that_no_child_holds() -> None:
 
         require(wait_until(is_idle, 15), "the store is not idle")
         copy_live_directory(directory, snapshot)
-        bookmark_file = directory / "store.bookmark"
-        old_bookmark = bookmark_file.read_bytes()
         disk.set_faults(sync_delay_ms=600_000, path_filter=".log")
         require(wait_until(start_session, 10), "the record is not written")
-        for signer in signers:
-            stop_process(signer, signal.SIGKILL)
+        for witness in witnesses:
+            stop_process(witness, signal.SIGKILL)
         disk.set_faults()
-        require(wait_until(lambda: bookmark_file.read_bytes() != old_bookmark, 10), "no bookmark")
         answer = cluster.send_request("GET", "/v1/sessions/payment")
-        require(describe_answer(answer) == "outcome_unknown", f"not withheld: {answer=}")
+        require(
+            describe_answer(answer) in ("outcome_unknown", "overloaded"), f"not withheld: {answer=}"
+        )
 
         disk.stop_process()
         disk.set_faults(is_full=not IS_CONTROL)
-        for signer in signers:
-            restart_with_log(cluster, signer)
+        for witness in witnesses:
+            restart_with_log(cluster, witness)
         disk.start_process()
         was_confirmed = wait_until(lambda: is_signed(b"pay alice"), 10)
 

@@ -1,10 +1,7 @@
 """Fault: a sync fails once, the store reopens with that record, and the client's repeat gets its
-signature. The repeat only reads, so no bookmark ever covers the record. An older copy of the store
-is later accepted, and the ID is signed again.
+signature. The repeat only reads. An older copy then replaces the store.
 
-Expected: an older copy is refused unless it lacks only the last 100 ms before the coordinator
-stopped. Here the coordinator runs for 5 s more, and its children and its bookmark file are current.
-With `--control` no sync fails.
+Expected: that copy does not sign the ID again. With `--control` no sync fails.
 """
 
 import errno
@@ -21,7 +18,7 @@ from support.disk_faults import FaultyDisk
 from support.processes import read_metric
 
 
-def test_record_after_failed_sync_has_no_bookmark():
+def test_record_after_failed_sync_is_unwitnessed():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         disk, store = FaultyDisk(cluster, coordinator), get_store_directory(coordinator)

@@ -1,4 +1,4 @@
-"""Expected: a write that no bookmark covers is withheld, or a copy without it is refused.
+"""Expected: a write that no witness covers is withheld, or a copy without it is refused.
 
 A signature or an erasure is the last write to an embedded store. The coordinator restarts on a full
 disk, and the client repeats its call. An older copy then replaces the store. With `--control`, the
@@ -44,7 +44,7 @@ def check_repeat(erases_session):
             require(wait_until(lambda id=session_id: is_signed(id, b"m"), 10), "no signature")
         require(wait_until(is_idle, 10), "the store is not idle")
         shutil.copytree(store, store.with_name("old-copy"))
-        # The write's sync never ends, so no position follows it.
+        # The write's sync never ends, so no proposal follows it.
         disk.set_faults(sync_delay_ms=600_000, path_filter=".log")
         key = b"earlier" if erases_session else b"payment"
         key_count = read_logs().count(key)
@@ -68,9 +68,9 @@ def check_repeat(erases_session):
         )
 
 
-def test_repeat_on_full_embedded_store_has_no_bookmark() -> None:
+def test_repeat_on_full_embedded_store_is_unwitnessed() -> None:
     check_repeat(erases_session=False)
 
 
-def test_erasure_on_full_embedded_store_has_no_bookmark() -> None:
+def test_erasure_on_full_embedded_store_is_unwitnessed() -> None:
     check_repeat(erases_session=True)

@@ -1,10 +1,8 @@
-"""Expected: an older store is refused while a reachable replica of a child holds a later bookmark.
-storage.md excepts only the case in which every child has restarted or is unreachable, and says that
-calls wait up to 1 s for the children.
+"""Expected: an older store is not used while a distant witness holds a later checkpoint.
 
-Trigger: one site restarts. It has the coordinator, which returns from an older disk snapshot, and
-the first replica of each signer. The second replicas keep running at a round-trip time of 80 ms.
-With `--control` the first replicas keep running too.
+One site restarts. It has the coordinator, which returns from an older disk snapshot, the first
+replica of each signer, and two store witnesses. The others keep running at a round-trip time of
+80 ms. With `--control` only the coordinator restarts.
 """
 
 import shutil
@@ -16,12 +14,13 @@ from support.api import get_error_code
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
-from support.config import get_config_path, replace_text
+from support.config import get_config_path, get_listen_address, replace_text
 from support.link_proxy import LinkProxy
 from support.processes import is_ready, read_metric, restart_with_log
+from support.store_witnesses import find_store_witnesses
 
 
-def test_restarted_replica_ends_bookmark_collection():
+def test_restarted_site_admits_old_store():
     with create_two_signer_cluster("--signer-replicas", 2) as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         directory, config = Path(coordinator["data_dir"]), get_config_path(coordinator)
@@ -30,7 +29,8 @@ def test_restarted_replica_ends_bookmark_collection():
             strict=False,
         )
         proxy = LinkProxy(cluster)
-        for address in far_addresses:
+        witnesses = find_store_witnesses(cluster)
+        for address in [*far_addresses, *map(get_listen_address, witnesses[2:])]:
             proxy_address = proxy.add_delayed_link(address, 80)
             replace_text(config, f'"{address}"', f'"{proxy_address}"')
         cluster.kill_process(coordinator)
@@ -49,6 +49,7 @@ def test_restarted_replica_ends_bookmark_collection():
             if tomllib.loads(get_config_path(signer).read_text())["listen"] in near_addresses
         ]
         require(len(near_replicas) == 2, "expected one near replica of each signer")
+        near_replicas += witnesses[:2]
         for replica in [] if IS_CONTROL else near_replicas:
             cluster.kill_process(replica)
             restart_with_log(cluster, replica)

@@ -1,0 +1,60 @@
+# Store witnesses
+
+This replaces [store-bookmarks](store-bookmarks.md), [store-answer-after-bookmark](store-answer-after-bookmark.md), [store-generations](store-generations.md)
+and [store-accepting-loss](store-accepting-loss.md).
+
+## Problem
+
+At 21bc6881 one replica of any child confirmed a write, any other admitted a store, and some reads asked nobody. Safety was inferred from the absence of a
+contradicting bookmark. A whole series of patches left nine ways to sign an ID twice or to answer from an old store. The simplest needed one disk restore, with
+signers that keep no bookmarks. The gate was async code, so the simulator ran none of it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More rules for bookmarks | Children are poor voters. Devices may keep nothing, and with two children one outage stops even the recording of failures. |
+| A timed lease | A machine that is restored with its clocks keeps the lease. |
+| Epochs that a coordinator takes from a majority | Refuted by a model check: a coordinator that is cloned with its database never notices a change, and signs an ID twice. |
+| Two of three witnesses | Refuted: one old disk admits an old store. |
+| Raft's members as witnesses | A restore or clone of the cluster takes the evidence along. Three members would tolerate no outage. |
+| **A hash chain in the store, whose head three of four witnesses hold** | Chosen. No epochs, leases or rejoin protocol. |
+
+A model wrote the exhaustive checks that preceded the code. They covered one stream with five commits (268 million states), two streams (36 million), dependent writes,
+a recovery and a change of witnesses (161 million each) and explicit messages with a clone (2.4 million), without a violation. Each of 29 removed safeguards gave one.
+
+## Where the code departs from that model
+
+| Model | Code | Why |
+|---|---|---|
+| A proposal is confirmed by a later reply only if one snapshot contains both | A witness keeps its recent links in memory, and says whether it has the proposal | With several coordinators a peer's proposal often arrives first, which would cost a linearizable read per commit. The witness has verified the same links. After its restart the read is the fallback. |
+| Each snapshot stands alone | The coordinator keeps one chain that contains all snapshots, and asks only for newer links | Results arrive out of order. An older one could otherwise be compared with the confirmed checkpoint only through another read. |
+| A reply must be in the snapshot, or below the base | Below any confirmed checkpoint that the chain contains, only sequence numbers count | Confirmed checkpoints form one history, and the witness would adopt that one anyway. |
+| The base advances every minute | After 4,096 commits | An idle store writes nothing, and a proposal's size has a bound that no rate changes. |
+| Every write can require a checkpoint | Only a change of the settings does | Every other write follows confirmed results, so a copy that lacks those is refused. |
+| Streams keep the latest time of an ID | The coordinator sends it, and an answer waits until a quorum has it | The back ends stay ignorant of IDs. Expired IDs count too, so that a recovery's older horizon does not reopen them. |
+| A witness is its key, does not start without its file, and a command changes the list | A witness is a random ID in its file, and coordinators change the list | A witness without its file is then just a new one, and no command must reach a running embedded store. Each coordinator installs a list once, so two configurations do not take turns. |
+| A command adds the first link | The first coordinator does, if all witnesses answer and none knows the name | One path serves new stores, upgrades and all three back ends. |
+| A recovery always closes IDs | Not if a quorum's replaced checkpoints are in the store | A migration between kinds of store loses nothing, and should not make clients change their IDs. |
+| A command releases withheld results | `store.repeated_erasures` names the recovery | A running embedded store takes no command, and an older configuration withholds again. |
+
+## Mistakes found while building
+
+- A renamed store, or one of another deployment, met witnesses with an empty entry, so every snapshot was fresh. The settings now name their owner. A witness gets a checkpoint
+  only if the store lists it, since it would otherwise adopt a foreign base.
+- A change of witnesses began although the old list had no quorum. That was safe, but the store then needed both lists. A test of two lost witnesses showed it.
+- We expected that a write's own proposal could serve as its ask. It cannot: equal commits have equal hashes, so a clone that repeats a commit reaches an old confirmed checkpoint.
+  The ask stays, but it is sent with the first read of a batch, and not at all while another write's proposal is about to follow.
+
+## Bugs that this removes
+
+| Test | Fault |
+|---|---|
+| `test_paused_replica_admits_old_store`, `test_lost_holder_admits_old_store` | The only holder of the evidence is down during a rollback. |
+| `test_older_disk_admits_old_store`, for `devices_without_bookmarks_admit_old_store` | One disk restore. No child takes part any more, so the test restores a witness too. |
+| `test_coordinator_restored_with_its_clocks_serves_old_store` | Lookups asked nobody. |
+| `test_copy_runs_beside_original`, for `slow_link_misses_exchange` and `recovered_copy_runs_beside_original` | Two copies serve at once. |
+| `test_recovered_store_serves_erased_signature`, for `recovered_store_serves_erased_signature` | A recovery reopened IDs and erased results. |
+| `peer_withholds_last_record_of_crashed_writer`, `collection_never_asks_stale_replica_again` | Answers depended on children's bookmarks. |
+
+The PostgreSQL cases are in [store-chain-postgres](store-chain-postgres.md).

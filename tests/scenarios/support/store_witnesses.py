@@ -1,0 +1,35 @@
+"""The witnesses of a cluster's record store."""
+
+import os
+from pathlib import Path
+
+from support.assertions import require
+from support.concurrency import wait_until
+from support.processes import is_ready, read_metric, restart_with_log
+
+
+def find_store_witnesses(cluster):
+    witnesses = cluster.find_processes("witness")
+    return [witness for witness in witnesses if witness["name"].startswith("store-witness-")]
+
+
+def get_state_path(witness):
+    return Path(witness["data_dir"]) / "config.checkpoints"
+
+
+def signal_processes(processes, signal_number):
+    for process in processes:
+        os.kill(process["pid"], signal_number)
+
+
+def start_processes(cluster, processes):
+    for process in processes:
+        restart_with_log(cluster, process)
+    require(wait_until(lambda: all(map(is_ready, processes)), 15), "a process is not ready")
+
+
+def wait_for_witnesses(coordinator, expected_count=4):
+    """Wait until `expected_count` witnesses that the store lists answer `coordinator`."""
+    pattern = "nestsig_store_witness_up"
+    is_complete = wait_until(lambda: read_metric(coordinator, pattern) == expected_count, 15)
+    require(is_complete, f"the coordinator does not have {expected_count} witnesses")
