@@ -97,7 +97,7 @@ pub enum Role {
     Group,
     /// Holds one secret key.
     Signer,
-    /// Fences rolled-back signers.
+    /// Fences rolled-back signers or record stores.
     Witness,
 }
 

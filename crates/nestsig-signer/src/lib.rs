@@ -2,6 +2,8 @@
 
 mod approver;
 mod audit;
+mod checkpoint_file;
+mod checkpoint_saver;
 mod key;
 mod owner;
 mod register_file;
@@ -9,6 +11,7 @@ mod self_test;
 mod signer;
 mod start_file;
 mod witness;
+mod witness_router;
 
 use nestsig_host::owner::OwnerRequest;
 use nestsig_host::process::Arguments;
@@ -18,7 +21,7 @@ use nestsig_host::process::Arguments;
 pub enum Command {
     /// Run a signer, which holds one secret key.
     Signer(Arguments),
-    /// Run a witness, which stops a rolled-back signer from reusing a nonce.
+    /// Run a witness, which fences rolled-back signers and record stores.
     Witness(Arguments),
     /// Check a curve back end on this machine, by signing with throwaway keys.
     SelfTest(self_test::Arguments),

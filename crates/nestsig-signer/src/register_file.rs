@@ -13,6 +13,8 @@ use nestsig_node::witness::{SavedRegister, Witness};
 use nestsig_runtime::Handle;
 use tokio::sync::watch;
 
+use crate::witness_router::WitnessRouter;
+
 const FILE_EXTENSION: &str = "registers";
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -49,7 +51,7 @@ impl RegisterFile {
     }
 
     /// Saves each change, and repeats a failed write.
-    pub(crate) async fn save_changes(mut self, handle: Handle<Witness>) {
+    pub(crate) async fn save_changes(mut self, handle: Handle<WitnessRouter>) {
         let mut has_failed = false;
         loop {
             tokio::select! {
@@ -65,8 +67,8 @@ impl RegisterFile {
                 let error = format!("{error:#}");
                 tracing::warn!(error, "cannot save the signers' registers; a restart loses them");
             }
-            handle.apply_update(Box::new(move |witness, now| {
-                witness.finish_save(now, change_count, is_saved)
+            handle.apply_update(Box::new(move |router, now| {
+                router.get_signer_witness().finish_save(now, change_count, is_saved)
             }));
         }
     }

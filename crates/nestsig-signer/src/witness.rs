@@ -14,7 +14,9 @@ use nestsig_host::reload::{
 };
 use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
 
+use crate::checkpoint_saver::CheckpointSaver;
 use crate::register_file::RegisterFile;
+use crate::witness_router::WitnessRouter;
 
 pub(super) fn run(config_path: PathBuf) -> Result<()> {
     run_process(0, async |signals| {
@@ -34,34 +36,49 @@ fn start_witness(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<
     };
     let mut witness = Witness::new(*generate_seed()?);
     let register_file = RegisterFile::load(&mut witness, &config_path);
-    let handle = thread.spawn_node(witness, options, |effect, _| match effect {})?;
+    let saver = CheckpointSaver::new(initial.get_checkpoint_path(&config_path));
+    let host = Arc::new(WitnessHost { initial: initial.clone(), saver });
+    let mut router = WitnessRouter::new(witness);
+    host.clone().prepare_change(initial.clone())?(&mut router)?;
+    let effect_host = host.clone();
+    let handle = thread.spawn_node(router, options, move |state, handle| {
+        effect_host.saver.start_save(state, handle);
+    })?;
     tokio::spawn(register_file.save_changes(handle.clone()));
-    let host = Arc::new(WitnessHost { initial: initial.clone() });
     Ok(RunningNode::new(handle, host, config_path, initial))
 }
 
 struct WitnessHost {
     initial: WitnessConfig,
+    saver: CheckpointSaver,
 }
 
 impl NodeHost for WitnessHost {
-    type Machine = Witness;
+    type Machine = WitnessRouter;
     type Config = WitnessConfig;
 
     fn build_access_policy(config: &WitnessConfig) -> AccessPolicy {
-        build_access_policy(&config.signers)
+        build_access_policy(&[&config.signers[..], &config.coordinators].concat())
     }
 
-    fn prepare_change(self: Arc<Self>, config: WitnessConfig) -> Result<MachineChange<Witness>> {
-        warn_about_fixed_fields!(self.initial, config, [listen]);
-        Ok(Box::new(|_| Ok(())))
+    fn prepare_change(
+        self: Arc<Self>,
+        config: WitnessConfig,
+    ) -> Result<MachineChange<WitnessRouter>> {
+        warn_about_fixed_fields!(self.initial, config, [listen, checkpoint_file]);
+        let store_witness =
+            if config.coordinators.is_empty() { None } else { self.saver.load_witness()? };
+        Ok(Box::new(move |router| {
+            router.set_coordinators(&config.coordinators, store_witness);
+            Ok(())
+        }))
     }
 
     fn prepare_restriction(
         self: Arc<Self>,
         _: WitnessConfig,
         _: &mut ValidSettings,
-    ) -> Restriction<Witness> {
+    ) -> Restriction<WitnessRouter> {
         Box::new(|_| {})
     }
 }

@@ -10,7 +10,7 @@ use crate::link::STREAM_PROTOCOL;
 /// The identities that a node accepts, beyond a certificate from a trusted CA.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AccessPolicy {
-    /// The names that may open a link: a node's parents, or a witness's signers.
+    /// The names that may open a link: a node's parents, or a witness's signers and coordinators.
     pub inbound_names: HashSet<String>,
     /// Who else may open a link, to send an owner's requests.
     pub owner: OwnerIdentity,
@@ -44,7 +44,7 @@ impl AccessPolicy {
             _ if self.inbound_names.contains(name) => Ok(false),
             OwnerIdentity::Key if name == own_name && has_own_key => Ok(true),
             _ => Err(Status::permission_denied(format!(
-                "`{name}` is not in the `parents` or `signers` list of the node that it dialed"
+                "`{name}` is not in the `parents`, `signers` or `coordinators` list of the node that it dialed"
             ))),
         }
     }
