@@ -25,7 +25,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "DIR")]
     output_dir: PathBuf,
     /// DNS names or IPv4 addresses. Processes take them round-robin, in the order coordinators,
-    /// witnesses, groups, signers.
+    /// witnesses, groups, signers, store witnesses.
     #[arg(long, required = true, value_name = "HOST,...", value_delimiter = ',', value_parser = parse_host)]
     hosts: Vec<String>,
     /// The first port on each host.

@@ -7,8 +7,8 @@ use nestsig_ceremony::{defaults, file_names};
 use nestsig_client::Role;
 use nestsig_config::{
     CallKind, ClientConfig, CoordinatorConfig, GroupConfig, KeyProtection, Name, NodeConfig,
-    NonceQuotas, PolicyConfig, PolicyKind, SignerConfig, StoreConfig, StoreMember, WitnessConfig,
-    encode_enrollments, files,
+    NonceQuotas, PolicyConfig, PolicyKind, SignerConfig, StoreConfig, StoreMember,
+    StoreWitnessPeer, WitnessConfig, encode_enrollments, files,
 };
 
 use super::identity::IDENTITY_FILE;
@@ -60,6 +60,7 @@ impl ConfigBuilder<'_> {
         let mut config = NodeConfig::new(node.name.clone());
         config.metrics_listen = Some(plan.processes[node.process_index].metrics.listen);
         config.worker_threads = options.worker_threads.filter(|_| is_child);
+        config.test_cluster = true;
         config.arithmetic = options.arithmetic;
         config.max_batch_delay_us =
             options.max_batch_delay_us.filter(|_| node.role == Role::Coordinator);
@@ -73,10 +74,13 @@ impl ConfigBuilder<'_> {
 
     fn build_witness(&self) -> WitnessConfig {
         let listen = self.node.endpoints[MAIN_ENDPOINT].listen;
-        WitnessConfig {
-            signers: self.membership.topology.signers.iter().cloned().collect(),
-            ..defaults::build_witness_config(self.build_node(), listen)
+        let mut config = defaults::build_witness_config(self.build_node(), listen);
+        if self.plan.is_store_witness(self.node) {
+            config.coordinators.push(self.plan.coordinator_name.clone());
+        } else {
+            config.signers.extend(self.membership.topology.signers.iter().cloned());
         }
+        config
     }
 
     fn build_signer(&self) -> SignerConfig {
@@ -136,12 +140,19 @@ impl ConfigBuilder<'_> {
             None => defaults::STORE_DIRECTORY.into(),
         };
         let ClusterOptions { erasure_purge_delay_s, retention_s, .. } = *self.options;
+        let witnesses = self.plan.store_witness_names.iter().map(|name| StoreWitnessPeer {
+            name: name.clone(),
+            address: self.plan.get_first_replica(name).endpoints[MAIN_ENDPOINT].address.clone(),
+        });
         if self.options.coordinators == 1 {
             return Ok(StoreConfig::Embedded {
                 directory,
                 cache_mib: None,
                 erasure_purge_delay_s,
                 retention_s,
+                name: None,
+                repeated_erasures: None,
+                witnesses: witnesses.collect(),
             });
         }
         let members = self.plan.get_replicas(&self.node.name).map(|member| StoreMember {
@@ -158,6 +169,9 @@ impl ConfigBuilder<'_> {
             cache_mib: None,
             erasure_purge_delay_s,
             retention_s,
+            name: None,
+            repeated_erasures: None,
+            witnesses: witnesses.collect(),
         })
     }
 }

@@ -24,7 +24,10 @@ pub(super) struct Membership<'a> {
 
 impl<'a> Membership<'a> {
     pub(super) fn new(topology: &'a Topology, plan: &'a Plan) -> Result<Self> {
-        let witnesses = plan.nodes.iter().filter(|node| node.role == Role::Witness);
+        let witnesses = plan
+            .nodes
+            .iter()
+            .filter(|node| node.role == Role::Witness && !plan.is_store_witness(node));
         let mut membership = Self {
             topology,
             witnesses: witnesses.map(describe_witness).collect::<Result<_>>()?,

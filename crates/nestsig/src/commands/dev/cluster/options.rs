@@ -28,6 +28,9 @@ pub(crate) struct ClusterOptions {
     /// and at least 4 with signer replicas]
     #[arg(long, value_name = "N", value_parser = build_count_parser(2, 1024))]
     pub witnesses: Option<usize>,
+    /// The number of further witnesses, which serve only the record store.
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = build_count_parser(1, 16))]
+    pub store_witnesses: usize,
     /// Enroll every signer for sessions with a BIP-327 counterparty.
     #[arg(long)]
     pub allow_counterparty: bool,

@@ -64,12 +64,13 @@ pub(crate) struct PlannedProcess {
     pub node_indexes: Range<usize>,
 }
 
-/// The processes of a cluster, in the order coordinators, witnesses, groups, signers.
+/// The processes of a cluster, in the order coordinators, witnesses, groups, signers, store witnesses.
 pub(crate) struct Plan {
     pub processes: Vec<PlannedProcess>,
     pub nodes: Vec<Node>,
     pub coordinator_name: Name,
     pub client_name: Name,
+    pub store_witness_names: Vec<Name>,
     replica_indexes: HashMap<Name, Vec<usize>>,
 }
 
@@ -85,6 +86,11 @@ impl Plan {
             nodes: Vec::new(),
             coordinator_name: choose_unused_name(topology, "coordinator".into())?,
             client_name: choose_unused_name(topology, "client".into())?,
+            store_witness_names: choose_numbered_names(
+                topology,
+                "store-witness",
+                options.store_witnesses,
+            )?,
             replica_indexes: HashMap::new(),
         };
         let signers: Vec<_> = topology.signers.iter().cloned().collect();
@@ -95,9 +101,7 @@ impl Plan {
                 .div_ceil(SIGNERS_PER_WITNESS)
                 .clamp(min_count, 8)
         });
-        let witnesses = (1..=witness_count)
-            .map(|number| choose_unused_name(topology, format!("witness-{number}")))
-            .collect::<Result<_>>()?;
+        let witnesses = choose_numbered_names(topology, "witness", witness_count)?;
         let groups_per_process = match groups.len() {
             ..=MAX_UNPACKED_GROUPS => 1,
             group_count => group_count.div_ceil(PACKED_PROCESS_COUNT),
@@ -108,6 +112,7 @@ impl Plan {
             (Role::Witness, witnesses, 1, 1),
             (Role::Group, groups, groups_per_process, options.group_replicas),
             (Role::Signer, signers, 1, options.signer_replicas),
+            (Role::Witness, plan.store_witness_names.clone(), 1, 1),
         ] {
             for names in names.chunks(nodes_per_process) {
                 for replica in 0..replica_count {
@@ -162,6 +167,11 @@ impl Plan {
         &self.nodes[self.replica_indexes[name][0]]
     }
 
+    /// Returns whether `node` is a witness of the store, and so of no signer.
+    pub(crate) fn is_store_witness(&self, node: &Node) -> bool {
+        self.store_witness_names.contains(&node.name)
+    }
+
     /// Returns the node whose directory holds the log of `process`.
     pub(crate) fn get_first_node(&self, process: &PlannedProcess) -> &Node {
         &self.nodes[process.node_indexes.start]
@@ -187,6 +197,10 @@ impl Plan {
 
 fn count_endpoints(role: Role) -> usize {
     1 + if role == Role::Coordinator { STORE_ENDPOINT } else { MAIN_ENDPOINT }
+}
+
+fn choose_numbered_names(topology: &Topology, prefix: &str, count: usize) -> Result<Vec<Name>> {
+    (1..=count).map(|number| choose_unused_name(topology, format!("{prefix}-{number}"))).collect()
 }
 
 /// A name is an identity, so a node of the topology must not share one with the infrastructure.
