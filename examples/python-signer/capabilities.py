@@ -5,10 +5,9 @@ import time
 ANNOUNCEMENT_REQUEST_KEY = bytes.fromhex(
     "0250929b74c1a04954b78b4b6035e97a5e078a5a0f28ec96d547bfee9ace803ac0"
 )
-# Repeat and bookmarks.
-CAPABILITIES = (0b11).to_bytes(8)
+# Repeat.
+CAPABILITIES = (1).to_bytes(8)
 MAX_REPLIES = 4096
-MAX_BOOKMARKS = 16
 
 
 class ReleasedReplies:
@@ -25,11 +24,3 @@ class ReleasedReplies:
     def find_reply(self, request_id: bytes) -> bytes | None:
         deadline, record = self.entries.get(request_id, (0.0, None))
         return record if time.monotonic() < deadline else None
-
-
-def keep_bookmark(bookmarks: dict[bytes, bytes], issuer: bytes, payload: bytes) -> None:
-    """Updates `bookmarks`, which has the least recently updated issuer first."""
-    bookmarks.pop(issuer, None)
-    bookmarks[issuer] = payload
-    if len(bookmarks) > MAX_BOOKMARKS:
-        del bookmarks[next(iter(bookmarks))]

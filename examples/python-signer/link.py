@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from coincurve import PrivateKey
 
-from capabilities import ANNOUNCEMENT_REQUEST_KEY, CAPABILITIES, ReleasedReplies, keep_bookmark
+from capabilities import ANNOUNCEMENT_REQUEST_KEY, CAPABILITIES, ReleasedReplies
 from protocol import SecretNonce, aggregate_path, sign_message
 from report import Reason, seal_report
 from reservations import Reservations
@@ -42,7 +42,6 @@ class Signer:
         self.secret_key = secret_key
         self.epoch = secrets.token_bytes(16)
         self.replica_id = secrets.token_bytes(16)
-        self.bookmarks_by_parent: dict[str, dict[bytes, bytes]] = defaultdict(dict)
         self.reserved_by_parent: dict[str, Reservations] = defaultdict(Reservations)
         self.enrollments: dict[bytes, Enrollment] = {}
         self.parent_keys: set[bytes] = set()
@@ -64,7 +63,6 @@ class Link:
         self.parent_name = parent_name
         self.reserved = signer.reserved_by_parent[parent_name]
         self.pooled: dict[bytes, SecretNonce] = {}
-        self.bookmarks = signer.bookmarks_by_parent[parent_name]
         self.replies = ReleasedReplies()
         self.ready_replies: deque[bytes] = deque()
         self.queued_replies: deque[Callable[[], bytes]] = deque()
@@ -97,7 +95,9 @@ class Link:
                     raise ValueError("no enrollment is directly under a key in the hello")
                 self.has_hello = True
                 if ANNOUNCEMENT_REQUEST_KEY in parent_keys:
-                    yield from self.encode_announcement()
+                    yield ChildRecord.ANNOUNCEMENT.encode_fields(
+                        CAPABILITIES, self.signer.replica_id
+                    )
                 key = self.signer.secret_key.public_key.format()
                 yield ChildRecord.HELLO.encode_fields(key, self.signer.epoch)
             case _ if not self.has_hello:
@@ -120,19 +120,12 @@ class Link:
             case ParentRecord.REPEAT:
                 if record := self.replies.find_reply(reader.read_bytes(8)):
                     yield record
-            case ParentRecord.BOOKMARK:
-                keep_bookmark(self.bookmarks, reader.read_bytes(16), reader.read_bytes(96))
 
     def is_live(self, nonce_id: bytes) -> bool:
         """Returns whether `nonce_id` names a reserved nonce, or a request whose reply was sent."""
         if nonce_id.startswith(PROGRESS_QUERY_PREFIX):
             return self.replies.find_reply(nonce_id[8:]) is not None
         return nonce_id in self.reserved
-
-    def encode_announcement(self) -> Iterator[bytes]:
-        yield ChildRecord.ANNOUNCEMENT.encode_fields(CAPABILITIES, self.signer.replica_id)
-        for issuer, payload in self.bookmarks.items():
-            yield ChildRecord.BOOKMARK.encode_fields(issuer, payload)
 
     def find_enrollment(self, tree_key: bytes) -> Enrollment | None:
         """Returns the enrollment for `tree_key`, if this link's parent may use it."""

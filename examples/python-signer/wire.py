@@ -21,7 +21,6 @@ class ParentRecord(enum.IntEnum):
     RELEASE = 6
     CANCEL = 7
     REPEAT = 8
-    BOOKMARK = 9
 
 
 class ChildRecord(enum.IntEnum):
@@ -33,7 +32,6 @@ class ChildRecord(enum.IntEnum):
     NONCE_STATE = 4
     FAILURE = 5
     ANNOUNCEMENT = 7
-    BOOKMARK = 8
 
     def encode_fields(self, *fields: bytes) -> bytes:
         return bytes([self]) + b"".join(fields)

@@ -1,7 +1,6 @@
 //! The items of `docs/checklist.md` that a configuration shows. Each function lists the unmet ones.
 
 use std::net::IpAddr;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use nestsig_config::{

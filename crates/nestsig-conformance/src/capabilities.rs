@@ -5,9 +5,7 @@ use nestsig_musig::PublicKey;
 use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_wire::report::{Reason, open_report};
 use nestsig_wire::reservation_id::has_replica_tag;
-use nestsig_wire::{
-    Bookmark, Capabilities, ChildRecord, MAX_BOOKMARKS, NonceState, ParentRecord, SignRequest,
-};
+use nestsig_wire::{Capabilities, ChildRecord, NonceState, ParentRecord, SignRequest};
 
 use crate::checks::{TREE_KEY, add_counterparty, list_checks, prepare_with_new_nonce};
 use crate::{Check, ChildLink, Device};
@@ -25,18 +23,6 @@ pub const CAPABILITY_CHECKS: &[(Capabilities, &[Check])] = &[
         list_checks! {
             "repeats a partial signature byte for byte" => check_repeat,
             "ignores a repeat for another link or an unknown request" => check_repeat_scope,
-        },
-    ),
-    (
-        Capabilities::BOOKMARKS,
-        list_checks! {
-            "returns the latest bookmark of each recent issuer" => check_bookmarks,
-        },
-    ),
-    (
-        Capabilities::EXCHANGES,
-        list_checks! {
-            "shows an exchange and earlier bookmarks to each other's links" => check_exchanges,
         },
     ),
     (
@@ -118,41 +104,6 @@ async fn check_repeat_scope(device: &Device) -> Result<()> {
             "expected no reply for request ID {request_id}"
         );
     }
-    Ok(())
-}
-
-async fn check_exchanges(device: &Device) -> Result<()> {
-    let [first, kept, second] =
-        [1, 1, 2].map(|issuer| Bookmark { issuer: [issuer; 16], payload: rand::random() });
-    let mut links = [ChildLink::open(device).await?, ChildLink::open(device).await?];
-    links[0].send_records([ParentRecord::Exchange(first), ParentRecord::Bookmark(kept)]);
-    links[0].query_progress(0).await?;
-    links[1].send_records([ParentRecord::Exchange(second)]);
-    for (index, expected, description) in [(1, kept, "a kept"), (0, second, "another link's")] {
-        links[index].query_progress(0).await?;
-        ensure!(
-            links[index].has_unread_record(&ChildRecord::Bookmark(expected)),
-            "expected {description} bookmark before the reply to a query"
-        );
-    }
-    Ok(())
-}
-
-async fn check_bookmarks(device: &Device) -> Result<()> {
-    let mut link = ChildLink::open(device).await?;
-    // Issuer 0 is updated, so the additional issuer evicts issuer 1.
-    let issuers = (0..MAX_BOOKMARKS as u8).chain([0, u8::MAX]);
-    let sent: Vec<_> =
-        issuers.map(|issuer| Bookmark { issuer: [issuer; 16], payload: rand::random() }).collect();
-    link.send_records(sent.iter().copied().map(ParentRecord::Bookmark));
-    synchronize_link(&mut link, device).await?;
-    drop(link);
-    let returned = ChildLink::open(device).await?.bookmarks;
-    let missing_count = sent[2..].iter().filter(|bookmark| !returned.contains(bookmark)).count();
-    ensure!(
-        missing_count == 0,
-        "{missing_count} of the latest {MAX_BOOKMARKS} bookmarks are missing"
-    );
     Ok(())
 }
 

@@ -15,9 +15,8 @@ use nestsig_tls::{create_channel, create_endpoint, remove_status_details};
 use nestsig_wire::progress::{PROGRESS_QUERY_FLAG, encode_progress_query};
 use nestsig_wire::report::{Reason, open_report};
 use nestsig_wire::{
-    ANNOUNCEMENT_REQUEST_KEY, Announcement, Bookmark, ChildRecord, Failure, KeyBytes,
-    MAX_BOOKMARKS, NonceId, NonceState, ParentRecord, RequestHeader, SignRequest, decode_frame,
-    encode_frame,
+    ANNOUNCEMENT_REQUEST_KEY, Announcement, ChildRecord, Failure, KeyBytes, NonceId, NonceState,
+    ParentRecord, RequestHeader, SignRequest, decode_frame, encode_frame,
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -52,8 +51,6 @@ pub struct ChildLink {
     request_count: u64,
     /// What the child announced, if it was asked and has optional capabilities.
     pub announcement: Option<Announcement>,
-    /// The bookmarks that the child returned.
-    pub(crate) bookmarks: Vec<Bookmark>,
 }
 
 /// Returns the record's name in error messages and the request that it answers.
@@ -61,7 +58,7 @@ fn describe_record(record: &ChildRecord) -> (&'static str, Option<u64>) {
     match *record {
         ChildRecord::Hello { .. } => ("a hello", None),
         ChildRecord::Announcement(_) => ("an announcement", None),
-        ChildRecord::Bookmark(_) => ("a bookmark", None),
+        ChildRecord::Ignored => ("a record of type 8", None),
         ChildRecord::Notice { .. } => ("a notice", None),
         ChildRecord::Nonce { request_id, .. } => ("a nonce", Some(request_id)),
         ChildRecord::PartialSignature { request_id, .. } => {
@@ -105,18 +102,12 @@ impl ChildLink {
             unread_records: VecDeque::new(),
             request_count: 0,
             announcement: None,
-            bookmarks: Vec::new(),
         };
         let mut record = link.receive_record(None).await?;
         if let ChildRecord::Announcement(announcement) = record {
             link.announcement = Some(announcement);
             record = link.receive_record(None).await?;
-            while let ChildRecord::Bookmark(bookmark) = record {
-                ensure!(
-                    link.bookmarks.len() < MAX_BOOKMARKS,
-                    "expected at most {MAX_BOOKMARKS} bookmarks"
-                );
-                link.bookmarks.push(bookmark);
+            while record == ChildRecord::Ignored {
                 record = link.receive_record(None).await?;
             }
         }
@@ -161,11 +152,6 @@ impl ChildLink {
     /// Returns whether a record that answers `request_id` has arrived and is still unread.
     pub(crate) fn has_unread_reply(&self, request_id: u64) -> bool {
         self.unread_records.iter().any(|record| describe_record(record).1 == Some(request_id))
-    }
-
-    /// Returns whether `record` has arrived and is still unread.
-    pub(crate) fn has_unread_record(&self, record: &ChildRecord) -> bool {
-        self.unread_records.contains(record)
     }
 
     /// Returns a header with new request and attempt IDs.

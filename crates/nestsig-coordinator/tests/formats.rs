@@ -18,8 +18,6 @@ use nestsig_wire::*;
 const G: &str = "79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798\
                  483ada7726a3c4655da4fbfc0e1108a8fd17b448a68554199c47d08ffb10d4b8";
 
-const BOOKMARK: Bookmark = Bookmark { issuer: [0x11; 16], payload: [0x22; 96] };
-
 /// Parses hex fields separated by spaces. `ab*3` stands for `ababab`.
 fn parse_snapshot(snapshot: &str) -> Bytes {
     let fields = snapshot.split_whitespace().flat_map(|field| {
@@ -86,8 +84,6 @@ fn parent_records_match_their_snapshots() {
     assert_link_record(Release { nonce_id }, "06 bb*16");
     assert_link_record(Cancel { attempt_id }, "07 aa*16");
     assert_link_record(Repeat { request_id }, "08 0000000000000102");
-    assert_link_record(Bookmark(BOOKMARK), "09 11*16 22*96");
-    assert_link_record(ParentRecord::Exchange(BOOKMARK), "0f 11*16 22*96");
 
     let counterparty = Counterparty {
         key: PublicKey::from_uncompressed(&parse_array(G)).unwrap(),
@@ -142,7 +138,7 @@ fn child_records_match_their_snapshots() {
     assert_link_record(ChildRecord::Hello { key: [0x11; 33], epoch }, "01 11*33 ee*16");
     let announcement = Announcement { capabilities: Capabilities(0x0103), replica_id: [0xdd; 16] };
     assert_link_record(ChildRecord::Announcement(announcement), "07 0000000000000103 dd*16");
-    assert_link_record(ChildRecord::Bookmark(BOOKMARK), "08 11*16 22*96");
+    assert_link_record(ChildRecord::Ignored, "08 00*112");
     assert_link_record(
         ChildRecord::Nonce {
             request_id,

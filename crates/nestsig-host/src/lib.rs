@@ -4,7 +4,6 @@ pub mod audit_log;
 mod enrollment_file;
 mod key_paths;
 pub mod owner;
-pub mod parent_bookmarks;
 pub mod process;
 pub mod reload;
 pub mod settings;

@@ -45,7 +45,7 @@ impl AuditSpool {
         ensure!(
             !writer.lock_file().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock),
             "the audit spool {} is locked: this coordinator is already running, or another has the \
-             same bookmark_file",
+             same audit_spool_file",
             path.display()
         );
         let (lines, end_offset) =

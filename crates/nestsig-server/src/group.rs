@@ -13,7 +13,6 @@ use nestsig_node::parents::ParentLimits;
 use nestsig_runtime::{AccessPolicy, IoThread, NodeOptions, OwnerIdentity, WorkerPool};
 
 use nestsig_host::owner::{Cordon, handle_owner_frame};
-use nestsig_host::parent_bookmarks::persist_bookmarks;
 use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
 use nestsig_host::reload::{
     MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
@@ -75,7 +74,6 @@ fn start_group(
     group.set_installation(&describe_installation(&config_path, initial.listen));
     let cordon = Arc::new(Cordon::new(&config_path, initial.cordoned));
     group.set_cordoned(Instant::now(), cordon.is_set());
-    persist_bookmarks(group.get_parent_bookmarks(), &config_path);
     let handle = thread.spawn_node(group, options, |effect, _| match effect {})?;
     let owner_cordon = cordon.clone();
     handle.serve_owner(move |group, now, frame| {

@@ -8,7 +8,6 @@ use anyhow::Result;
 use nestsig_config::{PolicyConfig, SignerConfig, ValidSettings};
 use nestsig_host::audit_log::AuditLog;
 use nestsig_host::owner::{Cordon, MarkerFile, OwnerRequest, handle_owner_frame};
-use nestsig_host::parent_bookmarks::persist_bookmarks;
 use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
 use nestsig_host::reload::{
     FixedFile, MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
@@ -93,7 +92,6 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     let [effect_host, owner_host, policy_host] = [(); 3].map(|()| host.clone());
     let mut signer = host.create_signer(key, enrollments)?;
     signer.set_installation(&describe_installation(&config_path, host.initial.listen));
-    persist_bookmarks(signer.get_parent_bookmarks(), &config_path);
     let handle = thread.spawn_node(signer, options, move |effect, handle| {
         effect_host.start_effect(effect, handle);
     })?;

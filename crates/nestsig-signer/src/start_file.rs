@@ -1,13 +1,13 @@
 //! The file that orders the processes of a replica, whatever its clock does.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
-use nestsig_host::parent_bookmarks::overwrite_file;
 use nestsig_host::settings::{describe_replica, generate_seed};
 use nestsig_node::signer::ReplicaProcess;
 
@@ -37,6 +37,21 @@ pub(crate) fn create_process(config_path: &Path, listen: SocketAddr) -> Result<R
             Ok(ReplicaProcess::new(description, generate_seed()?[..8].try_into()?, start_time_us))
         }
     }
+}
+
+/// Writes `content` durably and in place, which needs no free space once the file has its length.
+fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    let previous_length = file.metadata()?.len();
+    file.write_all(content)?;
+    if previous_length > content.len() as u64 {
+        file.set_len(content.len() as u64)?;
+    }
+    file.sync_data()?;
+    if previous_length == 0 {
+        File::open(path.with_file_name("."))?.sync_all()?;
+    }
+    Ok(())
 }
 
 /// Writes on a detached thread, so that a hung disk blocks neither the start nor the runtime's shutdown.

@@ -15,25 +15,19 @@ pub const ANNOUNCEMENT_REQUEST_KEY: KeyBytes = [
     0xc0,
 ];
 
-/// The size of a bookmark's payload.
-pub const BOOKMARK_PAYLOAD_BYTES: usize = 96;
-/// The most bookmarks that a child keeps for one parent identity, and returns on a link.
-pub const MAX_BOOKMARKS: usize = 16;
-
 /// Names one run of a replica's process, which is as long as its reserved nonces can live. It is
 /// independent of the link, the address and the epoch, and ends with an
 /// [`InstallationId`](crate::reservation_id::InstallationId).
 pub type ReplicaId = [u8; 16];
 
 /// A set of optional parent records that a child accepts. A parent ignores unknown bits.
+/// Existing devices may set bits 1 and 36, which must therefore get no new meaning.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Capabilities(pub u64);
 
 impl Capabilities {
     /// [`ParentRecord::Repeat`](crate::ParentRecord::Repeat).
     pub const REPEAT: Self = Self(1);
-    /// [`ParentRecord::Bookmark`](crate::ParentRecord::Bookmark).
-    pub const BOOKMARKS: Self = Self(1 << 1);
     /// [`SigningContext::final_nonce_hint`](crate::SigningContext::final_nonce_hint).
     pub const HINTS: Self = Self(1 << 2);
     /// [`SigningContext::root_point`](crate::SigningContext::root_point).
@@ -42,19 +36,15 @@ impl Capabilities {
     pub const REPLICA_TAGS: Self = Self(1 << 33);
     /// [`ParentRecord::Check`](crate::ParentRecord::Check), `CheckSigning` and `Trace`.
     pub const CHECKS: Self = Self(1 << 35);
-    /// [`ParentRecord::Exchange`](crate::ParentRecord::Exchange).
-    pub const EXCHANGES: Self = Self(1 << 36);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
     pub const CORDONED: Self = Self(1 << 32);
     /// What this version's signers and groups announce. Promise 5 requires one set for both.
     pub const SUPPORTED: Self = Self(
         Self::REPEAT.0
-            | Self::BOOKMARKS.0
             | Self::HINTS.0
             | Self::ROOT_POINTS.0
             | Self::REPLICA_TAGS.0
-            | Self::CHECKS.0
-            | Self::EXCHANGES.0,
+            | Self::CHECKS.0,
     );
 
     /// Returns whether every capability of `other` is in this set.
@@ -72,15 +62,6 @@ pub struct Announcement {
     pub replica_id: ReplicaId,
 }
 
-/// A coordinator's evidence of how far its record store has come. A child does not interpret it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Bookmark {
-    /// Names the coordinator. A bookmark replaces the earlier one of its issuer.
-    pub issuer: [u8; 16],
-    /// The store's identity, branch and position, with their authentication tag.
-    pub payload: [u8; BOOKMARK_PAYLOAD_BYTES],
-}
-
 impl Record for Announcement {
     fn encode(&self, buffer: &mut BytesMut) {
         buffer.put_u64(self.capabilities.0);
@@ -92,16 +73,5 @@ impl Record for Announcement {
             capabilities: Capabilities(reader.read_u64()?),
             replica_id: reader.read_array()?,
         })
-    }
-}
-
-impl Record for Bookmark {
-    fn encode(&self, buffer: &mut BytesMut) {
-        buffer.put_slice(&self.issuer);
-        buffer.put_slice(&self.payload);
-    }
-
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self { issuer: reader.read_array()?, payload: reader.read_array()? })
     }
 }

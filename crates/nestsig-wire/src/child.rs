@@ -2,9 +2,7 @@
 
 use bytes::{BufMut, BytesMut};
 
-use crate::{
-    Announcement, Bookmark, DecodeError, Epoch, KeyBytes, NonceId, Reader, Record, Report,
-};
+use crate::{Announcement, DecodeError, Epoch, KeyBytes, NonceId, Reader, Record, Report};
 
 /// A record from a child. Points and scalars stay encoded, so that the parent can blame the child
 /// for an invalid one.
@@ -27,9 +25,9 @@ pub enum ChildRecord {
     Notice { epoch: Epoch, kind: NoticeKind },
     /// The first record, if the parent's hello asks for it. It recurs when the capabilities change.
     Announcement(Announcement),
-    /// A bookmark that the child keeps. All of them come between the announcement and the hello, and
-    /// later ones only after an [exchange](crate::ParentRecord::Exchange).
-    Bookmark(Bookmark),
+    /// A record whose content the parent skips. Existing devices send some between the announcement and
+    /// the hello.
+    Ignored,
 }
 
 /// Why a child withdraws its pooled nonces.
@@ -70,8 +68,10 @@ const NONCE_STATE: u8 = 4;
 const FAILURE: u8 = 5;
 const NOTICE: u8 = 6;
 const ANNOUNCEMENT: u8 = 7;
-const BOOKMARK: u8 = 8;
+const IGNORED: u8 = 8;
 const LOSS: u8 = 9;
+
+const IGNORED_BYTES: usize = 112;
 
 impl Record for ChildRecord {
     fn encode(&self, buffer: &mut BytesMut) {
@@ -118,9 +118,9 @@ impl Record for ChildRecord {
                 buffer.put_u8(ANNOUNCEMENT);
                 announcement.encode(buffer);
             }
-            Self::Bookmark(bookmark) => {
-                buffer.put_u8(BOOKMARK);
-                bookmark.encode(buffer);
+            Self::Ignored => {
+                buffer.put_u8(IGNORED);
+                buffer.put_bytes(0, IGNORED_BYTES);
             }
         }
     }
@@ -168,7 +168,7 @@ impl Record for ChildRecord {
                 },
             },
             ANNOUNCEMENT => Self::Announcement(Record::decode(reader)?),
-            BOOKMARK => Self::Bookmark(Record::decode(reader)?),
+            IGNORED => reader.read_array::<IGNORED_BYTES>().map(|_| Self::Ignored)?,
             value => return Err(DecodeError::UnknownTag { field: "child record type", value }),
         })
     }

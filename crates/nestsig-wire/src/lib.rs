@@ -15,10 +15,7 @@ pub mod report;
 pub mod reservation_id;
 pub mod timers;
 
-pub use announcement::{
-    ANNOUNCEMENT_REQUEST_KEY, Announcement, BOOKMARK_PAYLOAD_BYTES, Bookmark, Capabilities,
-    MAX_BOOKMARKS, ReplicaId,
-};
+pub use announcement::{ANNOUNCEMENT_REQUEST_KEY, Announcement, Capabilities, ReplicaId};
 pub use child::{ChildRecord, Failure, NonceState, NoticeKind};
 pub use codec::put_bytes;
 pub use codec::{DecodeError, Reader, Record, decode_frame, encode_frame};

@@ -6,8 +6,8 @@ use bytes::{BufMut, Bytes, BytesMut};
 use nestsig_musig::{Counterparty, KeySelector, PublicKey, PublicNonce, Taproot};
 
 use crate::{
-    AttemptId, Bookmark, DecodeError, KeyBytes, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceId,
-    Reader, Record, put_bytes,
+    AttemptId, DecodeError, KeyBytes, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceId, Reader,
+    Record, put_bytes,
 };
 
 /// Above the longest nonce path of a tree with 256 signers and depth 8.
@@ -47,11 +47,6 @@ pub enum ParentRecord {
     /// Asks for the partial signature of an earlier request on this link again. It names no nonce
     /// and has no context, so it cannot cause another signature. It has no reply of its own.
     Repeat { request_id: u64 },
-    /// Replaces the bookmark that the child keeps for its issuer. It has no reply.
-    Bookmark(Bookmark),
-    /// Like `Bookmark`, but the child first returns the bookmarks that it keeps, and forwards this one to
-    /// the parent's other links that have sent such a record.
-    Exchange(Bookmark),
 }
 
 /// The fields of a request that can fail with a report.
@@ -105,13 +100,11 @@ const QUERY: u8 = 5;
 const RELEASE: u8 = 6;
 const CANCEL: u8 = 7;
 const REPEAT: u8 = 8;
-const BOOKMARK: u8 = 9;
 const SIGN_WITH_HINT: u8 = 10;
 const SIGN_WITH_ROOT_POINT: u8 = 11;
 const CHECK: u8 = 12;
 const CHECK_SIGNING: u8 = 13;
 const TRACE: u8 = 14;
-const EXCHANGE: u8 = 15;
 
 impl SignRequest {
     /// Appends the record up to the length of its nonce path.
@@ -193,14 +186,6 @@ impl Record for ParentRecord {
                 buffer.put_u8(REPEAT);
                 buffer.put_u64(*request_id);
             }
-            Self::Bookmark(bookmark) => {
-                buffer.put_u8(BOOKMARK);
-                bookmark.encode(buffer);
-            }
-            Self::Exchange(bookmark) => {
-                buffer.put_u8(EXCHANGE);
-                bookmark.encode(buffer);
-            }
             Self::Release { nonce_id } => {
                 buffer.put_u8(RELEASE);
                 buffer.put_slice(nonce_id);
@@ -261,8 +246,6 @@ impl Record for ParentRecord {
             CANCEL => Self::Cancel { attempt_id: reader.read_array()? },
             RELEASE => Self::Release { nonce_id: reader.read_array()? },
             REPEAT => Self::Repeat { request_id: reader.read_u64()? },
-            BOOKMARK => Self::Bookmark(Record::decode(reader)?),
-            EXCHANGE => Self::Exchange(Record::decode(reader)?),
             value => return Err(DecodeError::UnknownTag { field: "parent record type", value }),
         })
     }

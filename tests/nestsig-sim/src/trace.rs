@@ -117,7 +117,7 @@ fn format_child_record(record: &ChildRecord) -> String {
         }
         ChildRecord::Notice { kind, .. } => format!("Notice {kind:?}"),
         ChildRecord::Announcement(_) => "Announcement".into(),
-        ChildRecord::Bookmark(_) => "Bookmark".into(),
+        ChildRecord::Ignored => "Ignored".into(),
         ChildRecord::NonceState { .. } => format!("{record:?}"),
         ChildRecord::Hello { .. } | ChildRecord::Loss { .. } => format_variant(record),
     }

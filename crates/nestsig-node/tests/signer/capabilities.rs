@@ -1,47 +1,31 @@
 use nestsig_musig::PublicKey;
 use nestsig_wire::machine::{Event, LinkId};
 use nestsig_wire::{
-    ANNOUNCEMENT_REQUEST_KEY, Announcement, Bookmark, Capabilities, ChildRecord, MAX_BOOKMARKS,
-    ParentRecord,
+    ANNOUNCEMENT_REQUEST_KEY, Announcement, Capabilities, ChildRecord, ParentRecord,
 };
 
 use crate::network::*;
 
 /// Opens and selects a link whose hello asks for an announcement.
-fn request_announcement(
-    network: &mut Network,
-    link: u64,
-    parent_name: &str,
-) -> (Announcement, Vec<Bookmark>) {
+fn request_announcement(network: &mut Network, link: u64, parent_name: &str) -> Announcement {
     network.link = LinkId(link);
     network
         .deliver_event(Event::InboundOpened { link: LinkId(link), peer_name: parent_name.into() });
     let parent_keys = vec![network.tree.parent_key(), ANNOUNCEMENT_REQUEST_KEY];
     network.send_records(&[ParentRecord::Hello { parent_keys }]);
     let records: Vec<_> = network.iter_records().collect();
-    let [ChildRecord::Announcement(announcement), bookmarks @ .., ChildRecord::Hello { .. }] =
-        &records[..]
-    else {
+    let [ChildRecord::Announcement(announcement), ChildRecord::Hello { .. }] = &records[..] else {
         panic!("expected an announcement first and a hello last, got {records:?}");
     };
-    let bookmarks = bookmarks.iter().map(|record| match record {
-        ChildRecord::Bookmark(bookmark) => *bookmark,
-        _ => panic!("expected a bookmark, got {record:?}"),
-    });
-    (*announcement, bookmarks.collect())
-}
-
-fn create_bookmark(issuer: u8, position: u8) -> Bookmark {
-    Bookmark { issuer: [issuer; 16], payload: [position; 96] }
+    *announcement
 }
 
 #[test]
 fn only_a_parent_that_asks_gets_an_announcement() {
     assert!(PublicKey::from_bytes(&ANNOUNCEMENT_REQUEST_KEY).is_ok());
     let mut network = Network::start();
-    let (announcement, _) = request_announcement(&mut network, 2, "parent");
+    let announcement = request_announcement(&mut network, 2, "parent");
     assert_eq!(announcement.capabilities, Capabilities::SUPPORTED);
-    network.send_records(&[ParentRecord::Bookmark(create_bookmark(1, 1))]);
     network.open_link(LinkId(3), "parent");
     assert!(matches!(Vec::from_iter(network.iter_records())[..], [ChildRecord::Hello { .. }]));
 }
@@ -49,53 +33,9 @@ fn only_a_parent_that_asks_gets_an_announcement() {
 #[test]
 fn replica_id_outlasts_links_and_epochs() {
     let mut network = Network::start_without_witnesses();
-    let (before, _) = request_announcement(&mut network, 2, "parent");
+    let before = request_announcement(&mut network, 2, "parent");
     network.connect_witness(0);
-    assert_eq!(request_announcement(&mut network, 3, "parent").0, before);
-}
-
-#[test]
-fn latest_bookmark_of_each_issuer_returns_to_its_parent_identity() {
-    let mut network = Network::start();
-    request_announcement(&mut network, 2, "parent");
-    let bookmarks = [create_bookmark(1, 1), create_bookmark(2, 2), create_bookmark(1, 3)];
-    network.send_records(&bookmarks.map(ParentRecord::Bookmark));
-    network.link = LINK;
-    network.send_records(&[ParentRecord::Bookmark(create_bookmark(1, 0))]);
-    assert_eq!(request_announcement(&mut network, 3, "parent").1, bookmarks[1..]);
-    assert_eq!(request_announcement(&mut network, 4, "second-parent").1, []);
-}
-
-#[test]
-fn exchange_returns_the_kept_bookmarks_and_reaches_only_links_that_have_exchanged() {
-    let mut network = Network::start();
-    let [first, kept, foreign, second] = [(1, 1), (1, 2), (2, 3), (3, 4)]
-        .map(|(issuer, position)| create_bookmark(issuer, position));
-    for (link, name) in [(2, "parent"), (3, "second-parent"), (4, "parent"), (5, "parent")] {
-        request_announcement(&mut network, link, name);
-    }
-    network.frames.clear();
-    for (link, record) in [
-        (2, ParentRecord::Exchange(first)),
-        (2, ParentRecord::Bookmark(kept)),
-        (3, ParentRecord::Exchange(foreign)),
-        (4, ParentRecord::Exchange(second)),
-    ] {
-        network.link = LinkId(link);
-        network.send_records(&[record]);
-    }
-    let expected = [(2, second), (4, kept)]
-        .map(|(link, bookmark)| (LinkId(link), vec![ChildRecord::Bookmark(bookmark)]));
-    assert_eq!(network.frames, expected);
-}
-
-#[test]
-fn bookmark_limit_evicts_the_least_recently_updated_issuer() {
-    let mut network = Network::start();
-    let issuers = (0..MAX_BOOKMARKS as u8).chain([0, 100]);
-    let bookmarks: Vec<_> = issuers.map(|issuer| create_bookmark(issuer, 1)).collect();
-    network.send_records(&Vec::from_iter(bookmarks.iter().copied().map(ParentRecord::Bookmark)));
-    assert_eq!(request_announcement(&mut network, 2, "parent").1, bookmarks[2..]);
+    assert_eq!(request_announcement(&mut network, 3, "parent"), before);
 }
 
 #[test]

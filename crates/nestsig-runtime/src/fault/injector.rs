@@ -159,9 +159,8 @@ impl Injector {
                 self.random.fill(&mut signature[16..]);
             }
             match record {
-                ChildRecord::Announcement(_)
-                | ChildRecord::Bookmark(_)
-                | ChildRecord::Hello { .. } => {}
+                ChildRecord::Announcement(_) | ChildRecord::Ignored | ChildRecord::Hello { .. } => {
+                }
                 ChildRecord::Notice { .. } => self.flush_delayed_nonces(link, &mut buffer),
                 _ if self.delayed_records.len() < MAX_DELAYED_RECORDS
                     && self.random.random_bool(self.slow_probability) =>

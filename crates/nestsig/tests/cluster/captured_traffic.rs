@@ -173,13 +173,6 @@ async fn capture_failures(leaf: &str, child: &str) -> BTreeSet<(u8, usize)> {
     wait_until("the leaf refuses a reservation", is_over_quota).await.unwrap();
 
     assert!(count_failures() >= 3);
-    let has_returned_bookmark = || async {
-        cluster.restart_process("coordinator", 0).await.unwrap();
-        // A new record makes the coordinator issue a bookmark.
-        client.sign(build_request("main")).await.unwrap_err();
-        check_captures(&cluster, &captures)[child].get_sent_count(ChildRecordType::Bookmark) > 0
-    };
-    wait_until("the child returns a bookmark", has_returned_bookmark).await.unwrap();
     read_record_formats(&captures, child)
 }
 

@@ -145,7 +145,6 @@ async fn checks_find_planted_defects() {
             "= vars(signer).setdefault('replies', ReleasedReplies())",
             "another link",
         ),
-        ("bookmarks.pop(issuer, None)", "pass", "the latest bookmark"),
         ("HELLO if self.has_hello", "HELLO if False", "a second hello"),
         ("if not self.has_hello", "if False", "a record before the hello"),
         ("> max_size", "> 2 * max_size", "oversized message"),

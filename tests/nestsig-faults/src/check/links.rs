@@ -21,7 +21,6 @@ pub enum ChildRecordType {
     Failure,
     Notice,
     Announcement,
-    Bookmark,
     Loss,
 }
 
@@ -163,9 +162,8 @@ impl NodeState {
                 5 => (ChildRecordType::Failure, 922),
                 6 => (ChildRecordType::Notice, 18),
                 7 => (ChildRecordType::Announcement, 25),
-                8 => (ChildRecordType::Bookmark, 113),
                 9 => (ChildRecordType::Loss, 921),
-                _ => bail!("child record type: expected 1 to 9, got {type_byte}"),
+                _ => bail!("child record type: expected 1 to 7 or 9, got {type_byte}"),
             };
             let mut fields = take_bytes(&mut frame, size - 1)?;
             let request_id = fields.get_u64();

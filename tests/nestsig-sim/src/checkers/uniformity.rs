@@ -19,8 +19,6 @@ const RECORD_SIZES: [usize; 9] = [50, 185, 41, 10, 922, 18, 25, 113, 921];
 const FAILURE_TYPE: u8 = 5;
 /// It is a failure without the flag.
 const LOSS_TYPE: u8 = 9;
-/// Its bytes are the parent's own.
-const BOOKMARK_TYPE: u8 = 8;
 /// A failure's header and first slot. The later slots may be a child's.
 const OWN_FAILURE_BYTES: usize = 10 + 114;
 /// A failure's type and request ID.
@@ -46,9 +44,7 @@ pub(super) fn check_record_sizes(address: &str, mut frame: &[u8], may_forward_pa
         let is_blank = record_type == FAILURE_TYPE
             && matches!(&record[FAILURE_HEADER_BYTES..], [1, report @ ..] if report.iter().all(|byte| *byte == 0));
         assert!(
-            record_type == BOOKMARK_TYPE
-                || is_blank
-                || own_bytes.chunk_by(u8::eq).all(|run| run.len() <= MAX_EQUAL_BYTES),
+            is_blank || own_bytes.chunk_by(u8::eq).all(|run| run.len() <= MAX_EQUAL_BYTES),
             "promise 5: {address} sent visible padding in record type {record_type}"
         );
         frame = remainder;
@@ -130,7 +126,7 @@ impl Simulation {
                 ),
                 ChildRecord::Loss { request_id, .. } => (Some(request_id), "loss"),
                 ChildRecord::Announcement(_) => (None, "announcement"),
-                ChildRecord::Bookmark(_) => (None, "bookmark"),
+                ChildRecord::Ignored => (None, "ignored"),
             };
             let request_type = request_id.and_then(|id| views.request_types.get(&(link, id)));
             let shapes = match process.role {
