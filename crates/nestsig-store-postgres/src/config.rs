@@ -1,31 +1,22 @@
 //! Settings of a PostgreSQL store, and their translation to connection and TLS parameters.
 
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use nestsig_config::{StoreConfig, files};
 use nestsig_tls::PeerExpiries;
 use parking_lot::Mutex;
-use tokio_postgres::config::{SslMode, TargetSessionAttrs};
-use tokio_postgres::tls::MakeTlsConnect;
-use tokio_postgres::{Client, Connection, Socket};
+use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::ConnectError;
-use crate::failover::{Survey, read_server_state};
-use crate::hosts::{resolve_addresses, split_hosts, try_hosts};
+use crate::hosts::split_hosts;
 use crate::tls::TlsSettings;
 use crate::url::parse_url;
 
 /// Applies per address, so that an unreachable host does not delay a failover for long.
 const DEFAULT_TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-
-type TlsStream = <MakeRustlsConnect as MakeTlsConnect<Socket>>::Stream;
-/// An unreachable former primary delays a failover by this long.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Settings of a PostgreSQL store. It has no `Debug` because `url` may contain a password.
 #[derive(Clone)]
@@ -39,8 +30,6 @@ pub struct PostgresConfig {
     pub ca_certificate: Option<PathBuf>,
     /// 2 to 256 connections, of which half serve reads and half serve writes.
     pub connection_count: usize,
-    /// Whether the operator guarantees that the primary is stopped before a standby is promoted.
-    pub is_failover_fenced: bool,
     /// Receives the expiries of the servers' certificates, `sslrootcert` and `sslcert`.
     pub expiries: PeerExpiries,
 }
@@ -56,7 +45,6 @@ impl PostgresConfig {
             base_directory: PathBuf::new(),
             ca_certificate: None,
             connection_count: Self::DEFAULT_CONNECTION_COUNT,
-            is_failover_fenced: false,
             expiries: PeerExpiries::default(),
         }
     }
@@ -88,13 +76,12 @@ impl PostgresConfig {
             )));
         }
         let (mut server, options) = parse_url(self.url.trim())?;
-        // A standby could answer "not found" for a recorded key.
-        server.target_session_attrs(TargetSessionAttrs::ReadWrite);
         if server.get_connect_timeout().is_none() {
             server.connect_timeout(DEFAULT_TCP_CONNECT_TIMEOUT);
         }
         if server.get_application_name().is_none() {
-            server.application_name("nestsig");
+            let name = options.get("fallback_application_name");
+            server.application_name(name.map_or("nestsig", String::as_str));
         }
         let tls = TlsSettings::load(self, &server, &options)
             .map_err(|error| ConnectError::InvalidConfig(error.to_string()))?;
@@ -158,45 +145,10 @@ impl ConnectionParameters {
         Ok(())
     }
 
-    /// Asks every address of every host for its state, for at most [`PROBE_TIMEOUT`].
-    pub(crate) async fn survey_servers(&self) -> Survey {
+    /// Returns one configuration per host, and their TLS connector.
+    pub(crate) fn get_hosts(&self) -> (Vec<tokio_postgres::Config>, MakeRustlsConnect) {
         let settings = self.0.lock().clone();
-        let tls = &MakeRustlsConnect::new(settings.tls.client_config.clone());
-        let probe_address = |mut address: tokio_postgres::Config| async move {
-            address.target_session_attrs(TargetSessionAttrs::Any);
-            let probe = async {
-                let (client, connection) = address.connect(tls.clone()).await.ok()?;
-                tokio::select! {
-                    state = read_server_state(&client) => state.ok(),
-                    _ = connection => None,
-                }
-            };
-            tokio::time::timeout(PROBE_TIMEOUT, probe).await.ok().flatten()
-        };
-        let mut probes = Vec::new();
-        for host in &settings.hosts {
-            probes.push(async {
-                let addresses = resolve_addresses(host).await.unwrap_or_default().into_iter();
-                let families: (Vec<_>, Vec<_>) = addresses
-                    .partition(|address| address.get_hostaddrs().iter().any(IpAddr::is_ipv6));
-                let families = <[_; 2]>::from(families).into_iter();
-                let families = families.filter(|family| !family.is_empty());
-                let probes = families.map(|family| join_all(family.into_iter().map(probe_address)));
-                join_all(probes).await
-            });
-        }
-        let mut survey = Survey::default();
-        join_all(probes).await.into_iter().for_each(|families| survey.add_host(families));
-        survey
-    }
-
-    /// Connects to the first host that is a primary. Each stage has a timeout of its own.
-    pub(crate) async fn connect(
-        &self,
-    ) -> Result<(Client, Connection<Socket, TlsStream>), ConnectError> {
-        let settings = self.0.lock().clone();
-        let tls = &MakeRustlsConnect::new(settings.tls.client_config.clone());
-        try_hosts(&settings.hosts, |host| async move { host.connect(tls.clone()).await }).await
+        (settings.hosts.clone(), MakeRustlsConnect::new(settings.tls.client_config.clone()))
     }
 }
 
@@ -220,12 +172,28 @@ mod tests {
     }
 
     #[test]
+    fn accepts_libpq_names_of_options() {
+        let options = "keepalives_count=4 client_encoding=LATIN1 fallback_application_name=a@b";
+        let query = options.replace(' ', "&");
+        for (url, expected_name) in [
+            (format!("host=::1 {options}"), "a@b"),
+            (format!("postgres://u@[::1]?{query}"), "a@b"),
+            (format!("host=::1 application_name=c {options}"), "c"),
+        ] {
+            let host = &PostgresConfig::new(&url).load_settings().unwrap().hosts[0];
+            assert_eq!(host.get_application_name(), Some(expected_name), "{url}");
+            assert_eq!(host.get_keepalives_retries(), Some(4), "{url}");
+        }
+    }
+
+    #[test]
     fn check_names_what_would_prevent_a_connection() {
         for (url, expected) in [
             ("user=a", "at least 1 host"),
             ("host=::1,::1 port=1,2,3", "3 ports"),
             ("host=::1 sslmode=verify", "sslmode: expected"),
             ("host=::1 sslrootcert=absent.crt", "absent.crt"),
+            ("host=::1 keepalives_count=many", "keepalives_count"),
             ("host=::1 sslcert=a.crt", "sslkey"),
             ("postgres://[::1]?sslpassword=a", "unknown option `sslpassword`"),
         ] {

@@ -21,37 +21,23 @@ pub enum ConnectError {
          only for a new, empty store, run `nestsig store init`"
     )]
     Missing,
+    #[error("the PostgreSQL server is in recovery, expected a primary")]
+    InRecovery,
+    #[error("the store uses another PostgreSQL server")]
+    OtherServer,
     #[error(
-        "two PostgreSQL servers could commit after a promotion: synchronous_standby_names is \
-         {setting:?}, and {cause}; make it name and wait for every standby, or set \
-         store.failover_is_fenced = true if the primary is always stopped before a promotion"
+        "PostgreSQL table nestsig_schema has version {actual} of an earlier release, expected {expected}; \
+         stop every coordinator and run `nestsig store upgrade`"
     )]
-    UnfencedFailover { setting: String, cause: String },
+    EarlierVersion { expected: i32, actual: i32 },
     #[error(
-        "a standby in the PostgreSQL URL is not streaming, so synchronous_standby_names may not name \
-         it; let it connect to the primary, or stop it"
+        "a coordinator of an earlier release is connected to the PostgreSQL store; stop it first"
     )]
-    DisconnectedStandby,
+    EarlierCoordinator,
     #[error(
-        "the PostgreSQL server lacks the acknowledged write of key \"{key}\", so it is a lagging \
-         standby or an older copy; make a current server the primary, or run `nestsig store recover \
-         --accept-data-loss` and restart every coordinator"
+        "the PostgreSQL role cannot delete old links; run `GRANT DELETE ON nestsig_records TO ROLE` first"
     )]
-    LostWrite { key: String },
-    #[error(
-        "two servers behind the PostgreSQL URL accept writes, expected one; stop the former primary"
-    )]
-    TwoPrimaries,
-    #[error(
-        "the PostgreSQL server was promoted, but is not recorded as a standby that every commit waited \
-         for, so its former primary can still commit; stop that server, then run `nestsig store recover \
-         --accept-data-loss` or set store.failover_is_fenced = true"
-    )]
-    UnfencedPromotion,
-    #[error(
-        "PostgreSQL table nestsig_records or its server was replaced, or synchronous_standby_names changed"
-    )]
-    TableReplaced,
+    MissingDeletePrivilege,
     #[error(
         "the PostgreSQL database holds an unfinished restore, which lacks records of its backup; \
          repeat `nestsig store restore`"

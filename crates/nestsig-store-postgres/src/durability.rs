@@ -1,18 +1,17 @@
 //! The server settings under which a commit is durable.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-
 use tokio_postgres::Row;
 
 use crate::ConnectError;
-use crate::failover::parse_awaited_names;
-use crate::generation::TableIdentity;
 
+/// If `$1` is set and commits wait for standbys, the statement is also a *barrier*: it commits a log record
+/// without changing a table, which a read-only session may do too.
 pub(crate) const SELECT_SETTINGS: &str = "
     SELECT current_setting('fsync'), current_setting('synchronous_commit'),
-           current_setting('synchronous_standby_names'), relpersistence = 'p',
-        current_setting('full_page_writes')::boolean, pg_postmaster_start_time(),
-        (SELECT oid FROM pg_database WHERE datname = current_database()), relfilenode, pg_backend_pid()
+        current_setting('synchronous_standby_names'), relpersistence = 'p',
+        current_setting('full_page_writes')::boolean,
+        CASE WHEN $1 AND current_setting('synchronous_standby_names') <> ''
+            THEN pg_logical_emit_message(true, 'nestsig', '') IS NOT NULL END
     FROM pg_class WHERE oid = 'nestsig_records'::regclass";
 
 /// The servers that have synced a commit when it is acknowledged.
@@ -22,25 +21,8 @@ pub(crate) enum CommitScope {
     PrimaryAndStandbys,
 }
 
-/// Returns the table that a result of [`SELECT_SETTINGS`] describes.
-pub(crate) fn get_table_identity(
-    row: &Row,
-    is_failover_fenced: bool,
-) -> Result<TableIdentity, ConnectError> {
-    let standby_names: &str = if is_failover_fenced { "" } else { row.try_get(2)? };
-    Ok(TableIdentity {
-        server_start_time: row.try_get(5)?,
-        database_oid: row.try_get(6)?,
-        file_node: row.try_get(7)?,
-        standby_names_hash: BuildHasherDefault::<DefaultHasher>::new().hash_one(standby_names),
-    })
-}
-
 /// Checks the result of [`SELECT_SETTINGS`].
-pub(crate) fn check_settings(
-    row: &Row,
-    is_failover_fenced: bool,
-) -> Result<CommitScope, ConnectError> {
+pub(crate) fn check_settings(row: &Row) -> Result<CommitScope, ConnectError> {
     let create_error = |setting, actual: &str, expected| {
         Err(ConnectError::UnsafeSetting { setting, expected, actual: actual.into() })
     };
@@ -56,13 +38,9 @@ pub(crate) fn check_settings(
     if !is_table_logged {
         return create_error("table nestsig_records", "UNLOGGED", "LOGGED");
     }
-    let scope = match (synchronous_commit, standby_names) {
-        ("on" | "remote_apply" | "remote_write" | "local", "") => CommitScope::Primary,
-        ("on" | "remote_apply", _) => CommitScope::PrimaryAndStandbys,
-        _ => return create_error("synchronous_commit", synchronous_commit, "on or remote_apply"),
-    };
-    if !is_failover_fenced {
-        parse_awaited_names(standby_names)?;
+    match (synchronous_commit, standby_names) {
+        ("on" | "remote_apply" | "remote_write" | "local", "") => Ok(CommitScope::Primary),
+        ("on" | "remote_apply", _) => Ok(CommitScope::PrimaryAndStandbys),
+        _ => create_error("synchronous_commit", synchronous_commit, "on or remote_apply"),
     }
-    Ok(scope)
 }

@@ -44,12 +44,16 @@ impl ServerHealth {
         Ok(())
     }
 
+    pub(crate) fn can_commit(&self) -> bool {
+        self.check_commits().is_ok() && !self.rejects_inserts()
+    }
+
     pub(crate) fn rejects_inserts(&self) -> bool {
         self.rejects_inserts.load(Ordering::Relaxed)
     }
 
     pub(crate) async fn probe_commit(&self, connection: &Connection) -> Result<(), ConnectError> {
-        let mut commit = pin!(apply_timeout(connection.confirm_read()));
+        let mut commit = pin!(apply_timeout(connection.confirm_reads()));
         match tokio::time::timeout(MAX_COMMIT_DURATION, &mut commit).await {
             Ok(result) => result?,
             Err(_) => {
@@ -70,18 +74,10 @@ impl ServerHealth {
             Err(error @ ConnectError::Statement(_)) => error,
             Err(error) => return Err(error),
             Ok(()) => {
-                if self.rejects_inserts() {
-                    // The next exchange must follow a complete collection, and not a periodic one.
-                    connection.start_generation();
-                }
                 self.rejects_inserts.store(false, Ordering::Relaxed);
                 return Ok(());
             }
         };
-        if !self.rejects_inserts() {
-            // Reads now depend on the positions that the peers have written so far.
-            connection.start_generation();
-        }
         if !self.rejects_inserts.swap(true, Ordering::Relaxed) {
             tracing::error!(%error, "PostgreSQL rejects inserts, so the record store only serves reads");
         }
@@ -92,7 +88,7 @@ impl ServerHealth {
 /// Ends the backend of a closed connection if it waits for a standby. That wait has no timeout and
 /// ignores the disconnection, so each such backend would keep counting toward `max_connections`.
 pub(crate) async fn terminate_waiting_backend(connection: &Connection, process_id: i32) {
-    let client = connection.get_client();
+    let client = &connection.client;
     let terminate = async { Ok(client.execute(TERMINATE_WAITING_BACKEND, &[&process_id]).await?) };
     if let Err(error) = apply_timeout(terminate).await {
         tracing::warn!(%error, process_id, "cannot end the backend of a closed connection");

@@ -1,4 +1,4 @@
-//! Finds the primary among the hosts of a connection string.
+//! Tries the hosts of a connection string.
 //!
 //! tokio-postgres also tries each host and address, but its `connect_timeout` covers only the TCP
 //! connection. The kernel completes that for a paused server, so the others would never be tried.
@@ -16,18 +16,22 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slow handshake with the last host delays no other.
 const LAST_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(9);
 
-/// Calls `connect_address` for the addresses of each of `hosts` until one succeeds.
+/// Calls `connect_address` for the index and each address of every one of `hosts` until one succeeds. It starts
+/// at `first_index`, and wraps around.
 pub(crate) async fn try_hosts<T, Attempt>(
     hosts: &[Config],
-    connect_address: impl Fn(Config) -> Attempt,
+    first_index: usize,
+    connect_address: impl Fn(usize, Config) -> Attempt,
 ) -> Result<T, ConnectError>
 where
-    Attempt: Future<Output = Result<T, tokio_postgres::Error>>,
+    Attempt: Future<Output = Result<T, ConnectError>>,
 {
     let mut errors = Vec::new();
-    for (index, host) in hosts.iter().enumerate() {
+    for offset in 0..hosts.len() {
+        let index = (first_index + offset) % hosts.len();
+        let (host, is_last) = (&hosts[index], offset + 1 == hosts.len());
         let timeout = host.get_connect_timeout().copied().unwrap_or_default()
-            + if index + 1 == hosts.len() { LAST_HANDSHAKE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+            + if is_last { LAST_HANDSHAKE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
         let addresses = resolve_addresses(host).await;
         let addresses =
             addresses.map_err(|error| errors.push(error.to_string())).unwrap_or_default();
@@ -36,12 +40,10 @@ where
                 ([], [Host::Unix(path)]) => path.display().to_string(),
                 (ips, _) => ips.iter().map(ToString::to_string).collect(),
             };
-            let attempt = connect_address(address);
+            let attempt = connect_address(index, address);
             async move {
                 match tokio::time::timeout(timeout, attempt).await {
-                    Ok(result) => {
-                        result.map_err(|error| format!("{} (at {name})", ConnectError::from(error)))
-                    }
+                    Ok(result) => result.map_err(|error| format!("{error} (at {name})")),
                     Err(_) => Err(format!(
                         "PostgreSQL at {name} completed no handshake within {timeout:?}"
                     )),
@@ -57,7 +59,7 @@ where
 }
 
 /// Returns one configuration for each address of `host`.
-pub(crate) async fn resolve_addresses(host: &Config) -> nestsig_tls::Result<Vec<Config>> {
+async fn resolve_addresses(host: &Config) -> nestsig_tls::Result<Vec<Config>> {
     let ([Host::Tcp(name)], []) = (host.get_hosts(), host.get_hostaddrs()) else {
         return Ok(vec![host.clone()]);
     };

@@ -1,12 +1,16 @@
 //! The session in which a restore fills a PostgreSQL database.
 
 use bytes::Bytes;
-use nestsig_store::{Consistency, Entry, FIRST_CLIENT_KEY, Horizon};
+use nestsig_chain::{Heads, SETTINGS_KEY};
+use nestsig_store::{Change, Consistency, Entry, FIRST_CLIENT_KEY, Horizon, Values};
 
 use crate::connection::Connection;
+use crate::keys::{LINK_KEYS, format_literal};
 use crate::pool::apply_timeout;
+use crate::reads::{get_records, read_horizon, scan_keys};
 use crate::schema::{SchemaMode, mark_complete, mark_incomplete};
 use crate::store::connect_once;
+use crate::writes::commit_change;
 use crate::{ConnectError, PostgresConfig};
 
 /// One connection that is never replaced, so that all records reach one table of one server.
@@ -15,8 +19,6 @@ pub struct PostgresImport(Connection);
 impl PostgresImport {
     /// Creates missing tables, as incomplete ones.
     pub async fn connect(config: PostgresConfig) -> Result<Self, ConnectError> {
-        // It serves no client, so the coordinators' configuration decides about failover.
-        let config = PostgresConfig { is_failover_fenced: true, ..config };
         connect_once(&config, SchemaMode::Restore).await.map(Self)
     }
 
@@ -24,7 +26,7 @@ impl PostgresImport {
     pub async fn count_records(&self) -> Result<u64, ConnectError> {
         let (mut start_key, mut record_count) = (FIRST_CLIENT_KEY.to_vec(), 0);
         loop {
-            let keys = apply_timeout(self.0.scan_keys(&start_key)).await?;
+            let keys = apply_timeout(scan_keys(&self.0, &start_key)).await?;
             let Some(last_key) = keys.last() else { return Ok(record_count) };
             record_count += keys.len() as u64;
             start_key = [&last_key[..], &[0]].concat();
@@ -33,36 +35,50 @@ impl PostgresImport {
 
     /// Returns the table's retention horizon.
     pub async fn read_horizon(&self) -> Result<Horizon, ConnectError> {
-        apply_timeout(self.0.read_horizon()).await
+        apply_timeout(read_horizon(&self.0)).await
     }
 
     /// Returns the stored value for the key of each of `entries`.
-    pub async fn read_values(&self, entries: &[Entry]) -> Result<Vec<Option<Bytes>>, ConnectError> {
+    pub async fn read_values(&self, entries: &[Entry]) -> Result<Values, ConnectError> {
         let keys = Vec::from_iter(entries.iter().map(|entry| entry.key.clone()));
-        apply_timeout(self.0.get_records(&keys, Consistency::Local)).await
+        apply_timeout(get_records(&self.0, &keys, Consistency::Local)).await
     }
 
-    /// Makes the store unusable until [`Self::finish_import`].
+    /// Makes the store unusable until [`Self::finish_import`], and deletes its settings and links.
     pub async fn start_import(&self) -> Result<(), ConnectError> {
-        apply_timeout(mark_incomplete(self.0.get_client())).await
+        apply_timeout(mark_incomplete(&self.0.client)).await?;
+        let [settings_key, start_key, end_key] =
+            [SETTINGS_KEY, LINK_KEYS.start, LINK_KEYS.end].map(format_literal);
+        let statements = format!(
+            "DELETE FROM nestsig_records WHERE key = {settings_key};
+            DELETE FROM nestsig_records WHERE key >= {start_key} AND key < {end_key}"
+        );
+        apply_timeout(self.0.execute_batch(&statements)).await
     }
 
-    /// Performs [`RecordStore::insert_if_absent`](nestsig_store::RecordStore::insert_if_absent).
-    pub async fn insert_entries(
-        &self,
-        entries: &[Entry],
-    ) -> Result<Vec<Option<Bytes>>, ConnectError> {
-        Ok(apply_timeout(self.0.insert_records(entries)).await?.0)
+    /// Applies [`Change::Insert`], and returns the stored values.
+    pub async fn insert_entries(&self, entries: &[Entry]) -> Result<Values, ConnectError> {
+        self.apply_change(Change::Insert(entries.to_vec())).await
     }
 
-    /// Stores `horizon`, which would have refused the old records that never expire, and makes the
-    /// store usable.
-    pub async fn finish_import(self, horizon: Option<Horizon>) -> Result<(), ConnectError> {
+    /// Stores `horizon`, which would have refused the old records that never expire, and `settings` without a
+    /// link. Then it makes the tables usable.
+    pub async fn finish_import(
+        self,
+        horizon: Option<Horizon>,
+        settings: Bytes,
+    ) -> Result<(), ConnectError> {
         if let Some(horizon) = horizon {
-            apply_timeout(self.0.expire_records(horizon, &[])).await?;
+            self.apply_change(Change::Expire { horizon, keys: Vec::new() }).await?;
         }
-        let has_horizon = self.read_horizon().await? != Horizon::default();
-        apply_timeout(mark_complete(self.0.get_client(), has_horizon)).await?;
+        self.insert_entries(&[Entry::new(SETTINGS_KEY, settings)]).await?;
+        apply_timeout(mark_complete(&self.0.client)).await?;
         apply_timeout(self.0.check_durability()).await.map(drop)
+    }
+
+    async fn apply_change(&self, change: Change) -> Result<Values, ConnectError> {
+        let commit =
+            apply_timeout(commit_change(&self.0, &change, None, &Heads::default())).await?;
+        Ok(commit.snapshot.values)
     }
 }

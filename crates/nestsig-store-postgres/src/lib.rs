@@ -1,25 +1,28 @@
 //! Records in a PostgreSQL table. Any number of coordinators may share one database.
+//!
+//! The chain's links are rows of the same table, so whatever restores the records restores them too.
 
-mod acknowledged;
 mod config;
 mod connect_error;
 mod connection;
 mod durability;
-mod failover;
-mod generation;
 mod health;
 mod hosts;
 mod import;
-mod notifications;
+mod keys;
+mod members;
 mod pool;
-mod promotion;
+mod reads;
+mod request_groups;
 mod schema;
+mod servers;
 mod store;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tls;
 mod url;
 mod verifier;
+mod writes;
 
 pub use config::PostgresConfig;
 pub use connect_error::ConnectError;

@@ -9,19 +9,22 @@ use std::time::Duration;
 use nestsig_store::merged_requests::MAX_QUEUED_REQUESTS;
 use nestsig_store::{StoreError, StoreMetrics};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::ConnectError;
-use crate::connection::{Connection, ConnectionSlot};
+use crate::connection::Connection;
 use crate::health::{ServerHealth, terminate_waiting_backend};
 use crate::schema::SchemaMode;
+use crate::servers::ServerSelector;
 
 /// A connection that takes longer for one operation is replaced.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
-pub(crate) const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// After this many idle checks in a row, the first connection also probes a commit.
+/// After this many idle checks in a row, one connection also probes a commit.
 const IDLE_CHECKS_PER_PROBE: u32 = 10;
+
+pub(crate) type Reply<Output> = oneshot::Sender<Result<Output, StoreError>>;
 
 /// Requests that one worker executes together.
 pub(crate) trait RequestGroup: Send + Sized + 'static {
@@ -50,19 +53,25 @@ pub(crate) struct Pool<Group: RequestGroup> {
     sender: mpsc::Sender<Group::Request>,
     receiver: tokio::sync::Mutex<mpsc::Receiver<Group::Request>>,
     health: Mutex<PoolHealth>,
-    pub(crate) server_health: Arc<ServerHealth>,
+    selector: Arc<ServerSelector>,
+    server_health: Arc<ServerHealth>,
     pub(crate) metrics: Mutex<StoreMetrics>,
 }
 
 impl<Group: RequestGroup> Pool<Group> {
     /// The caller must start [`Self::run_worker`] `worker_count` times.
-    pub(crate) fn new(worker_count: usize, server_health: Arc<ServerHealth>) -> Arc<Self> {
+    pub(crate) fn new(
+        worker_count: usize,
+        selector: Arc<ServerSelector>,
+        server_health: Arc<ServerHealth>,
+    ) -> Arc<Self> {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let health = PoolHealth { connected_count: worker_count, last_error: StoreError::ShutDown };
         Arc::new(Self {
             sender,
             receiver: receiver.into(),
             health: health.into(),
+            selector,
             server_health,
             metrics: Mutex::default(),
         })
@@ -78,7 +87,17 @@ impl<Group: RequestGroup> Pool<Group> {
         if health.connected_count == 0 { Err(health.last_error.clone()) } else { Ok(()) }
     }
 
-    pub(crate) fn submit_request(&self, request: Group::Request) -> Result<(), StoreError> {
+    /// Queues the request that `create_request` returns, and waits for its reply.
+    pub(crate) async fn call<Output>(
+        &self,
+        create_request: impl FnOnce(Reply<Output>) -> Group::Request,
+    ) -> Result<Output, StoreError> {
+        let (reply_sender, reply_receiver) = oneshot::channel();
+        self.submit_request(create_request(reply_sender))?;
+        reply_receiver.await.map_err(|_| StoreError::ShutDown)?
+    }
+
+    fn submit_request(&self, request: Group::Request) -> Result<(), StoreError> {
         self.check_health()?;
         self.sender.try_send(request).map_err(|error| match error {
             mpsc::error::TrySendError::Full(_) => {
@@ -99,18 +118,17 @@ impl<Group: RequestGroup> Pool<Group> {
     pub(crate) async fn run_worker(
         self: Arc<Self>,
         mut connection: Connection,
-        slot: ConnectionSlot,
+        probes_when_idle: bool,
     ) {
         let mut last_error = None;
         loop {
             let process_id = connection.backend_process_id;
-            let Err(error) = self.serve_requests(connection, slot.index, last_error).await;
+            let Err(error) = self.serve_requests(connection, probes_when_idle, last_error).await;
             last_error = Some(error.clone());
-            let was_connection_lost = !matches!(error, ConnectError::Statement(_));
             self.record_error(error, 1);
             connection = loop {
                 self.fail_queued_requests_if_disconnected();
-                match Connection::connect(&slot, SchemaMode::RequireExisting).await {
+                match self.selector.connect(SchemaMode::RequireExisting).await {
                     Ok(connection) => break connection,
                     Err(error) => self.record_error(error, 0),
                 }
@@ -119,19 +137,19 @@ impl<Group: RequestGroup> Pool<Group> {
             if let Some(ConnectError::Timeout(_)) = last_error {
                 terminate_waiting_backend(&connection, process_id).await;
             }
-            connection.register_table(was_connection_lost);
             self.health.lock().connected_count += 1;
         }
     }
 
-    /// `last_error` has ended the previous connection of the slot.
+    /// `last_error` has ended the previous connection of the worker.
     async fn serve_requests(
         &self,
         mut connection: Connection,
-        slot_index: usize,
+        probes_when_idle: bool,
         mut last_error: Option<ConnectError>,
     ) -> Result<Infallible, ConnectError> {
         let (server, mut idle_check_count) = (&self.server_health, 0);
+        let mut is_read_only = connection.server.is_read_only();
         loop {
             let error = last_error.take();
             if matches!(error, Some(ConnectError::Timeout(_)))
@@ -142,21 +160,21 @@ impl<Group: RequestGroup> Pool<Group> {
                 server.probe_commit(&connection).await?;
             }
             if Group::IS_WRITE
-                && (matches!(error, Some(ConnectError::Statement(_))) || server.rejects_inserts())
+                && (matches!(error, Some(ConnectError::Statement(_)))
+                    || std::mem::take(&mut is_read_only)
+                    || server.rejects_inserts())
             {
                 server.probe_insert(&connection).await?;
             }
             tokio::select! {
                 biased;
-                () = connection.wait_until_closed() => {
-                    return Err(ConnectError::Server("connection closed".into()));
-                }
+                error = connection.wait_until_unusable() => return Err(error),
                 Some(group) = self.receive_group() => {
                     idle_check_count = 0;
                     group.execute_requests(&connection, &self.metrics).await?;
                 }
                 () = tokio::time::sleep(IDLE_CHECK_INTERVAL) => {
-                    idle_check_count += u32::from(slot_index == 0);
+                    idle_check_count += u32::from(probes_when_idle);
                     apply_timeout(connection.check_durability()).await?;
                 }
             }

@@ -1,4 +1,4 @@
-//! Separates libpq's TLS options, which tokio-postgres rejects, from a connection string.
+//! Separates the options of libpq that tokio-postgres rejects from a connection string.
 
 use std::collections::HashMap;
 
@@ -6,9 +6,9 @@ use percent_encoding::percent_decode_str;
 
 use crate::ConnectError;
 
-/// The options that this crate interprets. The last three have no effect: the store always uses the
-/// primary, and neither compression nor GSSAPI.
-const OWN_OPTIONS: [&str; 11] = [
+/// The options that this crate interprets. The last four have no effect: the store always uses a primary,
+/// stores no text, and uses neither compression nor GSSAPI.
+const OWN_OPTIONS: [&str; 14] = [
     "sslmode",
     "sslrootcert",
     "sslcert",
@@ -17,7 +17,10 @@ const OWN_OPTIONS: [&str; 11] = [
     "sslsni",
     "ssl_min_protocol_version",
     "ssl_max_protocol_version",
+    "keepalives_count",
+    "fallback_application_name",
     "target_session_attrs",
+    "client_encoding",
     "sslcompression",
     "gssencmode",
 ];
@@ -67,7 +70,16 @@ pub(crate) fn parse_url(url: &str) -> Result<(tokio_postgres::Config, Options), 
         remainder + text
     };
     options.retain(|_, value| !value.is_empty());
-    Ok((remainder.parse()?, options))
+    let mut server: tokio_postgres::Config = remainder.parse()?;
+    if let Some(text) = options.get("keepalives_count") {
+        let message = || format!("keepalives_count is {text:?}, expected a number");
+        let count = text.parse().map_err(|_| ConnectError::InvalidConfig(message()))?;
+        // Zero selects the system's default.
+        if count > 0 {
+            server.keepalives_retries(count);
+        }
+    }
+    Ok((server, options))
 }
 
 /// Returns the first key and unescaped value in `text`, and the text after them.
