@@ -9,13 +9,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use nestsig_backup::{BackupError, create_backup, import_backup};
 use nestsig_store::testing::{
-    check_expiry, check_status_exchange, generate_entry, run_conformance_suite,
+    RecordWrites, check_expiry, configure_store, generate_entry, read_full_snapshot, run_conformance_suite,
 };
 use nestsig_store::{Consistency, Entry, Horizon, RecordStore};
 use nestsig_store_postgres::testing::PostgresServer;
 use nestsig_store_postgres::{PostgresConfig, PostgresStore};
 use tokio::runtime::Builder;
-use tokio_postgres::NoTls;
+use tokio_postgres::{Client, NoTls};
 
 use crate::support::{
     assert_records_present, erase_record, insert_records, is_value_on_disk, open_store, wait_until,
@@ -25,6 +25,20 @@ pub(crate) async fn start_server_with_store() -> PostgresServer {
     let server = PostgresServer::start_primary().await;
     PostgresStore::create(&server.get_config()).await.unwrap();
     server
+}
+
+/// Returns a server whose store has its first link.
+pub(crate) async fn start_server_with_chain() -> PostgresServer {
+    let server = start_server_with_store().await;
+    configure_store(&*connect_store(&server).await, 0, 0, Default::default()).await;
+    server
+}
+
+pub(crate) async fn connect_client(server: &PostgresServer) -> Client {
+    let (client, connection) =
+        tokio_postgres::connect(&server.get_config().url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client
 }
 
 pub(crate) async fn connect_store(server: &PostgresServer) -> Arc<PostgresStore> {
@@ -75,7 +89,7 @@ pub(crate) async fn connect_minimal_store(config: PostgresConfig) -> PostgresSto
     PostgresStore::connect(PostgresConfig { connection_count: 2, ..config }).await.unwrap()
 }
 
-async fn assert_store_unavailable(store: &PostgresStore) {
+pub(crate) async fn assert_store_unavailable(store: &PostgresStore) {
     // The second iteration ends only after each worker has registered the loss of its connection.
     for _ in 0..2 {
         assert!(store.insert_if_absent(vec![generate_entry(0)]).await.is_err());
@@ -92,58 +106,8 @@ async fn passes_conformance_suite() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn statuses_reach_the_other_stores_also_after_a_server_crash() {
-    let mut server = start_server_with_store().await;
-    let first_store = connect_store(&server).await;
-    assert!(first_store.get_peer_view().has_peers, "it cannot know yet that it is alone");
-    check_status_exchange(&[&*first_store]).await;
-    server.crash_process();
-    server.start_process().await;
-    check_status_exchange(&[&*first_store, &*connect_store(&server).await]).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stores_that_have_joined_count_each_other_without_a_status() {
-    for sender_index in 0..2 {
-        let server = start_server_with_store().await;
-        let stores = [connect_store(&server).await, connect_store(&server).await];
-        for store in &stores {
-            store.join_peers().await.unwrap();
-        }
-        // A store whose own status has come back would otherwise conclude that it is alone.
-        wait_until("the status has arrived", async || {
-            stores[sender_index].publish_status("status".into()).unwrap();
-            !stores[1 - sender_index].get_peer_view().statuses.is_empty()
-        })
-        .await;
-        let view = stores[sender_index].get_peer_view();
-        assert!(view.has_peers && view.statuses.is_empty(), "store {sender_index} has {view:?}");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn store_without_a_status_is_a_silent_peer_until_it_disconnects() {
-    let server = start_server_with_store().await;
-    let (silent_store, store) = (connect_store(&server).await, connect_store(&server).await);
-    silent_store.join_peers().await.unwrap();
-    store.join_peers().await.unwrap();
-    wait_until("the status has arrived", async || {
-        store.publish_status("status".into()).unwrap();
-        !silent_store.get_peer_view().statuses.is_empty()
-    })
-    .await;
-    assert!(store.get_peer_view().has_silent_peer);
-    silent_store.shutdown().await;
-    wait_until("the peer no longer counts", async || {
-        store.publish_status("status".into()).unwrap();
-        !store.get_peer_view().has_silent_peer
-    })
-    .await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stores_that_share_a_database_agree() {
-    let server = start_server_with_store().await;
+    let server = start_server_with_chain().await;
     server.execute_sql("ALTER ROLE nestsig SET default_transaction_isolation = serializable");
     let (first_store, second_store) = tokio::join!(connect_store(&server), connect_store(&server));
     for round in 0..10 {
@@ -208,8 +172,9 @@ async fn fails_while_a_reload_has_disabled_syncs() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refuses_unknown_schema_version() {
     let server = start_server_with_store().await;
-    server.execute_sql("UPDATE nestsig_schema SET version = 3");
-    assert_connect_fails(server.get_config(), "version 3, expected 2").await;
+    server.execute_sql("UPDATE nestsig_schema SET version = 4");
+    assert_connect_fails(server.get_config(), "version 4, expected 3").await;
+    PostgresStore::upgrade(&server.get_config()).await.unwrap_err();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -228,148 +193,6 @@ async fn reconnects_after_server_crash() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn fails_over_to_promoted_synchronous_standby() {
-    let mut primary = start_server_with_store().await;
-    let standby = start_synchronous_standby(&primary).await;
-    let mut config = primary.get_config();
-    config.url += &format!(" host={}", standby.get_socket_directory().display());
-    let store = connect_minimal_store(config).await;
-    insert_records(&store, 0..100).await;
-
-    primary.crash_process();
-    assert_store_unavailable(&store).await;
-
-    standby.execute_sql("SELECT pg_promote()");
-    wait_until("the store is ready", async || store.is_ready()).await;
-    insert_records(&store, 100..200).await;
-    assert_records_present(&store, 0..200).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn record_that_standby_lacks_is_neither_acknowledged_nor_read() {
-    const CANCEL_STANDBY_WAIT: &str =
-        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
-    let mut server = start_server_with_store().await;
-    connect_store(&server).await.shutdown().await;
-    // Unlike a reload, a restart guarantees that the checkpointer has applied the setting.
-    server.append_setting("synchronous_standby_names = 'absent'");
-    server.crash_process();
-    server.start_process().await;
-    let store = connect_store(&server).await;
-    let cancel_wait =
-        || wait_until("a commit waits", async || server.execute_sql(CANCEL_STANDBY_WAIT) == "t");
-
-    let (result, ()) = tokio::join!(store.insert_if_absent(vec![generate_entry(0)]), cancel_wait());
-    assert!(result.is_err());
-    let count_query = r"SELECT count(*) FROM nestsig_records WHERE key > '\x01'";
-    wait_until("the row is visible", async || server.execute_sql(count_query) == "1").await;
-
-    let keys = vec![generate_entry(0).key];
-    let (result, ()) = tokio::join!(store.get(keys, Consistency::Local), cancel_wait());
-    assert!(result.is_err());
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn skips_host_that_accepts_connections_but_does_not_answer() {
-    let server = start_server_with_store().await;
-    // The kernel completes connections to a paused server, as it does to this listener.
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let silent_port = listener.local_addr().unwrap().port();
-    let url = format!("host=127.0.0.1 port={silent_port} {}", server.get_config().url);
-    let store = connect_minimal_store(PostgresConfig {
-        is_failover_fenced: true,
-        ..PostgresConfig::new(url)
-    })
-    .await;
-    insert_records(&store, 0..1).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn former_primary_does_not_report_a_recorded_key_as_absent() {
-    let primary = start_server_with_store().await;
-    let standby = start_synchronous_standby(&primary).await;
-    let stale_store = connect_minimal_store(primary.get_config()).await;
-    let get_record = || stale_store.get(vec![generate_entry(0).key], Consistency::Linearizable);
-    assert_eq!(get_record().await, Ok(vec![None]));
-    connect_minimal_store(list_servers(&[&primary, &standby])).await;
-    wait_for_replay(&primary, &standby).await;
-
-    standby.execute_sql("SELECT pg_promote()");
-    insert_records(&connect_minimal_store(standby.get_config()).await, 0..1).await;
-    let mut config = standby.get_config();
-    config.url += &format!(" host={}", primary.get_socket_directory().display());
-    wait_until("a store that lists both servers is refused", async || {
-        let result =
-            PostgresStore::connect(PostgresConfig { is_failover_fenced: true, ..config.clone() })
-                .await;
-        result.is_err_and(|error| error.to_string().contains("two servers"))
-    })
-    .await;
-    get_record().await.unwrap_err();
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn refuses_settings_under_which_two_primaries_commit_unless_failover_is_fenced() {
-    let server = start_server_with_store().await;
-    let mut config = server.get_config();
-    config.url += &format!(" host={}", server.get_socket_directory().join("standby").display());
-    for setting in ["", "ANY 1 (a, b)", "*"] {
-        change_setting(&server, "synchronous_standby_names", setting).await;
-        assert_connect_fails(config.clone(), &format!("synchronous_standby_names is {setting:?}"))
-            .await;
-        connect_minimal_store(PostgresConfig { is_failover_fenced: true, ..config.clone() }).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn refuses_a_standby_that_commits_do_not_wait_for() {
-    let primary = start_server_with_store().await;
-    let mut standby = primary.create_standby();
-    standby.start_process().await;
-    let count_query = "SELECT count(*) FROM pg_stat_replication";
-    wait_until("the standby streams", async || primary.execute_sql(count_query) == "1").await;
-    primary
-        .execute_sql("CREATE ROLE plain LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO plain");
-    let mut config = primary.get_config();
-    config.url += " user=plain";
-    assert_connect_fails(config.clone(), "do not wait for standby \"standby\"").await;
-
-    config.url += &format!(" host={}", standby.get_socket_directory().display());
-    change_setting(&primary, "synchronous_standby_names", "other").await;
-    assert_connect_fails(config.clone(), "do not wait for standby \"standby\"").await;
-
-    standby.append_to_file("postgresql.auto.conf", "primary_conninfo = ''");
-    standby.crash_process();
-    standby.start_process().await;
-    wait_until("the standby has left", async || primary.execute_sql(count_query) == "0").await;
-    assert_connect_fails(config, "is not streaming").await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn refuses_promoted_standby_that_lacks_the_last_insert_or_erasure() {
-    let mut primary = start_server_with_store().await;
-    insert_records(&*connect_store(&primary).await, 0..10).await;
-    let mut standby = primary.create_standby();
-    let mut config = PostgresConfig { is_failover_fenced: true, ..primary.get_config() };
-    config.url += &format!(" host={}", standby.get_socket_directory().display());
-    let stores = [connect_minimal_store(config.clone()).await, connect_minimal_store(config).await];
-    insert_records(&stores[0], 10..11).await;
-    erase_record(&stores[1], 0).await;
-
-    primary.crash_process();
-    standby.start_process().await;
-    standby.execute_sql("SELECT pg_promote()");
-    for store in stores {
-        wait_until("the store names the loss", async || {
-            let result = store.get(vec![generate_entry(0).key], Consistency::Local).await;
-            result.unwrap_err().to_string().contains("lacks the acknowledged write")
-        })
-        .await;
-        assert_store_unavailable(&store).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn only_an_explicit_call_creates_the_tables() {
     let server = PostgresServer::start_primary().await;
     assert_connect_fails(server.get_config(), "nestsig store init").await;
@@ -383,9 +206,7 @@ async fn only_an_explicit_call_creates_the_tables() {
 async fn timed_out_call_does_not_leave_a_backend_waiting_for_a_lock() {
     let server = start_server_with_store().await;
     let store = connect_minimal_store(server.get_config()).await;
-    let (client, connection) =
-        tokio_postgres::connect(&server.get_config().url, NoTls).await.unwrap();
-    tokio::spawn(connection);
+    let client = connect_client(&server).await;
     // `VACUUM FULL` takes the same lock.
     client.batch_execute("BEGIN; LOCK TABLE nestsig_records").await.unwrap();
 
@@ -400,10 +221,8 @@ fn store_that_stops_inside_a_horizon_update_does_not_block_another() {
     let create_runtime = || Builder::new_current_thread().enable_all().build().unwrap();
     let (runtime, stopped_runtime) = (create_runtime(), create_runtime());
     let server = runtime.block_on(start_server_with_store());
-    let (client, connection) =
-        runtime.block_on(tokio_postgres::connect(&server.get_config().url, NoTls)).unwrap();
-    runtime.spawn(connection);
-    let lock_horizon = "BEGIN; SELECT pg_advisory_xact_lock_shared(x'6e65737473696748'::bigint)";
+    let client = runtime.block_on(connect_client(&server));
+    let lock_horizon = "BEGIN; SELECT pg_advisory_xact_lock_shared('nestsig_records'::regclass::oid::int, -1)";
     runtime.block_on(client.batch_execute(lock_horizon)).unwrap();
     let _stopped_store = stopped_runtime.block_on(async {
         let store = connect_store(&server).await;
@@ -592,9 +411,7 @@ async fn vacuum_full_keeps_erased_value_while_an_older_snapshot_is_open() {
     let server = start_server_with_store().await;
     let store = connect_minimal_store(server.get_config()).await;
     insert_records(&store, 0..10).await;
-    let (client, connection) =
-        tokio_postgres::connect(&server.get_config().url, NoTls).await.unwrap();
-    tokio::spawn(connection);
+    let client = connect_client(&server).await;
     client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await.unwrap();
     erase_record(&store, 0).await;
     let database_id = server.execute_sql("SELECT oid FROM pg_database WHERE datname = 'postgres'");
@@ -617,11 +434,13 @@ async fn import_is_repeatable_and_never_overwrites() {
     let [source, backup_file] = ["source", "backup"].map(|name| directory.path().join(name));
     insert_records(&open_store(&source), 0..3000).await;
     create_backup(&source, &backup_file).unwrap();
-    let server = start_server_with_store().await;
+    let server = start_server_with_chain().await;
     let store = connect_store(&server).await;
 
     for _ in 0..2 {
         assert_eq!(import_backup(&backup_file, server.get_config()).await.unwrap(), 3000);
+        let snapshot = read_full_snapshot(&*store, Vec::new()).await;
+        assert!(snapshot.chain.is_empty() && snapshot.settings.is_some(), "{snapshot:?}");
         assert_records_present(&*store, 0..3000).await;
     }
     erase_record(&*store, 0).await;
@@ -642,7 +461,7 @@ async fn import_is_unusable_until_complete_and_keeps_no_other_record() {
     ));
     import_backup(&backup_file, server.get_config()).await.unwrap_err();
     assert_connect_fails(server.get_config(), "unfinished restore").await;
-    PostgresStore::accept_loss(&server.get_config(), &Default::default()).await.unwrap_err();
+    PostgresStore::upgrade(&server.get_config()).await.unwrap_err();
 
     server.execute_sql("ALTER TABLE nestsig_records DROP CONSTRAINT fault");
     import_backup(&backup_file, server.get_config()).await.unwrap();
@@ -650,29 +469,6 @@ async fn import_is_unusable_until_complete_and_keeps_no_other_record() {
     let result = import_backup(&backup_file, server.get_config()).await;
     assert!(matches!(result, Err(BackupError::OtherRecords { expected: 3000, actual: 3001 })));
     assert_records_present(&*connect_store(&server).await, 0..3001).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn generation_grows_before_a_replaced_table_or_a_new_connection_answers() {
-    let server = start_server_with_store().await;
-    for statements in [
-        "TRUNCATE nestsig_records",
-        "ALTER TABLE nestsig_records RENAME TO former;
-         CREATE TABLE nestsig_records (LIKE former INCLUDING ALL)",
-        "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity
-         WHERE application_name = 'nestsig'",
-    ] {
-        let store = connect_minimal_store(server.get_config()).await;
-        let generation = store.get_generation();
-        store.measure_disk_usage().await.unwrap();
-        assert_eq!(store.get_generation(), generation);
-        server.execute_sql(statements);
-        wait_until("a read succeeds", async || {
-            store.get(vec![generate_entry(0).key], Consistency::Linearizable).await.is_ok()
-        })
-        .await;
-        assert!(store.get_generation() > generation, "{statements}");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -685,19 +481,6 @@ async fn reload_selects_no_other_schema() {
         store.reload_tls_files().unwrap();
         store.measure_disk_usage().await.unwrap();
     }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn later_standby_is_refused_after_its_promotion_until_an_operator_accepts_it() {
-    let primary = start_server_with_store().await;
-    let store = connect_minimal_store(primary.get_config()).await;
-    let mut standby = primary.create_standby();
-    standby.start_process().await;
-    standby.execute_sql("SELECT pg_promote()");
-    insert_records(&store, 0..1).await;
-    assert_connect_fails(standby.get_config(), "former primary can still commit").await;
-    PostgresStore::accept_loss(&standby.get_config(), &Default::default()).await.unwrap();
-    connect_minimal_store(standby.get_config()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -714,53 +497,3 @@ async fn row_security_fails_a_read_instead_of_hiding_the_record() {
     assert!(error.to_string().contains("row-level security"), "{error}");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn position_covers_exactly_the_writes_that_committed_before_it() {
-    let server = start_server_with_store().await;
-    let store = connect_store(&server).await;
-    let [position, later, released] =
-        [1, 2, 3].map(|id| Bytes::from([&b"\0p"[..], &[id; 16]].concat()));
-    let insert_key = async |key: &[u8]| {
-        store.insert_if_absent(vec![Entry::new(key.to_vec(), "")]).await.unwrap();
-    };
-    let (client, connection) =
-        tokio_postgres::connect(&server.get_config().url, NoTls).await.unwrap();
-    tokio::spawn(connection);
-    client.batch_execute("BEGIN; INSERT INTO nestsig_records VALUES ('slow', '')").await.unwrap();
-    for key in [&b"earlier"[..], b"erased", &position] {
-        insert_key(key).await;
-    }
-    client.batch_execute("COMMIT").await.unwrap();
-    store.erase(vec![Entry::new("erased", "tombstone")]).await.unwrap();
-    let statement = "INSERT INTO nestsig_records VALUES ($1, '')";
-    client.execute(statement, &[&&released[..]]).await.unwrap();
-    insert_key(b"last").await;
-
-    let list_uncovered_keys = async |position_keys: &[&Bytes]| {
-        let mut keys = Vec::new();
-        for key in ["absent", "earlier", "slow", "erased", "last"] {
-            let position_keys = position_keys.iter().copied().cloned().collect();
-            keys.extend(store.find_uncovered_key(vec![key.into()], position_keys).await.unwrap());
-        }
-        keys
-    };
-    assert_eq!(list_uncovered_keys(&[&position, &later]).await, ["slow", "erased", "last"]);
-    assert_eq!(list_uncovered_keys(&[&position, &released]).await, ["last"]);
-    insert_key(&later).await;
-    assert_eq!(list_uncovered_keys(&[&position, &later]).await, [""; 0]);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn position_from_a_dump_of_another_cluster_covers_no_later_write() {
-    let server = start_server_with_store().await;
-    let store = connect_store(&server).await;
-    let position = Bytes::from([&b"\0p"[..], &[1; 16]].concat());
-    let (client, connection) =
-        tokio_postgres::connect(&server.get_config().url, NoTls).await.unwrap();
-    tokio::spawn(connection);
-    let statement = "INSERT INTO nestsig_records VALUES ($1, '1000000:1000000:')";
-    client.execute(statement, &[&&position[..]]).await.unwrap();
-    store.insert_if_absent(vec![Entry::new("later", "")]).await.unwrap();
-    let actual = store.find_uncovered_key(vec!["later".into()], vec![position]).await;
-    assert_eq!(actual, Ok(Some("later".into())));
-}

@@ -1,10 +1,11 @@
 //! A PostgreSQL server that accepts connections, but blocks or rejects writes.
 
-use nestsig_store::testing::generate_entry;
+use nestsig_store::testing::{RecordWrites, generate_entry, read_full_snapshot};
 use nestsig_store::{Consistency, HORIZON_KEY, Horizon, RecordStore};
+use nestsig_store_postgres::PostgresStore;
 
 use crate::postgres::{
-    connect_minimal_store, connect_store, start_server_with_store, start_synchronous_standby,
+    change_setting, start_server_with_chain,    connect_minimal_store, connect_store, start_server_with_store, start_synchronous_standby,
 };
 use crate::support::{assert_records_present, insert_records, wait_until};
 
@@ -46,10 +47,31 @@ async fn store_whose_inserts_are_rejected_serves_only_reads() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_only_primary_with_a_standby_serves_snapshots_to_a_new_coordinator() {
+    let server = start_server_with_chain().await;
+    let _standby = start_synchronous_standby(&server).await;
+    insert_records(&*connect_store(&server).await, 0..1).await;
+    change_setting(&server, "default_transaction_read_only", "on").await;
+    let store = connect_store(&server).await;
+    store.join_peers("a").await.unwrap();
+    wait_until("the store is not ready", async || !store.is_ready()).await;
+    let snapshot = read_full_snapshot(&*store, vec![generate_entry(0).key]).await;
+    assert_eq!(snapshot.values, [Some(generate_entry(0).value)]);
+
+    change_setting(&server, "default_transaction_read_only", "off").await;
+    wait_until("the store is ready", async || store.is_ready()).await;
+    wait_until("the coordinator is recorded", async || {
+        store.list_coordinators().await.is_ok_and(|names| names.contains("a"))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_field_of_the_horizon_advances_in_published_tables_of_an_earlier_release() {
     let server = start_server_with_store().await;
-    server.execute_sql("ALTER TABLE nestsig_schema REPLICA IDENTITY DEFAULT");
+    server.execute_sql("ALTER TABLE nestsig_schema REPLICA IDENTITY DEFAULT; UPDATE nestsig_schema SET version = 1");
     server.execute_sql("CREATE PUBLICATION changes FOR ALL TABLES");
+    PostgresStore::upgrade(&server.get_config()).await.unwrap();
     let store = connect_store(&server).await;
     let mut expected = Horizon::default();
     for (time_ms, clock_ms) in [(255, 512), (256, 511), (1, 513)] {
