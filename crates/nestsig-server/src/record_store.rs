@@ -17,21 +17,20 @@ use nestsig_store::retention::Retention;
 use nestsig_store::{
     DiskUsage, Read, RecordStore, Request, SYNC_DURATION_BOUNDS_SECONDS, StoreError,
 };
-use nestsig_store_postgres::{ConnectError, PostgresConfig, PostgresStore};
+use nestsig_store_postgres::{PostgresConfig, PostgresStore};
 use nestsig_store_rocksdb::{RocksStore, measure_disk_usage};
 use nestsig_tls::Credentials;
 use nestsig_wire::machine::Metric;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::store_settings::{build_postgres_config, build_replication_config, build_rocks_config};
+use crate::store_settings::{
+    build_postgres_config, build_replication_config, build_rocks_config, find_member_name,
+};
 use crate::unreadable_keys::run_request;
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const REFUSAL_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// By default, a PostgreSQL standby tries to reconnect to its primary every 5 s.
-const STANDBY_TIMEOUT: Duration = Duration::from_secs(15);
-const STANDBY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const DISK_USAGE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Where the size of the store is measured.
@@ -52,9 +51,10 @@ pub(crate) struct StoreAdapter {
 }
 
 async fn open_store(
-    config: &StoreConfig,
+    coordinator: &CoordinatorConfig,
     credentials: &Credentials,
 ) -> Result<(Arc<dyn RecordStore>, StoreLocation)> {
+    let config = &coordinator.store;
     Ok(match config {
         StoreConfig::Embedded { directory, cache_mib, erasure_purge_delay_s, .. } => {
             let rocks_config = build_rocks_config(directory, *cache_mib, *erasure_purge_delay_s);
@@ -68,24 +68,11 @@ async fn open_store(
         }
         StoreConfig::Postgres { .. } => {
             let store =
-                Arc::new(connect_postgres(load_postgres_config(config, credentials)?).await?);
-            store.join_peers().await?;
+                Arc::new(PostgresStore::connect(load_postgres_config(config, credentials)?).await?);
+            store.join_peers(&find_member_name(coordinator)?).await?;
             (store.clone(), StoreLocation::Postgres(store))
         }
     })
-}
-
-async fn connect_postgres(config: PostgresConfig) -> Result<PostgresStore, ConnectError> {
-    let deadline = Instant::now() + STANDBY_TIMEOUT;
-    loop {
-        match PostgresStore::connect(config.clone()).await {
-            Err(error @ ConnectError::DisconnectedStandby) if Instant::now() < deadline => {
-                tracing::warn!("retrying: {error}");
-                sleep(STANDBY_RETRY_INTERVAL).await;
-            }
-            result => return result,
-        }
-    }
 }
 
 /// Logs the warnings about the settings, and reports expiries in the metrics of `credentials`.
@@ -100,7 +87,7 @@ impl StoreAdapter {
         config: &CoordinatorConfig,
         credentials: &Credentials,
     ) -> Result<Arc<Self>> {
-        let (store, location) = open_store(&config.store, credentials).await?;
+        let (store, location) = open_store(config, credentials).await?;
         Ok(Arc::new(Self {
             is_witnessed: AtomicBool::new(false),
             retention: Retention::default(),

@@ -28,22 +28,22 @@ pub fn build_rocks_config(
 
 /// Reads `url_file`. Fails for another kind of store.
 pub fn build_postgres_config(store: &StoreConfig) -> Result<PostgresConfig> {
-    let StoreConfig::Postgres {
-        url_file,
-        ca_certificate,
-        connection_count,
-        failover_is_fenced,
-        ..
-    } = store
-    else {
+    let StoreConfig::Postgres { url_file, ca_certificate, connection_count, .. } = store else {
         bail!("store.kind: expected \"postgres\"");
     };
     Ok(PostgresConfig {
         ca_certificate: ca_certificate.clone(),
         connection_count: connection_count.unwrap_or(PostgresConfig::DEFAULT_CONNECTION_COUNT),
-        is_failover_fenced: *failover_is_fenced,
         ..PostgresConfig::read_url_file(url_file)?
     })
+}
+
+/// Returns `store.member_name`, or its default: the host name and the port of `grpc_listen`.
+pub(crate) fn find_member_name(config: &CoordinatorConfig) -> Result<String> {
+    if let StoreConfig::Postgres { member_name: Some(name), .. } = &config.store {
+        return Ok(name.to_string());
+    }
+    Ok(format!("{}:{}", nix::unistd::gethostname()?.display(), config.grpc_listen.port()))
 }
 
 /// Returns a member's settings. Fails for another kind of store.

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestsig_store::merged_requests::MAX_QUEUED_REQUESTS;
+use nestsig_store::MAX_QUEUED_REQUESTS;
 use nestsig_store::{StoreError, StoreMetrics};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use nestsig_chain::Heads;
-use nestsig_store::merged_requests::MAX_MERGED_KEYS;
+use nestsig_store::MAX_MERGED_KEYS;
 use nestsig_store::{Change, Consistency, Read, Snapshot, StoreError, StoreMetrics, Values, Write};
 use parking_lot::Mutex;
 

@@ -3,7 +3,7 @@
 use std::iter::Peekable;
 
 use nestsig_chain::{Heads, Settings};
-use nestsig_store::merged_requests::MAX_MERGED_KEYS;
+use nestsig_store::MAX_MERGED_KEYS;
 use nestsig_store::{Change, CommitDigest, Snapshot, StoreError, Values, Write};
 use tokio::sync::oneshot;
 

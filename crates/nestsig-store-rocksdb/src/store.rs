@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use nestsig_store::merged_requests::MAX_QUEUED_REQUESTS;
+use nestsig_store::MAX_QUEUED_REQUESTS;
 use nestsig_store::{
     Consistency, Read, RecordStore, Snapshot, StoreError, StoreMetrics, Values, Write,
     validate_keys,

@@ -13,6 +13,10 @@ pub const MAX_VALUE_BYTES: usize = 256 * 1024;
 pub const MAX_BATCH_ENTRIES: usize = 65_536;
 /// Maximum number of keys that one scan returns.
 pub const SCAN_PAGE_KEYS: usize = 512;
+/// Capacity of a store's request queue.
+pub const MAX_QUEUED_REQUESTS: usize = 65_536;
+/// A store stops merging queued calls once they have this many keys.
+pub const MAX_MERGED_KEYS: usize = 4096;
 
 /// Stands for a value that cannot be read. No record has this encoding.
 pub const UNREADABLE_VALUE: &[u8] = &[0xff];

@@ -73,6 +73,8 @@ pub enum StoreConfig {
         ca_certificate: Option<PathBuf>,
         /// The number of connections. The store chooses if absent.
         connection_count: Option<usize>,
+        /// Tells this coordinator from the others of the store. Its host name and gRPC port if absent.
+        member_name: Option<Name>,
         /// The age after which a UUIDv7 ID expires. Records are kept forever if absent.
         retention_s: Option<NonZeroU32>,
         /// Tells the stores of one coordinator name apart at the witnesses. `default` if absent.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
-use nestsig_store::testing::{generate_entry, is_on_disk};
+use nestsig_store::testing::{RecordWrites, generate_entry, is_on_disk};
 pub(crate) use nestsig_store::testing::{read_files, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore};
 use nestsig_store_rocksdb::{RocksConfig, RocksStore};

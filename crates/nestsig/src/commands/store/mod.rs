@@ -1,5 +1,6 @@
 //! `nestsig store`: creation, backup, restore, export and replication of the record store.
 
+mod coordinators;
 mod export;
 mod lifecycle;
 mod replication;
@@ -45,6 +46,8 @@ pub(crate) enum Command {
     Restore(RestoreArguments),
     /// Print every record as one line of JSON, signatures included.
     Export(Source),
+    /// List the coordinators of a PostgreSQL store, or remove one that will not run again.
+    Coordinators(coordinators::Arguments),
     #[command(flatten)]
     Replication(replication::Command),
 }
@@ -105,6 +108,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
         }
         Command::Restore(arguments) => run_restore(arguments),
         Command::Export(source) => run_export(&source),
+        Command::Coordinators(arguments) => coordinators::run(arguments),
         Command::Replication(command) => replication::run(command),
     }
 }
