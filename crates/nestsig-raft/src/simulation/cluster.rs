@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nestsig_chain::{SETTINGS_KEY, Settings};
 use nestsig_store::RecordStore;
-use nestsig_store_rocksdb::RocksConfig;
+use nestsig_store_rocksdb::{RocksConfig, STREAM_INDEX};
 use parking_lot::Mutex;
 
 use super::PlantedBug;
-use super::disk::MemoryDisk;
+use super::chain_model::ChainModel;
+use super::disk::{DiskImage, MemoryDisk};
 use super::network::{CLIENT_ID, Endpoint, Network, create_addresses};
 use super::runtime::Process;
 use super::workload::is_tombstone_of;
@@ -38,6 +40,7 @@ pub(super) struct Cluster {
     /// The members that every configuration lists, including one that is being added or removed.
     pub(super) disks: BTreeMap<MemberId, MemoryDisk>,
     pub(super) config: ReplicationConfig,
+    pub(super) model: Arc<Mutex<ChainModel>>,
     planted_bug: Option<PlantedBug>,
     start_count: u64,
 }
@@ -52,11 +55,16 @@ impl Cluster {
         let members = create_addresses(0..member_count);
         let mut config = ReplicationConfig::new(RocksConfig::new(""), 0, members, is_tombstone_of);
         config.is_guard_disabled = planted_bug == Some(PlantedBug::NoRejoinGuard);
+        let mut image = DiskImage::default();
+        image.records.insert(SETTINGS_KEY.into(), Settings::default().to_value());
+        let first_link = image.chain.append_commit(STREAM_INDEX, &[0; 32]);
+        let model = Arc::new(Mutex::new(ChainModel::new(first_link, image.records.clone())));
         let disks: BTreeMap<_, _> =
-            (0..member_count).map(|id| (id, MemoryDisk::new(planted_bug))).collect();
+            (0..member_count).map(|id| (id, MemoryDisk::new(model.clone(), planted_bug))).collect();
+        *disks[&0].image.lock() = image;
         initialize_disk(&config, &disks[&0]).unwrap();
         let network = Arc::new(Mutex::new(network));
-        Self { network, running: Arc::default(), disks, config, planted_bug, start_count: 0 }
+        Self { network, running: Arc::default(), disks, config, model, planted_bug, start_count: 0 }
     }
 
     pub(super) fn get_member_ids(&self) -> Vec<MemberId> {
@@ -103,7 +111,7 @@ impl Cluster {
     }
 
     pub(super) async fn start_new_member(&mut self, member_id: MemberId) {
-        self.disks.insert(member_id, MemoryDisk::new(self.planted_bug));
+        self.disks.insert(member_id, MemoryDisk::new(self.model.clone(), self.planted_bug));
         self.start_members(&[member_id]).await;
     }
 

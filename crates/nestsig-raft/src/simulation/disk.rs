@@ -8,22 +8,25 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use nestsig_store::{Entry, HORIZON_KEY, Horizon};
-use nestsig_store_rocksdb::Durability;
+use nestsig_chain::{Chain, Heads, SETTINGS_KEY};
+use nestsig_store::{Entry, HORIZON_KEY, Horizon, SCAN_PAGE_KEYS};
+use nestsig_store_rocksdb::{Durability, STREAM_INDEX};
 use parking_lot::Mutex;
 
 use super::PlantedBug;
+use super::chain_model::ChainModel;
 use super::runtime::{delay_blocking_call, draw_number};
 use crate::error::{ReplicationError, Result};
 use crate::runtime::run_blocking;
 use crate::storage::disk::{Change, Disk, LogDatabase, LogSummary, Mutation, RecordDatabase};
-use crate::types::{Command, LogEntry, Values};
+use crate::types::{Command, LogEntry, StoreSnapshot, Values};
 
 #[derive(Clone, Default)]
 pub(super) struct DiskImage {
     pub(super) log: BTreeMap<u64, LogEntry>,
     pub(super) summary: LogSummary,
     pub(super) records: BTreeMap<Bytes, Bytes>,
+    pub(super) chain: Chain,
     /// Reads of this record fail.
     pub(super) damaged_key: Option<Bytes>,
     metadata: BTreeMap<&'static str, Bytes>,
@@ -34,6 +37,7 @@ pub(super) struct DiskImage {
 #[derive(Clone)]
 struct Undo {
     records: Vec<(Bytes, Option<Bytes>)>,
+    chain: Chain,
     metadata: BTreeMap<&'static str, Bytes>,
 }
 
@@ -43,7 +47,7 @@ impl DiskImage {
         let writes = std::mem::take(&mut self.unsynced_writes);
         let kept_count = draw_number(2) * draw_number(writes.len() as u64 + 1);
         for undo in writes.into_iter().skip(kept_count as usize).rev() {
-            self.metadata = undo.metadata;
+            (self.metadata, self.chain) = (undo.metadata, undo.chain);
             undo.records.into_iter().rev().for_each(|(key, value)| self.set_record(&key, value));
         }
     }
@@ -53,6 +57,15 @@ impl DiskImage {
             return Err(ReplicationError::from_storage("block checksum mismatch"));
         }
         Ok(self.records.get(key).cloned())
+    }
+
+    fn read_state(&self, since: &Heads) -> StoreSnapshot {
+        StoreSnapshot {
+            values: Values::new(),
+            horizon: Horizon::decode(self.records.get(HORIZON_KEY).map(|value| &value[..])),
+            settings: self.records.get(SETTINGS_KEY).cloned(),
+            chain: self.chain.copy_suffix(since),
+        }
     }
 
     fn set_record(&mut self, key: &Bytes, value: Option<Bytes>) {
@@ -65,7 +78,11 @@ impl DiskImage {
         }
     }
 
-    fn execute_command(&mut self, command: &Command, planted_bug: Option<PlantedBug>) -> Values {
+    pub(super) fn execute_command(
+        &mut self,
+        command: &Command,
+        planted_bug: Option<PlantedBug>,
+    ) -> Values {
         let stored_horizon = Horizon::decode(self.records.get(HORIZON_KEY).map(|value| &value[..]));
         if let Command::Expire { horizon, .. } = command {
             self.set_record(&HORIZON_KEY.into(), Some(stored_horizon.merge(*horizon).encode()));
@@ -83,21 +100,24 @@ impl DiskImage {
             }
             self.records.get(key).cloned()
         });
-        values.collect()
+        let values = values.collect();
+        if matches!(command, Command::Expire { .. }) { Values::new() } else { values }
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct MemoryDisk {
     pub(super) image: Arc<Mutex<DiskImage>>,
     pub(super) sync_duration: Arc<Mutex<Duration>>,
     is_full: Arc<AtomicBool>,
+    model: Arc<Mutex<ChainModel>>,
     planted_bug: Option<PlantedBug>,
 }
 
 impl MemoryDisk {
-    pub(super) fn new(planted_bug: Option<PlantedBug>) -> Self {
-        Self { planted_bug, ..Self::default() }
+    pub(super) fn new(model: Arc<Mutex<ChainModel>>, planted_bug: Option<PlantedBug>) -> Self {
+        let (image, sync_duration, is_full) = Default::default();
+        Self { image, sync_duration, is_full, model, planted_bug }
     }
 
     pub(super) fn set_full(&self, is_full: bool) {
@@ -193,10 +213,9 @@ impl RecordDatabase for MemoryDisk {
     }
 
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>> {
-        Ok(RecordDatabase::read_page(self, &start_key, None)?
-            .into_iter()
-            .map(|entry| entry.key)
-            .collect())
+        let image = self.image.lock();
+        let keys = image.records.range(start_key..).take(SCAN_PAGE_KEYS);
+        keys.map(|(key, _)| image.read_record(key).map(|_| key.clone())).collect()
     }
 
     async fn read_records(&self, keys: Vec<Bytes>) -> Result<Values> {
@@ -204,9 +223,18 @@ impl RecordDatabase for MemoryDisk {
         run_blocking(move || keys.iter().map(|key| image.lock().read_record(key)).collect()).await
     }
 
-    /// The simulation applies no position after a record.
-    async fn find_uncovered_key(&self, keys: Vec<Bytes>, _: Vec<Bytes>) -> Result<Option<Bytes>> {
-        Ok(keys.into_iter().next())
+    fn read_state(&self, since: &Heads) -> Result<StoreSnapshot> {
+        Ok(self.image.lock().read_state(since))
+    }
+
+    async fn read_snapshot(&self, keys: Vec<Bytes>, since: Heads) -> Result<StoreSnapshot> {
+        let image = self.image.clone();
+        let read_image = move || {
+            let image = image.lock();
+            let values = keys.iter().map(|key| image.read_record(key)).collect::<Result<_>>()?;
+            Ok(StoreSnapshot { values, ..image.read_state(&since) })
+        };
+        run_blocking(read_image).await
     }
 
     async fn prefetch_records(&self, _: Vec<Bytes>) {}
@@ -214,19 +242,32 @@ impl RecordDatabase for MemoryDisk {
     fn write_changes(&self, changes: &[Change], durability: Durability) -> Result<Vec<Values>> {
         self.check_space()?;
         let (mut image, mut results) = (self.image.lock(), Vec::new());
-        let undo = Undo { records: Vec::new(), metadata: image.metadata.clone() };
+        let undo = Undo {
+            records: Vec::new(),
+            chain: image.chain.clone(),
+            metadata: image.metadata.clone(),
+        };
+        let mut last_command = None;
         image.unsynced_writes.push(undo);
         for change in changes {
             match change {
                 Change::Execute(command) => {
-                    results.push(image.execute_command(command, self.planted_bug))
+                    last_command = Some(*command);
+                    results.push(image.execute_command(command, self.planted_bug));
                 }
+                Change::PushLink(link) => {
+                    let previous = image.chain.get_heads().get_link(STREAM_INDEX);
+                    self.model.lock().add_link(previous, last_command.take().unwrap(), *link);
+                    image.chain.push_link(STREAM_INDEX, *link);
+                }
+                Change::SetSettings(value) => image.set_record(&SETTINGS_KEY.into(), value.clone()),
+                Change::PruneLinks(first_kept) => image.chain.prune_links(first_kept),
+                Change::ReplaceChain(chain) => image.chain = Chain::clone(chain),
                 Change::Overwrite(entry) => image.set_record(&entry.key, Some(entry.value.clone())),
                 Change::Delete(key) => image.set_record(key, None),
                 Change::SaveMetadata(key, value) => drop(image.metadata.insert(key, value.clone())),
-                // The simulation has no coordinator, and so no bookmarks or recovery.
-                Change::DeleteReservedRecords
-                | Change::AcceptLoss(_)
+                // The simulation has no embedded store and no recovery.
+                Change::DeleteSystemRecords
                 | Change::StoreRequiredHorizon
                 | Change::RequireHorizon(_) => {}
             }

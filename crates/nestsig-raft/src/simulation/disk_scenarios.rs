@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use nestsig_store::{Consistency, Entry, HORIZON_KEY, Horizon, RecordStore};
+use nestsig_chain::Heads;
+use nestsig_store::testing::RecordWrites;
+use nestsig_store::{
+    Change, Consistency, Entry, FIRST_CLIENT_KEY, Horizon, Read, RecordStore, StoreError,
+};
 use tokio::time::{sleep, timeout};
 
 use super::cluster::{Cluster, RunningMember, wait_until};
@@ -209,7 +212,7 @@ fn undecided_horizon_fails_only_the_reads_of_absent_keys_that_it_covers() {
         sleep(Duration::from_secs(1)).await;
         let store = cluster.get_running(full_id).unwrap().store;
         for (key_index, expected_presence) in [(1, Some(true)), (2, None), (6, Some(false))] {
-            let keys = vec![encode_key(key_index), HORIZON_KEY.into()];
+            let keys = vec![encode_key(key_index)];
             let values = store.get(keys, Consistency::Linearizable).await.ok();
             assert_eq!(values.map(|values| values[0].is_some()), expected_presence);
         }
@@ -217,36 +220,43 @@ fn undecided_horizon_fails_only_the_reads_of_absent_keys_that_it_covers() {
 }
 
 #[test]
-fn only_a_position_that_is_logged_and_not_applied_covers_every_applied_record() {
+fn full_members_apply_exactly_the_logged_entries_that_a_witness_holds() {
     check_scenario(async || {
         let (cluster, _, [leader_id, full_id, stopped_id]) = create_with_record().await;
-        let [repeated, logged, absent] = [1, 2, 3].map(|time_ms: u64| {
-            Bytes::from([&b"\0p"[..], &time_ms.to_be_bytes(), &[0; 8]].concat())
-        });
-        let RunningMember { process, store } = cluster.get_running(leader_id).unwrap();
-        let start_insertion = |keys: &[&Bytes]| {
-            let (store, entries) =
-                (store.clone(), keys.iter().map(|&key| Entry::new(key.clone(), "")).collect());
-            process.spawn_task(async move { store.insert_if_absent(entries).await.is_ok() })
-        };
-        drop(start_insertion(&[&repeated]));
-        sleep(Duration::from_secs(1)).await;
         cluster.kill_members(&[stopped_id]);
         cluster.disks[&full_id].set_full(true);
-        drop(start_insertion(&[&repeated, &logged]));
-        let horizon = Horizon { time_ms: 5, clock_ms: 5 };
-        drop(process.spawn_task(async move { store.expire(horizon, Vec::new()).await }));
+        let RunningMember { process, store } = cluster.get_running(leader_id).unwrap();
+        let mut chain = cluster.disks[&leader_id].image.lock().chain.clone();
+        let mut checkpoints = vec![chain.get_heads()];
+        for key_index in [2, 3] {
+            let change = Change::Insert(vec![Entry::new(encode_key(key_index), "value")]);
+            let mut digest = Default::default();
+            change.update_digest(&mut digest);
+            chain.append_commit(0, &digest.finish());
+            checkpoints.push(chain.get_heads());
+            let store = store.clone();
+            drop(process.spawn_task(async move { store.apply_change(change).await }));
+            sleep(Duration::from_millis(20)).await;
+        }
         fill_disks(&cluster, &[full_id]).await;
         sleep(Duration::from_secs(1)).await;
 
         let store = cluster.get_running(full_id).unwrap().store;
-        assert!(store.get(vec![logged.clone()], Consistency::Linearizable).await.is_err());
-        for (position_key, expected) in
-            [(repeated, (true, false)), (logged, (true, true)), (absent, (false, false))]
-        {
-            let has_position = store.has_position(position_key.clone()).await.unwrap();
-            let uncovered_key = store.find_uncovered_key(vec![encode_key(1)], vec![position_key]);
-            assert_eq!((has_position, uncovered_key.await.unwrap().is_none()), expected);
+        let foreign = Heads::from_iter([checkpoints[0].get_link(0).compute_successor(&[1; 32])]);
+        for (committed_count, heads) in checkpoints.into_iter().enumerate() {
+            for key_index in 1..=4 {
+                let (key, witnessed) =
+                    (encode_key(key_index), vec![heads.clone(), foreign.clone()]);
+                let read = Read { keys: vec![key], since: Heads::default(), witnessed };
+                let result = store.read_snapshot(read).await;
+                if (2 + committed_count as u64..=3).contains(&key_index) {
+                    assert!(matches!(result, Err(StoreError::UnreadableKey { .. })), "{result:?}");
+                } else {
+                    let snapshot = result.unwrap();
+                    assert_eq!(snapshot.chain.get_heads(), heads);
+                    assert_eq!(snapshot.values[0].is_some(), key_index < 4);
+                }
+            }
         }
     });
 }
@@ -313,7 +323,10 @@ fn full_member_scans_the_keys_of_a_current_disk() {
         complete_call(&cluster, &workload, leader_id, 2, Call::Insert).await;
         let store = cluster.get_running(full_id).unwrap().store;
         for _ in 0..2 {
-            assert_eq!(store.scan_keys("".into()).await, Ok(vec![encode_key(1), encode_key(2)]));
+            assert_eq!(
+                store.scan_keys(FIRST_CLIENT_KEY.into()).await,
+                Ok(vec![encode_key(1), encode_key(2)])
+            );
             fill_disks(&cluster, &member_ids).await;
         }
     });

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use nestsig_store::testing::RecordWrites;
 use nestsig_store::{Entry, RecordStore};
 use rand::seq::{IndexedRandom, SliceRandom};
 

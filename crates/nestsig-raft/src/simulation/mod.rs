@@ -3,6 +3,7 @@
 //!
 //! `NESTSIG_RAFT_SEEDS=START..END` selects the seeds. `NESTSIG_LOG` prints the members' logs.
 
+mod chain_model;
 mod cluster;
 mod disk;
 mod disk_scenarios;
@@ -44,7 +45,11 @@ async fn start_cluster(cluster: &mut Cluster) -> Workload {
     let member_ids = cluster.get_member_ids();
     cluster.start_members(&member_ids).await;
     cluster.wait_until_ready(&member_ids).await;
-    Workload { running: cluster.running.clone(), checker: Arc::default() }
+    Workload {
+        running: cluster.running.clone(),
+        checker: Arc::default(),
+        model: cluster.model.clone(),
+    }
 }
 
 async fn run_scenario(planted_bug: Option<PlantedBug>) {
@@ -63,6 +68,8 @@ async fn run_scenario(planted_bug: Option<PlantedBug>) {
     if draw_number(3) > 0 {
         drop(CLIENT_PROCESS.spawn_task(workload.clone().run_retention()));
     }
+    drop(CLIENT_PROCESS.spawn_task(workload.clone().run_pruning()));
+    drop(CLIENT_PROCESS.spawn_task(workload.clone().inspect_members()));
     sleep_randomly(500).await;
 
     let mut injector = FaultInjector::new(cluster, workload.clone());
@@ -77,9 +84,13 @@ async fn run_scenario(planted_bug: Option<PlantedBug>) {
 
     let images: Vec<_> = injector.cluster.disks.values().map(|disk| disk.image.clone()).collect();
     let mut records = Default::default();
-    wait_until("all members hold the same records", || {
+    wait_until("all members hold the same records and links", || {
         records = images[0].lock().records.clone();
-        images.iter().all(|image| image.lock().records == records)
+        let chain = images[0].lock().chain.clone();
+        images
+            .iter()
+            .map(|image| image.lock())
+            .all(|image| image.records == records && image.chain == chain)
     })
     .await;
     workload.checker.lock().check_records(&records);

@@ -8,12 +8,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_store::{Consistency, Entry, HORIZON_EXEMPT_KEY_PREFIX, Horizon, RecordStore};
+use nestsig_chain::{Heads, Settings};
+use nestsig_store::testing::RecordWrites;
+use nestsig_store::{
+    Change, Configuration, Consistency, Entry, HORIZON_EXEMPT_KEY_PREFIX, Horizon, Read,
+    RecordStore, StoreError, Write,
+};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
+use super::chain_model::ChainModel;
 use super::cluster::{RunningMember, RunningMembers};
 use super::runtime::{draw_number, sleep_randomly, with_random};
+use crate::ReplicatedStore;
+use crate::types::{StoreSnapshot, Values};
 
 pub(crate) const TOMBSTONE: Bytes = Bytes::from_static(b"tombstone");
 const CALL_TIMEOUT: Duration = Duration::from_millis(400);
@@ -65,6 +73,9 @@ pub(super) struct Checker {
     newest_index: u64,
     proposed_horizon: u64,
     acknowledged_horizon: u64,
+    /// The latest heads of a result, as a witness would hold them.
+    witnessed: Heads,
+    proposed_first_kept: Heads,
     pub(super) insertion_count: usize,
 }
 
@@ -110,6 +121,19 @@ impl Checker {
         }
     }
 
+    /// Checks that `snapshot` follows `earlier`, unless those heads may have been pruned.
+    fn record_snapshot(&mut self, earlier: &Heads, snapshot: &StoreSnapshot) {
+        let heads = snapshot.chain.get_heads();
+        let is_pruned = !earlier.dominates(&self.proposed_first_kept);
+        assert!(
+            heads.dominates(earlier) && (is_pruned || snapshot.chain.contains(earlier)),
+            "wrong result: the snapshot of {snapshot:?} lacks {earlier:?}"
+        );
+        if heads.dominates(&self.witnessed) {
+            self.witnessed = heads;
+        }
+    }
+
     /// Checks `records` like the results of linearizable reads of every key.
     pub(super) fn check_records(&mut self, records: &BTreeMap<Bytes, Bytes>) {
         let stages: Vec<_> = self.keys.iter().map(|(index, key)| (*index, key.stage)).collect();
@@ -132,6 +156,7 @@ impl Checker {
 pub(super) struct Workload {
     pub(super) running: RunningMembers,
     pub(super) checker: Arc<Mutex<Checker>>,
+    pub(super) model: Arc<Mutex<ChainModel>>,
 }
 
 impl Workload {
@@ -142,21 +167,46 @@ impl Workload {
         key_index: u64,
         call: Call,
     ) -> bool {
-        let (checker, RunningMember { process, store }) = (self.checker.clone(), member);
+        let (workload, RunningMember { process, store }) = (self.clone(), member);
         let task = process.spawn_task(async move {
             let (key, value) = (encode_key(key_index), draw_number(u64::MAX).to_string().into());
+            let checker = &workload.checker;
             let min_stage = checker.lock().begin_call(key_index, call, &value);
-            let result = match call {
-                Call::Insert => store.insert_if_absent(vec![Entry { key, value }]).await,
-                Call::Erase => store.erase(vec![Entry::new(key, TOMBSTONE)]).await,
-                Call::Get(consistency) => store.get(vec![key], consistency).await,
-            };
+            let result = workload.execute_call(&store, call, Entry { key, value }).await;
             tracing::debug!(key_index, ?call, ?result);
             result.map(|mut values| {
                 checker.lock().check_result(key_index, call, min_stage, values.remove(0))
             })
         });
         matches!(tokio::time::timeout(CALL_TIMEOUT, task).await, Ok(Ok(Ok(()))))
+    }
+
+    /// Also checks that the call's snapshot is atomic, and contains every earlier one.
+    async fn execute_call(
+        &self,
+        store: &ReplicatedStore,
+        call: Call,
+        entry: Entry,
+    ) -> Result<Values, StoreError> {
+        let (keys, since) = (vec![entry.key.clone()], self.checker.lock().witnessed.clone());
+        let write_change =
+            |change| store.write_change(Write { change, branch: 0, since: since.clone() });
+        let snapshot = match call {
+            Call::Insert => write_change(Change::Insert(vec![entry])).await?,
+            Call::Erase => {
+                write_change(Change::Erase(vec![Entry::new(entry.key, TOMBSTONE)])).await?
+            }
+            Call::Get(Consistency::Local) => return store.get(keys, Consistency::Local).await,
+            Call::Get(Consistency::Linearizable) => {
+                let witnessed = vec![since.clone()];
+                store
+                    .read_snapshot(Read { keys: keys.clone(), since: since.clone(), witnessed })
+                    .await?
+            }
+        };
+        self.model.lock().check_snapshot(&keys, &snapshot);
+        self.checker.lock().record_snapshot(&since, &snapshot);
+        Ok(snapshot.values)
     }
 
     /// Returns whether `member` can read a key that no pending write concerns.
@@ -186,6 +236,46 @@ impl Workload {
                     self.check_call(member, key_index, call).await;
                 }
             }
+        }
+    }
+
+    /// Checks the snapshots of single members, whether they are current or not.
+    pub(super) async fn inspect_members(self) {
+        loop {
+            sleep_randomly(20).await;
+            let Some(RunningMember { process, store }) = self.choose_member() else { continue };
+            let Ok((storage, _)) = store.member.get_storage_with_floor() else { continue };
+            let newest_index = self.checker.lock().newest_index;
+            let keys =
+                Vec::from_iter((newest_index.saturating_sub(24)..newest_index + 3).map(encode_key));
+            let model = self.model.clone();
+            drop(process.spawn_task(async move {
+                let read = storage.state_machine.read_snapshot(keys.clone(), Heads::default());
+                read.await.inspect(|snapshot| model.lock().check_snapshot(&keys, snapshot)).is_ok()
+            }));
+        }
+    }
+
+    /// Advances the base as coordinators do. Members compete, so some configurations change nothing.
+    pub(super) async fn run_pruning(self) {
+        loop {
+            sleep_randomly(600).await;
+            let Some(RunningMember { process, store }) = self.choose_member() else { continue };
+            let checker = self.checker.clone();
+            drop(process.spawn_task(async move {
+                let base = checker.lock().witnessed.clone();
+                let expected_settings = store.read_snapshot(Read::default()).await?.settings;
+                let first_kept =
+                    Settings::from_value(expected_settings.clone().unwrap()).unwrap().base;
+                if first_kept.dominates(&checker.lock().proposed_first_kept) {
+                    checker.lock().proposed_first_kept = first_kept.clone();
+                }
+                sleep_randomly(300).await;
+                let settings = Settings { base: base.clone(), ..Settings::default() }.to_value();
+                let configuration =
+                    Configuration { expected_settings, required: base, settings, first_kept };
+                store.apply_change(Change::Configure(configuration.into())).await
+            }));
         }
     }
 

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestsig_store::testing::{generate_entry, read_files, wait_for_value, wait_until};
+use nestsig_store::testing::{
+    RecordWrites, generate_entry, read_files, wait_for_value, wait_until,
+};
 use nestsig_store::{Consistency, RecordStore};
 use nestsig_store_rocksdb::RocksConfig;
 use openraft::LogIdOptionExt;
@@ -18,7 +20,10 @@ use crate::replica::Replica;
 use crate::simulation::network::{CLIENT_ID, Endpoint, Network, create_addresses};
 use crate::simulation::workload::is_tombstone_of;
 use crate::storage::Storage;
-use crate::{AdminClient, MemberId, Phase, ReplicatedStore, ReplicationConfig, initialize_store};
+use crate::{
+    AdminClient, MemberId, Phase, ReplicatedStore, ReplicationConfig, detach_store,
+    initialize_store,
+};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(300);
 /// Above every term that a test reaches.
@@ -110,6 +115,12 @@ impl Cluster {
         initialize_store(&self.get_config(0)).unwrap();
         self.start_all().await;
         self.wait_until_ready().await;
+    }
+
+    /// Makes a stopped member the first one of a new store, as `store recover` does.
+    pub(super) fn recover_member(&self, member_id: MemberId) -> crate::error::Result<()> {
+        let config = self.get_config(member_id);
+        detach_store(&config).and_then(|()| initialize_store(&config))
     }
 
     pub(super) fn get_config(&self, member_id: MemberId) -> ReplicationConfig {
@@ -232,7 +243,11 @@ impl Cluster {
             assert!(wait_for_value("a read", read).await == expected, "member {member_id}");
             wait_until("the member holds the records", async || {
                 let Some(replica) = self.get_replica(member_id) else { return false };
-                replica.state_machine.read_records(keys.clone()).await.unwrap() == expected
+                replica
+                    .state_machine
+                    .read_records(keys.clone())
+                    .await
+                    .is_ok_and(|values| values == expected)
             })
             .await;
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use nestsig_store::testing::{generate_entry, wait_until};
+use nestsig_store::testing::{RecordWrites, generate_entry, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore};
 use nestsig_store_rocksdb::Durability;
 
@@ -30,7 +30,8 @@ async fn check_member_stops(cluster: &Cluster, entry: Entry, expected_text: &str
     assert!(error.contains(expected_text) && error.contains("move the store directory"), "{error}");
     cluster.crash_all().await;
 
-    let values = cluster.open_storage(0).state_machine.read_records(vec![entry.key.clone()]).await;
+    let values =
+        cluster.open_storage(0).state_machine.database.read_records(vec![entry.key.clone()]).await;
     assert_eq!(values.unwrap(), [Some(entry.value)]);
     cluster.start_member(0).await;
     let error = cluster.get_store(0).get(vec![entry.key], Consistency::Local).await.unwrap_err();

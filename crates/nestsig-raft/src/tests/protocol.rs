@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use nestsig_store::Entry;
+use nestsig_chain::{Heads, Link};
+use nestsig_store::{Configuration, Entry};
 use nestsig_tls::Listener;
 use nestsig_tls::testing::TestAuthority;
 use openraft::raft::AppendEntriesRequest;
@@ -24,12 +25,20 @@ fn stored_encodings_are_stable() {
     let log_id = LogId::new(vote.leader_id, 4);
     let payload = EntryPayload::Normal(Command::Erase(vec![Entry::new("k", "v")].into()));
     let membership = BTreeMap::from([(5, BasicNode::new("a"))]).into();
+    let configuration = Configuration {
+        expected_settings: Some("e".into()),
+        required: Heads::from_iter([Link { sequence: 6, hash: [7; 32] }]),
+        settings: "s".into(),
+        first_kept: Heads::default(),
+    };
     let encodings = [
         encode(&vote),
         encode(&LogEntry { log_id, payload }),
         encode(&StoredMembership::new(Some(log_id), membership)),
+        encode(&Command::Configure(configuration)),
     ];
-    let expected = ["020301", "020304010101016b0176", "0102030401010501050161"];
+    let configure = format!("0301016529010000000000000006{}01730100", "07".repeat(32));
+    let expected = ["020301", "020304010101016b0176", "0102030401010501050161", &configure];
     assert_eq!(encodings.map(|bytes| hex::encode(bytes.unwrap())), expected);
 }
 
@@ -44,12 +53,12 @@ async fn invalid_requests_are_refused_with_their_cause() {
     let append_with_gap =
         AppendEntriesRequest { vote, prev_log_id: None, entries: vec![entry], leader_commit: None };
     let cases = [
-        (Bytes::from_static(&[1, 9, 9]), "3 bytes are not a valid"),
-        (encode_request(2, None, 0, Request::GetStatus), "protocol version is 2, expected 1"),
-        (encode_request(1, None, 1, Request::GetStatus), "at this address is 0, expected 1"),
-        (encode_request(1, Some(7), 0, Request::GetStatus), "expected 0000000000000007"),
-        (encode_request(1, None, 0, Request::FinishSnapshot), "expected the first request"),
-        (encode_request(1, None, 0, Request::Append(append_with_gap)), "inconsistent"),
+        (Bytes::from_static(&[2, 9, 9]), "3 bytes are not a valid"),
+        (encode_request(1, None, 0, Request::GetStatus), "protocol version is 1, expected 2"),
+        (encode_request(2, None, 1, Request::GetStatus), "at this address is 0, expected 1"),
+        (encode_request(2, Some(7), 0, Request::GetStatus), "expected 0000000000000007"),
+        (encode_request(2, None, 0, Request::FinishSnapshot), "expected the first request"),
+        (encode_request(2, None, 0, Request::Append(append_with_gap)), "inconsistent"),
     ];
     let endpoint = cluster.create_endpoint();
     for (frame, expected_text) in cases {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use nestsig_store::testing::{generate_entry, wait_for_value, wait_until};
+use nestsig_store::testing::{RecordWrites, generate_entry, wait_for_value, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore};
 use nestsig_store_rocksdb::RocksStore;
 use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteRequest};
@@ -12,7 +12,7 @@ use super::cluster::{Cluster, DiskImage, UNUSED_TERM};
 use crate::network::message::{Request, Response};
 use crate::storage::disk::Mutation;
 use crate::types::{LogEntry, LogId, Vote};
-use crate::{MemberId, Phase, initialize_store, recover_store};
+use crate::{MemberId, Phase, initialize_store};
 
 /// Commits records 10 to 19 on members 0 and 1 only, stops both, gives member 1 an old or empty
 /// disk, and starts members 1 and 2. These two are a majority that lacks the records.
@@ -207,10 +207,10 @@ async fn lost_majority_needs_explicit_recovery() {
     check_no_service(&cluster).await;
     cluster.crash_all().await;
 
-    assert!(recover_store(&cluster.get_config(0), &Default::default()).is_err());
+    assert!(cluster.recover_member(0).is_err());
     let error = initialize_store(&cluster.get_config(2)).unwrap_err();
     assert!(error.to_string().contains("already belongs"), "{error}");
-    recover_store(&cluster.get_config(2), &Default::default()).unwrap();
+    cluster.recover_member(2).unwrap();
     cluster.start_all().await;
     cluster.insert_records(0, 20..30).await;
     cluster.check_records(0..30).await;

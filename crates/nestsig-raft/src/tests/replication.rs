@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use nestsig_chain::Heads;
 use nestsig_store::testing::{
-    check_status_exchange, generate_entry, is_on_disk, run_conformance_suite, wait_for_value,
-    wait_until,
+    RecordWrites, check_status_exchange, configure_store, generate_entry, is_on_disk,
+    read_full_snapshot, run_conformance_suite, wait_for_value, wait_until,
 };
-use nestsig_store::{Entry, RecordStore, VoidedPositions};
+use nestsig_store::{Entry, RecordStore};
 use nestsig_store_rocksdb::RocksStore;
 
 use super::cluster::Cluster;
-use crate::recover_store;
+use crate::storage::disk::Disk;
+use crate::{detach_store, initialize_store, is_replicated_store};
 
 #[tokio::test]
 async fn leader_and_follower_pass_the_conformance_suite() {
@@ -183,7 +185,7 @@ async fn statuses_reach_the_running_members_without_a_quorum() {
 }
 
 #[tokio::test]
-async fn refused_start_or_recovery_leaves_an_embedded_store_unchanged() {
+async fn refused_start_or_detachment_leaves_an_embedded_store_unchanged() {
     let cluster = Cluster::new(1);
     let config = cluster.get_config(0);
     RocksStore::create(&config.database.directory).unwrap();
@@ -192,6 +194,65 @@ async fn refused_start_or_recovery_leaves_an_embedded_store_unchanged() {
     drop(store);
     let image = cluster.read_disk(0);
     cluster.try_start_member(0).await.unwrap_err();
-    recover_store(&config, &VoidedPositions::default()).unwrap_err();
+    detach_store(&config).unwrap();
     assert!(cluster.read_disk(0) == image, "a file has changed");
+}
+
+#[tokio::test]
+async fn snapshot_and_restart_keep_the_chain_of_every_member_equal() {
+    let cluster = Cluster::create_with_short_log().await;
+    configure_store(&*cluster.get_store(0), 0, 1, Heads::default()).await;
+    cluster.insert_records(2, 10..20).await;
+    cluster.crash_members(&[2]).await;
+    cluster.insert_records(0, 20..30).await;
+    let first_kept = read_full_snapshot(&*cluster.get_store(0), vec![]).await.chain.get_heads();
+    configure_store(&*cluster.get_store(1), 0, 2, first_kept).await;
+    cluster.wait_until_purged().await;
+    cluster.start_member(2).await;
+    cluster.insert_records(2, 30..40).await;
+    cluster.check_records(0..40).await;
+    let expected = read_full_snapshot(&*cluster.get_store(0), vec![]).await;
+    for member_id in 0..3 {
+        let state_machine = cluster.get_replica(member_id).unwrap().state_machine.clone();
+        wait_until("the member has every link", async || {
+            state_machine.get_head_state().chain.get_heads() == expected.chain.get_heads()
+        })
+        .await;
+    }
+    cluster.crash_all().await;
+    for member_id in 0..3 {
+        let database = cluster.open_storage(member_id).state_machine.database;
+        assert_eq!(database.read_state(&Heads::default()).unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn detachment_keeps_the_chain_and_can_be_repeated_after_each_step() {
+    let cluster = Cluster::create_running(1).await;
+    configure_store(&*cluster.get_store(0), 0, 1, Heads::default()).await;
+    cluster.insert_records(0, 0..10).await;
+    let keys = Vec::from_iter((0..10).map(|index| generate_entry(index).key));
+    let expected = read_full_snapshot(&*cluster.get_store(0), keys.clone()).await;
+    cluster.crash_all().await;
+
+    let config = cluster.get_config(0);
+    let directory = &config.database.directory;
+    let interruptions: [&dyn Fn(); 3] = [
+        &|| {},
+        &|| std::fs::create_dir(directory.join("raft-log")).unwrap(),
+        // `initialize_store` first adds its column family.
+        &|| drop(config.database.open_records().unwrap()),
+    ];
+    for interrupt_step in interruptions {
+        interrupt_step();
+        detach_store(&config).unwrap();
+        assert!(!is_replicated_store(directory));
+        let store = RocksStore::open(config.database.clone()).unwrap();
+        assert_eq!(read_full_snapshot(&store, keys.clone()).await, expected);
+    }
+    initialize_store(&config).unwrap();
+    cluster.start_all().await;
+    cluster.wait_until_ready().await;
+    assert_eq!(read_full_snapshot(&*cluster.get_store(0), keys).await, expected);
+    cluster.crash_all().await;
 }

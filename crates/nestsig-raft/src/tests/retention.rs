@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use nestsig_backup::create_backup;
-use nestsig_store::testing::{check_expiry, is_on_disk, wait_for_value, wait_until};
-use nestsig_store::{Entry, HORIZON_KEY, Horizon, RecordStore, VoidedPositions};
+use nestsig_store::testing::{RecordWrites, check_expiry, is_on_disk, wait_for_value, wait_until};
+use nestsig_store::{Entry, HORIZON_KEY, Horizon};
 use openraft::EntryPayload;
 
 use super::cluster::Cluster;
 use crate::history::History;
-use crate::recover_store;
+use crate::network::message::SnapshotStart;
 use crate::simulation::workload::{encode_key, is_tombstone_of};
 use crate::storage::Storage;
 use crate::storage::disk::Mutation;
@@ -82,8 +82,9 @@ async fn interrupted_snapshot_prevents_a_backup_and_gives_a_recovery_its_horizon
     let mut applied = state_machine.get_applied();
     applied.log_id.as_mut().unwrap().index += 10;
     let page = [Entry::new(HORIZON_KEY, HORIZON.encode()), Entry::new(encode_key(3), "value")];
-    SnapshotMerge::new(state_machine, is_tombstone_of, applied, History::default())
-        .merge_page(&page)
+    let start = SnapshotStart { applied, ..SnapshotStart::default() };
+    SnapshotMerge::new(state_machine, is_tombstone_of, start, History::default())
+        .merge_page(&page, None)
         .unwrap();
 
     let config = cluster.get_config(0);
@@ -91,7 +92,7 @@ async fn interrupted_snapshot_prevents_a_backup_and_gives_a_recovery_its_horizon
         (&config.database.directory, config.database.directory.with_file_name("backup"));
     let error = create_backup(directory, &backup_file).unwrap_err();
     assert!(error.to_string().contains("holds part of a snapshot"), "{error}");
-    recover_store(&config, &VoidedPositions::default()).unwrap();
+    cluster.recover_member(0).unwrap();
     create_backup(directory, &backup_file).unwrap();
     cluster.start_all().await;
     let insert = async || cluster.get_store(0).insert_if_absent(vec![entry.clone()]).await.ok();
@@ -116,12 +117,13 @@ async fn recovery_replays_no_insert_of_a_key_that_an_interrupted_snapshot_has_de
     log.write_mutations(&[Mutation::Append(LogEntry { log_id, payload })]).unwrap();
     applied.log_id.as_mut().unwrap().index += 10;
     let page = [Entry::new(HORIZON_KEY, HORIZON.encode()), Entry::new(encode_key(3), "value")];
-    SnapshotMerge::new(state_machine, is_tombstone_of, applied, History::default())
-        .merge_page(&page)
+    let start = SnapshotStart { applied, ..SnapshotStart::default() };
+    SnapshotMerge::new(state_machine, is_tombstone_of, start, History::default())
+        .merge_page(&page, None)
         .unwrap();
     drop(log);
 
-    recover_store(&cluster.get_config(0), &VoidedPositions::default()).unwrap();
+    cluster.recover_member(0).unwrap();
     let values = cluster.open_storage(0).state_machine.database.read_records(vec![key]).await;
     assert_eq!(values.unwrap(), [None]);
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use nestsig_chain::{Heads, Link, Settings};
 
+use super::{RecordWrites, wait_until};
 use crate::{Change, Configuration, Entry, Horizon, Read, RecordStore, Snapshot, Write};
 
 /// Returns a snapshot of `keys` with all links.
@@ -60,8 +61,13 @@ pub(super) async fn check_first_link(store: &dyn RecordStore) {
 }
 
 pub(super) async fn check_every_change_appends_a_link(store: &dyn RecordStore) {
-    let key = Bytes::from("s00000000-0001-7000-8000-000000000000");
-    let horizon = Horizon { time_ms: 2, clock_ms: 3 };
+    let key = Bytes::from("s00000000-1000-7000-8000-000000000000");
+    let horizon = Horizon { time_ms: 0x1001, clock_ms: 0x1002 };
+    // A replicated store refuses expiries shortly after it has sent a snapshot.
+    wait_until("the store accepts an expiry", async || {
+        store.expire(Horizon::default(), vec![]).await.is_ok()
+    })
+    .await;
     let mut previous = read_full_snapshot(store, vec![]).await.chain.get_heads();
     for (change, expected_value) in [
         (build_insertion(key.clone()), Some("value")),

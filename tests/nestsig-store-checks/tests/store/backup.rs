@@ -6,8 +6,8 @@ use std::os::unix::fs::PermissionsExt;
 use nestsig_backup::{
     BackupError, create_backup, create_incremental_backup, restore_backup, verify_backups,
 };
-use nestsig_store::testing::copy_directory;
-use nestsig_store::{Entry, Horizon, RecordStore};
+use nestsig_store::testing::{RecordWrites, copy_directory};
+use nestsig_store::{Entry, Horizon};
 use nestsig_store_rocksdb::OpenError;
 use tempfile::tempdir;
 

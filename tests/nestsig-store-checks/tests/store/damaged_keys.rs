@@ -9,6 +9,7 @@ use nestsig_backup::{
     verify_backups, visit_records,
 };
 use nestsig_store::retention::sweep_store;
+use nestsig_store::testing::RecordWrites;
 use nestsig_store::{Consistency, Entry, Horizon, RecordStore, UNREADABLE_VALUE};
 use nestsig_store_rocksdb::RocksStore;
 use tempfile::tempdir;

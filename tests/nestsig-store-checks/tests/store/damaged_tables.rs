@@ -9,7 +9,7 @@ use nestsig_backup::{
     BackupError, create_backup, create_incremental_backup, restore_partial_backup, verify_backups,
     visit_records,
 };
-use nestsig_store::testing::generate_entry;
+use nestsig_store::testing::{RecordWrites, generate_entry};
 use nestsig_store::{Consistency, HORIZON_KEY, Horizon, RecordStore, UNREADABLE_VALUE};
 use nestsig_store_rocksdb::rocksdb::{DB, Options};
 use tempfile::tempdir;

@@ -11,7 +11,8 @@ use std::{env, fs};
 
 use futures::future::join_all;
 use nestsig_backup::create_backup;
-use nestsig_store::testing::generate_entry;
+use nestsig_chain::Heads;
+use nestsig_store::testing::{RecordWrites, configure_store, generate_entry, read_full_snapshot};
 use nestsig_store::{Consistency, Entry, RecordStore};
 use nestsig_store_rocksdb::{
     Database, Durability, RocksConfig, RocksStore, has_space_for_recovery,
@@ -107,6 +108,26 @@ async fn write_is_invisible_until_synced_and_queued_writes_share_one_sync() {
     join_all(inserts).await;
     assert_records_present(&store, 0..100).await;
     assert_eq!(store.get_metrics().sync_count, 2);
+}
+
+#[tokio::test]
+async fn snapshot_during_a_sync_has_neither_the_record_nor_its_link() {
+    let Some(directory) = get_child_store_directory() else {
+        return assert_child_process_succeeds();
+    };
+    let (store, keys) = (open_store(&directory), vec![generate_entry(0).key]);
+    configure_store(&store, 0, 1, Heads::default()).await;
+    let initial = read_full_snapshot(&store, keys.clone()).await;
+    let fault = ActiveFault::new(&directory, "block_log_sync");
+    let mut insert = Box::pin(insert_records(&store, 0..1));
+    assert!(futures::poll!(&mut insert).is_pending());
+    wait_until("the record is in the log", async || is_value_on_disk(&directory, 0)).await;
+    assert_eq!(read_full_snapshot(&store, keys.clone()).await, initial);
+
+    drop(fault);
+    insert.await;
+    let snapshot = read_full_snapshot(&store, keys).await;
+    assert!(snapshot.values[0].is_some() && snapshot.chain.get_heads().count_commits() == 2);
 }
 
 #[tokio::test]
@@ -229,6 +250,7 @@ async fn store_with_an_old_watermark_serves_reads_on_a_full_disk() {
     let _full_disk = ActiveFault::new(&directory, "disk_full");
     let sync_fault = ActiveFault::new(&directory, "fail_sync");
     let store = RocksStore::open_for_inspection(RocksConfig::new(&directory)).unwrap();
+    assert!(!store.is_readable());
     store.insert_if_absent(vec![generate_entry(10)]).await.unwrap_err();
     assert!(!store.is_readable());
     drop(sync_fault);

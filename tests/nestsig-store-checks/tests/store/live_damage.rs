@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use nestsig_backup::{BackupError, create_backup, restore_backup};
 use nestsig_store::retention::sweep_store;
-use nestsig_store::testing::{copy_directory, generate_entry};
+use nestsig_store::testing::{RecordWrites, copy_directory, generate_entry};
 use nestsig_store::{Consistency, Entry, Horizon, RecordStore, StoreError, UNREADABLE_VALUE};
 use nestsig_store_rocksdb::{Database, Durability, RECORDS_COLUMN_FAMILY, RocksConfig, RocksStore};
 use tempfile::tempdir;

@@ -2,12 +2,11 @@
 #![expect(clippy::unwrap_used, reason = "test support code panics on failure")]
 
 mod backup;
+mod chain;
 mod damage;
 mod damaged_keys;
 mod damaged_tables;
 mod erasure;
-mod gate;
-mod generations;
 mod io_faults;
 mod live_damage;
 mod postgres;

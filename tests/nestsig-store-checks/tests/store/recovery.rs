@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use nestsig_store::testing::{copy_directory, generate_entry};
+use nestsig_store::testing::{RecordWrites, copy_directory, generate_entry};
 use nestsig_store::{Consistency, RecordStore};
 use nestsig_store_rocksdb::rocksdb::{BottommostLevelCompaction, CompactOptions};
 use nestsig_store_rocksdb::{
@@ -115,9 +115,8 @@ async fn damage_to_any_synced_log_record_stops_start_up() {
 #[tokio::test]
 async fn zeroed_log_block_between_intact_records_stops_start_up() {
     const BLOCK_BYTES: usize = 32_768;
-    // Record header, batch header, the record without its value, its pointer, four counters,
-    // and the list of its key.
-    const OVERHEAD_BYTES: usize = 7 + 12 + 14 + 14 + 24 + 23 + 22 + 30 + 39;
+    // Record header, batch header, the record without its value, its pointer, and four counters.
+    const OVERHEAD_BYTES: usize = 7 + 12 + 14 + 14 + 24 + 23 + 22 + 30;
     let directory = tempdir().unwrap();
     let store = open_store(directory.path());
     for key in ["a", "b", "c"] {
@@ -332,11 +331,11 @@ fn unknown_format_version_stops_start_up() {
     drop(open_store(directory.path()));
     let path = directory.path().join(WATERMARK_FILE);
     let mut content = fs::read(&path).unwrap();
-    content[15] = 3;
+    content[15] = 4;
     fs::write(path, content).unwrap();
     assert!(matches!(
         get_open_error(directory.path()),
-        Some(OpenError::UnsupportedVersion { expected: 2, actual: 3, .. })
+        Some(OpenError::UnsupportedVersion { expected: 3, actual: 4, .. })
     ));
 }
 

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use nestsig_store::retention::sweep_store;
+use nestsig_store::testing::RecordWrites;
 use nestsig_store::{Consistency, Entry, Horizon, RecordStore};
 use tempfile::tempdir;
 

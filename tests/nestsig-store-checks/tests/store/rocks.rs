@@ -3,8 +3,9 @@
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use nestsig_store::testing::{check_expiry, generate_entry, read_files, run_conformance_suite};
+use nestsig_store::testing::{
+    RecordWrites, check_expiry, generate_entry, read_files, run_conformance_suite,
+};
 use nestsig_store::{Consistency, Entry, RecordStore};
 use nestsig_store_rocksdb::{
     Database, Durability, OpenError, RECORDS_COLUMN_FAMILY, RocksConfig, RocksStore,
@@ -161,60 +162,4 @@ fn reopens_after_the_write_marker_wraps_around() {
     }
     Database::open(&config, &[]).unwrap().purge().unwrap();
     Database::open(&config, &[]).unwrap();
-}
-
-#[tokio::test]
-async fn position_covers_only_the_records_that_precede_it_also_after_a_reopen() {
-    let directory = tempdir().unwrap();
-    let store = open_store(directory.path());
-    let positions = [1, 2].map(|id| Bytes::from([&b"\0p"[..], &[id; 16]].concat()));
-    for (key, position) in ["first", "second"].into_iter().zip(&positions) {
-        store.insert_if_absent(vec![Entry::new(key, vec![7; 64])]).await.unwrap();
-        store.insert_if_absent(vec![Entry::new(position.clone(), "")]).await.unwrap();
-    }
-    drop(store);
-    let store = open_store(directory.path());
-    let keys = Vec::from(["absent", "first", "second"].map(Bytes::from));
-    for (count, expected) in [(0, None), (1, Some("second".into())), (2, None)] {
-        let actual = store.find_uncovered_key(keys.clone(), positions[..count].into()).await;
-        assert_eq!(actual, Ok(expected));
-    }
-}
-
-#[tokio::test]
-async fn position_covers_no_later_write_of_any_kind_also_after_a_reopen() {
-    let position = Bytes::from([&b"\0p"[..], &[1; 16]].concat());
-    for (key, value_length) in [("separate", 64), ("inline", 1), ("erased", 1)] {
-        let directory = tempdir().unwrap();
-        let store = open_store(directory.path());
-        let entries = ["erased", "covered"].map(|key| Entry::new(key, vec![7; 64]));
-        store.insert_if_absent(entries.to_vec()).await.unwrap();
-        store.insert_if_absent(vec![Entry::new(position.clone(), "")]).await.unwrap();
-        drop(store);
-        let store = open_store(directory.path());
-        let entry = Entry::new(key, vec![8; value_length]);
-        store.insert_if_absent(vec![entries[1].clone(), entry.clone()]).await.unwrap();
-        if key == "erased" {
-            store.erase(vec![entry]).await.unwrap();
-        }
-        let keys = vec!["covered".into(), key.into()];
-        let actual = store.find_uncovered_key(keys, vec![position.clone()]).await;
-        assert_eq!(actual, Ok(Some(key.into())));
-    }
-}
-
-#[tokio::test]
-async fn position_covers_its_records_after_the_list_of_recent_commits_wraps_around() {
-    let directory = tempdir().unwrap();
-    let store = open_store(directory.path());
-    let position = Bytes::from([&b"\0p"[..], &[1; 16]].concat());
-    let keys = Vec::from_iter((0..1100).map(|index| Bytes::from(format!("key-{index}"))));
-    for (index, key) in keys.iter().enumerate() {
-        store.insert_if_absent(vec![Entry::new(key.clone(), "value")]).await.unwrap();
-        if index == 1000 {
-            store.insert_if_absent(vec![Entry::new(position.clone(), "")]).await.unwrap();
-        }
-    }
-    let actual = store.find_uncovered_key(keys, vec![position]).await;
-    assert_eq!(actual, Ok(Some("key-1001".into())));
 }
