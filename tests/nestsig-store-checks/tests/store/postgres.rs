@@ -9,7 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use nestsig_backup::{BackupError, create_backup, import_backup};
 use nestsig_store::testing::{
-    RecordWrites, check_expiry, configure_store, generate_entry, read_full_snapshot, run_conformance_suite,
+    RecordWrites, check_expiry, configure_store, generate_entry, read_full_snapshot,
+    run_conformance_suite,
 };
 use nestsig_store::{Consistency, Entry, Horizon, RecordStore};
 use nestsig_store_postgres::testing::PostgresServer;
@@ -100,8 +101,9 @@ pub(crate) async fn assert_store_unavailable(store: &PostgresStore) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn passes_conformance_suite() {
-    let server = start_server_with_store().await;
+    let server = start_server_with_chain().await;
     check_expiry(&*connect_store(&server).await).await;
+    let server = start_server_with_store().await;
     run_conformance_suite(connect_store(&server).await).await;
 }
 
@@ -222,7 +224,8 @@ fn store_that_stops_inside_a_horizon_update_does_not_block_another() {
     let (runtime, stopped_runtime) = (create_runtime(), create_runtime());
     let server = runtime.block_on(start_server_with_store());
     let client = runtime.block_on(connect_client(&server));
-    let lock_horizon = "BEGIN; SELECT pg_advisory_xact_lock_shared('nestsig_records'::regclass::oid::int, -1)";
+    let lock_horizon =
+        "BEGIN; SELECT pg_advisory_xact_lock_shared('nestsig_records'::regclass::oid::int, -1)";
     runtime.block_on(client.batch_execute(lock_horizon)).unwrap();
     let _stopped_store = stopped_runtime.block_on(async {
         let store = connect_store(&server).await;
@@ -496,4 +499,3 @@ async fn row_security_fails_a_read_instead_of_hiding_the_record() {
         store.get(vec![generate_entry(0).key], Consistency::Linearizable).await.unwrap_err();
     assert!(error.to_string().contains("row-level security"), "{error}");
 }
-

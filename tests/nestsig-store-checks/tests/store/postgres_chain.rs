@@ -123,7 +123,8 @@ async fn pruning_deletes_the_rows_and_scans_omit_the_rest() {
             insert_records(&*store, index..index + 1).await;
         }
         configure_store(&*store, 0, 1 + round as u8, read_heads(&*store).await).await;
-        let query = r"SELECT count(*) FROM nestsig_records WHERE key > '\000sql/l' AND key < '\000sql/m'";
+        let query =
+            r"SELECT count(*) FROM nestsig_records WHERE key > '\000sql/l' AND key < '\000sql/m'";
         assert_eq!(server.execute_sql(query), (MAX_STREAM_COUNT + 1).to_string());
     }
     assert_eq!(store.scan_keys("".into()).await.unwrap().len(), 1 + 200);
@@ -174,7 +175,10 @@ async fn upgrade_keeps_the_records_of_each_earlier_version_and_is_repeatable() {
 
         // A coordinator of 21bc6881 in the schema `public`, whose OID is 0x0898.
         let client = connect_client(&server).await;
-        client.batch_execute("SELECT pg_advisory_lock_shared(x'7363680898abcdef'::bigint)").await.unwrap();
+        client
+            .batch_execute("SELECT pg_advisory_lock_shared(x'7363680898abcdef'::bigint)")
+            .await
+            .unwrap();
         assert_upgrade_fails("stop it first").await;
         drop(client);
 

@@ -9,8 +9,9 @@ use nestsig_store_postgres::testing::PostgresServer;
 use nestsig_store_postgres::{PostgresConfig, PostgresStore};
 
 use crate::postgres::{
-    assert_connect_fails, assert_store_unavailable, change_setting, connect_minimal_store, connect_store, list_servers,
-    start_server_with_chain, start_server_with_store, start_synchronous_standby, wait_for_replay,
+    assert_connect_fails, assert_store_unavailable, change_setting, connect_minimal_store,
+    connect_store, list_servers, start_server_with_chain, start_server_with_store,
+    start_synchronous_standby, wait_for_replay,
 };
 use crate::support::{assert_records_present, erase_record, insert_records, wait_until};
 
@@ -86,8 +87,7 @@ async fn skips_host_that_accepts_connections_but_does_not_answer() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let silent_port = listener.local_addr().unwrap().port();
     let url = format!("host=127.0.0.1 port={silent_port} {}", server.get_config().url);
-    let store = connect_minimal_store(PostgresConfig::new(url))
-    .await;
+    let store = connect_minimal_store(PostgresConfig::new(url)).await;
     insert_records(&store, 0..1).await;
 }
 
@@ -118,7 +118,8 @@ async fn former_primary_answers_nothing_and_is_left_for_its_promoted_standby() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn accepts_any_replication_settings_without_privileges() {
     let primary = start_server_with_store().await;
-    primary.execute_sql("CREATE ROLE plain LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO plain");
+    primary
+        .execute_sql("CREATE ROLE plain LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO plain");
     let standby = start_synchronous_standby(&primary).await;
     let config = PostgresConfig::new(list_servers(&[&standby, &primary]).url + " user=plain");
     for (index, setting) in (0..).zip(["", "ANY 1 (standby, other)", "*"]) {
@@ -134,7 +135,11 @@ async fn promoted_standby_without_the_last_insert_or_erasure_never_gets_its_link
         insert_records(&*connect_store(&primary).await, 0..10).await;
         let mut standby = primary.create_standby();
         let store = connect_minimal_store(list_servers(&[&primary, &standby])).await;
-        if is_erasure { erase_record(&store, 0).await } else { insert_records(&store, 10..11).await }
+        if is_erasure {
+            erase_record(&store, 0).await
+        } else {
+            insert_records(&store, 10..11).await
+        }
         let heads = read_heads(&store).await;
 
         primary.crash_process();

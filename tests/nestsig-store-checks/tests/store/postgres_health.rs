@@ -5,7 +5,8 @@ use nestsig_store::{Consistency, HORIZON_KEY, Horizon, RecordStore};
 use nestsig_store_postgres::PostgresStore;
 
 use crate::postgres::{
-    change_setting, start_server_with_chain,    connect_minimal_store, connect_store, start_server_with_store, start_synchronous_standby,
+    change_setting, connect_minimal_store, connect_store, start_server_with_chain,
+    start_server_with_store, start_synchronous_standby,
 };
 use crate::support::{assert_records_present, insert_records, wait_until};
 

@@ -53,7 +53,9 @@ async fn stopped_coordinator_is_a_silent_peer_across_restarts_until_it_is_remove
     }
     wait_until("the coordinator is alone", async || {
         let view = store.get_peer_view();
-        !view.has_peers && !view.has_silent_peer && store.list_coordinators().await.unwrap().len() == 1
+        !view.has_peers
+            && !view.has_silent_peer
+            && store.list_coordinators().await.unwrap().len() == 1
     })
     .await;
 }
