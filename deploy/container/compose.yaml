@@ -10,7 +10,7 @@ x-container: &container
   cap_drop: [ALL]
   security_opt: ["no-new-privileges:true"]
 
-# Signers, groups and witnesses record a freeze or a cordon in their volumes, which must be writable.
+# Signers, groups and witnesses record freezes, cordons and checkpoints in their volumes, which must be writable.
 x-node: &node
   <<: *container
   restart: unless-stopped
@@ -26,6 +26,7 @@ services:
       nestsig dev layout --topology custody.toml --output-dir data
       --hosts coordinator,witness-1,witness-2,compliance,team-a,team-b,desk,ops
       --hosts compliance-1,compliance-2,ops-1,ops-2,ops-3,team-a-1,team-a-2,team-b-1,team-b-2,team-b-3
+      --hosts store-witness-1,store-witness-2,store-witness-3,store-witness-4
     volumes:
       - ./data:/var/lib/nestsig/data
       - ../../topologies/custody.toml:/var/lib/nestsig/custody.toml:ro
@@ -107,3 +108,19 @@ services:
     <<: *node
     command: nestsig-signer signer --config signer/team-b-3.0/config.toml
     volumes: ["./data/hosts/team-b-3:/var/lib/nestsig"]
+  store-witness-1:
+    <<: *node
+    command: nestsig-signer witness --config witness/store-witness-1.0/config.toml
+    volumes: ["./data/hosts/store-witness-1:/var/lib/nestsig"]
+  store-witness-2:
+    <<: *node
+    command: nestsig-signer witness --config witness/store-witness-2.0/config.toml
+    volumes: ["./data/hosts/store-witness-2:/var/lib/nestsig"]
+  store-witness-3:
+    <<: *node
+    command: nestsig-signer witness --config witness/store-witness-3.0/config.toml
+    volumes: ["./data/hosts/store-witness-3:/var/lib/nestsig"]
+  store-witness-4:
+    <<: *node
+    command: nestsig-signer witness --config witness/store-witness-4.0/config.toml
+    volumes: ["./data/hosts/store-witness-4:/var/lib/nestsig"]

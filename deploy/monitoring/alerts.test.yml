@@ -72,3 +72,21 @@ tests:
       - expr: *firing
         eval_time: 16m
         exp_samples: [{ labels: '{alertname="NestsigReservationQuotaFilling"}', value: 1 }]
+
+  - name: One of four store witnesses is a warning, and two are the quorum's loss
+    interval: 1m
+    input_series:
+      - { series: 'nestsig_store_witness_up{instance="a", witness="1"}', values: 1+0x20 }
+      - { series: 'nestsig_store_witness_up{instance="a", witness="2"}', values: 1+0x20 }
+      - { series: 'nestsig_store_witness_up{instance="a", witness="3"}', values: 1+0x9 0+0x10 }
+      - { series: 'nestsig_store_witness_up{instance="a", witness="4"}', values: 1+0x2 0+0x17 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 4m }
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: [{ labels: '{alertname="NestsigStoreWitnessDown"}', value: 1 }]
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="NestsigStoreWitnessDown"}', value: 2 }
+          - { labels: '{alertname="NestsigStoreWitnessQuorumLost"}', value: 1 }

@@ -145,6 +145,22 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} has no link to {{ $labels.witness }}"
+      - alert: NestsigStoreWitnessDown
+        expr: nestsig_store_witness_up == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} gets no vote from the store witness {{ $labels.witness }}"
+      # A quorum of n witnesses is ceil(n / 2) + 1.
+      - alert: NestsigStoreWitnessQuorumLost
+        expr: >
+          sum by (instance) (nestsig_store_witness_up)
+          < ceil(count by (instance) (nestsig_store_witness_up) / 2) + 1
+          and on (instance) nestsig_store_witness_up == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Only {{ $value }} store witnesses vote for {{ $labels.instance }}, which answers nothing"
       - alert: NestsigReloadFailed
         expr: nestsig_config_reload_failed == 1
         labels: { severity: warning }
@@ -180,12 +196,6 @@ groups:
 
   - name: nestsig-capacity
     rules:
-      - alert: NestsigBookmarkFileUnwritable
-        expr: nestsig_store_bookmark_file_writable == 0
-        for: 1m
-        labels: { severity: critical }
-        annotations:
-          summary: "{{ $labels.instance }} cannot write its bookmark file"
       - alert: NestsigStoreDiskFilling
         expr: >
           nestsig_store_free_bytes / nestsig_store_capacity_bytes < 0.1

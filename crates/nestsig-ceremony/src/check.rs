@@ -108,6 +108,10 @@ fn summarize_file(path: &Path, kind: FileKind, report: &mut CheckReport) -> Resu
         }
         FileKind::Witness => {
             let config = WitnessConfig::load(path)?;
+            if !config.coordinators.is_empty() {
+                files::check_file_path(&config.get_checkpoint_path(path))
+                    .context("checkpoint_file")?;
+            }
             let pin = HexBytes(load_credentials(&config.node, &config.tls)?.get_identity().pin);
             Ok(format!(
                 "witness `{}`, pin {pin}, signers: {}, coordinators: {}",

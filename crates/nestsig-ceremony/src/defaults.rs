@@ -83,6 +83,7 @@ pub fn build_coordinator_config(
     node: NodeConfig,
     grpc_listen: SocketAddr,
     http_listen: SocketAddr,
+    witnesses: &[WitnessDescriptor],
 ) -> CoordinatorConfig {
     CoordinatorConfig {
         version: FormatVersion,
@@ -94,7 +95,8 @@ pub fn build_coordinator_config(
         hedging: Default::default(),
         node,
         tls: build_tls_files(),
-        store: StoreConfig::new_embedded(STORE_DIRECTORY.into()),
+        store: StoreConfig::new_embedded(STORE_DIRECTORY.into())
+            .with_witnesses(witnesses.iter().map(WitnessDescriptor::to_store_peer).collect()),
         audit_log: None,
         clients: Vec::new(),
         children: Vec::new(),

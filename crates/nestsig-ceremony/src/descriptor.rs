@@ -1,7 +1,9 @@
 //! The public files that describe a node to its peers' owners.
 
 use anyhow::{Context, Result};
-use nestsig_config::{Address, ChildConfig, FormatVersion, HexBytes, Name, WitnessPeer};
+use nestsig_config::{
+    Address, ChildConfig, FormatVersion, HexBytes, Name, StoreWitnessPeer, WitnessPeer,
+};
 pub(crate) use nestsig_host::settings::parse_key;
 use nestsig_musig::GroupKey;
 use serde::{Deserialize, Serialize};
@@ -39,7 +41,7 @@ impl Descriptor {
     }
 }
 
-/// What a signer learns about a witness.
+/// What a signer or coordinator learns about a witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WitnessDescriptor {
@@ -56,6 +58,11 @@ pub struct WitnessDescriptor {
 impl WitnessDescriptor {
     pub(crate) fn to_peer(&self) -> WitnessPeer {
         WitnessPeer { name: self.name.clone(), address: self.address.clone(), pin: self.pin }
+    }
+
+    /// A store knows its witnesses by the IDs in their states, and pins no key.
+    pub(crate) fn to_store_peer(&self) -> StoreWitnessPeer {
+        StoreWitnessPeer { name: self.name.clone(), address: self.address.clone() }
     }
 }
 

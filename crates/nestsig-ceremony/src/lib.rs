@@ -21,6 +21,7 @@ mod invitation;
 mod tls_key;
 mod tls_settings;
 mod tree;
+mod upgrade;
 
 pub use authority::CertificateAuthority;
 pub use backup::RestoreOptions;
@@ -33,3 +34,4 @@ pub use export::{build_output_descriptor, convert_to_tpub};
 pub use invitation::Invitation;
 use nestsig_host::settings::load_credentials;
 use nestsig_host::verify_enrollments;
+pub use upgrade::ConfigUpgrade;

@@ -19,15 +19,18 @@ const CLIENT_CALLS: [CallKind; 4] =
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// A witness, which must run outside its signers' snapshot domain.
+    /// A witness, which must run outside the snapshot domain of its signers and stores.
     Witness {
         #[command(flatten)]
         node: NodeOptions,
         #[command(flatten)]
         link: LinkOptions,
         /// A signer that may use this witness. Repeatable.
-        #[arg(long = "signer", value_name = "NAME", required = true)]
+        #[arg(long = "signer", value_name = "NAME", required_unless_present = "coordinators")]
         signers: Vec<Name>,
+        /// A coordinator whose record store may use this witness. Repeatable.
+        #[arg(long = "coordinator", value_name = "NAME")]
+        coordinators: Vec<Name>,
     },
     /// A signer with a new secret key.
     Signer {
@@ -81,6 +84,9 @@ pub(crate) enum Command {
         /// A client that may sign with every tree. Repeatable. Edit config.toml for other rights.
         #[arg(long = "client", value_name = "NAME")]
         clients: Vec<Name>,
+        /// The descriptors of the store's witnesses: at least four, on distinct hosts.
+        #[arg(long = "witness", value_name = "FILE", required = true, num_args = 1..)]
+        witnesses: Vec<PathBuf>,
     },
     /// An approver's TLS key.
     Approver(IdentityOptions),
@@ -114,12 +120,16 @@ pub(crate) struct NodeOptions {
     /// The plain HTTP address of /metrics, /health and /ready.
     #[arg(long, value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,
+    /// Set `node.test_cluster`, which allows witnesses on the node's own host.
+    #[arg(long, env = "NESTSIG_TEST_CLUSTER")]
+    test_cluster: bool,
 }
 
 impl NodeOptions {
     fn build_config(&self) -> NodeConfig {
         NodeConfig {
             metrics_listen: self.metrics_listen,
+            test_cluster: self.test_cluster,
             ..NodeConfig::new(self.identity.name.clone())
         }
     }
@@ -174,10 +184,10 @@ impl From<InitialPolicy> for PolicyConfig {
 
 pub(crate) fn run(command: Command) -> Result<()> {
     let identity = match command {
-        Command::Witness { node, link, signers } => {
+        Command::Witness { node, link, signers, coordinators } => {
             let mut config =
                 defaults::build_witness_config(node.build_config(), link.get_listen_address()?);
-            config.signers = signers;
+            (config.signers, config.coordinators) = (signers, coordinators);
             let [address] =
                 link.addresses.try_into().ok().context("a witness has exactly one --address")?;
             node.identity.directory.initialize_witness(&config, address)?;
@@ -217,9 +227,13 @@ pub(crate) fn run(command: Command) -> Result<()> {
             print_line(format!("key: {}", descriptor.key))?;
             node.identity
         }
-        Command::Coordinator { node, grpc_listen, http_listen, hosts, clients } => {
-            let mut config =
-                defaults::build_coordinator_config(node.build_config(), grpc_listen, http_listen);
+        Command::Coordinator { node, grpc_listen, http_listen, hosts, clients, witnesses } => {
+            let mut config = defaults::build_coordinator_config(
+                node.build_config(),
+                grpc_listen,
+                http_listen,
+                &read_descriptors(&witnesses)?,
+            );
             let authorize_client = |name| ClientConfig::new(name, &CLIENT_CALLS);
             config.clients = clients.into_iter().map(authorize_client).collect();
             node.identity.directory.initialize_coordinator(&config, &hosts)?;

@@ -4,6 +4,7 @@ mod coordinators;
 mod export;
 mod lifecycle;
 mod replication;
+mod upgrade;
 
 use std::path::{Path, PathBuf};
 
@@ -34,6 +35,8 @@ pub(crate) enum Command {
     /// Continue with a store that may lack confirmed records. Stop the coordinators first, and leave the
     /// store's witnesses running. From a member of a replicated store, it creates a new replicated store.
     Recover(lifecycle::RecoverArguments),
+    /// Give a stopped coordinator of an earlier release its store witnesses. It can be repeated.
+    Upgrade(upgrade::Arguments),
     /// Write the records of a running or stopped coordinator to a new file.
     Backup(BackupArguments),
     /// Check that backup files are intact, and form a chain that `restore` accepts.
@@ -102,6 +105,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Init { config } => lifecycle::create_store(&config),
         Command::Recover(arguments) => lifecycle::accept_loss(arguments),
+        Command::Upgrade(arguments) => upgrade::upgrade_store(arguments),
         Command::Backup(arguments) => run_backup(&arguments),
         Command::Verify { input } => {
             print_line(format!("Verified {} records.", verify_backups(&input)?))

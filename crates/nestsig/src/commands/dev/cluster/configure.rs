@@ -130,6 +130,7 @@ impl ConfigBuilder<'_> {
                 self.build_node(),
                 self.node.endpoints[MAIN_ENDPOINT].listen,
                 self.node.endpoints[HTTP_ENDPOINT].listen,
+                &[],
             )
         })
     }
