@@ -111,8 +111,10 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
 /// Does what start-up does before it opens a socket or the store, and returns warnings.
 pub fn check_coordinator(config: &CoordinatorConfig, config_path: &Path) -> Result<Vec<String>> {
     create_machine(config)?;
-    files::check_file_path(&config.get_tree_history_path(config_path)).context("tree_history_file")?;
-    files::check_file_path(&config.get_audit_spool_path(config_path)).context("audit_spool_file")?;
+    files::check_file_path(&config.get_tree_history_path(config_path))
+        .context("tree_history_file")?;
+    files::check_file_path(&config.get_audit_spool_path(config_path))
+        .context("audit_spool_file")?;
     let StoreConfig::Postgres { url_file, .. } = &config.store else { return Ok(Vec::new()) };
     let postgres_config = crate::store_settings::build_postgres_config(&config.store)?;
     postgres_config.check_settings().with_context(|| url_file.display().to_string())

@@ -158,6 +158,19 @@ pub(super) fn ensure_unique<T: Copy + Display + Eq + Hash>(
     Ok(())
 }
 
+/// Accepts an absent `path`. A node overwrites its state files even if they are damaged, so only a name
+/// that matches `pattern`, which has one `*`, keeps a mistyped path from destroying a key.
+pub(super) fn ensure_file_name(parameter: &str, path: Option<&Path>, pattern: &str) -> Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let (prefix, suffix) = pattern.split_once('*').unwrap_or_default();
+    ensure!(
+        name.starts_with(prefix) && name.ends_with(suffix),
+        "{parameter}: expected a file name that matches `{pattern}`, got {name:?}"
+    );
+    Ok(())
+}
+
 /// Makes each relative path relative to the directory of `config_path`.
 pub(super) fn resolve_paths<'a>(
     config_path: &Path,

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::audit_log::AuditLogConfig;
 use super::client::{ClientConfig, TreeAliases};
 use super::common::{
-    ChildConfig, NodeConfig, TlsFiles, ensure_unique, resolve_paths, validate_children,
+    ChildConfig, NodeConfig, TlsFiles, ensure_file_name, ensure_unique, resolve_paths,
+    validate_children,
 };
 use super::restrictions::{RoleConfig, ValidSettings, parse_entries, parse_field, parse_value};
 use super::store::StoreConfig;
@@ -118,6 +119,8 @@ impl CoordinatorConfig {
     /// Checks the limits and cross-references of the values. Reads no file.
     pub fn validate(&self) -> Result<()> {
         self.node.validate()?;
+        ensure_file_name("tree_history_file", self.tree_history_file.as_deref(), "trees.*")?;
+        ensure_file_name("audit_spool_file", self.audit_spool_file.as_deref(), "*.audit")?;
         self.store.validate()?;
         validate_store_witnesses(self.store.get_witnesses(), self.node.test_cluster)?;
         validate_children(&self.children)?;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use super::common::{NodeConfig, TlsFiles, ensure_unique, resolve_paths};
+use super::common::{NodeConfig, TlsFiles, ensure_file_name, ensure_unique, resolve_paths};
 use super::restrictions::{RoleConfig, ValidSettings};
 use crate::error::{FileContext, Result};
 use crate::{FormatVersion, Name, files};
@@ -50,6 +50,7 @@ impl WitnessConfig {
     /// Checks the limits and cross-references of the values. Reads no file.
     pub fn validate(&self) -> Result<()> {
         self.node.validate()?;
+        ensure_file_name("checkpoint_file", self.checkpoint_file.as_deref(), "*.checkpoints")?;
         ensure_unique("signers", &self.signers)?;
         // A link's peer name selects the protocol that it speaks.
         ensure_unique("signers and coordinators", self.signers.iter().chain(&self.coordinators))
