@@ -18,7 +18,7 @@ from support.assertions import require
 from support.commands import BINARY, run_setup_command
 from support.concurrency import wait_until
 from support.identities import load_tls_context
-from support.processes import is_running, stop_process
+from support.processes import is_running, is_store_witness, stop_process
 
 
 class Cluster:
@@ -74,11 +74,11 @@ class Cluster:
         return self.children[-1]
 
     def find_processes(self, role, name=None):
-        return [
-            process
-            for process in self.info["processes"]
-            if process["role"] == role and name in (None, process["name"])
-        ]
+        """Without `name`, omit the store's witnesses, which `find_store_witnesses` returns."""
+        processes = [process for process in self.info["processes"] if process["role"] == role]
+        if name is None:
+            return [process for process in processes if not is_store_witness(process)]
+        return [process for process in processes if process["name"] == name]
 
     def kill_process(self, process):
         stop_process(process, signal.SIGKILL)

@@ -21,6 +21,10 @@ def get_process(cluster, name, replica=0):
     )
 
 
+def is_store_witness(process):
+    return process["name"].startswith("store-witness-")
+
+
 def is_running(process):
     """Clear the `pid` of a process that has ended, so that the harness does not signal a reused
     ID.

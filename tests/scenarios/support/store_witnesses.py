@@ -5,12 +5,11 @@ from pathlib import Path
 
 from support.assertions import require
 from support.concurrency import wait_until
-from support.processes import is_ready, read_metric, restart_with_log
+from support.processes import is_ready, is_store_witness, read_metric, restart_with_log
 
 
 def find_store_witnesses(cluster):
-    witnesses = cluster.find_processes("witness")
-    return [witness for witness in witnesses if witness["name"].startswith("store-witness-")]
+    return list(filter(is_store_witness, cluster.info["processes"]))
 
 
 def get_state_path(witness):
