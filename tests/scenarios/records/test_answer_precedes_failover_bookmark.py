@@ -1,7 +1,7 @@
-"""With `failover_is_fenced = true`, a coordinator and the primary fail directly after an answer.
+"""A coordinator and the primary fail directly after an answer.
 
-Expected: a child already holds the answer's bookmark, so the other coordinator refuses the promoted
-lagging standby. With `--control`, the failure comes 50 ms after the answer.
+Expected: the witnesses already hold the answer's commit, so the other coordinator refuses the
+promoted lagging standby. With `--control`, the failure comes 50 ms after the answer.
 """
 
 import time
@@ -23,9 +23,7 @@ def test_answer_precedes_failover_bookmark():
         primary_port, primary = start_server(cluster, stack, root / "primary")
         replication = TcpProxy(primary_port)
         standby_port, _ = start_server(cluster, stack, root / "standby", replication.port)
-        coordinators = start_on_new_store(
-            cluster, [[primary_port, standby_port]] * 2, "failover_is_fenced = true"
-        )
+        coordinators = start_on_new_store(cluster, [[primary_port, standby_port]] * 2)
         require(can_sign(cluster, 10), "no signature")
         time.sleep(1.5)
         replication.is_forwarding.clear()

@@ -1,14 +1,15 @@
 """Expected: disk snapshots of the coordinators that lack an answered write are refused.
 
-The signers become unreachable after a write has started, and before its bookmark. Its answer must
-not rely on `bookmark_file`, which is rolled back with the store. With `--control`, the signers are
-reachable again before the rollback.
+The signers and one or all of the store's witnesses become unreachable after a write has started,
+and before its commit. With `--control`, they are reachable again before the rollback.
 """
 
 import shutil
 import signal
 import time
 from pathlib import Path
+
+import pytest
 
 from support.api import describe_answer
 from support.assertions import IS_CONTROL, check_promise, require
@@ -18,6 +19,7 @@ from support.config import copy_live_directory, get_store_directory
 from support.disk_faults import FaultyDisk
 from support.postgres import execute_sql, start_cluster, start_on_new_store, start_server
 from support.processes import restart_with_log, stop_process
+from support.store_witnesses import find_store_witnesses
 
 # Holds each erasure before its commit.
 CREATE_TRIGGER = """
@@ -27,7 +29,7 @@ CREATE_TRIGGER = """
         RETURN NEW;
     END $$;
     CREATE TRIGGER hold_erasure BEFORE UPDATE ON nestsig_records FOR EACH ROW
-        EXECUTE FUNCTION hold_erasure()
+        WHEN (NEW.key LIKE '%payment%') EXECUTE FUNCTION hold_erasure()
 """
 COPY_TABLE_AND_OPEN_GATE = """
     CREATE TABLE old_records AS SELECT key, value FROM nestsig_records;
@@ -49,12 +51,20 @@ def take_snapshot(coordinator):
     copy_live_directory(directory, directory.with_name(f"{directory.name}-snapshot"))
 
 
-def restore_snapshots(cluster, restore_database=lambda: None):
-    """Roll the coordinators back, and start them and the stopped signers."""
-    coordinators, signers = cluster.find_processes("coordinator"), cluster.find_processes("signer")
+def kill_processes(cluster, witness_count):
+    """Kill and return the signers and `witness_count` witnesses."""
+    processes = cluster.find_processes("signer") + find_store_witnesses(cluster)[:witness_count]
+    for process in processes:
+        stop_process(process, signal.SIGKILL)
+    return processes
+
+
+def restore_snapshots(cluster, stopped, restore_database=lambda: None):
+    """Roll the coordinators back, and start them and the `stopped` processes."""
+    coordinators = cluster.find_processes("coordinator")
     if IS_CONTROL:
-        for signer in signers:
-            restart_with_log(cluster, signer)
+        for process in stopped:
+            restart_with_log(cluster, process)
         cluster.wait_until_signing("t")
     for coordinator in coordinators:
         stop_process(coordinator, signal.SIGKILL)
@@ -62,7 +72,7 @@ def restore_snapshots(cluster, restore_database=lambda: None):
         shutil.rmtree(directory)
         directory.with_name(f"{directory.name}-snapshot").rename(directory)
     restore_database()
-    for process in coordinators if IS_CONTROL else signers + coordinators:
+    for process in coordinators if IS_CONTROL else stopped + coordinators:
         restart_with_log(cluster, process)
 
 
@@ -75,7 +85,8 @@ def wait_until_idle(read_state):
     require(wait_until(is_idle, 15), "the store is not idle")
 
 
-def test_disk_snapshot_undoes_signature_of_lost_children() -> None:
+@pytest.mark.parametrize("witness_count", [1, 4])
+def test_disk_snapshot_undoes_signature_of_lost_children(witness_count) -> None:
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         disk, store = FaultyDisk(cluster, coordinator), get_store_directory(coordinator)
@@ -95,19 +106,19 @@ def test_disk_snapshot_undoes_signature_of_lost_children() -> None:
             return b"payment" in read_logs()
 
         require(wait_until(start_session, 10), "the record is not written")
-        for signer in cluster.find_processes("signer"):
-            stop_process(signer, signal.SIGKILL)
+        stopped = kill_processes(cluster, witness_count)
         disk.set_faults()
         was_confirmed = wait_until(lambda: is_signed(cluster, b"pay alice"), 15)
 
-        restore_snapshots(cluster)
+        restore_snapshots(cluster, stopped)
         check_promise(
             not (was_confirmed and wait_until(lambda: is_signed(cluster, b"pay bob"), 15)),
             "the confirmed ID got a second signature, for another message",
         )
 
 
-def test_disk_snapshot_undoes_erasure_that_a_peer_returned() -> None:
+@pytest.mark.parametrize("witness_count", [1, 4])
+def test_disk_snapshot_undoes_erasure_that_a_peer_returned(witness_count) -> None:
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         port, _ = start_server(cluster, stack, root / "primary")
         coordinators = start_on_new_store(cluster, [[port], [port]])
@@ -130,14 +141,13 @@ def test_disk_snapshot_undoes_erasure_that_a_peer_returned() -> None:
             return execute_sql(port, query) == "t"
 
         require(wait_until(start_erasure, 10), "no erasure has started")
-        for signer in cluster.find_processes("signer"):
-            stop_process(signer, signal.SIGKILL)
+        stopped = kill_processes(cluster, witness_count)
         for coordinator in coordinators:
             take_snapshot(coordinator)
         run_statements(COPY_TABLE_AND_OPEN_GATE, "UPDATE 1")
         was_confirmed = wait_until(lambda: send_request("GET", 1) == "erased", 15)
 
-        restore_snapshots(cluster, lambda: run_statements(RESTORE_TABLE, "DROP TABLE"))
+        restore_snapshots(cluster, stopped, lambda: run_statements(RESTORE_TABLE, "DROP TABLE"))
         check_promise(
             not (was_confirmed and wait_until(lambda: is_signed(cluster, b"m"), 15)),
             "a session that has answered erased returns its signature",

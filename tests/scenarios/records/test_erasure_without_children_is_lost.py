@@ -1,16 +1,15 @@
-"""With `failover_is_fenced = true`, a partition separates one coordinator and the primary from the
-children and the standby. That coordinator receives an erasure, and a fenced failover follows.
+"""A partition separates one coordinator and the primary from the children, the witnesses and the
+standby. That coordinator receives an erasure, and a failover follows.
 
 Expected: the erasure is unconfirmed, or the other coordinator refuses the lagging standby. With
-`--control`, the children stay reachable.
+`--control`, the children and the witnesses stay reachable.
 """
 
 import time
-import tomllib
 
 from support.api import can_sign
 from support.assertions import IS_CONTROL, check_promise, require
-from support.config import get_config_path, replace_text
+from support.config import get_config_path, get_listen_address, replace_text
 from support.postgres import (
     execute_sql,
     start_cluster,
@@ -18,6 +17,7 @@ from support.postgres import (
     start_server,
     stop_postgres,
 )
+from support.store_witnesses import find_store_witnesses
 from support.tcp_proxy import TcpProxy, parse_port
 
 
@@ -27,13 +27,11 @@ def test_erasure_without_children_is_lost():
         replication = TcpProxy(primary_port)
         standby_port, _ = start_server(cluster, stack, root / "standby", replication.port)
         config, links = get_config_path(cluster.find_processes("coordinator")[0]), []
-        for child in tomllib.loads(config.read_text())["children"]:
-            [address] = child["addresses"]
+        processes = cluster.find_processes("signer") + find_store_witnesses(cluster)
+        for address in map(get_listen_address, processes):
             links.append(TcpProxy(parse_port(address)))
             replace_text(config, f'"{address}"', f'"127.0.0.1:{links[-1].port}"')
-        coordinators = start_on_new_store(
-            cluster, [[primary_port, standby_port]] * 2, "failover_is_fenced = true"
-        )
+        coordinators = start_on_new_store(cluster, [[primary_port, standby_port]] * 2)
         require(
             can_sign(cluster, 10) and "signature" in cluster.sign("payment", "t", b"revoked"),
             "no signature",

@@ -1,7 +1,7 @@
-"""With `failover_is_fenced = true`, a coordinator is paused for about 2 s during a failover.
+"""A coordinator is paused for about 2 s during a failover.
 
-The primary has committed a session and its position, and the paused coordinator has not sent the
-bookmark yet. Its peer collects the children's bookmarks and accepts the promoted lagging standby.
+The primary has committed a session, and the paused coordinator has not told the witnesses yet. Its
+peer asks them, and accepts the promoted lagging standby.
 
 Expected: the resumed coordinator does not confirm the lost session, or the peer does not sign its
 ID again. With `--control`, the coordinator resumes before the failover.
@@ -23,12 +23,9 @@ from support.postgres import (
 )
 from support.tcp_proxy import TcpProxy
 
-# Waits until a transaction has inserted a row after the session's own.
-WAIT_FOR_POSITION = """DO $$ BEGIN
-    WHILE NOT EXISTS (
-        SELECT FROM nestsig_records AS session, nestsig_records AS later
-        WHERE session.key = 'spayment' AND age(later.xmin) < age(session.xmin)
-    ) LOOP PERFORM pg_sleep(0.002); COMMIT; END LOOP;
+WAIT_FOR_COMMIT = """DO $$ BEGIN
+    WHILE NOT EXISTS (SELECT FROM nestsig_records WHERE key = 'spayment')
+    LOOP PERFORM pg_sleep(0.002); COMMIT; END LOOP;
 END $$"""
 
 
@@ -38,15 +35,15 @@ def test_late_bookmark_misses_failover():
         replication, primary_link = TcpProxy(primary_port), TcpProxy(primary_port)
         standby_port, _ = start_server(cluster, stack, root / "standby", replication.port)
         port_lists = [[primary_link.port, standby_port], [primary_port, standby_port]]
-        coordinator, _ = start_on_new_store(cluster, port_lists, "failover_is_fenced = true")
+        coordinator, _ = start_on_new_store(cluster, port_lists)
         require(can_sign(cluster, 10), "no signature")
         time.sleep(1.5)
         replication.is_forwarding.clear()
-        # The delay only widens the time between the position's commit and its bookmark.
+        # The delay only widens the time between the commit and its proposal to the witnesses.
         primary_link.one_way_delay_s = 0.2
         body = {"tree": "t", "message": b"pay alice".hex(), "timeout_ms": 20000}
         get_answer = start_thread(send_long_request, cluster, "PUT", "/v1/sessions/payment", body)
-        require(execute_sql(primary_port, WAIT_FOR_POSITION) == "DO", "no position was inserted")
+        require(execute_sql(primary_port, WAIT_FOR_COMMIT) == "DO", "no record was inserted")
         os.kill(coordinator["pid"], signal.SIGSTOP)
         time.sleep(0.1)
         if IS_CONTROL:

@@ -1,5 +1,5 @@
-"""Expected: while no signer is reachable, every coordinator returns the answered records, and a
-new session names a culprit, also once its failure is committed and withheld.
+"""Expected: while no signer is reachable, every coordinator returns the answered records, and a new
+session names a culprit, also once its failure is committed.
 
 With `--control`, a signer keeps running.
 """
@@ -13,8 +13,8 @@ from support.concurrency import wait_until
 from support.postgres import start_cluster, start_on_new_store, start_server
 from support.processes import suspend_process
 
-# Exceeds the 5 s for which a committed write waits for a child.
-CONFIRMATION_DELAY_S = 6
+# Exceeds the time after which an idle signer is found silent.
+SILENCE_DELAY_S = 6
 
 
 def check_lookups(cluster):
@@ -59,7 +59,7 @@ def test_withheld_failure_names_no_culprit() -> None:
         for signer in cluster.find_processes("signer", "a" if IS_CONTROL else None):
             suspend_process(signer)
         cluster.sign("payment", "t", b"m")
-        time.sleep(CONFIRMATION_DELAY_S)
+        time.sleep(SILENCE_DELAY_S)
 
         def names_culprit():
             paths = get_culprit_paths(cluster.sign("payment", "t", b"m"))

@@ -1,13 +1,11 @@
-"""Expected: an older copy of a PostgreSQL store is refused, at the latest when the children that
-hold a later bookmark answer again.
+"""Expected: an older copy of a PostgreSQL store is refused, at the latest when the witnesses answer
+again.
 
 Trigger: after a rolling restart of all processes, a lagging standby replaces the server while the
-children are paused for 4 s. A session fails meanwhile, so the coordinator writes a new position,
-and then ignores its own earlier bookmark, which both children and `bookmark_file` held. With
-`--control` no call arrives during the pause.
+children and the witnesses are paused for 4 s. A session fails meanwhile, so the coordinator may
+commit to that server. With `--control` no call arrives during the pause.
 """
 
-import os
 import signal
 import time
 
@@ -22,6 +20,7 @@ from support.postgres import (
     stop_postgres,
 )
 from support.processes import is_ready, restart_with_log
+from support.store_witnesses import find_store_witnesses, signal_processes
 from support.tcp_proxy import TcpProxy
 
 
@@ -30,15 +29,13 @@ def test_own_position_hides_older_bookmark():
         primary_port, primary = start_server(cluster, stack, root / "primary")
         replication_link = TcpProxy(primary_port)
         standby_port, _ = start_server(cluster, stack, root / "standby", replication_link.port)
-        [coordinator] = start_on_new_store(
-            cluster, [[primary_port, standby_port]], "failover_is_fenced = true"
-        )
-        children = cluster.find_processes("signer")
+        [coordinator] = start_on_new_store(cluster, [[primary_port, standby_port]])
+        others = cluster.find_processes("signer") + find_store_witnesses(cluster)
         time.sleep(1)
         replication_link.is_forwarding.clear()
         require(count_signatures(sign_sessions(cluster, ["payment"], b"pay alice")), "no signature")
         time.sleep(0.5)
-        for process in [coordinator, *children]:
+        for process in [coordinator, *others]:
             cluster.kill_process(process)
             restart_with_log(cluster, process)
             require(
@@ -47,8 +44,7 @@ def test_own_position_hides_older_bookmark():
             )
         time.sleep(2)
 
-        for child in children:
-            os.kill(child["pid"], signal.SIGSTOP)
+        signal_processes(others, signal.SIGSTOP)
         stop_postgres(primary)
         execute_sql(standby_port, "SELECT pg_promote()")
         time.sleep(2)
@@ -58,13 +54,12 @@ def test_own_position_hides_older_bookmark():
                 get_error_code(cluster.sign("other", "t", b"m", timeout_ms=1000)),
             )
         time.sleep(1)
-        for child in children:
-            os.kill(child["pid"], signal.SIGCONT)
+        signal_processes(others, signal.SIGCONT)
         time.sleep(5)
         [result] = sign_sessions(cluster, ["payment"], b"pay bob")
         check_promise(
             not count_signatures([result]),
-            f"5 s after the children resumed: ready: {is_ready(coordinator)}; "
+            f"5 s after the witnesses resumed: ready: {is_ready(coordinator)}; "
             "the confirmed ID with another message: "
             f"{'a second signature' if count_signatures([result]) else result}",
         )

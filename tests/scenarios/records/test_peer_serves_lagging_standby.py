@@ -1,10 +1,10 @@
 """When one running coordinator knows that a promoted standby lacks an acknowledged record, no
 coordinator may sign its ID again.
 
-The primary has an asynchronous standby and `failover_is_fenced = true`. Its machine fails some
-milliseconds after the first coordinator has acknowledged a session, so the standby lacks only that
-session. The primary is stopped, and then the standby is promoted. No coordinator and no child
-stops. With --control the primary fails 500 ms after the session, which the standby lacks too.
+The primary has an asynchronous standby. Its machine fails some milliseconds after the first
+coordinator has acknowledged a session, so the standby lacks only that session. The primary is
+stopped, and then the standby is promoted. No coordinator and no child stops. With --control the
+primary fails 500 ms after the session, which the standby lacks too.
 """
 
 import time
@@ -27,9 +27,7 @@ def test_peer_serves_lagging_standby():
         primary_port, primary = start_server(cluster, stack, root / "primary")
         client_link, replication_link = TcpProxy(primary_port), TcpProxy(primary_port)
         standby_port, _ = start_server(cluster, stack, root / "standby", replication_link.port)
-        coordinators = start_on_new_store(
-            cluster, [[client_link.port, standby_port]] * 2, "failover_is_fenced = true"
-        )
+        coordinators = start_on_new_store(cluster, [[client_link.port, standby_port]] * 2)
         require(
             all(
                 count_signatures(sign_sessions(cluster, [f"before-{index}"], b"x", index))
@@ -49,7 +47,6 @@ def test_peer_serves_lagging_standby():
 
         time.sleep(1)
 
-        # The first session starts the 100 ms interval between two bookmarks.
         sign_session("earlier")
         time.sleep(0.04)
         replication_link.is_forwarding.clear()

@@ -3,9 +3,9 @@ running server.
 
 Two coordinators share a database; all calls go to the first. After `pg_dump`, 10 sessions are
 signed. The dump is then restored with `pg_restore --clean`, or with the argument recreate into the
-dropped and recreated database. The children hold bookmarks of the lost records throughout. No
-coordinator may answer `not_found` or sign those IDs again, before or after its restart. With
---control the dump is taken after the sessions.
+dropped and recreated database. The witnesses run throughout. No coordinator may answer `not_found`
+or sign those IDs again, before or after its restart. With --control the dump is taken after the
+sessions.
 """
 
 import time

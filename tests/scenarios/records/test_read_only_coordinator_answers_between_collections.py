@@ -1,15 +1,14 @@
 """Expected: of two coordinators on different copies of a store, at most one answers with a record.
 
 The PostgreSQL primary is full, coordinator 0 has restarted, and coordinator 1 moves to a copy with
-space. Coordinator 0 gets a lookup before its next collection of bookmarks ends. That interval is
-about 1 s, and a proxy extends it by holding new connections. The open links to the signers work.
-With `--control`, the collection ends first.
+space. Coordinator 0 gets a lookup at once, while a proxy holds its new connections to the signers
+and the witnesses. The open ones work. With `--control`, it first has 15 s to notice the move.
 """
 
 import threading
 
 from support.api import describe_answer, is_signed
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.config import get_config_path, get_listen_address, replace_text
 from support.postgres import (
@@ -20,6 +19,7 @@ from support.postgres import (
     stop_postgres,
 )
 from support.processes import is_ready, restart_with_log, wait_for_link
+from support.store_witnesses import find_store_witnesses, wait_for_witnesses
 from support.tcp_proxy import TcpProxy, parse_port
 
 # The port disables the trigger on the copy.
@@ -36,18 +36,15 @@ class HoldingProxy(TcpProxy):
     """Forwards nothing on the connections that open while `is_accepting` is clear."""
 
     def __init__(self, server_port):
-        self.is_accepting, self.has_held_connection = threading.Event(), threading.Event()
+        self.is_accepting = threading.Event()
         self.is_accepting.set()
         super().__init__(server_port)
 
     def receive_chunks(self, source, chunks, is_server):
-        if not self.is_accepting.is_set():
-            self.has_held_connection.set()
-            self.is_accepting.wait()
+        self.is_accepting.wait()
         super().receive_chunks(source, chunks, is_server)
 
 
-@known_issue
 def test_read_only_coordinator_answers_between_collections() -> None:
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         primary_port, _ = start_server(cluster, stack, root / "primary")
@@ -72,7 +69,8 @@ def test_read_only_coordinator_answers_between_collections() -> None:
         )
         cluster.kill_process(coordinator)
         proxies = []
-        for address in map(get_listen_address, cluster.find_processes("signer")):
+        signers = cluster.find_processes("signer")
+        for address in map(get_listen_address, signers + find_store_witnesses(cluster)):
             proxies.append(HoldingProxy(parse_port(address)))
             replace_text(get_config_path(coordinator), f'"{address}"', f'"{proxies[-1].address}"')
         restart_with_log(cluster, coordinator)
@@ -82,11 +80,11 @@ def test_read_only_coordinator_answers_between_collections() -> None:
         (root / "copy/standby.signal").unlink()
         copy_port, _ = start_server(cluster, stack, root / "copy")
 
-        for proxy in proxies:
+        wait_for_witnesses(coordinator)
+        for proxy in proxies[: len(signers)]:
             wait_for_link(coordinator, proxy.address)
-            proxy.is_accepting.clear()
         for proxy in proxies:
-            require(proxy.has_held_connection.wait(15), "no collection starts")
+            proxy.is_accepting.clear()
         route.server_port = copy_port
         route.close_connections()
         wait_until_signed("payment", 1)

@@ -1,8 +1,8 @@
 """Expected: of two coordinators on different copies of a store, at most one answers with a record.
 
 The PostgreSQL primary is full, so the operator moves one coordinator to a copy with space. The
-other coordinator has restarted since the disk filled, or its signers have. An SQL trigger returns
-`disk_full`. With `--control`, nothing restarts.
+other coordinator has restarted since the disk filled, or its signers or witnesses have. An SQL
+trigger returns `disk_full`. With `--control`, nothing restarts.
 """
 
 import pytest
@@ -18,6 +18,7 @@ from support.postgres import (
     stop_postgres,
 )
 from support.processes import is_ready, restart_with_log
+from support.store_witnesses import find_store_witnesses
 from support.tcp_proxy import TcpProxy
 
 # The port disables the trigger on the copy.
@@ -30,7 +31,7 @@ CREATE_TRIGGER = """
 """
 
 
-@pytest.mark.parametrize("restarted_role", ["coordinator", "signer"])
+@pytest.mark.parametrize("restarted_role", ["coordinator", "signer", "witness"])
 def test_read_only_coordinator_misses_exchange(restarted_role) -> None:
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         primary_port, _ = start_server(cluster, stack, root / "primary")
@@ -58,8 +59,11 @@ def test_read_only_coordinator_misses_exchange(restarted_role) -> None:
             "the coordinator stays ready",
         )
         if not IS_CONTROL:
-            is_coordinator = restarted_role == "coordinator"
-            for process in coordinators[:1] if is_coordinator else cluster.find_processes("signer"):
+            for process in {
+                "coordinator": coordinators[:1],
+                "signer": cluster.find_processes("signer"),
+                "witness": find_store_witnesses(cluster),
+            }[restarted_role]:
                 cluster.kill_process(process)
                 restart_with_log(cluster, process)
         wait_until_signed("revoked", 0)

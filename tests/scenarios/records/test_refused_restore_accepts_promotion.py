@@ -1,10 +1,9 @@
-"""Fault: a standby is promoted without fencing, and the second coordinator refuses it. `store
-restore` into that server then fails, because the database has other records, but it has already
-erased the record that caused the refusal. The coordinator serves the second primary without `store
-recover`, and each session ID gets two signatures.
+"""Fault: a standby is promoted without fencing, the primary continues, and the second coordinator
+refuses the promoted server. `store restore` into that server then fails, because the database has
+other records.
 
-Expected (R8, O7; docs/storage.md, Failover): only `store recover` accepts a promotion, and a
-refused restore changes nothing. With `--control`, no restore is attempted.
+Expected: a refused restore changes nothing, so no session ID gets two signatures. With `--control`,
+no restore is attempted.
 """
 
 import time
@@ -41,6 +40,7 @@ def test_refused_restore_accepts_promotion():
         standby_port, _ = start_server(cluster, stack, root / "standby", primary_port)
         time.sleep(2)
         execute_sql(standby_port, "SELECT pg_promote()")
+        require(can_sign(cluster, 10), "the primary does not continue")
         route.server_port = standby_port
         route.close_connections()
         time.sleep(3)

@@ -1,6 +1,6 @@
 """Fault: SIGHUP applies every part of a changed PostgreSQL URL except its hosts and database,
 without a warning. With another `search_path` (or user), each later connection uses the tables of
-another schema. No bookmark is checked, as a restart would do.
+another schema.
 
 Expected (docs/operations.md, Reloading): of `[store]`, only the password and TLS files change
 before a restart. A recorded ID never gets a second signature. Trigger: the tables are copied to a

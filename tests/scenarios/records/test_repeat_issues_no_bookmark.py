@@ -1,8 +1,8 @@
-"""A signature that was first returned by a repeat must be covered by a bookmark like any other.
+"""A signature that was first returned by a repeat must be held by the witnesses like any other.
 
 The connection to PostgreSQL closes after a session's insert was sent, so the call answers
 `outcome_unknown`, and its repeat returns the signature. 3 s later the primary is stopped, and a
-standby that lacks the session is promoted. The coordinator and its children run throughout, and
+standby that lacks the session is promoted. The coordinator and its witnesses run throughout, and
 must not sign that ID again. With --control the connection stays open.
 """
 
@@ -26,9 +26,7 @@ def test_repeat_issues_no_bookmark():
         primary_port, primary = start_server(cluster, stack, root / "primary")
         client_link, replication_link = TcpProxy(primary_port), TcpProxy(primary_port)
         standby_port, _ = start_server(cluster, stack, root / "standby", replication_link.port)
-        [coordinator] = start_on_new_store(
-            cluster, [[client_link.port, standby_port]], "failover_is_fenced = true"
-        )
+        [coordinator] = start_on_new_store(cluster, [[client_link.port, standby_port]])
         require(can_sign(cluster, 10), "no signature")
         time.sleep(1)
         replication_link.is_forwarding.clear()

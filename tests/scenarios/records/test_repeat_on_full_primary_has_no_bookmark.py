@@ -1,6 +1,6 @@
-"""With `failover_is_fenced = true`, a record is the last insert that the primary accepts. The
-client repeats its call, and a failover follows. An SQL trigger returns `disk_full`, because a real
-disk does not become full at a chosen write.
+"""A record is in the last commit that the primary accepts. The client repeats its call, and a
+failover follows. An SQL trigger returns `disk_full`, because a real disk does not become full at a
+chosen write.
 
 Expected: earlier records are still returned. The repeat is withheld, or the promoted lagging
 standby is refused. With `--control`, the primary accepts all inserts.
@@ -18,6 +18,7 @@ from support.postgres import (
     start_on_new_store,
     start_server,
     stop_postgres,
+    wait_for_replay,
     write_url_file,
 )
 from support.processes import restart_with_log
@@ -26,13 +27,19 @@ from support.tcp_proxy import TcpProxy
 # The port disables the replicated trigger on the standby.
 CREATE_TRIGGER = """
     CREATE FUNCTION reject_insert() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-        IF EXISTS (SELECT FROM nestsig_records WHERE key LIKE '%payment%') THEN
+        IF EXISTS (SELECT FROM nestsig_records WHERE key LIKE '%payment%'
+            AND xmin::text <> txid_current()::text) THEN
             RAISE disk_full;
         END IF;
         RETURN NEW;
     END $$;
     CREATE TRIGGER reject_insert BEFORE INSERT ON nestsig_records FOR EACH ROW
         WHEN (inet_server_port() = {port}) EXECUTE FUNCTION reject_insert()
+"""
+UNDO_PAYMENT = """
+    DROP TRIGGER IF EXISTS reject_insert ON nestsig_records;
+    DELETE FROM nestsig_records
+    WHERE xmin = (SELECT xmin FROM nestsig_records WHERE key LIKE '%payment%')
 """
 ADVANCE_TRANSACTION_ID = """
     DO $$ BEGIN FOR index IN 1..20000 LOOP PERFORM txid_current(); ROLLBACK; END LOOP; END $$
@@ -44,17 +51,13 @@ def check_repeat(restarts_coordinator: bool) -> None:
         primary_port, primary = start_server(cluster, stack, root / "primary")
         replication = TcpProxy(primary_port)
         standby_port, _ = start_server(cluster, stack, root / "standby", replication.port)
-        [coordinator] = start_on_new_store(
-            cluster, [[primary_port, standby_port]], "failover_is_fenced = true"
-        )
+        [coordinator] = start_on_new_store(cluster, [[primary_port, standby_port]])
         cluster.wait_until_signing("t")
         require("signature" in cluster.sign("earlier", "t", b"commitment"), "no signature")
         if not IS_CONTROL:
             output = execute_sql(primary_port, CREATE_TRIGGER.format(port=primary_port))
             require(output.endswith("CREATE TRIGGER"), f"CREATE TRIGGER failed: {output=}")
-        position = execute_sql(primary_port, "SELECT pg_current_wal_flush_lsn()")
-        query = f"SELECT pg_last_wal_replay_lsn() >= '{position}'"
-        require(wait_until(lambda: execute_sql(standby_port, query) == "t", 10), "the standby lags")
+        wait_for_replay(primary_port, standby_port)
         replication.is_forwarding.clear()
         answers = [cluster.sign("payment", "t", b"pay alice")]
         if restarts_coordinator:
@@ -87,7 +90,17 @@ def test_repeat_on_full_primary_after_restart_has_no_bookmark() -> None:
     check_repeat(restarts_coordinator=True)
 
 
-def test_idle_peer_on_full_primary_withholds_only_the_uncovered_record() -> None:
+def check_loss_is_refused(cluster, port):
+    """The session `payment` was returned, so the witnesses must hold its commit."""
+    output = execute_sql(port, UNDO_PAYMENT)
+    require(output.endswith("DELETE 2"), f"{output=}")
+    check_promise(
+        not wait_until(lambda: "signature" in cluster.sign("payment", "t", b"pay bob"), 5),
+        "a store without the returned record signed its ID for another message",
+    )
+
+
+def test_idle_peer_on_full_primary_returns_every_record() -> None:
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         port, _ = start_server(cluster, stack, root / "primary")
         start_on_new_store(cluster, [[port], [port]])
@@ -111,15 +124,14 @@ def test_idle_peer_on_full_primary_withholds_only_the_uncovered_record() -> None
             )
 
         require(wait_until(is_recorded, 10), "the session is not recorded")
-        check_promise(
-            wait_until(lambda: is_returned("earlier"), 10), "a covered record is withheld"
-        )
-        check_promise(IS_CONTROL or not is_returned("payment"), "an uncovered record is returned")
-        execute_sql(port, "DROP TRIGGER reject_insert ON nestsig_records")
-        check_promise(wait_until(lambda: is_returned("payment"), 10), "the record stays withheld")
+        for session_id in ("earlier", "payment"):
+            check_promise(
+                wait_until(lambda id=session_id: is_returned(id), 10), f"{session_id} is withheld"
+            )
+        check_loss_is_refused(cluster, port)
 
 
-def test_dumped_position_covers_later_record() -> None:
+def test_dumped_store_on_full_primary_returns_every_record() -> None:
     """The store was moved with `pg_dump` from a cluster with higher transaction IDs."""
     with start_cluster() as (cluster, root, stack):
         old_port, port = (start_server(cluster, stack, root / name)[0] for name in ("old", "new"))
@@ -149,7 +161,8 @@ def test_dumped_position_covers_later_record() -> None:
         require(wait_until(is_recorded, 10), "the session is not recorded")
         cluster.kill_process(coordinator)
         restart_with_log(cluster, coordinator)
-        check_promise(
-            wait_until(lambda: is_returned("earlier"), 15), "a covered record is withheld"
-        )
-        check_promise(IS_CONTROL or not is_returned("payment"), "an uncovered record is returned")
+        for session_id in ("earlier", "payment"):
+            check_promise(
+                wait_until(lambda id=session_id: is_returned(id), 15), f"{session_id} is withheld"
+            )
+        check_loss_is_refused(cluster, port)

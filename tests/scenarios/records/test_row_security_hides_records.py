@@ -20,7 +20,7 @@ def test_row_security_hides_records():
     with create_postgres_cluster() as (cluster, coordinator, port, _):
         execute_sql(
             port,
-            "CREATE ROLE coordinator LOGIN; GRANT SELECT, INSERT, UPDATE ON "
+            "CREATE ROLE coordinator LOGIN; GRANT SELECT, INSERT, UPDATE, DELETE ON "
             "nestsig_records, nestsig_schema TO coordinator",
         )
         cluster.kill_process(coordinator)

@@ -8,9 +8,12 @@ import secrets
 import time
 from pathlib import Path
 
+import pytest
+
 from support.api import count_signatures, sign_sessions
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
+from support.config import get_listen_address
 from support.link_proxy import LinkProxy
 from support.postgres import (
     execute_sql,
@@ -18,19 +21,13 @@ from support.postgres import (
     start_on_new_store,
     start_server,
     stop_postgres,
+    wait_for_replay,
 )
 from support.processes import get_process, is_ready, restart_with_log, stop_process
+from support.store_witnesses import find_store_witnesses
 from support.tcp_proxy import TcpProxy
 
 NO_STANDBYS = "synchronous_standby_names = ''"
-
-
-def wait_for_replay(primary_port, standby_port):
-    # Coordinators record the standbys every 250 ms.
-    time.sleep(2)
-    position = execute_sql(primary_port, "SELECT pg_current_wal_flush_lsn()")
-    query = f"SELECT pg_last_wal_replay_lsn() >= '{position}'"
-    require(wait_until(lambda: execute_sql(standby_port, query) == "t", 10), "the standby lags")
 
 
 def promote_standby(port):
@@ -38,7 +35,7 @@ def promote_standby(port):
 
 
 def check_single_signature(cluster):
-    # A coordinator that reconnects after its peer's next answer sees that answer's bookmark.
+    # Both coordinators must have accepted their servers before either signs.
     time.sleep(2)
     wait_until(lambda: all(map(is_ready, cluster.find_processes("coordinator"))), 10)
     session_ids = [f"payment-{index}" for index in range(5)]
@@ -78,7 +75,7 @@ def test_two_promoted_standbys_are_both_accepted() -> None:
         check_single_signature(cluster)
 
 
-def check_copy_without_new_timeline(separates_sites):
+def check_copy_without_new_timeline(separates_sites, witness_count=4):
     options = ["--signer-replicas", 2] if separates_sites else []
     with start_cluster("--coordinators", 2, *options) as (cluster, root, stack):
         primary_port, _ = start_server(cluster, stack, root / "primary")
@@ -90,6 +87,13 @@ def check_copy_without_new_timeline(separates_sites):
                 for site, coordinator in enumerate(cluster.find_processes("coordinator"))
                 for name in "ab"
             ]
+            witnesses = find_store_witnesses(cluster)
+            for coordinator in cluster.find_processes("coordinator"):
+                remote_links += [
+                    proxy.route_link(coordinator, get_listen_address(witness))
+                    for witness in witnesses[witness_count:]
+                ]
+                witnesses.reverse()
         start_on_new_store(cluster, [[primary_port], [route.port]])
         cluster.wait_until_signing("t")
         if separates_sites:
@@ -109,10 +113,12 @@ def test_copy_without_new_timeline_is_second_primary() -> None:
     check_copy_without_new_timeline(separates_sites=False)
 
 
-@known_issue
-def test_second_primary_of_separated_site_goes_unnoticed() -> None:
-    """Each coordinator reaches only its own replica of each signer."""
-    check_copy_without_new_timeline(separates_sites=True)
+@pytest.mark.parametrize("witness_count", [2, 3, 4])
+def test_second_primary_of_separated_site_goes_unnoticed(witness_count) -> None:
+    """Each coordinator reaches only its own replica of each signer, and the `witness_count`
+    witnesses at its end of the list.
+    """
+    check_copy_without_new_timeline(separates_sites=True, witness_count=witness_count)
 
 
 def test_second_primary_with_new_audit_key_goes_unnoticed() -> None:

@@ -1,5 +1,5 @@
 """Expected: when its PostgreSQL server is replaced with an older copy, every coordinator checks
-that copy against the bookmarks, and refuses it.
+that copy against the witnesses, and refuses it.
 
 Trigger: the database's address (a proxy here; equally a DNS name) is switched to a server that was
 restored from an earlier base backup. Open connections stay on the original server until it stops 12

@@ -3,8 +3,9 @@ coordinators.
 
 Two coordinators share PostgreSQL. One is killed, and so is the replica of `a` that holds a
 reservation, as when their site fails. The operator removes that replica from the running
-coordinator. Within 20 s, the reservation must be `lost` and its session `nonce_lost`. With
---control the second coordinator keeps running, and is reloaded too.
+coordinator, and the stopped coordinators from the store. Within 20 s, the reservation must be
+`lost` and its session `nonce_lost`. With --control the second coordinator keeps running, and is
+reloaded too.
 """
 
 import contextlib
@@ -18,6 +19,7 @@ from support.api import describe_answer, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
 from support.cluster import Cluster, write_topology
+from support.commands import run_setup_command
 from support.concurrency import wait_until
 from support.config import get_config_path, get_listen_address
 from support.postgres import start_on_new_store, start_server
@@ -57,6 +59,10 @@ def test_last_coordinator_never_finds_reservation_lost():
             path.write_text(text)
             if coordinator["pid"]:
                 reload_process(coordinator)
+        command = ("store", "coordinators", "--config", get_config_path(first))
+        for name in run_setup_command(*command).split():
+            # A running coordinator records itself again.
+            run_setup_command(*command, "--remove", name)
         cluster.wait_until_signing("t")
 
         def get_state():

@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import complete_session, create_completions
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -25,7 +25,7 @@ from support.processes import get_process, read_metric, reload_process, restart_
 from support.tcp_proxy import TcpProxy
 
 
-@pytest.mark.parametrize("fault", ["pause", pytest.param("disconnection", marks=known_issue)])
+@pytest.mark.parametrize("fault", ["pause", "disconnection"])
 def test_restart_beside_disconnected_peer_loses_reservations(fault: str) -> None:
     options = ("--allow-counterparty", "--coordinators", 3, "--signer-replicas", 2)
     with (

@@ -30,6 +30,7 @@ CREATE_TRIGGER = """
             PERFORM nextval('full_disk');
         END IF;
         IF (SELECT is_called FROM full_disk)
+            AND current_setting('disk.has_space', true) IS DISTINCT FROM 'on'
             AND NOT EXISTS (SELECT FROM nestsig_records WHERE key = NEW.key) THEN
             RAISE disk_full;
         END IF;
@@ -111,7 +112,9 @@ def test_full_disk_before_shrink_hides_release() -> None:
 
 
 def test_full_disk_after_shrink_hides_release() -> None:
-    after_update = "RETURN NEW" if IS_CONTROL else "PERFORM nextval('full_disk'); RETURN NEW"
+    # The update's own link still fits.
+    fill = "SET LOCAL disk.has_space = 'on'; PERFORM nextval('full_disk')"
+    after_update = "RETURN NEW" if IS_CONTROL else f"{fill}; RETURN NEW"
     with release_nonce(after_update) as (cluster, port):
         if IS_CONTROL:
             cluster.wait_until_signing("t")

@@ -1,7 +1,7 @@
 """While the synchronous standby is down, a coordinator must not use more and more of the server's
 connections.
 
-With `connection_count = 8`, it needs 9, and a few more for probes. The server allows 30, and after
+With `connection_count = 8`, it needs 8, and a few more for probes. The server allows 30, and after
 50 s another role must still be able to connect. With --control the standby keeps running.
 """
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from support.assertions import require
 from support.cluster import create_two_signer_cluster
-from support.commands import run_command
+from support.commands import run_command, run_setup_command
 from support.concurrency import wait_until
 from support.config import append_text, get_config_path
 from support.processes import is_ready, read_log_tail, restart_with_log
@@ -62,6 +62,12 @@ def execute_sql(port, sql):
     return subprocess.run(command, capture_output=True, text=True, timeout=30).stdout.strip()
 
 
+def wait_for_replay(primary_port, standby_port):
+    position = execute_sql(primary_port, "SELECT pg_current_wal_flush_lsn()")
+    query = f"SELECT pg_last_wal_replay_lsn() >= '{position}'"
+    require(wait_until(lambda: execute_sql(standby_port, query) == "t", 10), "the standby lags")
+
+
 def run_client_program(name, port, *arguments):
     command = [POSTGRES_PROGRAMS / name, "-h", "127.0.0.1", "-p", port, "-U", "nestsig", *arguments]
     result = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=60)
@@ -90,17 +96,16 @@ def write_url_file(coordinator, ports, database="postgres", user="nestsig", quer
 
 
 def configure_store(coordinator, ports, settings="", **url_fields):
-    """Replace the [store] table of the stopped `coordinator`."""
+    """Replace the [store] table of the stopped `coordinator`, except for its witnesses."""
     write_url_file(coordinator, ports, **url_fields)
     config = get_config_path(coordinator)
     store = f'[store]\nkind = "postgres"\nurl_file = "postgres.url"\n{settings}\n'
-    config.write_text(
-        re.sub(r"(?ms)^\[\[?store[].].*?(?=^\[|\Z)", "", config.read_text()) + "\n" + store
-    )
+    text = re.sub(r"(?ms)^\[\[store\.members.*?(?=^\[|\Z)", "", config.read_text())
+    config.write_text(re.sub(r"(?ms)^\[store\].*?(?=^\[|\Z)", lambda _: store, text))
 
 
 def create_replacement_store(config):
-    """Create an empty store, and void the bookmarks that the children hold of the previous one."""
+    """Create an empty store, which replaces the previous one at the witnesses."""
     for arguments in (["init"], ["recover", "--accept-data-loss"]):
         status, output = run_command("store", *arguments, "--config", config)
         require(status == 0, f"store {arguments[0]} failed: {output}")
@@ -119,9 +124,9 @@ def start_on_new_store(cluster, port_lists, settings="", **url_fields):
     for child in children:
         restart_with_log(cluster, child)
     for coordinator, ports in zip(coordinators, port_lists, strict=False):
-        configure_store(coordinator, ports, settings, **url_fields)
-        (Path(coordinator["data_dir"]) / "store.bookmark").unlink(missing_ok=True)
-    create_replacement_store(get_config_path(coordinators[0]))
+        # The witnesses know the cluster's first store under the default name.
+        configure_store(coordinator, ports, f'name = "postgres"\n{settings}', **url_fields)
+    run_setup_command("store", "init", "--config", get_config_path(coordinators[0]))
     for coordinator in coordinators:
         restart_with_log(cluster, coordinator)
     require(
@@ -137,6 +142,6 @@ def create_postgres_cluster():
     with start_cluster() as (cluster, root, stack):
         port, server = start_server(cluster, stack, root / "primary")
         stack.callback(server.send_signal, signal.SIGCONT)
-        [coordinator] = start_on_new_store(cluster, [[port]], "failover_is_fenced = true")
+        [coordinator] = start_on_new_store(cluster, [[port]])
         cluster.wait_until_signing("t")
         yield cluster, coordinator, port, server
