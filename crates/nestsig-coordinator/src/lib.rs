@@ -691,6 +691,10 @@ impl StateMachine for Coordinator {
         self.submit_store_operations(now);
         self.detector.flush(now, actions);
         self.start_jobs(actions);
+        // An operation has failed without a request.
+        if self.detector.has_results() {
+            self.advance(now, actions);
+        }
     }
 
     fn get_next_timeout(&self) -> Option<Instant> {
@@ -700,7 +704,6 @@ impl StateMachine for Coordinator {
             self.batching.get_next_timeout(),
             self.timers.get_next_timeout(),
             self.detector.get_next_timeout(),
-            self.uptime.map(|(_, now)| now).filter(|_| self.detector.has_results()),
         ];
         timeouts.into_iter().flatten().min()
     }

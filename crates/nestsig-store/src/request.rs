@@ -182,3 +182,13 @@ pub enum Response {
     /// That of the others.
     Snapshot(Snapshot),
 }
+
+/// Omits the values, like that of [`Entry`].
+impl std::fmt::Debug for Response {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Values(values) => write!(formatter, "{} values", values.len()),
+            Self::Snapshot(snapshot) => snapshot.fmt(formatter),
+        }
+    }
+}

@@ -195,6 +195,7 @@ impl Cluster {
                     audit_key: derive_audit_key(COORDINATOR),
                     hedging: self.spec.hedging,
                     max_batch_delay: DEFAULT_MAX_BATCH_DELAY,
+                    store: crate::store_witnesses::create_default_config(),
                 })
             }
         }

@@ -18,6 +18,7 @@ mod reference;
 mod seeded_run;
 mod simulation;
 mod store;
+mod store_witnesses;
 mod trace;
 mod workload;
 

@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use nestsig_coordinator::StoreOperation;
 use nestsig_node::witness::{WitnessReply, WitnessRequest, compute_next_head};
 use nestsig_records::call::{Answer, CallError, Culprit, CulpritReason, ErrorCode};
 use nestsig_records::records::{SessionOutcome, SessionRecord, decode_record, encode_record};
+use nestsig_store::{Change, Entry, Request, Write};
 use nestsig_wire::machine::PeerId;
 use nestsig_wire::report::Reason;
 use nestsig_wire::{
@@ -94,9 +94,12 @@ impl Simulation {
             (
                 PlantedBug::UnverifiedSignature,
                 _,
-                Output::StartStoreOperation(_, StoreOperation::InsertIfAbsent { entries }),
+                Output::StartStoreOperation(
+                    _,
+                    Request::Write(Write { change: Change::Insert(entries), .. }),
+                ),
             ) => {
-                for (_, value) in entries {
+                for Entry { value, .. } in entries {
                     if let Ok(record) = decode_record::<SessionRecord>(value.clone())
                         && let SessionOutcome::Failed(culprits) = &record.outcome
                         && culprits

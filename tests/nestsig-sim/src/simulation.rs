@@ -17,6 +17,7 @@ use crate::planted_bugs::PlantedBug;
 use crate::process::Process;
 use crate::reference::ReferenceTree;
 use crate::store::StoreModel;
+use crate::store_witnesses::StoreWitnesses;
 
 /// Settings that are independent of the seed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,6 +66,7 @@ pub struct Simulation {
     pub(crate) capacities: BTreeMap<String, Capacity>,
     pub(crate) network: Network,
     pub(crate) store: StoreModel,
+    pub(crate) store_witnesses: StoreWitnesses,
     pub(crate) calls: Vec<CallEntry>,
     /// The statuses that the coordinators exchanged last.
     pub(crate) exchanged_statuses: Vec<(crate::process::ProcessId, bytes::Bytes)>,
@@ -94,6 +96,7 @@ impl Simulation {
             capacities: BTreeMap::new(),
             network: Network::default(),
             store: StoreModel::default(),
+            store_witnesses: StoreWitnesses::default(),
             calls: Vec::new(),
             exchanged_statuses: Vec::new(),
             statuses_resume_at: Duration::ZERO,

@@ -7,13 +7,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_coordinator::{StoreOperation, StoreResult};
 use nestsig_records::records::{StoredRecord, decode_record, encode_key};
+use nestsig_store::testing::MemoryStore;
+use nestsig_store::{Change, Request, Response, StoreError, Write};
 use rand::RngExt;
 
 use crate::driver::Input;
 use crate::process::ProcessId;
 use crate::{COORDINATOR, PlantedBug, Simulation};
+
+type StoreResult = Result<Response, StoreError>;
 
 const MAX_ELECTION_DURATION: Duration = Duration::from_millis(800);
 const MAX_REPLICATION_LAG: Duration = Duration::from_millis(30);
@@ -48,13 +51,14 @@ impl StoreFault {
 
 #[derive(Default)]
 pub(crate) struct StoreModel {
+    current: MemoryStore,
     /// Each value that a key has held, with the time at which it became durable.
     versions: BTreeMap<Bytes, Vec<(Duration, Bytes)>>,
     fault: Option<StoreFault>,
     /// The additional time of each write and linearizable read.
     latency: Duration,
     /// The operations that wait for the end of an outage.
-    stalled_operations: Vec<(ProcessId, u64, StoreOperation)>,
+    stalled_operations: Vec<(ProcessId, u64, Request)>,
     term: u64,
     election_ends_at: Duration,
 }
@@ -85,25 +89,24 @@ impl StoreModel {
         versions.rfind(|(durable_at, _)| *durable_at <= time).map(|(_, value)| value.clone())
     }
 
-    fn apply_operation(
-        &mut self,
-        time: Duration,
-        operation: &StoreOperation,
-    ) -> Vec<Option<Bytes>> {
-        let (entries, requires_absence) = match operation {
-            StoreOperation::Get { keys, .. } => {
-                return keys.iter().map(|key| self.read_value(key, time)).collect();
+    fn apply_operation(&mut self, time: Duration, operation: &Request) -> StoreResult {
+        let result = self.current.run_request(operation);
+        if let Request::Write(Write {
+            change: Change::Insert(entries) | Change::Erase(entries),
+            ..
+        }) = operation
+        {
+            for (key, value) in entries
+                .iter()
+                .filter_map(|entry| self.current.get_records().get_key_value(&entry.key))
+            {
+                let versions = self.versions.entry(key.clone()).or_default();
+                if versions.last().is_none_or(|(_, last)| last != value) {
+                    versions.push((time, value.clone()));
+                }
             }
-            StoreOperation::InsertIfAbsent { entries } => (entries, true),
-            StoreOperation::Erase { entries } => (entries, false),
-        };
-        let values = entries.iter().map(|(key, value)| {
-            if self.versions.contains_key(key) != requires_absence {
-                self.versions.entry(key.clone()).or_default().push((time, value.clone()));
-            }
-            self.read_value(key, time)
-        });
-        values.collect()
+        }
+        result
     }
 }
 
@@ -131,7 +134,7 @@ impl Simulation {
         self.store.read_record::<R>(id, self.now).is_some()
     }
 
-    /// Adds `latency` to each write and linearizable read, like the round trip to a child that confirms a bookmark.
+    /// Adds `latency` to each write and linearizable read, as on a distant store.
     pub fn set_store_latency(&mut self, latency: Duration) {
         self.store.latency = latency;
     }
@@ -140,17 +143,18 @@ impl Simulation {
         &mut self,
         id: ProcessId,
         serial_number: u64,
-        operation: StoreOperation,
+        operation: Request,
     ) {
-        if let StoreOperation::Get { is_linearizable: false, .. } = operation {
+        if let Request::Get(keys) = &operation {
             let lag = match self.cluster.spec.count_replicas(COORDINATOR) {
                 1 => Duration::ZERO,
                 _ => {
                     self.draw_delay(MAX_REPLICATION_LAG) + self.processes[id].faults.replication_lag
                 }
             };
-            let values = self.store.apply_operation(self.now.saturating_sub(lag), &operation);
-            return self.finish_store_operation(id, serial_number, Ok(values));
+            let time = self.now.saturating_sub(lag);
+            let values = keys.iter().map(|key| self.store.read_value(key, time)).collect();
+            return self.finish_store_operation(id, serial_number, Ok(Response::Values(values)));
         }
         if self.store.fault == Some(StoreFault::Outage) {
             return self.store.stalled_operations.push((id, serial_number, operation));
@@ -159,8 +163,8 @@ impl Simulation {
             + self.store.latency
             + self.draw_store_delay(self.timing.sync);
         if self.options.planted_bug == Some(PlantedBug::ReplyBeforeSync) {
-            let values = self.store.apply_operation(self.now + delay, &operation);
-            return self.finish_store_operation(id, serial_number, Ok(values));
+            let result = self.store.apply_operation(self.now + delay, &operation);
+            return self.finish_store_operation(id, serial_number, result);
         }
         let term = self.store.term;
         self.schedule_task(delay, move |simulation| {
@@ -175,27 +179,29 @@ impl Simulation {
         });
     }
 
-    fn commit_operation(&mut self, operation: StoreOperation) -> StoreResult {
-        let fault = self.store.fault.filter(|_| !matches!(operation, StoreOperation::Get { .. }));
+    fn commit_operation(&mut self, operation: Request) -> StoreResult {
+        let fault = self.store.fault.filter(|_| matches!(operation, Request::Write(_)));
         match fault {
             Some(StoreFault::FullDisk) => {}
             Some(StoreFault::FailedSyncs) => self.apply_partially(operation),
             Some(StoreFault::LostAcknowledgements) => {
                 drop(self.store.apply_operation(self.now, &operation))
             }
-            _ => return Ok(self.store.apply_operation(self.now, &operation)),
+            _ => return self.store.apply_operation(self.now, &operation),
         }
-        Err(format!("simulated fault: {fault:?}"))
+        Err(StoreError::Unavailable(format!("simulated fault: {fault:?}")))
     }
 
     /// Keeps a random subset of an unsynced write's entries.
-    fn apply_partially(&mut self, mut operation: StoreOperation) {
-        if let StoreOperation::InsertIfAbsent { entries } | StoreOperation::Erase { entries } =
-            &mut operation
+    fn apply_partially(&mut self, mut operation: Request) {
+        if let Request::Write(Write {
+            change: Change::Insert(entries) | Change::Erase(entries),
+            ..
+        }) = &mut operation
         {
             entries.retain(|_| self.rng.random());
         }
-        self.store.apply_operation(self.now, &operation);
+        drop(self.store.apply_operation(self.now, &operation));
     }
 
     fn finish_store_operation(&mut self, id: ProcessId, serial_number: u64, result: StoreResult) {

@@ -42,9 +42,10 @@ impl Simulation {
             Input::Submit(index, call, timeout) => {
                 format!("call {index} within {timeout:?}: {}", format_call(call))
             }
-            Input::FinishStoreOperation(_, Ok(_)) | Input::Reconfigure(_) | Input::Approve(_) => {
-                format_variant(input)
-            }
+            Input::FinishStoreOperation(_, Ok(_))
+            | Input::WitnessEvent(_)
+            | Input::Reconfigure(_)
+            | Input::Approve(_) => format_variant(input),
             _ => format!("{input:?}"),
         });
     }

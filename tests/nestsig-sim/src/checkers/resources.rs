@@ -59,12 +59,18 @@ impl Simulation {
     /// its idle pools. Every reservation must have been released or consumed.
     pub fn check_quiescence(&mut self) {
         self.run_for(Duration::from_secs(20));
-        let step_counts: Vec<_> = self.processes.iter().map(|process| process.step_count).collect();
+        let step_counts: Vec<_> = self
+            .processes
+            .iter()
+            .map(|process| (process.step_count, process.check_step_count))
+            .collect();
         self.run_for(Duration::from_secs(5));
-        for (process, step_count) in self.processes.iter().zip(step_counts) {
+        for (process, (step_count, check_step_count)) in self.processes.iter().zip(step_counts) {
             let (Some(driver), address) = (&process.driver, &process.address) else { continue };
             assert!(
-                process.step_count == step_count,
+                // A check per second has a step for its start, its snapshot and each of four replies.
+                process.step_count == step_count
+                    && process.check_step_count - check_step_count <= 6 * 6,
                 "scheduling: {address} keeps running in an idle cluster"
             );
             assert!(
