@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Buf;
 use clap::{Parser, Subcommand};
 use futures::{StreamExt, TryStreamExt};
-use nestsig_store::testing::{BenchmarkOptions, generate_entry, run_benchmark};
+use nestsig_store::testing::{BenchmarkOptions, RecordWrites, generate_entry, run_benchmark};
 use nestsig_store::{Consistency, Entry, RecordStore};
 use nestsig_store_postgres::{PostgresConfig, PostgresStore};
 use nestsig_store_rocksdb::{RocksConfig, RocksStore};

@@ -8,7 +8,7 @@ use nestsig_harness::{Cluster, wait_until};
 use nestsig_store::testing::{copy_directory, read_files};
 use nestsig_store_postgres::testing::PostgresServer;
 
-use crate::support::{SMALL_TOPOLOGY, build_request, replace_text, sign_and_verify, start_cluster};
+use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster};
 use crate::workspace::Workspace;
 
 fn get_node_directory(cluster: &Cluster, replica: usize) -> PathBuf {
@@ -44,7 +44,7 @@ async fn assert_store_refused(cluster: &Cluster, replica: usize) {
 }
 
 #[tokio::test]
-async fn children_expose_an_older_node_directory_until_the_loss_is_accepted() {
+async fn witnesses_expose_an_older_node_directory_until_the_loss_is_accepted() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     let (directory, older_copy) = (get_node_directory(&cluster, 0), tempfile::tempdir().unwrap());
     cluster.kill_process("coordinator", 0).await.unwrap();
@@ -66,49 +66,23 @@ async fn children_expose_an_older_node_directory_until_the_loss_is_accepted() {
 }
 
 #[tokio::test]
-async fn restarted_children_expose_an_older_node_directory() {
+async fn restarted_witnesses_expose_an_older_node_directory_while_no_child_runs() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     let (directory, older_copy) = (get_node_directory(&cluster, 0), tempfile::tempdir().unwrap());
     cluster.kill_process("coordinator", 0).await.unwrap();
     copy_directory(&directory, older_copy.path());
-    std::fs::remove_file(directory.join("store.bookmark")).unwrap();
     cluster.restart_process("coordinator", 0).await.unwrap();
-    let child_file = cluster.get_process("alice", 0).unwrap().data_dir.join("config.bookmarks");
-    let is_saved = || async {
-        let payload = hex::encode(std::fs::read(directory.join("store.bookmark")).unwrap());
-        let content = std::fs::read_to_string(&child_file).unwrap_or_default();
-        !payload.is_empty() && content.contains(&payload)
-    };
-    wait_until("the child has saved the new bookmark", is_saved).await.unwrap();
+    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
 
-    for name in ["coordinator", "alice", "pair"] {
+    let witness_names = [1, 2, 3, 4].map(|number| format!("store-witness-{number}"));
+    let witness_names = witness_names.iter().map(String::as_str);
+    for name in witness_names.clone().chain(["coordinator", "alice", "pair"]) {
         cluster.kill_process(name, 0).await.unwrap();
     }
     copy_directory(older_copy.path(), &directory);
-    for name in ["coordinator", "alice"] {
+    for name in witness_names.chain(["coordinator"]) {
         cluster.start_process(name, 0).unwrap();
     }
-    assert_store_refused(&cluster, 0).await;
-}
-
-#[tokio::test]
-async fn bookmark_file_exposes_an_older_store_while_no_child_runs() {
-    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
-    let (directory, older_copy) = (get_node_directory(&cluster, 0), tempfile::tempdir().unwrap());
-    cluster.kill_process("coordinator", 0).await.unwrap();
-    copy_directory(&directory.join("store"), older_copy.path());
-    let read_bookmark = || std::fs::read(directory.join("store.bookmark")).unwrap_or_default();
-    let older_bookmark = read_bookmark();
-    cluster.restart_process("coordinator", 0).await.unwrap();
-    wait_until("the file has a new bookmark", || async { read_bookmark() != older_bookmark })
-        .await
-        .unwrap();
-
-    for name in ["coordinator", "alice", "pair"] {
-        cluster.kill_process(name, 0).await.unwrap();
-    }
-    copy_directory(older_copy.path(), &directory.join("store"));
-    cluster.start_process("coordinator", 0).unwrap();
     assert_store_refused(&cluster, 0).await;
 }
 
@@ -134,46 +108,6 @@ async fn spare_store_is_refused_and_leaves_no_evidence_against_the_live_one() {
     assert_eq!(sign_and_verify(&cluster.connect_client().await.unwrap(), &request).await, session);
 }
 
-#[tokio::test]
-async fn bookmark_file_is_required_at_start_up_and_written_again_after_an_error() {
-    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
-    let directory = get_node_directory(&cluster, 0);
-    let setting = "bookmark_file = \"volume/bookmark\"\naudit_secret_key";
-    replace_text(&directory.join("config.toml"), "audit_secret_key", setting);
-    cluster.kill_process("coordinator", 0).await.unwrap();
-    let script = format!("cd {directory:?}\nnestsig coordinator --config config.toml");
-    let error = Workspace::new().run_script(".", &script).unwrap_err();
-    assert!(error.to_string().contains("set bookmark_file"), "{error}");
-
-    let volume = directory.join("volume");
-    std::fs::create_dir(&volume).unwrap();
-    cluster.restart_process("coordinator", 0).await.unwrap();
-    std::fs::rename(&volume, directory.join("unmounted")).unwrap();
-    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
-    let has_failed = || async {
-        let name = "nestsig_store_bookmark_file_writable";
-        cluster.read_metric("coordinator", 0, name, &[]).await.unwrap() == 0.0
-    };
-    wait_until("the metric shows the error", has_failed).await.unwrap();
-
-    std::fs::create_dir(&volume).unwrap();
-    cluster.wait_until_ready("coordinator", 0).await.unwrap();
-    assert_eq!(std::fs::read(volume.join("bookmark")).unwrap().len(), 96);
-}
-
-#[tokio::test]
-async fn file_of_another_length_is_refused_as_the_bookmark_file_and_not_modified() {
-    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
-    let directory = get_node_directory(&cluster, 0);
-    cluster.kill_process("coordinator", 0).await.unwrap();
-    let (path, content) = (directory.join("store.bookmark"), [b'x'; 97]);
-    std::fs::write(&path, content).unwrap();
-    let script = format!("cd {directory:?}\ntimeout 10 nestsig coordinator --config config.toml");
-    let error = Workspace::new().run_script(".", &script).unwrap_err();
-    assert_eq!(std::fs::read(path).unwrap(), content);
-    assert!(error.to_string().contains("expected 96 bytes, got 97"), "{error}");
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn idle_coordinator_refuses_a_promoted_standby_that_lacks_the_records_of_another() {
     let mut primary = PostgresServer::start_primary().await;
@@ -187,19 +121,22 @@ async fn idle_coordinator_refuses_a_promoted_standby_that_lacks_the_records_of_a
         let [config_path, url_file] =
             ["config.toml", "url"].map(|name| get_node_directory(&cluster, replica).join(name));
         files::create_secret_file(&url_file, &url).unwrap();
+        let config = CoordinatorConfig::load(&config_path).unwrap();
         let store = StoreConfig::Postgres {
             url_file,
             ca_certificate: None,
             connection_count: Some(2),
-            failover_is_fenced: true,
+            member_name: None,
             retention_s: None,
+            name: None,
+            witnesses: config.store.get_witnesses().into(),
+            repeated_erasures: None,
         };
-        let config = CoordinatorConfig { store, ..CoordinatorConfig::load(&config_path).unwrap() };
+        let config = CoordinatorConfig { store, ..config };
         std::fs::write(config_path, files::encode_toml(&config).unwrap()).unwrap();
     }
     run_store_command(&cluster, "init --config config.toml");
     run_store_command(&cluster, "recover --config config.toml --accept-data-loss");
-    std::fs::remove_file(get_node_directory(&cluster, 1).join("store.bookmark")).unwrap();
     cluster.restart_process("coordinator", 1).await.unwrap();
     let count_query =
         "SELECT count(*) FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_flush_lsn()";
