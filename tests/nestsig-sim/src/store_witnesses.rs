@@ -1,4 +1,5 @@
-//! The store's witnesses, which coordinators reach as they reach the store. They have no faults here.
+//! The store's witnesses, which coordinators reach as they reach the store. Only [`store_history`](crate::store_history)
+//! gives them faults.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

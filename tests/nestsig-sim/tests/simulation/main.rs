@@ -23,5 +23,6 @@ mod seeds;
 mod shares;
 mod silence;
 mod spare_capacity;
+mod store_history;
 mod support;
 mod takeovers;
