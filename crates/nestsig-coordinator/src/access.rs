@@ -1,18 +1,20 @@
 //! Which client may read, use and erase which record.
 
 use nestsig_records::call::{CallError, Caller, ErrorCode};
-use nestsig_records::records::{ReservationRecord, SessionRecord};
+use nestsig_records::records::{ReservationRecord, SessionOutcome, SessionRecord};
 
 use crate::durability::store_queue::StoreReply;
 use crate::trees::check_tree_access;
 
-/// Returns the record of `session_id`, if it exists and `caller` may read it.
+/// Returns the record of `session_id`, if it is a session and `caller` may read it.
 pub(crate) fn authorize_session(
     caller: &Caller,
     session_id: &str,
     reply: StoreReply,
 ) -> Result<SessionRecord, CallError> {
-    let record: SessionRecord = reply.decode_read()?.ok_or_else(|| {
+    let record = reply.decode_read::<SessionRecord>()?;
+    let record = record.filter(|record| record.outcome != SessionOutcome::ErasedUnused);
+    let record = record.ok_or_else(|| {
         CallError::new(ErrorCode::NotFound, format!("session {session_id:?} has no record"))
     })?;
     check_read_access(caller, &record.owner, session_id)?;

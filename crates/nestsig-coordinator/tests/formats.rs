@@ -237,6 +237,8 @@ fn session_records_match_format_1() {
             &format!("01 11*32 00000001 74 00000001 6f 22*32 {outcome_hex}"),
         );
     }
+    let unused = SessionRecord::create_erased_unused("o".into());
+    assert_stored_record(unused, "sID", "01 00*32 00000000 00000001 6f 00*32 06");
     assert_stored_record(CompletionRecord(Some([0x33; 64])), "fID", "01 01 33*64");
     assert_stored_record(CompletionRecord(None), "fID", "01 00");
 }

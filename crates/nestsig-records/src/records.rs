@@ -113,6 +113,8 @@ pub enum SessionOutcome {
     NonceLost(Vec<Culprit>),
     /// The owner erased the result.
     Erased,
+    /// An erasure found no record and occupied the ID. The record has only its owner.
+    ErasedUnused,
 }
 
 impl SessionOutcome {
@@ -302,6 +304,12 @@ impl Consumption {
 }
 
 impl SessionRecord {
+    /// Returns the record of an ID that `owner` has erased before any session was recorded.
+    pub fn create_erased_unused(owner: Arc<str>) -> Self {
+        let outcome = SessionOutcome::ErasedUnused;
+        Self { request_digest: [0; _], tree: "".into(), owner, public_key: [0; _], outcome }
+    }
+
     /// Returns what replaces this record when its result is erased.
     pub fn create_tombstone(&self) -> Self {
         Self { outcome: SessionOutcome::Erased, public_key: [0; 32], ..self.clone() }
@@ -371,6 +379,7 @@ impl Record for SessionOutcome {
                 put_list(buffer, culprits, Record::encode);
             }
             Self::Erased => buffer.put_u8(5),
+            Self::ErasedUnused => buffer.put_u8(6),
         }
     }
 
@@ -386,6 +395,7 @@ impl Record for SessionOutcome {
             3 => Self::Failed(reader.read_list(Record::decode)?),
             4 => Self::NonceLost(reader.read_list(Record::decode)?),
             5 => Self::Erased,
+            6 => Self::ErasedUnused,
             value => return Err(DecodeError::UnknownTag { field: "outcome", value }),
         })
     }

@@ -1,9 +1,9 @@
 """Fault: a coordinator is paused for a second. The client repeats `erase_session` on another one,
-and reports its `not_found` as final. The ID is then signed, and the first coordinator resumes and
-executes its copy of the erasure.
+and reports its `not_found` as final. The client then tries to sign, and the first coordinator
+resumes and executes its copy of the erasure.
 
-Expected: an erasure that answered `not_found` has erased nothing, so a signature that is confirmed
-afterwards stays recorded. `outcome_unknown` would be a correct answer. `--control` omits the pause.
+Expected: an erasure that answered `not_found` erases nothing, because no signature is confirmed
+afterwards. `outcome_unknown` would be a correct answer. `--control` omits the pause.
 """
 
 import os
@@ -38,12 +38,12 @@ def test_answered_erasure_erases_later_session():
                 pass
             except nestsig.OutcomeUnknownError:
                 return
-            session = client.sign("payment", tree="t", message=b"hello")
+            session = describe_answer(cluster.sign("payment", "t", b"hello", leader_index))
             os.kill(coordinators[follower_index]["pid"], signal.SIGCONT)
             time.sleep(3)
         record = cluster.send_request("GET", "/v1/sessions/payment", None, leader_index)
     check_promise(
-        record.get("signature") == session.signature.hex(),
-        "the only erasure answered `not_found` before the session was signed, but the session "
+        (session, describe_answer(record)) == ("conflict", "not_found"),
+        f"the only erasure answered `not_found`, the session answered `{session}`, and its lookup "
         f"now answers `{describe_answer(record)}`",
     )

@@ -1,7 +1,7 @@
 //! Replaces a session's result with a tombstone.
 //!
-//! An erasure applies only to a record that it has read while its caller was waiting. A later read could
-//! find a session that was signed after a repeat of the erasure had answered `not_found`.
+//! An erasure that finds no record occupies the ID before it answers `not_found`. A delayed copy of it can
+//! then never meet a later session. It starts no write after its caller has stopped waiting.
 
 use std::time::Instant;
 
@@ -16,6 +16,7 @@ use crate::task::{Commands, Event, Step, Task};
 /// that neither a crash nor a concurrent repeat leaves a signature behind.
 enum State {
     Reading,
+    OccupyingId,
     OccupyingCompletion { tombstone: SessionRecord },
     ErasingCompletion { tombstone: SessionRecord },
     ErasingSession,
@@ -49,7 +50,13 @@ impl Task for Erasure {
             |tombstone| (StoreRequest::erase_record(session_id, &tombstone), State::ErasingSession);
         let request;
         (request, *state) = match std::mem::replace(state, State::Reading) {
-            State::Reading => {
+            State::Reading if reply.is_absent() => {
+                check_deadline(now, *round_deadline)?;
+                let record = SessionRecord::create_erased_unused(caller.name.clone());
+                (StoreRequest::insert_record(session_id, &record), State::OccupyingId)
+            }
+            // The insertion returns the record of a session that was faster.
+            State::Reading | State::OccupyingId => {
                 let record = authorize_session(caller, session_id, reply)?;
                 check_owner(caller, &record.owner, session_id)?;
                 if record.outcome == SessionOutcome::Erased {
@@ -60,11 +67,7 @@ impl Task for Erasure {
                         format!("session {session_id:?} failed, so it has no result to erase");
                     return Err(CallError::new(ErrorCode::InvalidRequest, message));
                 }
-                if now >= *round_deadline {
-                    let message = "the record store returned the session too late to erase it; \
-                                   repeat the call with the same ID";
-                    return Err(CallError::new(ErrorCode::OutcomeUnknown, message));
-                }
+                check_deadline(now, *round_deadline)?;
                 let has_completion = record.outcome.get_incomplete().is_some();
                 let tombstone = record.create_tombstone();
                 if has_completion {
@@ -92,4 +95,12 @@ impl Task for Erasure {
         commands.push(request.into());
         Ok(None)
     }
+}
+
+fn check_deadline(now: Instant, deadline: Instant) -> Result<(), CallError> {
+    if now < deadline {
+        return Ok(());
+    }
+    let message = "the record store answered too late to erase; repeat the call with the same ID";
+    Err(CallError::new(ErrorCode::OutcomeUnknown, message))
 }

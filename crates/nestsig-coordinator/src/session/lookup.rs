@@ -182,6 +182,13 @@ impl RecordReader {
         if !caller.can_read_records_of(&record.owner) {
             return create_conflict("client");
         }
+        if record.outcome == SessionOutcome::ErasedUnused {
+            let message = format!(
+                "session ID {:?} was erased before it was signed; use a new ID",
+                call.session_id
+            );
+            return Err(CallError::new(ErrorCode::Conflict, message));
+        }
         if request_digest != Some(record.request_digest) {
             return create_conflict("request");
         }
@@ -237,7 +244,8 @@ fn create_answer(
     completion: Option<CompletionRecord>,
 ) -> Result<Answer, CallError> {
     let (signature, partial) = match (&record.outcome, completion) {
-        (SessionOutcome::Erased, _) | (_, Some(CompletionRecord(None))) => {
+        (SessionOutcome::Erased | SessionOutcome::ErasedUnused, _)
+        | (_, Some(CompletionRecord(None))) => {
             return Err(CallError::new(ErrorCode::Erased, "the session's result was erased"));
         }
         (SessionOutcome::Failed(culprits), _) => {

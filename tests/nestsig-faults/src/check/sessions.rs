@@ -110,7 +110,10 @@ impl Sessions {
         self.records.values().filter_map(|record| {
             if record.erased_ms.is_finite() && !record.has_erase_call {
                 Some("a session was erased without an erase call")
-            } else if record.conflicting_request.is_some() && !record.has_several_requests {
+            } else if record.conflicting_request.is_some()
+                && !record.has_several_requests
+                && !record.may_be_erased_unused()
+            {
                 Some("the only request of a session was a conflict")
             } else if record.outcome.is_some() && record.first_request.is_none() {
                 Some("a session that was never submitted has an outcome")
@@ -132,6 +135,14 @@ fn insert_or_compare(
 }
 
 impl Record {
+    /// Returns whether an erasure may have occupied the ID: no answer has shown a session.
+    fn may_be_erased_unused(&self) -> bool {
+        self.has_erase_call
+            && self.outcome.is_none()
+            && self.erased_ms.is_infinite()
+            && !self.is_failed
+    }
+
     fn apply_call(&mut self, call: &Call) -> Result<()> {
         let error_code = call.error_code.as_deref();
         // A rejected call started nothing, so it explains no later answer.
@@ -170,7 +181,7 @@ impl Record {
                     "a signing call answered not_found"
                 );
                 ensure!(
-                    call.start_ms <= self.recorded_ms,
+                    call.start_ms <= self.recorded_ms || self.may_be_erased_unused(),
                     "the ID was recorded at {} ms",
                     self.recorded_ms
                 );

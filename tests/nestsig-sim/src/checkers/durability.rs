@@ -137,6 +137,8 @@ impl Simulation {
                 // These two codes may concern the call's reservation instead.
                 _ if matches!(&entry.call, Call::Sign(call) if call.nonce_id.is_some()) => true,
                 ErrorCode::Conflict => outcome.is_some(),
+                ErrorCode::NotFound if outcome == Some(&SessionOutcome::ErasedUnused) => true,
+                ErrorCode::NotFound if matches!(entry.call, Call::EraseSession { .. }) => false,
                 ErrorCode::NotFound => self
                     .store
                     .read_record::<SessionRecord>(session_id, entry.submitted_at)

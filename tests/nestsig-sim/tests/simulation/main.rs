@@ -23,5 +23,6 @@ mod seeds;
 mod shares;
 mod silence;
 mod spare_capacity;
+mod stored_facts;
 mod support;
 mod takeovers;

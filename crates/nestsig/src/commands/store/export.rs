@@ -134,6 +134,9 @@ fn describe_session(record: SessionRecord) -> Value {
         SessionOutcome::Failed(culprits) => describe_failure("failed", culprits),
         SessionOutcome::NonceLost(culprits) => describe_failure("nonce_lost", culprits),
         SessionOutcome::Erased => json!({"outcome": "erased"}),
+        SessionOutcome::ErasedUnused => {
+            return json!({"outcome": "erased", "client": *record.owner});
+        }
     };
     if fields["outcome"] != "erased" {
         fields["public_key"] = hex::encode(record.public_key).into();
