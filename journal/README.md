@@ -14,6 +14,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 |---|---|
 | [path-commitment](path-commitment.md) | Why nesting weakens MuSig2, and the commitment that restores it |
 | [secret-nonce-storage](secret-nonce-storage.md) | Secret nonces in locked memory |
+| [record-nonces](record-nonces.md) | A cipher suite that tolerates a restored machine |
 | [witness-failover](witness-failover.md) | When a signer changes its witness |
 | [failure-reports](failure-reports.md) | Cheap dummy slots that hide the depth of a failure |
 | [nonce-reservations](nonce-reservations.md) | Nonces reserved for a counterparty |

@@ -9,7 +9,7 @@ which the parent's TLS library reports as a bad MAC. A preloaded library stands 
 
 **Cause** The snapshot guard needs another process or a pause of over 60 s, and TLS derives a record's nonce from its sequence number alone.
 
-**Fix** Open, and impossible with TLS 1.3 unless the hypervisor reports the restore. At the snapshot, a process has an open link with the next sequence
+**Fix** [Fixed between nestsig's own programs](record-nonces.md). Otherwise open, and impossible with TLS 1.3's standard suites unless the hypervisor reports the restore. At the snapshot, a process has an open link with the next sequence
 number `n`. In one execution it simply continues, and must send its next reply or heartbeat as record `n`. In another it does so, is restored, and must
 send nothing as record `n`. Its memory, disk, clocks and process ID are equal in both, and the network chooses its further inputs, so it acts alike. With an
 advanced clock, a pause of the same length is the first execution, whose [reserved nonces need that link](bug-clock-step-loses-reserved-nonces.md).

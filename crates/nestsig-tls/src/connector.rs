@@ -139,7 +139,14 @@ async fn connect_address(
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
     target.check_peer(&chain)?;
     let name = target.name.as_ref().unwrap_or(&target.address).clone();
-    let peer = Peer { name, side: crate::Side::Server, chain, verified_state: state, generation };
+    let peer = Peer {
+        name,
+        side: crate::Side::Server,
+        chain,
+        verified_state: state,
+        generation,
+        tolerates_repeated_nonces: crate::gcm_siv::tolerates_repeated_nonces(stream.get_ref().1),
+    };
     ClientStream::new(stream, peer, credentials)
 }
 

@@ -317,7 +317,9 @@ pub fn read_signing_key(
     reason = "ring has no post-quantum key exchange, but links carry no secret key"
 )]
 pub(crate) fn create_provider() -> CryptoProvider {
+    // A rustls server follows the client's order.
     let cipher_suites = vec![
+        crate::gcm_siv::get_cipher_suite(),
         cipher_suite::TLS13_AES_128_GCM_SHA256,
         cipher_suite::TLS13_AES_256_GCM_SHA384,
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,

@@ -8,6 +8,7 @@ mod credentials;
 mod dial;
 mod error;
 mod expiry;
+mod gcm_siv;
 mod identity;
 mod listener;
 mod pem;

@@ -139,6 +139,7 @@ async fn perform_handshake(
         chain,
         verified_state: state,
         generation,
+        tolerates_repeated_nonces: crate::gcm_siv::tolerates_repeated_nonces(stream.get_ref().1),
     };
     let stream = ServerStream::new(stream, peer, &credentials)?;
     Ok(Connection { stream, peer: identity, remote_address, pending_preface: None })

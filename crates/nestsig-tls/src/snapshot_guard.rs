@@ -3,8 +3,9 @@
 //! Such a process has old settings, and would repeat the TLS record nonces of its original. Any sign of it
 //! starts a new *generation*, in which no connection is written or opened until the process admits it.
 //!
-//! Closing a connection loses the reserved nonces of its attempts. The open connections therefore end only
-//! if the kernel runs another process, or after a pause that no attempt outlasts.
+//! A connection with a standard cipher suite ends with its generation, unless only the system time has
+//! stepped. One that [tolerates repeated nonces](crate::gcm_siv) ends only if the kernel runs another
+//! process, or after a pause that no attempt outlasts, since that loses the reserved nonces of its attempts.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{LazyLock, Mutex, PoisonError};
@@ -15,7 +16,7 @@ use tokio::sync::watch;
 
 /// A longer pause or forward step of the system time starts a generation.
 const MAX_TIME_GAP_MS: u64 = 5_000;
-/// A longer pause also ends the connections. It is the longest timeout of an attempt with a reserved nonce.
+/// A longer pause ends every connection. It is the longest timeout of an attempt with a reserved nonce.
 const MAX_PAUSE_MS: u64 = 60_000;
 const CHECK_INTERVAL_MS: u64 = 250;
 
@@ -31,6 +32,8 @@ pub struct SnapshotGuard {
     generation: AtomicU64,
     /// The connections of earlier generations have ended.
     min_open_generation: AtomicU64,
+    /// The same for connections that must not repeat a nonce.
+    min_unrepeated_generation: AtomicU64,
     restore_count: AtomicU64,
     last_observation: Mutex<Option<Observation>>,
     /// It also signals each change of `generation`.
@@ -115,8 +118,13 @@ impl SnapshotGuard {
     }
 
     /// Returns whether the connections that opened in `generation` have ended.
-    pub(crate) fn has_ended(&self, generation: u64) -> bool {
-        generation < self.min_open_generation.load(SeqCst)
+    pub(crate) fn has_ended(&self, generation: u64, tolerates_repeated_nonces: bool) -> bool {
+        let limit = if tolerates_repeated_nonces {
+            &self.min_open_generation
+        } else {
+            &self.min_unrepeated_generation
+        };
+        generation < limit.load(SeqCst)
     }
 
     pub(crate) fn is_admitted(&self, generation: u64) -> bool {
@@ -150,6 +158,9 @@ impl SnapshotGuard {
                 let generation = self.generation.load(SeqCst) + 1;
                 if is_restored || pause_ms > MAX_PAUSE_MS {
                     self.min_open_generation.store(generation, SeqCst);
+                }
+                if is_restored || pause_ms > MAX_TIME_GAP_MS {
+                    self.min_unrepeated_generation.store(generation, SeqCst);
                 }
                 self.restore_count.fetch_add(is_restored.into(), SeqCst);
                 self.generation.store(generation, SeqCst);
@@ -192,10 +203,11 @@ mod tests {
                 guard.record_observation(|| observation);
             }
             let generation = guard.generation.load(SeqCst);
-            let actual = (generation, guard.has_ended(0), guard.get_restore_count());
+            let actual = (generation, guard.has_ended(0, true), guard.get_restore_count());
             assert_eq!(actual, expected, "{second:?}");
             assert_eq!(guard.is_admitted(generation), generation == 0);
-            assert!(!guard.has_ended(generation));
+            assert_eq!(guard.has_ended(0, false), expected.1 || second.boot_time_ms > 5_000);
+            assert!(!guard.has_ended(generation, false));
         }
     }
 

@@ -27,6 +27,7 @@ const RESUMPTION_REASON: &str = "this process was paused, or has resumed from a 
 pub struct VerifiedStream<S> {
     stream: S,
     generation: u64,
+    tolerates_repeated_nonces: bool,
     rejection: Arc<Rejection>,
     _watcher: AbortOnDropHandle<()>,
     _expiry: Option<Arc<Expiry>>,
@@ -48,6 +49,7 @@ pub(crate) struct Peer {
     pub(crate) verified_state: Arc<State>,
     /// The generation in which the handshake started.
     pub(crate) generation: u64,
+    pub(crate) tolerates_repeated_nonces: bool,
 }
 
 impl Peer {
@@ -76,10 +78,14 @@ impl Peer {
 }
 
 /// Wakes `writer` at each admission, and returns when the connections of `generation` have ended.
-async fn follow_snapshot_guard(generation: u64, writer: &AtomicWaker) {
+async fn follow_snapshot_guard(
+    generation: u64,
+    tolerates_repeated_nonces: bool,
+    writer: &AtomicWaker,
+) {
     let guard = SnapshotGuard::get_instance();
     let mut changes = guard.subscribe_to_changes();
-    while !guard.has_ended(generation) {
+    while !guard.has_ended(generation, tolerates_repeated_nonces) {
         writer.wake();
         let _ = changes.changed().await;
     }
@@ -102,21 +108,28 @@ impl<S: Unpin> VerifiedStream<S> {
         let expiry = credentials.get_peer_expiries().record_expiry(&peer.name, expiry);
         let rejection = Arc::<Rejection>::default();
         let (shared, credentials) = (rejection.clone(), credentials.clone());
-        let generation = peer.generation;
+        let Peer { generation, tolerates_repeated_nonces, .. } = peer;
         let watch_peer = async move {
             let reason = tokio::select! {
                 error = peer.wait_for_rejection(&credentials) => {
                     tracing::warn!(peer = &*peer.name, %error, "closing a connection");
                     format!("`{}` is no longer trusted: {error}", peer.name)
                 }
-                () = follow_snapshot_guard(generation, &shared.writer) => RESUMPTION_REASON.into(),
+                () = follow_snapshot_guard(generation, tolerates_repeated_nonces, &shared.writer) => RESUMPTION_REASON.into(),
             };
             let _ = shared.reason.set(reason);
             shared.reader.wake();
             shared.writer.wake();
         };
         let watcher = AbortOnDropHandle::new(tokio::spawn(watch_peer.in_current_span()));
-        Ok(Self { stream, generation, rejection, _watcher: watcher, _expiry: expiry })
+        Ok(Self {
+            stream,
+            generation,
+            tolerates_repeated_nonces,
+            rejection,
+            _watcher: watcher,
+            _expiry: expiry,
+        })
     }
 
     fn poll_operation<T>(
@@ -127,7 +140,7 @@ impl<S: Unpin> VerifiedStream<S> {
     ) -> Poll<io::Result<T>> {
         let guard = SnapshotGuard::get_instance();
         let current_generation = guard.check_generation();
-        if guard.has_ended(self.generation) {
+        if guard.has_ended(self.generation, self.tolerates_repeated_nonces) {
             self.rejection.reason.get_or_init(|| RESUMPTION_REASON.into());
         }
         if self.rejection.reason.get().is_none() {

@@ -1,4 +1,4 @@
-"""Expected: a signer encrypts no two TLS records under one nonce.
+"""Expected: a signer encrypts no two TLS records under one nonce of a standard cipher suite.
 
 The signer answers a ping after a snapshot of its machine, and is then restored with its clock,
 process ID and connections. A record with a used sequence number fails the parent's authentication.

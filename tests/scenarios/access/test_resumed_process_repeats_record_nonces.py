@@ -1,9 +1,8 @@
 """Fault: a process that resumes from a memory snapshot encrypts further records on its open TLS
 connections, with sequence numbers, and so nonces, that its original has used.
 
-A pause in which the clocks advance by over 60 s stands in for the snapshot, since the process
-cannot tell them apart. The test holds a parent's link to the signer open meanwhile. A snapshot
-that resumes sooner is a known issue.
+A pause of 6 s, in which the clocks advance by `jump_s` more, stands in for the snapshot, since the
+process cannot tell them apart. The test holds a parent's link with a standard cipher suite open.
 
 Expected: the signer sends nothing more on that connection, and signs again over a new one. With
 `--control` it is not paused, and keeps sending.
@@ -21,7 +20,7 @@ from pathlib import Path
 import pytest
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload
 from support.config import get_listen_address
@@ -54,7 +53,7 @@ def open_parent_link(cluster, signer):
     )
 
 
-@pytest.mark.parametrize("jump_s", [60, pytest.param(0, marks=known_issue)])
+@pytest.mark.parametrize("jump_s", [60, 0])
 def test_resumed_process_repeats_record_nonces(jump_s):
     with create_two_signer_cluster() as cluster:
         signer = get_process(cluster, "a")
