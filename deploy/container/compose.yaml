@@ -1,5 +1,6 @@
-# The tree of topologies/custody.toml, with one container per process. One user holds every key, so
-# use it only to try nestsig. docs/test-clusters.md has the commands.
+# The tree of topologies/custody.toml, with one container per process. One user holds every key, and the
+# witnesses share their signers' host, so use it only to try nestsig.
+# docs/test-clusters.md has the commands.
 name: nestsig
 
 x-container: &container

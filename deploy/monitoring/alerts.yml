@@ -81,6 +81,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.client }} got outcome_unknown from {{ $labels.instance }}"
+      - alert: NestsigWitnessOnSignerHost
+        expr: nestsig_signer_witness_local == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} refuses {{ $labels.witness }}, which runs on its own host"
       - alert: NestsigSignerFrozen
         expr: min by (node) (nestsig_signer_frozen) == 1
         labels: { severity: warning }

@@ -35,8 +35,13 @@ pub(crate) fn review_signer(path: &Path, config: &SignerConfig) -> Vec<String> {
         (has_no_rule, "policy has no rule or approver, so this signer signs any message"),
         (config.witnesses.len() < 2, "witnesses: expected at least 2, got 1"),
         (
-            config.witnesses.iter().any(|witness| is_local(&witness.address)),
-            "witnesses: one is on the signer's host, where a rollback of both can leak the key",
+            !config.node.test_cluster
+                && config.witnesses.iter().any(|witness| is_local(&witness.address)),
+            "witnesses: one has an address of the signer's host, and the signer refuses it if it runs there",
+        ),
+        (
+            config.node.test_cluster,
+            "node.test_cluster accepts a witness on the signer's host, where one restore can leak the key",
         ),
         (config.audit_log.is_none(), "there is no audit_log"),
         (

@@ -187,6 +187,8 @@ fn witness_records_match_their_snapshots() {
         "02 11*32 22*32 33*32",
     );
     assert_link_record(WitnessRequest::Resume { token }, "03 11*32");
+    assert_link_record(WitnessRequest::GetHost, "08");
+    assert_link_record(WitnessReply::Host { id: token }, "08 11*32");
     assert_link_record(WitnessReply::Registered { token }, "01 11*32");
     assert_link_record(WitnessReply::Extended { token, head }, "02 11*32 22*32");
     assert_link_record(WitnessReply::Resumed { token, head }, "03 11*32 22*32");

@@ -111,20 +111,30 @@ pub async fn serve_nodes<H: NodeHost>(
     tracing::warn!("this build accepts fault injection on its metrics port: use it only for tests");
 
     let snapshot_guard = SnapshotGuard::start();
+    let mut handled_restore_count = 0;
     let mut reload_nodes = async |generation: Option<u64>| {
         if generation.is_some() {
             tracing::warn!("reloading after a pause, a step of the clock or a snapshot");
         }
+        // A later restore starts another generation, so this call does not admit it.
+        let restore_count = snapshot_guard.get_restore_count();
+        if restore_count != handled_restore_count {
+            for node in &*nodes {
+                node.handle_restore().await?;
+            }
+            handled_restore_count = restore_count;
+        }
         reload_status.reload_nodes(nodes).instrument(create_unlimited_span()).await;
         generation.inspect(|generation| snapshot_guard.admit_generation(*generation));
+        anyhow::Ok(())
     };
     loop {
         tokio::select! {
             request = signals.receive_request() => match request {
-                SignalRequest::Reload => reload_nodes(None).await,
+                SignalRequest::Reload => reload_nodes(None).await?,
                 SignalRequest::Shutdown => break,
             },
-            generation = snapshot_guard.wait_for_resumption() => reload_nodes(Some(generation)).await,
+            generation = snapshot_guard.wait_for_resumption() => reload_nodes(Some(generation)).await?,
         }
     }
     tracing::info!("shutting down");
@@ -135,7 +145,7 @@ pub async fn serve_nodes<H: NodeHost>(
     // No connection is written between a resumption and its reload.
     let follow_resumptions = async {
         loop {
-            reload_nodes(Some(snapshot_guard.wait_for_resumption().await)).await;
+            reload_nodes(Some(snapshot_guard.wait_for_resumption().await)).await?;
         }
     };
     tokio::select! {

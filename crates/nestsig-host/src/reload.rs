@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use nestsig_config::{NodeConfig, RoleConfig, ValidSettings};
@@ -14,7 +14,7 @@ use nestsig_runtime::{AccessPolicy, Dependency, Handle};
 use nestsig_tls::Credentials;
 use nestsig_wire::machine::{Metric, StateMachine};
 
-use crate::settings::load_credentials;
+use crate::settings::{generate_seed, load_credentials};
 
 /// Runs on a node's thread, and must change nothing if it fails.
 pub type MachineChange<M> = Box<dyn FnOnce(&mut M) -> Result<()> + Send>;
@@ -44,6 +44,10 @@ pub trait NodeHost: Send + Sync + 'static {
         config: Self::Config,
         settings: &mut ValidSettings,
     ) -> Restriction<Self::Machine>;
+
+    /// Runs on the node's thread after the process has resumed from a snapshot, before it writes to any
+    /// connection. `seed` is secret and new.
+    fn handle_restore(_machine: &mut Self::Machine, _now: Instant, _seed: &[u8; 32]) {}
 }
 
 /// A node that was started from configuration files.
@@ -68,6 +72,12 @@ impl<H: NodeHost> RunningNode<H> {
         Self { handle, initial: config.get_node().clone(), host, config_path, config }
     }
 
+    pub(crate) async fn handle_restore(&self) -> Result<()> {
+        let seed = generate_seed()?;
+        self.handle.call_machine(move |machine, now| H::handle_restore(machine, now, &seed)).await;
+        Ok(())
+    }
+
     async fn apply_files(&mut self) -> Result<()> {
         let (host, path, initial) =
             (self.host.clone(), self.config_path.clone(), self.initial.clone());
@@ -76,7 +86,11 @@ impl<H: NodeHost> RunningNode<H> {
             let node = config.get_node();
             let (expected, actual) = (&initial.name, &node.name);
             ensure!(actual == expected, "node.name: expected `{expected}`, got `{actual}`");
-            warn_about_fixed_fields!(initial, node, [metrics_listen, worker_threads, arithmetic]);
+            warn_about_fixed_fields!(
+                initial,
+                node,
+                [metrics_listen, worker_threads, arithmetic, test_cluster]
+            );
             let credentials = load_credentials(node, config.get_tls_files())?;
             let change = host.prepare_change(config.clone())?;
             Ok((config, credentials, change))

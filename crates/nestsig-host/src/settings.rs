@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use nestsig_config::files::get_parent_directory;
 use nestsig_config::{ChildConfig, HexBytes, Name, NodeConfig, TlsFiles};
 use nestsig_musig::PublicKey;
+use nestsig_node::witness::{HostId, derive_host_id};
 use nestsig_runtime::AccessPolicy;
 use nestsig_tls::{CredentialFiles, Credentials};
 use zeroize::Zeroizing;
@@ -85,6 +86,14 @@ pub fn describe_replica(config_path: &Path, listen: SocketAddr) -> Vec<u8> {
     let created_at =
         get_parent_directory(config_path).metadata().and_then(|data| data.created()).ok();
     format!("{machine:?} {addresses:?} {listen} {path:?} {created_at:?}").into()
+}
+
+/// Returns a value that exactly the processes under this running kernel share, also across containers.
+pub fn read_host_id() -> Result<HostId> {
+    let path = "/proc/sys/kernel/random/boot_id";
+    let boot_id =
+        std::fs::read(path).with_context(|| format!("cannot read the boot ID in {path}"))?;
+    Ok(derive_host_id(&boot_id))
 }
 
 /// Draws a state machine's seed from the operating system.

@@ -80,6 +80,16 @@ impl NonceSource {
         Ok(Self { slab, ratchet_key, nonce_count: 0, incarnation_count: 0 })
     }
 
+    /// Makes all later nonces depend on the secret `seed`, so that copies of this source diverge.
+    #[inline(never)]
+    pub fn mix_seed(&mut self, seed: &[u8; 32]) {
+        run_and_erase(|| {
+            let mut seed = *seed;
+            mark_secret(&mut seed);
+            *self.ratchet_key = hash_parts("nestsig/nonce-reseed", &[&*self.ratchet_key, &seed]);
+        });
+    }
+
     /// Starts an incarnation with the `token` from a witness, and returns its only chain.
     pub fn start_incarnation<T>(&mut self, token: Token) -> Chain<T> {
         self.incarnation_count += 1;

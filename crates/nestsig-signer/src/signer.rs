@@ -14,7 +14,7 @@ use nestsig_host::reload::{
     FixedFile, MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
 };
 use nestsig_host::settings::{
-    build_access_policy, describe_installation, generate_seed, load_credentials,
+    build_access_policy, describe_installation, generate_seed, load_credentials, read_host_id,
 };
 use nestsig_host::{EnrollmentFile, load_enrollments};
 use nestsig_musig::PublicKey;
@@ -146,6 +146,7 @@ impl SignerHost {
                 ..ParentLimits::default()
             },
             witnesses: convert_witnesses(config),
+            host_id: (!config.node.test_cluster).then(read_host_id).transpose()?,
         };
         let mut signer = Signer::new(settings, key, &*generate_seed()?)?;
         signer.set_cordoned(Instant::now(), self.cordon.is_set());
@@ -270,6 +271,10 @@ impl NodeHost for SignerHost {
             signer.set_cordoned(Instant::now(), self.cordon.reconfigure(config.cordoned));
             Ok(())
         }))
+    }
+
+    fn handle_restore(signer: &mut Signer, now: Instant, seed: &[u8; 32]) {
+        signer.handle_restore(now, seed);
     }
 
     /// A removed witness only loses its pin: a failed reload must not erase reservations.

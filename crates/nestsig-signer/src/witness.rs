@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Result;
 use nestsig_config::{ValidSettings, WitnessConfig};
@@ -12,7 +13,7 @@ use nestsig_host::process::{run_process, serve_nodes};
 use nestsig_host::reload::{
     MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
 };
-use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
+use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials, read_host_id};
 
 use crate::register_file::RegisterFile;
 
@@ -33,6 +34,7 @@ fn start_witness(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<
         workers: WorkerPool::new(0)?,
     };
     let mut witness = Witness::new(*generate_seed()?);
+    witness.set_host_id(read_host_id()?);
     let register_file = RegisterFile::load(&mut witness, &config_path);
     let handle = thread.spawn_node(witness, options, |effect, _| match effect {})?;
     tokio::spawn(register_file.save_changes(handle.clone()));
@@ -55,6 +57,10 @@ impl NodeHost for WitnessHost {
     fn prepare_change(self: Arc<Self>, config: WitnessConfig) -> Result<MachineChange<Witness>> {
         warn_about_fixed_fields!(self.initial, config, [listen]);
         Ok(Box::new(|_| Ok(())))
+    }
+
+    fn handle_restore(witness: &mut Witness, _: Instant, seed: &[u8; 32]) {
+        witness.handle_restore(*seed);
     }
 
     fn prepare_restriction(

@@ -56,6 +56,7 @@ fn main() -> Result<()> {
             max_reserved_nonces: 64,
             ..ParentLimits::default()
         },
+        host_id: None,
         witnesses: vec![WitnessAddress {
             name: witness.name,
             address: witness_address.to_string().into(),

@@ -210,6 +210,7 @@ impl Cluster {
         let approver_timeout =
             self.spec.approver_signers.contains(name).then(|| Duration::from_millis(500));
         SignerSettings {
+            host_id: None,
             name: name.into(),
             enrollments: self.create_enrollments(name),
             policy: Policy {

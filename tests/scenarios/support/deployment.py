@@ -61,6 +61,7 @@ class Deployment:
             "OWNER": owner,
             "HOST": host,
             "no_proxy": host,
+            "NESTSIG_TEST_CLUSTER": "true",
             "PATH": f"{self.root / 'bin'}:{os.environ['PATH']}",
         }
         with tempfile.TemporaryFile("w+") as output:

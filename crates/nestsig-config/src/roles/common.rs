@@ -32,6 +32,9 @@ pub struct NodeConfig {
     pub arithmetic: Arithmetic,
     /// The longest wait for a fuller batch under load. The role chooses if absent.
     pub max_batch_delay_us: Option<u64>,
+    /// Marks a node of a test cluster, whose witnesses may share its host.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub test_cluster: bool,
 }
 
 impl NodeConfig {
@@ -43,6 +46,7 @@ impl NodeConfig {
             worker_threads: None,
             arithmetic: Arithmetic::default(),
             max_batch_delay_us: None,
+            test_cluster: false,
         }
     }
 

@@ -25,6 +25,7 @@ use super::witness_peer::{
     ErasureCause, MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT, ReleasedTasks, WitnessAddress,
     WitnessPeer,
 };
+use crate::witness::HostId;
 
 /// The nonces that can no longer sign.
 pub(super) struct Erasure {
@@ -57,6 +58,7 @@ pub(super) enum WitnessOutcome {
 pub(super) struct Witnesses {
     peers: BTreeMap<PeerId, WitnessPeer>,
     peer_count: u32,
+    forbidden_host_id: Option<HostId>,
     active_id: Option<PeerId>,
     /// Whether the active witness is overdue, so that the others are asked to take over.
     is_probing: bool,
@@ -70,6 +72,10 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
+    pub(super) fn new(forbidden_host_id: Option<HostId>) -> Self {
+        Self { forbidden_host_id, ..Self::default() }
+    }
+
     /// Dials the new addresses, and ends the incarnations at the witnesses that `addresses` lacks.
     ///
     /// A witness with a new address or pin keeps its incarnation, as in any reconnection.
@@ -103,7 +109,7 @@ impl Witnesses {
             }
         }
         for address in addresses {
-            self.dial_peer(WitnessPeer::new(address));
+            self.dial_peer(WitnessPeer::new(address, self.forbidden_host_id));
         }
         self.distribute_history();
     }
@@ -254,7 +260,15 @@ impl Witnesses {
                     let witness_name = &*peer.address().name;
                     tracing::error!(witness_name, "this signer was rolled back or cloned");
                     self.conflict_count += 1;
-                    self.end_incarnations();
+                    self.end_incarnations(ErasureCause::Conflict);
+                }
+                Ok(Err(ErasureCause::LocalWitness)) => {
+                    tracing::error!(
+                        witness_name = &*peer.address().name,
+                        "refusing a witness on this signer's own host, where one restore of both can leak the \
+                         key: move it to another host, or set node.test_cluster in a cluster without funds"
+                    );
+                    self.erase_nonces(id, ErasureCause::LocalWitness);
                 }
                 Ok(Err(cause)) => self.erase_nonces(id, cause),
                 Err(error) => self
@@ -264,10 +278,10 @@ impl Witnesses {
         }
     }
 
-    /// Erases all nonces and unreleased signatures, because another process has taken this one's place.
-    pub(super) fn end_incarnations(&mut self) {
+    /// Erases all nonces and unreleased signatures, which another copy of this process may have too.
+    pub(super) fn end_incarnations(&mut self, cause: ErasureCause) {
         for id in Vec::from_iter(self.peers.keys().copied()) {
-            self.erase_nonces(id, ErasureCause::Conflict);
+            self.erase_nonces(id, cause);
         }
     }
 
@@ -327,6 +341,11 @@ impl Witnesses {
                     "signer_witness_connected",
                     "Whether the witness's link is open",
                     peer.is_connected(),
+                ),
+                (
+                    "signer_witness_local",
+                    "Whether the witness is refused for running on this signer's host",
+                    peer.is_local(),
                 ),
                 (
                     "signer_witness_settings_saved",

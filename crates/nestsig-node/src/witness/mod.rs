@@ -26,7 +26,7 @@ use nestsig_wire::outbox::Outbox;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-pub use self::records::{WitnessReply, WitnessRequest};
+pub use self::records::{HostId, WitnessReply, WitnessRequest, derive_host_id};
 pub(crate) use self::register_value::{EMPTY_REGISTER, RegisterValue};
 use self::registers::Registers;
 pub use self::registers::SavedRegister;
@@ -97,6 +97,7 @@ struct Storage {
 /// The witness's state machine.
 pub struct Witness {
     rng: ChaCha20Rng,
+    host_id: HostId,
     links: BTreeMap<LinkId, SignerLink>,
     links_to_flush: Vec<LinkId>,
     links_to_close: Vec<(LinkId, String)>,
@@ -113,6 +114,7 @@ impl Witness {
     pub fn new(seed: [u8; 32]) -> Self {
         Self {
             rng: ChaCha20Rng::from_seed(seed),
+            host_id: HostId::default(),
             links: BTreeMap::new(),
             links_to_flush: Vec::new(),
             links_to_close: Vec::new(),
@@ -123,6 +125,17 @@ impl Witness {
             extension_count: 0,
             conflict_count: 0,
         }
+    }
+
+    /// Sets the host that the witness reports. Call it before the first link opens.
+    pub fn set_host_id(&mut self, host_id: HostId) {
+        self.host_id = host_id;
+    }
+
+    /// Drops all incarnations, whose heads are old in a process that has resumed from a snapshot. `seed` must be new.
+    pub fn handle_restore(&mut self, seed: [u8; 32]) {
+        self.incarnations.clear();
+        self.rng = ChaCha20Rng::from_seed(seed);
     }
 
     /// Loads `registers`, and passes all registers to `start_save` after each later change, with the change's
@@ -208,6 +221,7 @@ impl Witness {
         request: WitnessRequest,
     ) -> WitnessReply {
         let token = match request {
+            WitnessRequest::GetHost => return WitnessReply::Host { id: self.host_id },
             WitnessRequest::Register => self.create_incarnation(now, link_id, &link.signer_name),
             WitnessRequest::Extend { token, .. } | WitnessRequest::Resume { token } => token,
         };
@@ -216,7 +230,6 @@ impl Witness {
             return WitnessReply::UnknownIncarnation { token };
         };
         let reply = match request {
-            WitnessRequest::Register => WitnessReply::Registered { token },
             WitnessRequest::Resume { .. } => {
                 if incarnation.link != link_id {
                     incarnation.remaining_head_count = MAX_DUPLICATE_COUNT;
@@ -234,6 +247,7 @@ impl Witness {
                 }
                 WitnessReply::Extended { token, head }
             }
+            _ => WitnessReply::Registered { token },
         };
         (incarnation.link, incarnation.used_at, link.token) = (link_id, now, Some(token));
         reply

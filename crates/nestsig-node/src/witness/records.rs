@@ -1,8 +1,17 @@
 //! The records that a signer and a witness exchange.
 
 use bytes::{BufMut, BytesMut};
+use nestsig_signer_core::hash::hash_parts;
 use nestsig_signer_core::{Head, Token};
 use nestsig_wire::{DecodeError, Reader, Record};
+
+/// Identifies a running kernel. One snapshot can contain all processes that have the same.
+pub type HostId = [u8; 32];
+
+/// Returns the ID of the kernel with `boot_id`.
+pub fn derive_host_id(boot_id: &[u8]) -> HostId {
+    hash_parts("nestsig/host-id", &[boot_id])
+}
 
 /// A record from a signer to a witness. Each has one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,6 +23,8 @@ pub enum WitnessRequest {
     Extend { token: Token, previous_head: Head, batch_digest: [u8; 32] },
     /// Asks for the head, to continue an incarnation on a new link.
     Resume { token: Token },
+    /// Asks on which host the witness runs.
+    GetHost,
 }
 
 /// A record from a witness to a signer.
@@ -32,6 +43,8 @@ pub enum WitnessReply {
     UnknownIncarnation { token: Token },
     /// Follows each answer for a register, once the witness has tried to write that value to its disk.
     SaveResult { token: Token, is_saved: bool },
+    /// Answers [`WitnessRequest::GetHost`].
+    Host { id: HostId },
 }
 
 const REGISTER: u8 = 1;
@@ -41,6 +54,7 @@ const CONFLICT: u8 = 4;
 const UNKNOWN_INCARNATION: u8 = 5;
 const SAVED: u8 = 6;
 const UNSAVED: u8 = 7;
+const HOST: u8 = 8;
 
 fn put_record(buffer: &mut BytesMut, record_type: u8, fields: &[[u8; 32]]) {
     buffer.put_u8(record_type);
@@ -55,6 +69,7 @@ impl Record for WitnessRequest {
                 put_record(buffer, EXTEND, &[token, previous_head, batch_digest]);
             }
             Self::Resume { token } => put_record(buffer, RESUME, &[token]),
+            Self::GetHost => put_record(buffer, HOST, &[]),
         }
     }
 
@@ -67,6 +82,7 @@ impl Record for WitnessRequest {
                 batch_digest: reader.read_array()?,
             },
             RESUME => Self::Resume { token: reader.read_array()? },
+            HOST => Self::GetHost,
             value => return Err(DecodeError::UnknownTag { field: "witness request type", value }),
         })
     }
@@ -80,6 +96,7 @@ impl Record for WitnessReply {
             Self::Resumed { token, head } => put_record(buffer, RESUME, &[token, head]),
             Self::Conflict { token } => put_record(buffer, CONFLICT, &[token]),
             Self::UnknownIncarnation { token } => put_record(buffer, UNKNOWN_INCARNATION, &[token]),
+            Self::Host { id } => put_record(buffer, HOST, &[id]),
             Self::SaveResult { token, is_saved } => {
                 put_record(buffer, if is_saved { SAVED } else { UNSAVED }, &[token]);
             }
@@ -94,6 +111,7 @@ impl Record for WitnessReply {
             RESUME => Self::Resumed { token, head: reader.read_array()? },
             CONFLICT => Self::Conflict { token },
             UNKNOWN_INCARNATION => Self::UnknownIncarnation { token },
+            HOST => Self::Host { id: token },
             SAVED | UNSAVED => Self::SaveResult { token, is_saved: record_type == SAVED },
             value => return Err(DecodeError::UnknownTag { field: "witness reply type", value }),
         })

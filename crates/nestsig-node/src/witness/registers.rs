@@ -57,7 +57,7 @@ impl Registers {
         request: WitnessRequest,
     ) -> Option<(Token, Head)> {
         let (token, swap) = match request {
-            WitnessRequest::Register => return None,
+            WitnessRequest::Register | WitnessRequest::GetHost => return None,
             WitnessRequest::Resume { token } => (token, None),
             WitnessRequest::Extend { token, previous_head, batch_digest } => {
                 (token, Some((previous_head, batch_digest)))

@@ -58,7 +58,9 @@ impl Deployment {
             let script = build_script(script);
             for owner in owners.split(' ') {
                 let host = self.hosts.entry(owner).or_insert_with(allocate_host);
-                let script = format!("OWNER={owner} HOST={host}; export no_proxy=$HOST\n{script}");
+                let script = format!(
+                    "OWNER={owner} HOST={host}; export no_proxy=$HOST NESTSIG_TEST_CLUSTER=true\n{script}"
+                );
                 output += &self.workspace.run_script(owner, &script).unwrap();
             }
         }
@@ -127,7 +129,10 @@ async fn owners_sign_rotate_and_add_a_tree_and_a_replica() {
     deployment.run_blocks_twice(GUIDE, "Add a replica");
     let script = "grep -rlF -- \"$(sed -n 3p signer/tls.key)\" .";
     assert_eq!(deployment.workspace.run_script("bob", script).unwrap(), "./signer/tls.key\n");
-    deployment.workspace.run_script("bob", "kill -KILL $(cat signer.pid witness.pid)").unwrap();
+    deployment
+        .workspace
+        .run_script("bob", "kill -KILL $(cat signer.pid ../bob-witness/witness.pid)")
+        .unwrap();
     sign_and_verify(&client, &build_request("treasury")).await;
 
     for entry in fs::read_dir(deployment.workspace.join("public")).unwrap() {

@@ -68,10 +68,12 @@ async fn owners_handle_a_slow_leaf_a_full_disk_and_a_stolen_key() {
     let script = "nestsig freeze --config old-files/config.toml";
     deployment.workspace.run_script("alice", script).unwrap_err();
     assert!(!deployment.workspace.join("alice/signer/frozen").exists());
-    let witness = Target::for_node("alice-witness", &format!("{}:7100", deployment.hosts["alice"]));
+    let witness =
+        Target::for_node("alice-witness", &format!("{}:7100", deployment.hosts["alice-witness"]));
     let is_refused = || async {
         let _stream = nestsig_tls::connect(&old_credentials, &witness).await;
-        let script = "grep 'cannot accept.*revoked' alice/witness.log; grep revoked operator/*.log";
+        let script =
+            "grep 'cannot accept.*revoked' alice-witness/witness.log; grep revoked operator/*.log";
         deployment.workspace.run_script(".", script).is_ok()
     };
     nestsig_harness::wait_until("the old key is refused", is_refused).await.unwrap();

@@ -19,7 +19,7 @@ const CLIENT_CALLS: [CallKind; 4] =
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// A witness, which must run outside its signers' snapshot domain.
+    /// A witness, which must run on another host than its signers, and is never restored with them.
     Witness {
         #[command(flatten)]
         node: NodeOptions,
@@ -114,12 +114,16 @@ pub(crate) struct NodeOptions {
     /// The plain HTTP address of /metrics, /health and /ready.
     #[arg(long, value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,
+    /// Accept witnesses on this node's own host, where one restore can leak a key. Never use it with funds.
+    #[arg(long, env = "NESTSIG_TEST_CLUSTER", value_parser = clap::builder::BoolishValueParser::new())]
+    test_cluster: bool,
 }
 
 impl NodeOptions {
     fn build_config(&self) -> NodeConfig {
         NodeConfig {
             metrics_listen: self.metrics_listen,
+            test_cluster: self.test_cluster,
             ..NodeConfig::new(self.identity.name.clone())
         }
     }

@@ -91,7 +91,7 @@ impl ConfigBuilder<'_> {
             vector_nonce_generation: self.options.vector_nonce_generation,
             nonces: NonceQuotas { reserved: self.options.reserved_nonces, ..Default::default() },
             ..defaults::build_signer_config(
-                self.build_node(),
+                NodeConfig { test_cluster: true, ..self.build_node() },
                 self.node.endpoints[MAIN_ENDPOINT].listen,
                 KeyProtection::IdentityFile(IDENTITY_FILE.into()),
                 PolicyConfig::new(PolicyKind::AllowAll),
