@@ -10,14 +10,17 @@ the clock is corrected, a new UUIDv7 answers `expired`.
 **Cause** The retention clock starts at the store's first position, whose time is the system's. The horizon then passes the true time, and never moves
 back.
 
-**Fix** Open. Until the correction, a coordinator cannot tell this execution from one with a correct clock, in which the horizon must advance so that an old ID
-answers `expired`. Afterwards it cannot tell the correction from a clock that was wrongly set back, after which that ID must still be refused.
+**Fix** Only a time that both a client's UUIDv7 and the system time have reached starts the clock and its waiting period.
 
-An attempt started the clock only at a client's first UUIDv7. That ID is then signed however old it is, against the released manual, and
-`older_store_signs_expired_id` failed for that reason. A store without such IDs never deleted a position. A client on the coordinator's machine would
-still confirm the wrong clock. The attempt was withdrawn.
+| Option | Result |
+|---|---|
+| Start at the store's creation or first position | The bug. One clock is the only evidence. |
+| A horizon that passes only deleted IDs | Not built. New IDs work again after the correction, but the wrong clock still deletes confirmed records at once. The sweep would need a second horizon for the coordinator's own keys. |
+| **Start at a client's first UUIDv7** | Chosen. It was withdrawn once, because a store without such IDs kept all its positions. Store witnesses need no positions. |
 
-What remains is a horizon that advances on demand, and only past the IDs that clients have used. It was not built: a lookup would have to write, also on a
-full disk, and positions would need a horizon of their own, which the bookmark checks of earlier releases do not know.
+A client that shares the wrong clock for a whole `retention_s` still confirms it. No rule can tell that from correct clocks.
 
-**Tests** The scenario, which is expected to fail.
+**Cost** Nothing expires until `retention_s` after the first call with a UUIDv7, so an old, unused ID can be signed until then. A store without such calls keeps its
+log of cancellations.
+
+**Tests** `wait_starts_at_the_first_id_of_a_client`, and the scenario. Its set-up no longer requires the horizon to advance.

@@ -1,10 +1,9 @@
 //! The clocks from which the horizon follows. No wrong system time advances them.
 //!
-//! A horizon is irreversible, so the system time only ever holds it back. Retention therefore starts
-//! with a *waiting period* of running time, which the horizon itself counts from Unix time 0. The
-//! retention clock starts at the store's first position, and during the first half of that wait it
-//! catches up to the times on which a client's ID and the system time agree. From then on it only
-//! advances with running time.
+//! A horizon is irreversible, so the system time only ever holds it back. The retention clock starts at
+//! the first time that both a client's ID and the system time have reached. A *waiting period* of running
+//! time follows, which the horizon itself counts from Unix time 0. During the first half of that wait the
+//! clock catches up to further such times. From then on it only advances with running time.
 
 use std::time::Duration;
 
@@ -42,8 +41,7 @@ impl HorizonSchedule {
         Self { period_ms: period.as_millis() as u64, waiting_clock, retention_clock }
     }
 
-    /// `stored` was read before `now`. `evidence_ms` is a time that the first position or a client's ID
-    /// states, or 0.
+    /// `stored` was read before `now`. `evidence_ms` is the time in a client's ID, or 0.
     pub(super) fn compute_horizon(
         &mut self,
         now: Instant,
@@ -51,6 +49,9 @@ impl HorizonSchedule {
         stored: Horizon,
         evidence_ms: u64,
     ) -> Horizon {
+        if stored.clock_ms == 0 && evidence_ms == 0 {
+            return stored;
+        }
         let waited_ms = self.waiting_clock.read_time_ms(now, stored.time_ms);
         let mut min_time_ms = stored.clock_ms.max(stored.time_ms);
         if waited_ms <= self.period_ms / 2 {
@@ -117,7 +118,15 @@ mod tests {
     }
 
     #[test]
-    fn clock_catches_up_from_an_old_position_to_the_time_of_a_client() {
+    fn wait_starts_at_the_first_id_of_a_client() {
+        assert_eq!(run_schedule(|_, time_ms| (time_ms + ERROR_MS, 0)), Horizon::default());
+        assert_on_time(run_schedule(|elapsed_s, time_ms| {
+            (time_ms + ERROR_MS, if elapsed_s == 2 * PERIOD_S { time_ms } else { 0 })
+        }));
+    }
+
+    #[test]
+    fn clock_catches_up_from_an_old_id_to_a_new_one() {
         assert_on_time(run_schedule(|elapsed_s, time_ms| match elapsed_s {
             0 => (time_ms, time_ms - ERROR_MS),
             10 => (time_ms, time_ms),

@@ -16,7 +16,7 @@ use self::clock::HorizonSchedule;
 pub use self::sweep::{SelectExpiredKeys, sweep_store};
 use crate::bookmark_check::RecordReader;
 use crate::horizon::get_expiry_time_ms;
-use crate::reserved::{Position, get_unix_time_ms};
+use crate::reserved::get_unix_time_ms;
 use crate::{Consistency, HORIZON_KEY, Horizon, RecordStore, StoreError, StoreGate};
 
 const HORIZON_INTERVAL: Duration = Duration::from_secs(1);
@@ -117,15 +117,7 @@ impl Retention {
 
     async fn advance_horizon(&self, schedule: &mut HorizonSchedule) -> Result<(), StoreError> {
         let stored = self.read_horizon().await?;
-        let mut evidence_ms = self.client_time_ms.swap(0, Ordering::Relaxed);
-        if stored.clock_ms == 0 {
-            let keys = self.store.scan_readable_keys(Position::KEY_PREFIX.into()).await?;
-            // The open gate has written one, which a scan may not show yet.
-            let Some(first) = keys.iter().find_map(|key| Position::from_key(key)) else {
-                return Ok(());
-            };
-            evidence_ms = evidence_ms.max(first.time_ms);
-        }
+        let evidence_ms = self.client_time_ms.swap(0, Ordering::Relaxed);
         let horizon =
             schedule.compute_horizon(Instant::now(), get_unix_time_ms(), stored, evidence_ms);
         self.store.expire(horizon, Vec::new()).await?;
