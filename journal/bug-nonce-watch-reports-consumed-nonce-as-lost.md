@@ -12,10 +12,13 @@ ended.
 
 **Fix** The end check reads all reservations in turn, and untracks each that has ended. The manual tells a library's callers to do the same.
 
-**What remains** has no fix. A reservation may end and be deleted between two queries. In one execution a session consumes it, and in another a
-different client's query finds it lost. After the deletion both stores are equal, and answer `expired`. The watcher must report the second, or a
-channel would rely on a nonce that no session can use, so it reports both.
+A reservation could still end and be deleted between two queries, since deletion went by the age of its ID. That of an idle channel was deleted within a second
+of its loss, so even the query that recorded the loss could answer `not_found` (`query_of_lost_reservation_answers_not_found`).
 
-**Cost** The command sends up to 256 queries per second instead of one.
+Every ending now stores its time in a field of its own, and the reservation stays until the horizon has passed that. A running watcher therefore sees each loss.
+A query answers `expired` afterwards, also during the deletion, and watchers report that as *ended*, apart from losses.
 
-**Tests** The scenario. Its case that starts the command after the deletion is an expected failure.
+**Cost** The command sends up to 256 queries per second instead of one. An ending has 8 more bytes.
+
+**Tests** The scenario, `query_of_lost_reservation_answers_not_found`, `reservation_stays_until_the_horizon_passes_its_ending` and
+`deleted_reservation_has_ended_and_a_missing_one_is_lost`.

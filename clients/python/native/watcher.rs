@@ -59,6 +59,11 @@ impl Watcher {
         })
     }
 
+    fn take_ended_ids(&self) -> PyResult<Vec<String>> {
+        self.connection.get().check_process()?;
+        Ok(self.watcher.take_ended_ids())
+    }
+
     fn track_nonce(&self, nonce_id: &str) {
         self.watcher.track_nonce(nonce_id);
     }

@@ -45,6 +45,8 @@ pub struct FinalScan {
     pub lost_ids: Vec<String>,
     /// The reservations whose state no coordinator reported.
     pub unknown_ids: Vec<String>,
+    /// What [`NonceWatcher::take_ended_ids`] would return.
+    pub ended_ids: Vec<String>,
 }
 
 impl NonceWatcher {
@@ -82,8 +84,7 @@ impl NonceWatcher {
         self.scanner.has_queries.notify_one();
     }
 
-    /// Stops tracking a reservation that was consumed or released. Otherwise it is reported as lost
-    /// if retention deletes it before the next query.
+    /// Stops tracking a reservation that was consumed or released.
     pub fn untrack_nonce(&self, nonce_id: &str) {
         self.scanner.lock_table().untrack_nonce(nonce_id);
     }
@@ -100,6 +101,12 @@ impl NonceWatcher {
             }
             self.wait_for_result().await;
         }
+    }
+
+    /// Returns the tracked reservations that ended over a retention period ago, each only once. They
+    /// cannot sign, and nothing shows any more whether they were consumed, released or lost.
+    pub fn take_ended_ids(&self) -> Vec<String> {
+        self.scanner.lock_table().take_ended_ids()
     }
 
     /// Returns what [`Self::wait_for_losses`] would return without waiting.
@@ -132,7 +139,11 @@ impl NonceWatcher {
         }
         let mut table = scanner.lock_table();
         let unknown_ids = table.take_queries(usize::MAX).into_iter().map(|query| query.nonce_id);
-        FinalScan { unknown_ids: unknown_ids.collect(), lost_ids: table.take_lost_ids() }
+        FinalScan {
+            unknown_ids: unknown_ids.collect(),
+            lost_ids: table.take_lost_ids(),
+            ended_ids: table.take_ended_ids(),
+        }
     }
 }
 

@@ -266,7 +266,8 @@ impl Coordinator {
         };
         let (client, deadline) = (caller.name.clone(), received_at + timeout);
         let round_deadline = received_at + compute_tree_timeout(timeout);
-        let origin = Origin { caller, opened_at: received_at, round_deadline };
+        let unix_time = self.store.log.unix_time;
+        let origin = Origin { caller, opened_at: received_at, unix_time, round_deadline };
         let result = match self.route_call(call, origin) {
             Ok(Route::Task(task, tree_id, bytes)) => {
                 if let Some(permit) = self.tasks.memory.acquire_permit(client, tree_id, bytes) {
@@ -314,7 +315,6 @@ impl Coordinator {
                 intent,
                 trees.clone(),
                 self.has_old_peer,
-                self.store.log.unix_time,
             )))
         };
         Ok(match call {
@@ -363,6 +363,7 @@ impl Coordinator {
                             tree_name: tree,
                             channel,
                             rejection,
+                            repeat: None,
                         };
                         return Ok(Route::Task(Box::new(task), 0, payload_bytes));
                     }

@@ -277,7 +277,14 @@ fn reservation_records_match_format_1() {
         (Consumption::Session("s".into()), "01 01 00000001 73 aa*16"),
         (Consumption::Lost("s".into()), "01 02 00000001 73 aa*16"),
     ] {
-        assert_stored_record(ConsumptionRecord { consumption, attempt_id }, "cID", snapshot);
+        let record = ConsumptionRecord { consumption, attempt_id, unix_time_ms: None };
+        assert_stored_record(record.clone(), "cID", snapshot);
+        let snapshot = format!("03{} 0000000000000007", &snapshot[2..]);
+        assert_stored_record(
+            ConsumptionRecord { unix_time_ms: Some(7), ..record },
+            "cID",
+            &snapshot,
+        );
     }
 }
 

@@ -358,6 +358,8 @@ pub struct Origin {
     pub caller: Arc<Caller>,
     /// When the call arrived.
     pub opened_at: Instant,
+    /// The same, since the Unix epoch. Retention counts from it if the call ends a reservation.
+    pub unix_time: Duration,
     /// When the tree must have answered.
     pub round_deadline: Instant,
 }

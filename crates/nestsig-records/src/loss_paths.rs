@@ -46,7 +46,7 @@ mod tests {
 
     fn encode_loss(path: &str) -> Bytes {
         let consumption = Consumption::Lost(path.into());
-        encode_record(&ConsumptionRecord { consumption, attempt_id: [1; _] })
+        encode_record(&ConsumptionRecord { consumption, attempt_id: [1; _], unix_time_ms: None })
     }
 
     #[test]

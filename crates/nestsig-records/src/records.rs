@@ -14,6 +14,8 @@ use crate::call::{Culprit, MAX_TIMEOUT, Reservation};
 const FORMAT_VERSION: u8 = 1;
 /// A finished reservation. The layout is the same, but a reader must expect empty fields.
 const FINISHED_FORMAT_VERSION: u8 = 2;
+/// A consumption with its time.
+const TIMED_FORMAT_VERSION: u8 = 3;
 /// Above the longest name, ID and reason.
 const MAX_TEXT_BYTES: usize = 255;
 const MAX_SEALED_REPORT_BYTES: usize = size_of::<AttemptId>() + REPORT_BYTES;
@@ -46,7 +48,7 @@ pub fn encode_record(record: &impl StoredRecord) -> Bytes {
 pub fn decode_record<R: StoredRecord>(value: Bytes) -> Result<R, DecodeError> {
     let mut reader = Reader::new(value);
     let version = reader.read_u8()?;
-    let is_known = [FORMAT_VERSION, FINISHED_FORMAT_VERSION].contains(&version);
+    let is_known = (FORMAT_VERSION..=TIMED_FORMAT_VERSION).contains(&version);
     let record = (is_known.then(|| R::decode(&mut reader)).transpose()?)
         .filter(|record| record.get_format_version() == version)
         .ok_or(DecodeError::UnknownTag { field: "record format version", value: version })?;
@@ -227,12 +229,19 @@ pub struct ConsumptionRecord {
     /// What ended the reservation.
     pub consumption: Consumption,
     /// The attempt that wrote the record. In a session's claim it is `first half of the ID (8) || timeout in
-    /// ms (4) || zeros (4)`, which tells two runs of that session apart. In a release it is `Unix time in
-    /// ms (8) || zeros (8)`, unless 8f30687 has written it.
+    /// ms (4) || zeros (4)`, which tells two runs of that session apart. In a release of 21bc6881 it is
+    /// `Unix time in ms (8) || zeros (8)`.
     pub attempt_id: AttemptId,
+    /// When the call that wrote it arrived, in ms since the Unix epoch. Releases up to 21bc6881 omit it.
+    pub unix_time_ms: Option<u64>,
 }
 
 impl ConsumptionRecord {
+    /// Creates the record of a call that arrived at `unix_time`.
+    pub fn new(consumption: Consumption, attempt_id: AttemptId, unix_time: Duration) -> Self {
+        Self { consumption, attempt_id, unix_time_ms: Some(unix_time.as_millis() as u64) }
+    }
+
     /// Returns the ID of the record that follows `generation` claims without an outcome, for a client's
     /// nonce or session `id`. No such ID contains a slash.
     pub fn format_id(id: &str, generation: u32) -> String {
@@ -256,23 +265,27 @@ impl ConsumptionRecord {
     }
 
     /// Returns the claim of the session `session_id` for its attempt `attempt_id`, which has `timeout`.
-    pub fn create_claim(session_id: &str, mut attempt_id: AttemptId, timeout: Duration) -> Self {
+    pub fn create_claim(
+        session_id: &str,
+        mut attempt_id: AttemptId,
+        timeout: Duration,
+        unix_time: Duration,
+    ) -> Self {
         attempt_id[8..12].copy_from_slice(&(timeout.as_millis() as u32).to_be_bytes());
         attempt_id[12..].fill(0);
-        Self { consumption: Consumption::Session(session_id.into()), attempt_id }
+        Self::new(Consumption::Session(session_id.into()), attempt_id, unix_time)
     }
 
     /// Returns the record of a release at `unix_time`.
     pub fn create_release(unix_time: Duration) -> Self {
-        let attempt_id = (unix_time.as_millis() << u64::BITS).to_be_bytes();
-        Self { consumption: Consumption::Released, attempt_id }
+        Self::new(Consumption::Released, AttemptId::default(), unix_time)
     }
 
-    /// Returns the Unix time in milliseconds of this release, if it is one and states that.
-    pub fn get_release_time_ms(&self) -> Option<u64> {
+    /// Returns its Unix time in milliseconds, if it states one.
+    pub fn get_time_ms(&self) -> Option<u64> {
         let value = u128::from_be_bytes(self.attempt_id);
-        let has_time = self.consumption == Consumption::Released && value as u64 == 0;
-        has_time.then_some((value >> u64::BITS) as u64)
+        let is_timed_release = self.consumption == Consumption::Released && value as u64 == 0;
+        self.unix_time_ms.or(is_timed_release.then_some((value >> u64::BITS) as u64))
     }
 
     /// Returns the timeout of the attempt that has written this claim, if it states one.
@@ -334,6 +347,10 @@ impl StoredRecord for ReservationRecord {
 
 impl StoredRecord for ConsumptionRecord {
     const KEY_PREFIX: u8 = b'c';
+
+    fn get_format_version(&self) -> u8 {
+        if self.unix_time_ms.is_some() { TIMED_FORMAT_VERSION } else { FORMAT_VERSION }
+    }
 }
 
 impl Record for SessionRecord {
@@ -491,6 +508,7 @@ impl Record for ConsumptionRecord {
             }
         }
         buffer.put_slice(&self.attempt_id);
+        self.unix_time_ms.into_iter().for_each(|time_ms| buffer.put_u64(time_ms));
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -500,7 +518,9 @@ impl Record for ConsumptionRecord {
             2 => Consumption::Lost(read_text(reader, "subtree")?),
             _ => return Err(DecodeError::InvalidValue { field: "consumption" }),
         };
-        Ok(Self { consumption, attempt_id: reader.read_array()? })
+        let attempt_id = reader.read_array()?;
+        let unix_time_ms = (!reader.is_empty()).then(|| reader.read_u64()).transpose()?;
+        Ok(Self { consumption, attempt_id, unix_time_ms })
     }
 }
 

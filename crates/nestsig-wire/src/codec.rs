@@ -85,7 +85,8 @@ impl Reader {
     }
 
     /// Reads a big-endian `u64`.
-    pub(crate) fn read_u64(&mut self) -> Result<u64, DecodeError> {
+    /// Reads a big-endian integer.
+    pub fn read_u64(&mut self) -> Result<u64, DecodeError> {
         self.read_array().map(u64::from_be_bytes)
     }
 

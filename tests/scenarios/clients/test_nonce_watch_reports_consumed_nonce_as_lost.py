@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from support.api import create_uuid7, describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
@@ -21,7 +21,7 @@ from support.config import append_text, get_config_path, set_store_options
 from support.processes import restart_and_wait
 
 
-@pytest.mark.parametrize("is_watched_early", [True, pytest.param(False, marks=known_issue)])
+@pytest.mark.parametrize("is_watched_early", [True, False])
 def test_nonce_watch_reports_consumed_nonce_as_lost(is_watched_early):
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -27,6 +27,13 @@ class BaseWatcher:
         """Stop tracking a reservation that was consumed or released."""
         self._watcher.untrack_nonce(nonce_id)
 
+    def take_ended_ids(self) -> list[str]:
+        """Return the tracked reservations that ended over a retention period ago, each only once.
+
+        They cannot sign, and nothing shows any more whether they were consumed, released or lost.
+        """
+        return self._watcher.take_ended_ids()
+
     async def _reserve_nonce(self, **fields: object) -> Reservation:
         starter = partial(self._watcher.start_reservation, {"tree": self._tree, **fields})
         return parse_reservation(await self._runner.run_task(starter))

@@ -34,6 +34,8 @@ pub(super) struct NonceTable {
     /// Those of them whose polls have not started.
     new_trees: Vec<Arc<str>>,
     lost_ids: BTreeSet<String>,
+    /// The reservations that retention has deleted, so that nothing shows how they ended.
+    ended_ids: BTreeSet<String>,
     /// The unreported rejection of each tracked ID's latest query.
     rejections: BTreeMap<String, Error>,
     /// The unreported error of each coordinator's latest poll.
@@ -46,7 +48,8 @@ impl NonceTable {
     }
 
     pub(super) fn track_nonce(&mut self, nonce_id: &str) {
-        if !self.entries.contains_key(nonce_id) && !self.lost_ids.contains(nonce_id) {
+        let is_reported = self.lost_ids.contains(nonce_id) || self.ended_ids.contains(nonce_id);
+        if !self.entries.contains_key(nonce_id) && !is_reported {
             let turn = (self.insertion_count / TURN_LENGTH) as usize;
             self.insertion_count += 1;
             let entry = Entry { is_queued: true, turn, rejection_count: 0, tree: None };
@@ -58,6 +61,7 @@ impl NonceTable {
     pub(super) fn untrack_nonce(&mut self, nonce_id: &str) {
         self.entries.remove(nonce_id);
         self.lost_ids.remove(nonce_id);
+        self.ended_ids.remove(nonce_id);
         self.rejections.remove(nonce_id);
     }
 
@@ -113,11 +117,16 @@ impl NonceTable {
     ) -> bool {
         let Some(entry) = self.entries.get_mut(nonce_id) else { return true };
         self.rejections.remove(nonce_id);
+        if result.as_ref().is_err_and(|error| error.code() == ErrorCode::Expired) {
+            self.untrack_nonce(nonce_id);
+            self.ended_ids.insert(nonce_id.into());
+            return true;
+        }
         let is_rejected = result.as_ref().is_err_and(is_permanent);
         entry.rejection_count = if is_rejected { entry.rejection_count + 1 } else { 0 };
         let state = result.unwrap_or_else(|mut error| {
             // For example after the store was restored from a backup. No session can use it.
-            if matches!(error.code(), ErrorCode::NotFound | ErrorCode::Expired) {
+            if error.code() == ErrorCode::NotFound {
                 return NonceState::Lost;
             }
             if entry.rejection_count >= self.poll_errors.len() {
@@ -149,6 +158,10 @@ impl NonceTable {
 
     pub(super) fn take_lost_ids(&mut self) -> Vec<String> {
         std::mem::take(&mut self.lost_ids).into_iter().collect()
+    }
+
+    pub(super) fn take_ended_ids(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.ended_ids).into_iter().collect()
     }
 
     pub(super) fn has_result(&self) -> bool {
@@ -223,6 +236,16 @@ mod tests {
             assert!(!table.record_query("a", result));
         }
         assert_eq!((table.take_queries(1)[0].turn, table.take_result()), (2, None));
+    }
+
+    #[test]
+    fn deleted_reservation_has_ended_and_a_missing_one_is_lost() {
+        let mut table = create_table(&["deleted", "missing"]);
+        table.record_query("deleted", Err(Error::new(ErrorCode::Expired, "")));
+        table.record_query("missing", Err(Error::new(ErrorCode::NotFound, "")));
+        assert_eq!(table.take_result(), Some(Ok(vec!["missing".into()])));
+        assert_eq!(table.take_ended_ids(), ["deleted"]);
+        assert_eq!((table.take_ended_ids().len(), table.take_queries(2).len()), (0, 0));
     }
 
     #[test]

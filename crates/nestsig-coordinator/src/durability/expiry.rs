@@ -1,7 +1,7 @@
 //! Which records retention deletes once their IDs are older than the horizon.
 //!
-//! An idle channel needs its reservation and its commitment, so those records never expire. A released
-//! reservation stays until its release is older than the horizon too, so that the call can read it back.
+//! An idle channel needs its reservation and its commitment, so those records never expire. A reservation
+//! stays until its ending is older than the horizon too, so that a watcher can read how it ended.
 
 use bytes::Bytes;
 use nestsig_records::decision::DecisionRecord;
@@ -72,7 +72,7 @@ fn select_keys(
                 keys.push(encode_key::<ConsumptionRecord>(id));
                 has_reservation_ended(id, get_value)?
                     && (read_record::<ConsumptionRecord>(id, get_value)?)
-                        .and_then(|record| record.get_release_time_ms())
+                        .and_then(|record| record.get_time_ms())
                         .is_none_or(|time_ms| time_ms < horizon_ms)
             }
             // A call can insert it just after its reservation was deleted.
@@ -123,18 +123,30 @@ mod tests {
     use super::*;
 
     #[test]
-    fn released_reservation_stays_until_the_horizon_passes_its_release() {
-        let release = ConsumptionRecord::create_release(Duration::from_millis(5000));
-        let untimed_release = ConsumptionRecord { attempt_id: [1; _], ..release.clone() };
+    fn reservation_stays_until_the_horizon_passes_its_ending() {
         let keys = [encode_key::<ReservationRecord>("id"), encode_key::<ConsumptionRecord>("id")];
         let reservation = encode_record(&ReservationRecord::create_unreserved("client".into()));
-        for (record, horizon_ms, expected) in
-            [(&release, 5000, &[][..]), (&release, 5001, &keys), (&untimed_release, 1, &keys)]
-        {
+        let select_keys = |record: &ConsumptionRecord, horizon_ms| {
             let values = [reservation.clone(), encode_record(record)];
             let store = BTreeMap::from_iter(keys.iter().zip(values));
-            let get_value = &mut |key: &Bytes| Some(store.get(key).cloned());
-            assert_eq!(select_expired_keys(&keys[0], horizon_ms, get_value).unwrap(), expected);
+            select_expired_keys(&keys[0], horizon_ms, &mut |key| Some(store.get(key).cloned()))
+        };
+        let time = Duration::from_millis(5000);
+        let release_of_21bc6881 = ConsumptionRecord {
+            consumption: Consumption::Released,
+            attempt_id: (time.as_millis() << u64::BITS).to_be_bytes(),
+            unix_time_ms: None,
+        };
+        for record in [
+            release_of_21bc6881,
+            ConsumptionRecord::create_release(time),
+            ConsumptionRecord::create_claim("session", [1; _], time, time),
+            ConsumptionRecord::new(Consumption::Lost("child".into()), [1; _], time),
+        ] {
+            assert_eq!(select_keys(&record, 5000).unwrap(), [] as [Bytes; 0]);
+            assert_eq!(select_keys(&record, 5001).unwrap(), keys);
+            let untimed = ConsumptionRecord { attempt_id: [1; _], unix_time_ms: None, ..record };
+            assert_eq!(select_keys(&untimed, 1).unwrap(), keys);
         }
     }
 }

@@ -312,7 +312,12 @@ mod tests {
     /// Returns the reply to the insertion of a second claim, after the read of its reservation has `result`.
     fn insert_claim(result: StoreResult) -> Result<Consumption, ErrorCode> {
         let mut queue = StoreQueue::default();
-        let claim = ConsumptionRecord::create_claim("session", [1; _], Default::default());
+        let claim = ConsumptionRecord::create_claim(
+            "session",
+            [1; _],
+            Default::default(),
+            Default::default(),
+        );
         let id = ConsumptionRecord::format_id("nonce", 1);
         queue.push_request(7, StoreRequest::insert_record(&id, &claim));
         let (_, requesters) = queue.pop_operation(false).unwrap();

@@ -212,7 +212,11 @@ mod tests {
             (Some(EXPIRED_VALUE.into()), None, true),
         ] {
             let consumption = consumption.map(|consumption| {
-                encode_record(&ConsumptionRecord { consumption, attempt_id: [0; _] })
+                encode_record(&ConsumptionRecord {
+                    consumption,
+                    attempt_id: [0; _],
+                    unix_time_ms: None,
+                })
             });
             let mut get_value = |key: &Bytes| match key[0] {
                 ReservationRecord::KEY_PREFIX => Some(reservation.clone()),

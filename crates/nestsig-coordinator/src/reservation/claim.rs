@@ -416,10 +416,11 @@ impl Claim {
     }
 
     fn record_loss(&mut self, outcome: SessionOutcome, loss: Consumption, commands: &mut Commands) {
-        let record = ConsumptionRecord {
-            consumption: loss.clone(),
-            attempt_id: self.reservation.attempt_id,
-        };
+        let record = ConsumptionRecord::new(
+            loss.clone(),
+            self.reservation.attempt_id,
+            self.request.origin.unix_time,
+        );
         commands.push(StoreRequest::insert_record(&self.format_claim_id(), &record).into());
         self.state = State::RecordingLoss(Box::new(outcome), loss);
     }
@@ -468,7 +469,12 @@ impl Claim {
                 let (attempt, session_id) = (attempt?, &self.request.call.session_id);
                 let factor = 2u32.saturating_pow(self.delayed_claim_count);
                 let timeout = (self.compute_attempt_timeout() * factor).min(MAX_TIMEOUT);
-                let record = ConsumptionRecord::create_claim(session_id, attempt.id, timeout);
+                let record = ConsumptionRecord::create_claim(
+                    session_id,
+                    attempt.id,
+                    timeout,
+                    self.request.origin.unix_time,
+                );
                 let insertion =
                     self.propose_decision(self.generation, &DecisionRecord::Claim, commands);
                 let deadline = now + timeout;
@@ -812,7 +818,12 @@ mod tests {
             counterparty_partial_signature: None,
         };
         let caller = Arc::new(Caller { name: "client".into(), ..Caller::default() });
-        let origin = Origin { caller, opened_at: now, round_deadline: now + DEFAULT_TIMEOUT };
+        let origin = Origin {
+            caller,
+            opened_at: now,
+            unix_time: Duration::ZERO,
+            round_deadline: now + DEFAULT_TIMEOUT,
+        };
         let request = Arc::new(SessionRequest::new(call, Arc::new(tree), origin));
         derive_missing_keys(std::iter::once(&*request));
         let reply = StoreReply::from_value(ReservationRecord::KEY_PREFIX, encode_record(&record));

@@ -8,6 +8,7 @@ pub(crate) mod check;
 pub(crate) mod claim;
 pub(crate) mod commitment;
 pub(crate) mod queries;
+pub(crate) mod repeat;
 pub(crate) mod reservation_state;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use crate::blame::failed_rounds::FailedRounds;
 use crate::blame::{Blame, Inquiry};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
 use crate::reservation::commitment::Commitment;
+use crate::reservation::repeat::RepeatedReservation;
 use crate::session::final_read::FinalRead;
 use crate::session::retried_insertion::RetriedInsertion;
 use crate::task::{
@@ -40,6 +42,7 @@ enum State {
     /// signers must keep the nonce or discard it.
     Recording(AttemptId, RetriedInsertion),
     Failing(FinalRead),
+    Repeating(RepeatedReservation),
 }
 
 pub(crate) struct Reserving {
@@ -64,7 +67,7 @@ impl Task for Reserving {
                 match reply.decode_read()? {
                     // Retention may have deleted the record before this call started.
                     Some(_) if !*is_linearizable => self.read_record(true, commands),
-                    Some(record) => return self.match_record(&record),
+                    Some(record) => return self.match_record(&record, commands),
                     None => self.acquire_slot(commands),
                 }
             }
@@ -77,9 +80,12 @@ impl Task for Reserving {
             }
             (State::Failing(read), Event::Stored(reply)) => {
                 let record = read.handle_reply(reply)?;
-                return self.match_record(&record);
+                return self.match_record(&record, commands);
             }
-            (State::Failing(_), _) => {}
+            (State::Repeating(repeat), Event::Stored(reply)) => {
+                return repeat.handle_reply(&self.nonce_id, reply).map(Some);
+            }
+            (State::Failing(_) | State::Repeating(_), _) => {}
             (_, Event::Committed(committed)) => match *committed {
                 (commitment, Some(reservation)) => {
                     self.record_commitment(commitment, reservation, commands)
@@ -191,24 +197,35 @@ impl Reserving {
     }
 
     fn finish_write(
-        &self,
+        &mut self,
         attempt_id: AttemptId,
         reply: StoreReply,
         commands: &mut Commands,
     ) -> Step<Answer> {
         let stored = reply.decode_write::<ReservationRecord>();
-        if !stored.as_ref().is_ok_and(|stored| stored.attempt_id == attempt_id) {
-            commands.push(TreeCommand::Cancel(Some(self.tree.clone()), attempt_id).into());
+        if let Ok(stored) = &stored
+            && stored.attempt_id == attempt_id
+            && !stored.is_finished()
+        {
+            return Ok(Some(Answer::Reservation(stored.reservation)));
         }
-        self.match_record(&stored?)
+        commands.push(TreeCommand::Cancel(Some(self.tree.clone()), attempt_id).into());
+        self.match_record(&stored?, commands)
     }
 
-    fn match_record(&self, record: &ReservationRecord) -> Step<Answer> {
+    fn match_record(
+        &mut self,
+        record: &ReservationRecord,
+        commands: &mut Commands,
+    ) -> Step<Answer> {
         if record.tree_key == self.tree.key_bytes
             && record.channel == self.channel
             && record.owner == self.origin.caller.name
         {
-            return Ok(Some(Answer::Reservation(restore_reservation(Some(&self.tree), record)?)));
+            let reservation = restore_reservation(Some(&self.tree), record)?;
+            self.state =
+                State::Repeating(RepeatedReservation::start(&self.nonce_id, reservation, commands));
+            return Ok(None);
         }
         Err(report_conflict(&self.nonce_id, record))
     }
@@ -222,6 +239,12 @@ pub(crate) fn report_conflict(nonce_id: &str, record: &ReservationRecord) -> Cal
         "is recorded for another tree, channel or client"
     };
     CallError::new(ErrorCode::Conflict, format!("nonce ID {nonce_id:?} {usage}"))
+}
+
+/// Returns the error of a call during which retention has deleted the reservation of `nonce_id`.
+fn report_deletion(nonce_id: &str) -> CallError {
+    let message = format!("the reservation {nonce_id:?} has ended, and retention has deleted it");
+    CallError::new(ErrorCode::Expired, message)
 }
 
 /// A full quota or a cordon is no verdict on a node, but it is its answer.

@@ -7,7 +7,7 @@
 //! still answer for every reservation that has ended.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use nestsig_records::call::{Answer, CallError, ErrorCode, Origin, ReservationState};
 use nestsig_records::records::{
@@ -16,7 +16,7 @@ use nestsig_records::records::{
 use nestsig_wire::{AttemptId, NonceState};
 
 use super::cancellation_log::Cancellation;
-use super::restore_reservation;
+use super::{report_deletion, restore_reservation};
 use crate::access::{authorize_release, authorize_reservation, report_missing_reservation};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
 use crate::task::{CheckResult, Command, Commands, Counter, Event, Step, Task, TreeCommand};
@@ -54,8 +54,6 @@ pub(crate) struct ReservationCall {
     trees: Arc<Trees>,
     /// Such a peer would take the record of an ID without a reservation for one of an unknown tree.
     has_old_peer: bool,
-    /// When the call has arrived. A release expires by this time.
-    unix_time: Duration,
     /// `None` until the record is read. It has no tree if none with its key is configured here.
     reservation: Option<(Option<Arc<Tree>>, Arc<ReservationRecord>)>,
     state: State,
@@ -107,7 +105,7 @@ impl Task for ReservationCall {
                     CheckResult::Lost(_, loss) => loss,
                     _ => Consumption::Lost(subtree),
                 };
-                let loss = ConsumptionRecord { consumption: loss, attempt_id: record.attempt_id };
+                let loss = ConsumptionRecord::new(loss, record.attempt_id, self.origin.unix_time);
                 self.end_reservation(&loss, &record, commands)
             }
             (State::ReadingConsumption(nonce_state, None), Event::Stored(reply))
@@ -115,11 +113,9 @@ impl Task for ReservationCall {
             {
                 match nonce_state {
                     // Retention has deleted both records since the first read.
-                    _ if record.is_finished() => {
-                        return Err(report_missing_reservation(&self.nonce_id));
-                    }
+                    _ if record.is_finished() => return Err(report_deletion(&self.nonce_id)),
                     _ if self.intent == Intent::Release => {
-                        let release = ConsumptionRecord::create_release(self.unix_time);
+                        let release = ConsumptionRecord::create_release(self.origin.unix_time);
                         self.end_reservation(&release, &record, commands)
                     }
                     NonceState::Live => return create_answer(ReservationState::Live).map(Some),
@@ -127,9 +123,9 @@ impl Task for ReservationCall {
                 }
             }
             (State::ReadingConsumption(..) | State::Ending, Event::Stored(reply)) => {
-                // This call's own record may be the one that retention has deleted.
                 if reply.is_expired() {
                     discard_nonce(commands);
+                    return Err(report_deletion(&self.nonce_id));
                 }
                 let stored: ConsumptionRecord = reply.decode_write()?;
                 let state = describe_consumption(&stored);
@@ -152,7 +148,7 @@ impl Task for ReservationCall {
                     discard_nonce(commands);
                 } else if self.intent == Intent::Release {
                     let id = ConsumptionRecord::format_late_release_id(&self.nonce_id);
-                    let release = ConsumptionRecord::create_release(self.unix_time);
+                    let release = ConsumptionRecord::create_release(self.origin.unix_time);
                     commands.push(StoreRequest::insert_record(&id, &release).into());
                     self.state = State::RecordingLateRelease(state);
                     return Ok(None);
@@ -179,7 +175,6 @@ impl ReservationCall {
         intent: Intent,
         trees: Arc<Trees>,
         has_old_peer: bool,
-        unix_time: Duration,
     ) -> Self {
         Self {
             origin,
@@ -187,7 +182,6 @@ impl ReservationCall {
             intent,
             trees,
             has_old_peer,
-            unix_time,
             reservation: None,
             state: State::Querying,
         }

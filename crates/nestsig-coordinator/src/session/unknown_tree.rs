@@ -11,6 +11,7 @@ use nestsig_records::records::{ReservationRecord, SessionRecord};
 
 use super::lookup::{RecordReader, compute_digest_without_tree};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
+use crate::reservation::repeat::RepeatedReservation;
 use crate::reservation::{report_conflict, restore_reservation};
 use crate::task::{Commands, Event, Step, Task};
 use crate::trees::{Trees, check_tree_access};
@@ -78,15 +79,19 @@ pub(crate) struct UnknownTreeReservation {
     pub(crate) channel: u32,
     /// The answer if the ID has no record of `caller` that it may still use.
     pub(crate) rejection: CallError,
+    pub(crate) repeat: Option<RepeatedReservation>,
 }
 
 impl Task for UnknownTreeReservation {
     fn handle_event(&mut self, _: Instant, event: Event, commands: &mut Commands) -> Step<Answer> {
-        let Self { caller, trees, nonce_id, tree_name, channel, rejection } = self;
+        let Self { caller, trees, nonce_id, tree_name, channel, rejection, repeat } = self;
         let Event::Stored(reply) = event else {
             commands.push(StoreRequest::read_record::<ReservationRecord>(nonce_id).into());
             return Ok(None);
         };
+        if let Some(repeat) = repeat {
+            return repeat.handle_reply(nonce_id, reply).map(Some);
+        }
         let record = reply.decode_read::<ReservationRecord>()?;
         let record = record.filter(|record| record.owner == caller.name);
         let record = record.ok_or_else(|| rejection.clone())?;
@@ -99,6 +104,7 @@ impl Task for UnknownTreeReservation {
         let former_tree = former_trees.find(|tree| tree.key_bytes == record.tree_key);
         let tree = renamed_tree.as_ref().or(former_tree);
         let reservation = restore_reservation(tree.map(Arc::as_ref), &record)?;
-        Ok(Some(Answer::Reservation(reservation)))
+        *repeat = Some(RepeatedReservation::start(nonce_id, reservation, commands));
+        Ok(None)
     }
 }

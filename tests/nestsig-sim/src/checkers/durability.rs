@@ -177,6 +177,7 @@ impl Simulation {
         match result {
             Ok(Answer::Reservation(reservation)) => {
                 read_reservation(self.now) == Some(*reservation)
+                    && !matches!(read_consumer(submitted_at), Some(Consumption::Lost(_)))
             }
             Ok(Answer::ReservationState(reservation, state, (tree, _))) => {
                 let is_state_durable = match state {
@@ -200,6 +201,9 @@ impl Simulation {
                     })
             }
             Ok(_) => false,
+            Err(error) if error.code == ErrorCode::NonceLost => {
+                matches!(read_consumer(self.now), Some(Consumption::Lost(_)))
+            }
             Err(error) => {
                 error.code != ErrorCode::NotFound || read_reservation(submitted_at).is_none()
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_records::call::{Answer, Call, ErrorCode};
+use nestsig_records::call::{Answer, Call, ErrorCode, ReservationState};
 use nestsig_sim::{COORDINATOR, Fault, Simulation};
 
 use crate::support::*;
@@ -39,4 +39,19 @@ fn erasure_during_an_attempt_leaves_no_signature() {
     simulation.clear_faults("compliance", 0);
     assert_eq!(simulation.wait_for_result(index).unwrap_err().code, ErrorCode::Conflict);
     simulation.check_quiescence();
+}
+
+#[test]
+fn repeated_reservation_does_not_return_a_nonce_that_is_recorded_as_lost() {
+    let simulation = &mut start_simulation(create_spec());
+    let reservation = Call::ReserveNonce { nonce_id: "n".into(), tree: "small".into(), channel: 1 };
+    let first = execute_for_code(simulation, &reservation).unwrap();
+    assert_eq!(execute_for_code(simulation, &reservation), Ok(first));
+    simulation.inject_fault("ops-1", 0, Fault::Crash);
+    simulation.clear_faults("ops-1", 0);
+    simulation.run_for(Duration::from_secs(1));
+    let state = simulation.execute_call(Call::GetNonce { nonce_id: "n".into() });
+    assert!(matches!(state, Ok(Answer::ReservationState(_, ReservationState::Lost, _))));
+    let repeat = simulation.execute_call(reservation);
+    assert_culprit(&repeat, ErrorCode::NonceLost, "ops/ops-1", "nonce_lost");
 }

@@ -90,8 +90,9 @@ pub(super) fn run(mut command: Command) -> Result<()> {
                     bail!("every reservation was consumed or released, so none can be lost")
                 }
             }
-            let FinalScan { lost_ids, unknown_ids } = watcher.run_final_scan().await;
+            let FinalScan { lost_ids, unknown_ids, ended_ids } = watcher.run_final_scan().await;
             arguments.print_losses(lost_ids)?;
+            ended_ids.iter().for_each(|nonce_id| warn_about_ending(nonce_id));
             for nonce_id in unknown_ids {
                 print_warning(format!("the state of reservation {nonce_id:?} is unknown"));
             }
@@ -100,8 +101,11 @@ pub(super) fn run(mut command: Command) -> Result<()> {
     })
 }
 
-/// Waits until every reservation is consumed or released, which changes no nonce epoch. It untracks
-/// each one that is, because `watcher` would take its deletion by retention for a loss.
+fn warn_about_ending(nonce_id: &str) {
+    print_warning(format!("reservation {nonce_id:?} has ended, and retention has deleted it"));
+}
+
+/// Waits until every reservation is consumed, released or deleted, which changes no nonce epoch.
 async fn wait_until_ended(
     client: &Client,
     watcher: &NonceWatcher,
@@ -113,6 +117,10 @@ async fn wait_until_ended(
         for (result, nonce_id) in client.get_nonces(batch.clone()).await.into_iter().zip(batch) {
             match result.map(|status| status.state()) {
                 Ok(NonceState::Consumed | NonceState::Released) => watcher.untrack_nonce(&nonce_id),
+                Err(error) if error.code() == nestsig_client::ErrorCode::Expired => {
+                    watcher.untrack_nonce(&nonce_id);
+                    warn_about_ending(&nonce_id);
+                }
                 _ => nonce_ids.push_back(nonce_id),
             }
         }
