@@ -5,26 +5,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::{Culprit, Error, ErrorCode};
+use nestsig_records::call::TaskId;
 use nestsig_tls::{Identity, PublicKeyPin};
 use nestsig_wire::{AttemptId, MAX_MESSAGE_BYTES};
 use serde::{Serialize, Serializer};
-use tokio::time::Instant;
 
 use crate::convert::copy_bytes;
 
 /// Above the longest valid name and ID. A rejected call's longer text is truncated.
 const MAX_TEXT_BYTES: usize = 192;
 
-/// Receives the audit log's entries, each with the result that waits for it, if any. It must not block.
-pub type AuditSink = Box<dyn Fn(&AuditEntry, Option<HeldResult>) + Send + Sync>;
-
-/// A session's result that waits for its entry to become durable.
-pub struct HeldResult {
-    /// The end of the call's timeout.
-    pub deadline: Instant,
-    /// Answers the call. With `false`, the result is withheld.
-    pub finish_call: Box<dyn FnOnce(bool) + Send>,
-}
+/// Receives the audit log's entries, each with the coordinator's task that waits until it is durable, if any.
+/// It must not block.
+pub type AuditSink = Box<dyn Fn(&AuditEntry, Option<TaskId>) + Send + Sync>;
 
 /// Who asked for what, and how the call ended. It has no field that could hold a signature.
 #[derive(Clone, Debug, Default, Serialize)]

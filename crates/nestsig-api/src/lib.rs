@@ -17,5 +17,5 @@ mod server;
 mod service;
 mod stream;
 
-pub use audit::{AuditEntry, AuditSink, HeldResult};
+pub use audit::{AuditEntry, AuditSink};
 pub use service::{Api, ApiEvent};

@@ -1,6 +1,8 @@
 //! The path that every call takes from either transport to the coordinator.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use nestsig_config::ClientConfig;
@@ -8,14 +10,14 @@ use nestsig_proto::limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS};
 use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::reply::Response;
 use nestsig_proto::v1::{Error, ErrorCode, GetNonceEpochRequest};
-use nestsig_records::call::{Call, Request as CoordinatorRequest};
+use nestsig_records::call::{Call, Request as CoordinatorRequest, ResultLogger};
 use nestsig_tls::Identity;
 use nestsig_wire::AttemptId;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::audit::{AuditEntry, AuditSink, HeldResult};
+use crate::audit::{AuditEntry, AuditSink};
 use crate::clients::{Client, ClientTable};
 use crate::convert::{
     convert_funding_key, convert_result, copy_bytes, create_invalid_request_error, parse_request,
@@ -174,37 +176,6 @@ impl Api {
         }
     }
 
-    /// Logs `entry` and responds. A session's result waits for its line, so that no crash leaves a
-    /// client with a signature that the log lacks. If it is then withheld, a second line says so.
-    fn audit_answer(
-        &self,
-        (client, entry, deadline): (Arc<Client>, Box<AuditEntry>, Instant),
-        response: Response,
-        attempt_ids: &[AttemptId],
-        respond: impl FnOnce(Response) + Send + 'static,
-    ) {
-        let response = client.filter_response(response);
-        let (Some(audit_sink), Response::Session(_)) = (&self.0.audit_sink, &response) else {
-            self.audit_call(*entry, find_error(&response), attempt_ids);
-            return respond(response);
-        };
-        let entry = Arc::new(entry.with_outcome(None, attempt_ids));
-        let (api, logged_entry, attempt_ids) = (self.clone(), entry.clone(), attempt_ids.to_vec());
-        let finish_call = Box::new(move |is_logged| {
-            let response = if is_logged {
-                client.filter_response(response)
-            } else {
-                let message = "the coordinator cannot write its audit log";
-                Response::Error(Error::new(ErrorCode::OutcomeUnknown, message))
-            };
-            if let Some(error) = find_error(&response) {
-                api.audit_call(Arc::unwrap_or_clone(logged_entry), Some(error), &attempt_ids);
-            }
-            respond(response);
-        });
-        audit_sink(&entry, Some(HeldResult { deadline, finish_call }));
-    }
-
     /// Passes an authorized query to the coordinator.
     pub(crate) fn submit_query(
         &self,
@@ -219,6 +190,36 @@ impl Api {
             });
         (self.0.sink)(ApiEvent::Requests(vec![request]));
         Ok(receive_response(receiver))
+    }
+}
+
+/// The lines of an admitted call. That of a new result precedes its record, and stands for the answer.
+/// If the client then gets an error instead, a second line says so.
+struct CallAudit {
+    api: Api,
+    client: Arc<Client>,
+    entry: Box<AuditEntry>,
+    is_result_logged: AtomicBool,
+}
+
+impl CallAudit {
+    fn create_result_logger(self: Arc<Self>) -> ResultLogger {
+        Box::new(move |task_id, attempt_ids| {
+            self.is_result_logged.store(true, Relaxed);
+            if let Some(audit_sink) = &self.api.0.audit_sink {
+                audit_sink(&self.entry.clone().with_outcome(None, attempt_ids), Some(task_id));
+            }
+        })
+    }
+
+    /// Returns the response that the client may get.
+    fn log_answer(&self, response: Response, attempt_ids: &[AttemptId]) -> Response {
+        let response = self.client.filter_response(response);
+        let error = find_error(&response);
+        if error.is_some() || !self.is_result_logged.load(Relaxed) {
+            self.api.audit_call(AuditEntry::clone(&self.entry), error, attempt_ids);
+        }
+        response
     }
 }
 
@@ -277,21 +278,19 @@ impl Batch<'_> {
         };
         if !is_query(&request) {
             let call = ParsedCall::parse(request)?;
-            let audit = (audit_entry.take()).map(|entry| {
-                (self.api.clone(), (client.clone(), entry, Instant::now() + call.timeout))
+            let audit = audit_entry.take().map(|entry| {
+                let (api, client) = (self.api.clone(), client.clone());
+                Arc::new(CallAudit { api, client, entry, is_result_logged: false.into() })
             });
-            self.requests.push(call.into_request(
-                client,
-                connection_id,
-                |response, attempt_ids| match audit {
-                    Some((api, audited_call)) => {
-                        api.audit_answer(audited_call, response, attempt_ids, |response| {
-                            respond(response, lease)
-                        })
-                    }
+            let can_sign = matches!(call.call, Call::Sign(_));
+            let log_result =
+                audit.clone().filter(|_| can_sign).map(CallAudit::create_result_logger);
+            let request =
+                call.into_request(client, connection_id, |response, attempt_ids| match audit {
+                    Some(audit) => respond(audit.log_answer(response, attempt_ids), lease),
                     None => respond(response, lease),
-                },
-            ));
+                });
+            self.requests.push(CoordinatorRequest { log_result, ..request });
             return Ok(());
         }
         let (api, entry) = (self.api.clone(), audit_entry.clone());
@@ -366,7 +365,14 @@ impl ParsedCall {
                 attempt_ids,
             );
         });
-        CoordinatorRequest { call, caller: client.caller.clone(), connection_id, timeout, respond }
+        CoordinatorRequest {
+            call,
+            caller: client.caller.clone(),
+            connection_id,
+            timeout,
+            respond,
+            log_result: None,
+        }
     }
 }
 

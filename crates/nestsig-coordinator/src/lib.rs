@@ -32,7 +32,7 @@ use nestsig_node::control::margins::compute_tree_timeout;
 use nestsig_node::fanout::Signed;
 use nestsig_node::recent_set::RecentSet;
 use nestsig_records::call::{
-    Answer, Call, CallError, ErrorCode, Origin, Request, TaskId, TreeStatus,
+    Answer, Call, CallError, ErrorCode, Origin, Request, ResultLogger, TaskId, TreeStatus,
 };
 use nestsig_records::decision::DecisionRecord;
 use nestsig_records::records::StoredRecord;
@@ -253,7 +253,7 @@ impl Coordinator {
     /// Accepts or rejects a client's call. `request.respond` is called once, by the timeout,
     /// which counts from `received_at`.
     pub fn submit(&mut self, received_at: Instant, request: Request) {
-        let Request { call, caller, connection_id, timeout, respond } = request;
+        let Request { call, caller, connection_id, timeout, respond, log_result } = request;
         if let Err(error) =
             validation::validate_call(&call, timeout).and_then(|()| self.check_availability())
         {
@@ -268,7 +268,7 @@ impl Coordinator {
         let round_deadline = received_at + compute_tree_timeout(timeout);
         let unix_time = self.store.log.unix_time;
         let origin = Origin { caller, opened_at: received_at, unix_time, round_deadline };
-        let result = match self.route_call(call, origin) {
+        let result = match self.route_call(call, origin, log_result) {
             Ok(Route::Task(task, tree_id, bytes)) => {
                 if let Some(permit) = self.tasks.memory.acquire_permit(client, tree_id, bytes) {
                     let call = PendingCall { respond, connection_id, deadline };
@@ -285,6 +285,12 @@ impl Coordinator {
             Err(error) => Err(error),
         };
         self.tasks.send_answer(respond, result, &[]);
+    }
+
+    /// Records the results of the tasks whose [`ResultLogger`] has made their lines durable.
+    pub fn record_logged_results(&mut self, now: Instant, task_ids: Vec<TaskId>) {
+        self.queue_events(task_ids, || TaskEvent::ResultLogged);
+        self.deliver_queued_events(now);
     }
 
     /// Ends the calls of a closed connection that only wait for another call's session. Its other
@@ -304,7 +310,12 @@ impl Coordinator {
         Err(CallError::new(ErrorCode::Overloaded, message))
     }
 
-    fn route_call(&self, call: Call, origin: Origin) -> Result<Route, CallError> {
+    fn route_call(
+        &self,
+        call: Call,
+        origin: Origin,
+        log_result: Option<ResultLogger>,
+    ) -> Result<Route, CallError> {
         let (trees, replicas) = (&self.dispatcher.trees, self.dispatcher.rounds.fanout.replicas());
         let find_tree = |name: &str| trees.find_tree(&origin.caller, name);
         let route_task = |task| Route::Task(task, 0, 0);
@@ -348,7 +359,11 @@ impl Coordinator {
                     result => result?,
                 };
                 let (tree_id, payload_bytes) = (tree.id, call.count_payload_bytes());
-                let session = Session::new(SessionRequest::new(call, tree, origin), trees.clone());
+                let session = Session::new(
+                    SessionRequest::new(call, tree, origin),
+                    trees.clone(),
+                    log_result,
+                );
                 Route::Task(Box::new(session), tree_id, payload_bytes)
             }
             Call::ReserveNonce { nonce_id, tree, channel } => {
@@ -469,6 +484,7 @@ impl Coordinator {
                 self.dispatcher.rounds.slots[Stage::Arithmetic].add_load(now, 1);
                 self.jobs.verifications.push((id, attempt, signed));
             }
+            Command::LogResult(log_result) => log_result(id, self.tasks.get_attempt_ids(id)),
             Command::Answer(result) => self.tasks.answer_call(id, *result),
             Command::ShareCulprit(culprit) => self.tasks.share_culprit(now, id, culprit),
             Command::RecordAttempt(attempt_id) => self.tasks.record_attempt(id, attempt_id),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use nestsig_node::control::hedging::HedgeRequest;
 use nestsig_node::fanout::{ChildId, ChildNonce, Signed};
-use nestsig_records::call::{Answer, CallError, Culprit, Origin, Reservation};
+use nestsig_records::call::{Answer, CallError, Culprit, Origin, Reservation, ResultLogger};
 use nestsig_records::records::{Consumption, ReservationRecord, SessionOutcome};
 use nestsig_wire::{AttemptId, NonceState};
 
@@ -53,6 +53,8 @@ pub(crate) enum Event {
     /// A hedge timer has fired. It may be one that the task no longer needs.
     HedgeDue,
     KeyDerived,
+    /// The audit log has the line of the session's result.
+    ResultLogged,
     Validated(Result<(), CallError>),
     /// It has a slot for one attempt with these nonces, which usually takes this long.
     Granted(Vec<ChildNonce>, Duration),
@@ -191,6 +193,8 @@ pub(crate) enum Command {
     Verify(Box<Attempt>, Signed),
     /// Adds another run's attempt to the call's audit entry. A signer logs only the first one that it signs.
     RecordAttempt(AttemptId),
+    /// [`Event::ResultLogged`] follows.
+    LogResult(ResultLogger),
     /// Answers the call while the task runs on.
     Answer(Box<Result<Answer, CallError>>),
     /// Sets the culprits to report if the call ends with an unknown outcome.

@@ -232,6 +232,10 @@ impl TaskTable {
         self.entries.get_mut(id).into_iter().for_each(|entry| entry.attempt_ids.push(attempt_id));
     }
 
+    pub(crate) fn get_attempt_ids(&self, id: TaskId) -> &[AttemptId] {
+        self.entries.find_index(id).map_or(&[], |index| &self.entries.slab[index].1.attempt_ids)
+    }
+
     pub(crate) fn cancel_followers(&mut self, connection_id: u64) {
         let is_affected = |id: &TaskId| {
             let call = self

@@ -45,6 +45,7 @@ fn run_call(call: Call, stale_value: &Bytes) -> Result<Answer, ErrorCode> {
         call,
         caller: Arc::new(Caller { name: "client".into(), ..Caller::default() }),
         connection_id: 0,
+        log_result: None,
         timeout: DEFAULT_TIMEOUT,
         respond: Box::new(move |result, _| sender.send(result).unwrap()),
     };

@@ -334,6 +334,10 @@ impl CallError {
 /// started. It must not block.
 pub type Responder = Box<dyn FnOnce(Result<Answer, CallError>, &[AttemptId]) + Send>;
 
+/// Writes the audit line of a session's result, with its attempts. Once that is durable, the driver passes
+/// the task's ID to the coordinator, which only then records the result.
+pub type ResultLogger = Box<dyn FnOnce(TaskId, &[AttemptId]) + Send>;
+
 /// A call with its origin and deadline.
 pub struct Request {
     /// What the client asks for.
@@ -346,6 +350,8 @@ pub struct Request {
     pub timeout: Duration,
     /// Receives the answer.
     pub respond: Responder,
+    /// Present if the coordinator has an audit log, and the call can sign.
+    pub log_result: Option<ResultLogger>,
 }
 
 /// Identifies a call in progress. Never reused.

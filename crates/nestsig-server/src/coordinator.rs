@@ -55,7 +55,7 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
         "audit_log.file: expected another path than that of the spool, got {}",
         spool_path.display()
     );
-    let call_log = audit_log.clone().map(|log| CallLog::spawn(log, spool_path)).transpose()?;
+    let call_log = audit_log.clone().map(|log| CallLog::new(log, spool_path)).transpose()?;
     let store = tokio::select! {
         store = StoreAdapter::open(&initial, &credentials) => store?,
         () = signals.wait_for_shutdown() => return Ok(()),
@@ -75,6 +75,13 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
 
     let api = create_api(&initial, handle.clone(), call_log.clone().map(CallLog::create_sink));
     store.forward_readiness(handle.clone(), api.clone(), call_log.clone());
+    if let Some(call_log) = call_log.clone() {
+        let handle = handle.clone();
+        tokio::spawn(call_log.write_batches(move |task_ids| {
+            handle
+                .apply_update(Box::new(|machine, now| machine.record_logged_results(now, task_ids)))
+        }));
+    }
     let mut store_tasks = JoinSet::new();
     store_tasks.spawn(bookmarks.run_tasks(handle.clone()));
     store_tasks.spawn(store.clone().exchange_statuses(handle.clone()));

@@ -1,9 +1,8 @@
 """Fault: the volume with a coordinator's bookmark file and audit log is full, and a client looks up
-more sessions than the spool has space for. The volume is so small that the spool reserves 128 KiB
-instead of 4 MiB.
+many sessions.
 
 Expected (docs/operations.md, Audit logs): lookups succeed while the log fails, so that channels can
-close. With `--control`, the client looks up as many sessions as the spool has space for.
+close. With `--control`, the client looks up few sessions.
 """
 
 import asyncio
@@ -14,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 from support.api import count_answers, describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path
@@ -25,7 +24,6 @@ from support.processes import restart_with_log, stop_process
 SESSION_COUNT = 1000
 
 
-@known_issue
 def test_distinct_lookups_fill_audit_spool():
     volume = Path(tempfile.mkdtemp())
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=132k", "tmpfs", volume], check=True)
@@ -50,6 +48,7 @@ def test_distinct_lookups_fill_audit_spool():
             return describe_answer(cluster.send_request("GET", path))
 
         require(wait_until(lambda: look_up_session(paths[0]) == "signed", 15), "no lookup works")
+        subprocess.run(["dd", "if=/dev/zero", f"of={volume}/filler"], capture_output=True)
         require(shutil.disk_usage(volume).free == 0, "the volume is not full")
         requests = [("GET", path, None) for path in paths[: 100 if IS_CONTROL else -1]]
         [client] = create_clients(cluster)

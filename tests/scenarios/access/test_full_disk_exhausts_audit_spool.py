@@ -1,8 +1,7 @@
 """Fault: the volume with a coordinator's store, bookmark file and audit log is full, and a client
 looks up one session 30,000 times. The coordinator then restarts.
 
-Expected (docs/operations.md, Audit logs): identical calls do not fill the spool, so lookups work,
-also after a restart.
+Expected (docs/operations.md, Audit logs): lookups work, also after a restart.
 With `--control`, there are 1,000 lookups.
 """
 

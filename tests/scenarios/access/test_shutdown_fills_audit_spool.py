@@ -1,4 +1,4 @@
-"""Fault: a coordinator whose audit log and spool are on a full disk rejects many calls, and is then
+"""Fault: a coordinator whose audit log is on a full disk rejects many calls, and is then
 restarted with SIGTERM.
 
 Expected: lookups still return their signature. With `--control`, it rejects few calls.
@@ -15,7 +15,6 @@ from support.concurrency import wait_until
 from support.config import append_text, get_config_path
 from support.processes import is_ready, restart_with_log, stop_process
 
-# The lines of 30 batches exceed the spool's 4 MiB.
 BATCH_COUNT = 1 if IS_CONTROL else 30
 BATCH = {"nonces": [{"nonce_id": f"{index:0128}"} for index in range(1000)]}
 
@@ -28,7 +27,6 @@ def test_shutdown_fills_audit_spool():
         volume = Path(coordinator["data_dir"]) / "audit"
         volume.mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", volume], check=True)
-        volume.with_name("store.bookmark.audit").symlink_to("audit/spool")
         append_text(get_config_path(coordinator), '\n[audit_log]\nfile = "audit/audit.jsonl"\n')
         restart_with_log(cluster, coordinator)
         cluster.wait_until_signing("t")
@@ -49,4 +47,3 @@ def test_shutdown_fills_audit_spool():
                 wait_until(lambda: "signature" in look_up_session(), 15),
                 f"the lookup answers {look_up_session()}",
             )
-        require(b"0" * 125 in (volume / "spool").read_bytes(), "the spool kept no rejection")

@@ -1,8 +1,8 @@
 """Fault: a coordinator first starts with an audit log while the volume of its bookmark file and log
 is full. Space is freed, and the volume fills again.
 
-Expected (docs/operations.md, Audit logs): the spool has reserved its space meanwhile, so lookups
-work. With `--control`, the volume is not full at the start.
+Expected (docs/operations.md, Audit logs): lookups work. With `--control`,
+the volume is not full at the start.
 """
 
 import re
@@ -17,8 +17,6 @@ from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path
 from support.processes import is_ready, restart_with_log, stop_process
-
-RESERVED_BYTES = 4 << 20
 
 
 def test_spool_keeps_no_reserve_after_full_start():
@@ -45,8 +43,6 @@ def test_spool_keeps_no_reserve_after_full_start():
         restart_with_log(cluster, coordinator)
         require(wait_until(lambda: is_ready(coordinator), 15), "the coordinator is not ready")
         (volume / "filler").unlink(missing_ok=True)
-        spool = volume / "store.bookmark.audit"
-        wait_until(lambda: spool.stat().st_size == RESERVED_BYTES, 20)
         fill_volume()
 
         def look_up_session():
@@ -54,5 +50,5 @@ def test_spool_keeps_no_reserve_after_full_start():
 
         check_promise(
             wait_until(lambda: look_up_session() == "signed", 10),
-            f"a lookup answers {look_up_session()}, with a spool of {spool.stat().st_size} bytes",
+            f"a lookup answers {look_up_session()}",
         )

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use nestsig_node::fanout::ChildId;
-use nestsig_records::call::{Answer, CallError, ErrorCode};
+use nestsig_records::call::{Answer, CallError, ErrorCode, ResultLogger};
 use nestsig_records::records::{ReservationRecord, SessionOutcome, SessionRecord, encode_key};
 
 use crate::durability::store_queue::{StoreReply, StoreRequest};
@@ -44,6 +44,8 @@ enum State {
     Claiming(Box<Claim>),
     /// It needs its key, because it has ended without an attempt.
     Deriving(Box<Conclusion>, Option<Box<Claim>>),
+    /// It records its result once the audit log has a line for it.
+    Logging(Box<SessionRecord>, Option<Box<Claim>>),
     Recording,
     /// A reserved nonce signs only once, so this is the only copy of its outcome.
     RecordingClaim(Box<Claim>, Box<RetriedInsertion>),
@@ -57,6 +59,7 @@ pub(crate) struct Session {
     state: State,
     /// The reservation is read together with the session's own record.
     reservation: Option<Box<StoreReply>>,
+    log_result: Option<ResultLogger>,
 }
 
 impl Task for Session {
@@ -135,6 +138,9 @@ impl Task for Session {
                 self.state = claim.map_or(State::Recording, State::Claiming);
                 return self.conclude(*conclusion, commands);
             }
+            (State::Logging(record, claim), Event::ResultLogged) => {
+                self.state = start_insertion(&self.request, record, claim.take(), commands);
+            }
             (State::Recording, Event::Stored(reply)) => {
                 return self.answer_from_record(reply.decode_write()?, commands);
             }
@@ -166,8 +172,18 @@ impl Task for Session {
 }
 
 impl Session {
-    pub(crate) fn new(request: SessionRequest, trees: Arc<Trees>) -> Self {
-        Self { request: Arc::new(request), trees, state: State::Idle, reservation: None }
+    pub(crate) fn new(
+        request: SessionRequest,
+        trees: Arc<Trees>,
+        log_result: Option<ResultLogger>,
+    ) -> Self {
+        Self {
+            request: Arc::new(request),
+            trees,
+            state: State::Idle,
+            reservation: None,
+            log_result,
+        }
     }
 
     fn start(&mut self, has_waited: bool, commands: &mut Commands) {
@@ -250,16 +266,13 @@ impl Session {
         } else {
             commands.push(Command::Count(Counter::SignedSessions));
         }
-        let session_id = &request.call.session_id;
-        match claim {
-            Some(claim) => {
-                let cancellation = claim.get_cancellation(&record.outcome);
-                let request = StoreRequest::insert_ending(session_id, &record, cancellation);
-                let insertion = RetriedInsertion::start_request(request, commands);
-                self.state = State::RecordingClaim(claim, Box::new(insertion));
+        self.state = match self.log_result.take_if(|_| record.outcome.has_result()) {
+            Some(log_result) => {
+                commands.push(Command::LogResult(log_result));
+                State::Logging(Box::new(record), claim)
             }
-            None => commands.push(StoreRequest::insert_record(session_id, &record).into()),
-        }
+            None => start_insertion(request, &record, claim, commands),
+        };
         Ok(None)
     }
 
@@ -290,4 +303,21 @@ impl Session {
         self.state = State::Answering(Box::new(reader));
         step
     }
+}
+
+/// Inserts the `record` of `request`, and returns the state that waits for it.
+fn start_insertion(
+    request: &SessionRequest,
+    record: &SessionRecord,
+    claim: Option<Box<Claim>>,
+    commands: &mut Commands,
+) -> State {
+    let session_id = &request.call.session_id;
+    let Some(claim) = claim else {
+        commands.push(StoreRequest::insert_record(session_id, record).into());
+        return State::Recording;
+    };
+    let cancellation = claim.get_cancellation(&record.outcome);
+    let request = StoreRequest::insert_ending(session_id, record, cancellation);
+    State::RecordingClaim(claim, Box::new(RetriedInsertion::start_request(request, commands)))
 }

@@ -148,8 +148,6 @@ async fn signing_call_is_answered_only_after_its_audit_line() {
     fs::remove_dir_all(&directory).unwrap();
     assert_eq!(client.sign(request.clone()).await.unwrap(), session);
     assert_eq!(client.get_session(&request.session_id).await.unwrap(), session);
-    let spool = fs::read_to_string(directory.with_file_name("store.bookmark.audit")).unwrap();
-    assert_eq!(spool.matches(&request.session_id).count(), 2);
 
     fs::create_dir(&directory).unwrap();
     let has_line = || async {
@@ -161,13 +159,11 @@ async fn signing_call_is_answered_only_after_its_audit_line() {
 }
 
 #[tokio::test]
-async fn signature_is_withheld_while_neither_the_log_nor_its_spool_accepts_its_line() {
+async fn signature_is_not_recorded_until_the_log_accepts_its_line() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     let data_directory = &cluster.get_process("coordinator", 0).unwrap().data_dir;
     let directory = data_directory.join("logs");
     fs::create_dir(&directory).unwrap();
-    std::os::unix::fs::symlink("missing/spool", data_directory.join("store.bookmark.audit"))
-        .unwrap();
     append_config(&cluster, "coordinator", "[audit_log]\nfile = 'logs/audit'");
     cluster.restart_process("coordinator", 0).await.unwrap();
     let (client, logged) = (cluster.connect_client().await.unwrap(), build_request("main"));
@@ -176,14 +172,17 @@ async fn signature_is_withheld_while_neither_the_log_nor_its_spool_accepts_its_l
     fs::remove_dir_all(&directory).unwrap();
     let request = SignRequest { timeout_ms: Some(2000), ..build_request("main") };
     assert_eq!(client.sign(request.clone()).await.unwrap_err().code(), ErrorCode::OutcomeUnknown);
-    client.get_session(&request.session_id).await.unwrap_err();
-    client.get_session(&logged.session_id).await.unwrap_err();
+    let lookup = client.get_session(&request.session_id).await;
+    assert_eq!(lookup.unwrap_err().code(), ErrorCode::NotFound);
+    assert_eq!(client.get_session(&logged.session_id).await.unwrap(), session);
 
     fs::create_dir(&directory).unwrap();
     wait_until_signing(&client, "main").await;
     let text = fs::read_to_string(directory.join("audit")).unwrap();
-    let last_line = text.lines().rfind(|line| line.contains(&request.session_id)).unwrap();
-    assert!(last_line.contains("outcome_unknown"), "{last_line}");
+    let lines = text.lines().filter(|line| line.contains(&request.session_id));
+    let outcomes =
+        Vec::from_iter(lines.map(|line| line.parse::<Value>().unwrap()["outcome"].take()));
+    assert_eq!(outcomes[..2], ["ok", "outcome_unknown"]);
     client.get_session(&request.session_id).await.unwrap();
     assert_eq!(client.get_session(&logged.session_id).await.unwrap(), session);
 }
