@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from records.test_corrected_clock_accepts_older_store import SOURCE
+from support.api import start_retention_clock
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
@@ -40,6 +41,7 @@ def test_clock_behind_horizon_accepts_older_store():
             process["command"][0] = str(BINARY)
             restart_with_log(cluster, process)
         cluster.wait_until_signing("t")
+        start_retention_clock(cluster)
         require(
             wait_until(lambda: read_metric(coordinator, "nestsig_store_horizon_seconds"), 15),
             "the store has no horizon",

@@ -11,7 +11,7 @@ import shutil
 import signal
 import time
 
-from support.api import create_uuid7, get_error_code
+from support.api import create_uuid7, get_error_code, start_retention_clock
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -23,6 +23,8 @@ def test_older_store_signs_expired_id():
     with create_two_signer_cluster("--retention-s", 3) as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         store = get_store_directory(coordinator)
+        cluster.wait_until_signing("t")
+        start_retention_clock(cluster)
         time.sleep(2)
         suspend_process(coordinator)
         shutil.copytree(store, store.with_name("copy"))

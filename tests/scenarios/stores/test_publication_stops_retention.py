@@ -9,7 +9,7 @@ With `--control` there is no publication.
 import secrets
 import time
 
-from support.api import get_error_code
+from support.api import get_error_code, start_retention_clock
 from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
@@ -31,6 +31,7 @@ def test_publication_stops_retention():
             "the coordinator is not ready",
         )
         if process.poll() is None:
+            start_retention_clock(cluster)
             time.sleep(8)
             timestamp = f"{int(time.time() * 1000) - 86_400_000:012x}"
             answer = cluster.sign(

@@ -75,6 +75,11 @@ def create_uuid7(time_s=None):
     return str(uuid.UUID(f"{time_ms:012x}7{secrets.randbits(12):03x}8{secrets.randbits(60):015x}"))
 
 
+def start_retention_clock(cluster):
+    """Make a call with a UUIDv7, from which the waiting period of retention counts."""
+    cluster.send_request("GET", f"/v1/sessions/{create_uuid7()}")
+
+
 def verify_signature(public_key, message, answer):
     return "signature" in answer and PublicKeyXOnly(public_key).verify(
         bytes.fromhex(answer["signature"]), message
