@@ -57,6 +57,8 @@ def test_blocked_audit_log_hangs_calls():
                 if get_error_code(answer) == "transport"
             ]
             lookups = collections.Counter(ThreadPoolExecutor(128).map(look_up_session, range(768)))
+            # A write counts as blocked after 1 s, and the calls above take less.
+            wait_until(lambda: not is_ready(coordinator), 1)
             health = {
                 "ready": is_ready(coordinator),
                 "audit_log_failing": read_metric(coordinator, "nestsig_audit_log_failing"),
