@@ -23,8 +23,6 @@ pub struct Settings {
     /// The coordinator's name, a slash and the store's name. Under another one the witnesses would
     /// answer from another entry.
     pub owner: Arc<str>,
-    /// The Unix time of the first link, from which the retention clock starts.
-    pub created_at_ms: u64,
     /// The voters.
     pub witnesses: WitnessList,
     /// Confirmed heads of this branch. Lagging witnesses adopt them, so older links can be deleted.
@@ -112,7 +110,6 @@ impl Record for Settings {
         buffer.put_u64(self.branch);
         buffer.put_slice(&self.salt);
         put_bytes(buffer, self.owner.as_bytes());
-        buffer.put_u64(self.created_at_ms);
         self.witnesses.encode(buffer);
         self.base.encode(buffer);
         buffer.put_u8(self.closure.is_some().into());
@@ -126,7 +123,6 @@ impl Record for Settings {
             branch: read_sequence(reader)?,
             salt: reader.read_array()?,
             owner: read_text(reader, "owner")?,
-            created_at_ms: reader.read_u64()?,
             witnesses: WitnessList::decode(reader)?,
             base: Heads::decode(reader)?,
             closure: reader

@@ -29,6 +29,7 @@ pub(crate) struct PendingCall {
     pub(crate) respond: Responder,
     pub(crate) connection_id: u64,
     pub(crate) deadline: Instant,
+    pub(crate) is_nonce_query: bool,
 }
 
 /// The low bits of a task's ID are its index, so recent tasks share cache lines. The others never repeat.
@@ -69,6 +70,8 @@ struct Entry {
     ask_index: RequestIndex,
     /// Whether it has read a session whose erasure may be lost.
     is_result_withheld: bool,
+    /// Whether it queries a reservation whose record may be lost. A watcher takes `expired` for a regular end.
+    may_query_lost_record: bool,
 }
 
 impl Entry {
@@ -77,6 +80,12 @@ impl Entry {
             let message = "the session precedes an accepted loss of records, which may include its \
                            erasure; its result is withheld until the operator sets store.repeated_erasures";
             return Err(CallError::new(ErrorCode::OutcomeUnknown, message));
+        }
+        if self.may_query_lost_record
+            && result.as_ref().is_err_and(|error| error.code == ErrorCode::Expired)
+        {
+            let message = "the nonce ID has no record, and precedes an accepted loss of records";
+            return Err(CallError::new(ErrorCode::NotFound, message));
         }
         result
     }
@@ -148,6 +157,7 @@ impl TaskTable {
             role,
             ask_index,
             is_result_withheld: false,
+            may_query_lost_record: false,
         };
         self.entries.slab.insert((id, entry));
         (id, matches!(role, Role::Follower(_)))
@@ -164,6 +174,14 @@ impl TaskTable {
     /// Keeps the task `id` from answering with a signature.
     pub(crate) fn withhold_result(&mut self, id: TaskId) {
         self.entries.get_mut(id).into_iter().for_each(|entry| entry.is_result_withheld = true);
+    }
+
+    /// Notes that the task `id` has read the key of a reservation which an accepted loss has closed.
+    pub(crate) fn mark_closed_reservation(&mut self, id: TaskId) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.may_query_lost_record =
+                entry.call.as_ref().is_some_and(|call| call.is_nonce_query);
+        }
     }
 
     pub(crate) fn get_task_mut(&mut self, id: TaskId) -> Option<&mut Box<dyn Task>> {
@@ -257,6 +275,10 @@ impl TaskTable {
 
     pub(crate) fn record_attempt(&mut self, id: TaskId, attempt_id: AttemptId) {
         self.entries.get_mut(id).into_iter().for_each(|entry| entry.attempt_ids.push(attempt_id));
+    }
+
+    pub(crate) fn get_attempt_ids(&self, id: TaskId) -> &[AttemptId] {
+        self.entries.find_index(id).map_or(&[], |index| &self.entries.slab[index].1.attempt_ids)
     }
 
     pub(crate) fn cancel_followers(&mut self, connection_id: u64) {

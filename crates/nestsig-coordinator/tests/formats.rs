@@ -183,6 +183,8 @@ fn witness_records_match_their_snapshots() {
         "02 11*32 22*32 33*32",
     );
     assert_link_record(WitnessRequest::Resume { token }, "03 11*32");
+    assert_link_record(WitnessRequest::GetHost, "08");
+    assert_link_record(WitnessReply::Host { id: token }, "08 11*32");
     assert_link_record(WitnessReply::Registered { token }, "01 11*32");
     assert_link_record(WitnessReply::Extended { token, head }, "02 11*32 22*32");
     assert_link_record(WitnessReply::Resumed { token, head }, "03 11*32 22*32");
@@ -233,6 +235,8 @@ fn session_records_match_format_1() {
             &format!("01 11*32 00000001 74 00000001 6f 22*32 {outcome_hex}"),
         );
     }
+    let unused = SessionRecord::create_erased_unused("o".into());
+    assert_stored_record(unused, "sID", "01 00*32 00000000 00000001 6f 00*32 06");
     assert_stored_record(CompletionRecord(Some([0x33; 64])), "fID", "01 01 33*64");
     assert_stored_record(CompletionRecord(None), "fID", "01 00");
 }
@@ -269,7 +273,14 @@ fn reservation_records_match_format_1() {
         (Consumption::Session("s".into()), "01 01 00000001 73 aa*16"),
         (Consumption::Lost("s".into()), "01 02 00000001 73 aa*16"),
     ] {
-        assert_stored_record(ConsumptionRecord { consumption, attempt_id }, "cID", snapshot);
+        let record = ConsumptionRecord { consumption, attempt_id, unix_time_ms: None };
+        assert_stored_record(record.clone(), "cID", snapshot);
+        let snapshot = format!("03{} 0000000000000007", &snapshot[2..]);
+        assert_stored_record(
+            ConsumptionRecord { unix_time_ms: Some(7), ..record },
+            "cID",
+            &snapshot,
+        );
     }
 }
 

@@ -351,6 +351,10 @@ impl CallError {
 /// started. It must not block.
 pub type Responder = Box<dyn FnOnce(Result<Answer, CallError>, &[AttemptId]) + Send>;
 
+/// Writes the audit line of a session's result, with its attempts. Once that is durable, the driver passes
+/// the task's ID to the coordinator, which only then records the result.
+pub type ResultLogger = Box<dyn FnOnce(TaskId, &[AttemptId]) + Send>;
+
 /// A call with its origin and deadline.
 pub struct Request {
     /// What the client asks for.
@@ -364,6 +368,8 @@ pub struct Request {
     pub timeout: Duration,
     /// Receives the answer.
     pub respond: Responder,
+    /// Present if the coordinator has an audit log, and the call can sign.
+    pub log_result: Option<ResultLogger>,
 }
 
 /// Identifies a call in progress. Never reused.
@@ -376,6 +382,8 @@ pub struct Origin {
     pub caller: Arc<Caller>,
     /// When the call arrived.
     pub opened_at: Instant,
+    /// The same, since the Unix epoch. Retention counts from it if the call ends a reservation.
+    pub unix_time: Duration,
     /// When the tree must have answered.
     pub round_deadline: Instant,
 }

@@ -46,7 +46,7 @@ impl CheckedStore {
     pub(crate) async fn maintain_records(self, period: Option<Duration>) -> Infallible {
         // An embedded store modifies no file, and so purges nothing, before its first write.
         loop {
-            self.wait_for_creation_time().await;
+            self.wait_until_ready().await;
             if self.run_operation(StoreOperation::Write(Change::Insert(Vec::new()))).await.is_ok() {
                 break;
             }
@@ -58,17 +58,11 @@ impl CheckedStore {
             select_expired_keys(key, horizon.time_ms, get_value)
         };
         let retention = self.adapter.get_retention();
-        retention.expire_records(&self, period, || self.wait_for_creation_time(), select_keys).await
+        retention.expire_records(&self, period, || self.wait_until_ready(), select_keys).await
     }
 
-    async fn wait_for_creation_time(&self) -> u64 {
-        loop {
-            if self.is_ready()
-                && let Some(Some(settings)) =
-                    self.handle.call_machine(|machine, _| machine.get_store_status().settings).await
-            {
-                return settings.created_at_ms;
-            }
+    async fn wait_until_ready(&self) {
+        while !self.is_ready() {
             sleep(READINESS_POLL_INTERVAL).await;
         }
     }

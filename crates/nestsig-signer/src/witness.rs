@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Result;
 use nestsig_config::{ValidSettings, WitnessConfig};
@@ -12,7 +13,7 @@ use nestsig_host::process::{run_process, serve_nodes};
 use nestsig_host::reload::{
     MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
 };
-use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials};
+use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials, read_host_id};
 
 use crate::checkpoint_saver::CheckpointSaver;
 use crate::register_file::RegisterFile;
@@ -35,6 +36,7 @@ fn start_witness(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<
         workers: WorkerPool::new(0)?,
     };
     let mut witness = Witness::new(*generate_seed()?);
+    witness.set_host_id(read_host_id()?);
     let register_file = RegisterFile::load(&mut witness, &config_path);
     let saver = CheckpointSaver::new(initial.get_checkpoint_path(&config_path));
     let host = Arc::new(WitnessHost { initial: initial.clone(), saver });
@@ -72,6 +74,10 @@ impl NodeHost for WitnessHost {
             router.set_coordinators(&config.coordinators, store_witness);
             Ok(())
         }))
+    }
+
+    fn handle_restore(router: &mut WitnessRouter, _: Instant, seed: &[u8; 32]) {
+        router.get_signer_witness().handle_restore(*seed);
     }
 
     fn prepare_restriction(

@@ -6,7 +6,7 @@ pub const HORIZON_KEY: &[u8] = b"\0horizon";
 pub const FIRST_CLIENT_KEY: &[u8] = &[1];
 /// Releases up to 21bc6881 marked each commit with a *position*: a record whose key is this prefix, a
 /// big-endian Unix time in milliseconds, and 8 random bytes. Retention deletes them.
-pub(crate) const POSITION_KEY_PREFIX: &[u8] = b"\0p";
+const POSITION_KEY_PREFIX: &[u8] = b"\0p";
 
 /// Returns whether `key` belongs to the store itself.
 pub fn is_system_key(key: &[u8]) -> bool {

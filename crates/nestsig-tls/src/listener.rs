@@ -141,6 +141,7 @@ async fn perform_handshake(
         chain,
         verified_state: state,
         generation,
+        tolerates_repeated_nonces: crate::gcm_siv::tolerates_repeated_nonces(stream.get_ref().1),
     };
     let exported = stream
         .get_ref()

@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 from records.test_corrected_clock_accepts_older_store import SOURCE
+from support.api import start_retention_clock
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -29,6 +30,7 @@ def test_clock_behind_horizon_accepts_older_store():
         command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"]
         subprocess.run(command, input=SOURCE, text=True, check=True)
         cluster.wait_until_signing("t")
+        start_retention_clock(cluster)
         require(
             wait_until(lambda: read_metric(coordinator, "nestsig_store_horizon_seconds"), 15),
             "the store has no horizon",

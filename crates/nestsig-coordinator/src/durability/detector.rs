@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nestsig_chain::{Advance, Closure, Heads, Phase, Settings};
-use nestsig_records::records::{SessionRecord, StoredRecord};
+use nestsig_records::records::{ReservationRecord, SessionRecord, StoredRecord};
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_store::{
     Change, Configuration, Read, Request, Response, Snapshot, StoreError, Values, Write,
@@ -220,6 +220,11 @@ impl<Caller> RollbackDetector<Caller> {
         self.history.get_settings()?.closure.as_ref()
     }
 
+    /// Returns whether `key` is that of a reservation which an accepted loss may include.
+    pub(crate) fn is_closed_reservation(&self, key: &[u8]) -> bool {
+        key.first() == Some(&ReservationRecord::KEY_PREFIX) && is_closed(self.get_closure(), key)
+    }
+
     /// Returns whether the session under `key` may have had an erasure that is lost.
     pub(crate) fn is_withheld(&self, key: &[u8]) -> bool {
         let is_pending = |closure: &&Closure| self.config.repeated_erasures != Some(closure.id);
@@ -390,7 +395,7 @@ impl<Caller> RollbackDetector<Caller> {
         }
         let configuration = if self.history.get_settings().is_none() {
             let (owner, salt) = (self.owner.clone(), self.draw_salt());
-            Transitions::create_first_settings(owner, salt, self.unix_time_ms, &self.links)
+            Transitions::create_first_settings(owner, salt, &self.links)
         } else {
             let may_change = |settings: &Arc<Settings>| match settings.phase {
                 Phase::Active => self.state == StoreState::Trusted,

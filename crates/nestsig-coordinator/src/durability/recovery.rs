@@ -52,7 +52,6 @@ pub(super) fn begin_recovery(
         branch: branches.fold(stored.branch, u64::max) + 1,
         salt,
         owner,
-        created_at_ms: if stored.created_at_ms > 0 { stored.created_at_ms } else { unix_time_ms },
         witnesses,
         base: Heads::default(),
         closure: stored.closure,

@@ -28,15 +28,13 @@ impl Transitions {
     pub(super) fn create_first_settings(
         owner: Arc<str>,
         salt: [u8; 16],
-        created_at_ms: u64,
         links: &WitnessLinks,
     ) -> Option<Configuration> {
         let (current, configured_count) = links.list_configured_ids();
         let is_unknown = links.iterate_replies().all(|reply| reply.checkpoint.heads.is_empty());
         (is_unknown && configured_count > 0 && current.len() == configured_count).then(|| {
             let witnesses = WitnessList { current, next: None };
-            let settings =
-                Settings { owner, salt, created_at_ms, witnesses, ..Settings::default() };
+            let settings = Settings { owner, salt, witnesses, ..Settings::default() };
             Configuration {
                 expected_settings: None,
                 required: Heads::default(),

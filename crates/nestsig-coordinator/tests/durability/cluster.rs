@@ -142,6 +142,7 @@ impl Cluster {
             call,
             caller: Arc::new(Caller { name: "client".into(), ..Caller::default() }),
             connection_id: 0,
+            log_result: None,
             timeout: DEFAULT_TIMEOUT,
             respond: Box::new(move |result, _| sender.send(result).unwrap()),
         };

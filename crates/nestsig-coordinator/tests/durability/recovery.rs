@@ -35,6 +35,12 @@ fn recovery_closes_the_ids_that_may_be_lost_and_fences_the_original() {
     for key in [create_key(6), "snew-payment".into()] {
         assert_eq!(cluster.insert_value(&key, "first"), Ok("first".into()));
     }
+    let query = Call::GetNonce { nonce_id: "channel-1".into() };
+    assert_eq!(
+        cluster.run_call(query),
+        Err(ErrorCode::NotFound),
+        "a watcher must report it as lost"
+    );
     cluster.store = original;
     cluster.restart_coordinator();
     assert!(cluster.is_refused());

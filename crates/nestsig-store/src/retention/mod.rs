@@ -15,7 +15,6 @@ use self::clock::HorizonSchedule;
 pub use self::clock::get_unix_time_ms;
 pub use self::sweep::{SelectExpiredKeys, sweep_store};
 use crate::horizon::get_expiry_time_ms;
-use crate::system_keys::{POSITION_KEY_PREFIX, parse_position_time_ms};
 use crate::{HORIZON_KEY, Horizon, StoreError, Values};
 
 const HORIZON_INTERVAL: Duration = Duration::from_secs(1);
@@ -51,8 +50,8 @@ impl Retention {
     }
 
     /// Keeps the horizon `period` behind the retention clock, and deletes the records that `select_keys`
-    /// names. `wait_for_store` returns the store's creation time once that accepts writes.
-    pub async fn expire_records<Wait: Future<Output = u64>>(
+    /// names. `wait_for_store` returns once the store accepts writes.
+    pub async fn expire_records<Wait: Future<Output = ()>>(
         &self,
         store: &dyn ExpiringStore,
         period: Duration,
@@ -62,9 +61,8 @@ impl Retention {
         let advance_horizon = async {
             let mut schedule = HorizonSchedule::new(period);
             loop {
-                let created_at_ms = wait_for_store().await;
-                if let Err(error) = self.advance_horizon(store, &mut schedule, created_at_ms).await
-                {
+                wait_for_store().await;
+                if let Err(error) = self.advance_horizon(store, &mut schedule).await {
                     tracing::warn!(%error, "cannot advance the retention horizon");
                 }
                 sleep(HORIZON_INTERVAL).await;
@@ -91,15 +89,9 @@ impl Retention {
         &self,
         store: &dyn ExpiringStore,
         schedule: &mut HorizonSchedule,
-        created_at_ms: u64,
     ) -> Result<(), StoreError> {
         let stored = read_horizon(store).await?;
-        let mut evidence_ms = self.client_time_ms.swap(0, Ordering::Relaxed);
-        if stored.clock_ms == 0 {
-            let keys = store.list_keys(POSITION_KEY_PREFIX.into()).await?;
-            let first_position_ms = keys.iter().find_map(|key| parse_position_time_ms(key));
-            evidence_ms = evidence_ms.max(first_position_ms.unwrap_or(created_at_ms));
-        }
+        let evidence_ms = self.client_time_ms.swap(0, Ordering::Relaxed);
         let horizon =
             schedule.compute_horizon(Instant::now(), get_unix_time_ms(), stored, evidence_ms);
         store.expire_keys(horizon, Vec::new()).await

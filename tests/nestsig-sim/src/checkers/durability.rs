@@ -137,6 +137,8 @@ impl Simulation {
                 // These two codes may concern the call's reservation instead.
                 _ if matches!(&entry.call, Call::Sign(call) if call.nonce_id.is_some()) => true,
                 ErrorCode::Conflict => outcome.is_some(),
+                ErrorCode::NotFound if outcome == Some(&SessionOutcome::ErasedUnused) => true,
+                ErrorCode::NotFound if matches!(entry.call, Call::EraseSession { .. }) => false,
                 ErrorCode::NotFound => self
                     .store
                     .read_record::<SessionRecord>(session_id, entry.submitted_at)
@@ -175,6 +177,7 @@ impl Simulation {
         match result {
             Ok(Answer::Reservation(reservation)) => {
                 read_reservation(self.now) == Some(*reservation)
+                    && !matches!(read_consumer(submitted_at), Some(Consumption::Lost(_)))
             }
             Ok(Answer::ReservationState(reservation, state, (tree, _))) => {
                 let is_state_durable = match state {
@@ -198,6 +201,9 @@ impl Simulation {
                     })
             }
             Ok(_) => false,
+            Err(error) if error.code == ErrorCode::NonceLost => {
+                matches!(read_consumer(self.now), Some(Consumption::Lost(_)))
+            }
             Err(error) => {
                 error.code != ErrorCode::NotFound || read_reservation(submitted_at).is_none()
             }

@@ -307,6 +307,7 @@ impl Run {
                         caller,
                         connection_id,
                         timeout: DEFAULT_TIMEOUT,
+                        log_result: None,
                         respond,
                     },
                 );

@@ -24,5 +24,6 @@ mod shares;
 mod silence;
 mod spare_capacity;
 mod store_history;
+mod stored_facts;
 mod support;
 mod takeovers;

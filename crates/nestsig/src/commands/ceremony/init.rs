@@ -19,7 +19,7 @@ const CLIENT_CALLS: [CallKind; 4] =
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// A witness, which must run outside the snapshot domain of its signers and stores.
+    /// A witness, which must run on another host than its signers and stores, and is never restored with them.
     Witness {
         #[command(flatten)]
         node: NodeOptions,
@@ -120,8 +120,8 @@ pub(crate) struct NodeOptions {
     /// The plain HTTP address of /metrics, /health and /ready.
     #[arg(long, value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,
-    /// Set `node.test_cluster`, which allows witnesses on the node's own host.
-    #[arg(long, env = "NESTSIG_TEST_CLUSTER")]
+    /// Accept witnesses on this node's own host, where one restore can leak a key. Never use it with funds.
+    #[arg(long, env = "NESTSIG_TEST_CLUSTER", value_parser = clap::builder::BoolishValueParser::new())]
     test_cluster: bool,
 }
 
