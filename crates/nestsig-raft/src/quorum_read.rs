@@ -118,30 +118,6 @@ pub(crate) async fn read_from_quorum(
     }
 }
 
-/// Returns the first keys from `start_key` on, from the most current disk of a quorum.
-pub(crate) async fn scan_from_quorum(member: &Member, start_key: &Bytes) -> Result<Vec<Bytes>> {
-    let request_keys = |member_id| async move {
-        let call = member
-            .peers
-            .send_request(member_id, Request::ScanDisk { start_key: start_key.clone() });
-        match run_with_timeout(VIEW_TIMEOUT, call).await {
-            Ok(Response::DiskKeys { applied, keys }) => Some((member_id, (applied, keys))),
-            _ => None,
-        }
-    };
-    let calls = Vec::from_iter(member.peers.get_addresses().into_keys().map(request_keys));
-    let scans = BTreeMap::from_iter(futures::future::join_all(calls).await.into_iter().flatten());
-    let latest = scans.values().max_by_key(|(applied, _)| applied.log_id).filter(|(applied, _)| {
-        is_quorum(applied.membership.membership(), |member_id| scans.contains_key(&member_id))
-    });
-    latest.map(|(_, keys)| keys.clone()).ok_or_else(|| {
-        ReplicationError::Unavailable(format!(
-            "the disks of members {:?} are not a quorum",
-            scans.keys()
-        ))
-    })
-}
-
 async fn poll_views(member: &Member, read: &Read) -> Result<StoreSnapshot, StoreError> {
     let (peers, history) = (&member.peers, member.fork_detector.history.lock().clone());
     let start_call = |member_id| async move {

@@ -94,11 +94,6 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
         }
         Request::ReadDisk(read) => Response::DiskView(member.read_disk(read).await?),
         Request::ReadLog { previous } => Response::LogEntries(member.read_log(previous).await?),
-        Request::ScanDisk { start_key } => {
-            let state_machine = member.get_storage_with_floor()?.0.state_machine;
-            let applied = state_machine.get_applied();
-            Response::DiskKeys { applied, keys: state_machine.database.scan_keys(start_key).await? }
-        }
         Request::ListMemberIds => {
             Response::MemberIds(member.fork_detector.history.lock().member_ids.clone())
         }

@@ -19,7 +19,7 @@ use crate::member::Member;
 use crate::network::grpc::{GrpcTransport, serve_calls};
 use crate::network::{Handler, Transport};
 use crate::peer_status::send_statuses;
-use crate::quorum_read::{read_from_quorum, scan_from_quorum};
+use crate::quorum_read::read_from_quorum;
 use crate::server::create_handler;
 use crate::storage::Storage;
 use crate::types::{StoreSnapshot, Values, build_head_only_bound};
@@ -159,7 +159,6 @@ impl RecordStore for ReplicatedStore {
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
         match self.member.get_ready_replica() {
             Some(replica) => Ok(replica.state_machine.database.scan_keys(start_key).await?),
-            None if self.is_readable() => Ok(scan_from_quorum(&self.member, &start_key).await?),
             None => Err(StoreError::Unavailable("this member is not current".to_owned())),
         }
     }

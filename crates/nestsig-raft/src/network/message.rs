@@ -80,9 +80,6 @@ pub(crate) enum Request {
     },
     /// Asks for the present and the removed members.
     ListMemberIds,
-    ScanDisk {
-        start_key: Bytes,
-    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,10 +96,6 @@ pub(crate) enum Response {
     Acknowledgement,
     LogEntries(Vec<LogEntry>),
     MemberIds(BTreeSet<MemberId>),
-    DiskKeys {
-        applied: Applied,
-        keys: Vec<Bytes>,
-    },
 }
 
 /// The state at a snapshot's position, except for the records and the horizon.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use nestsig_chain::Heads;
 use nestsig_store::testing::RecordWrites;
 use nestsig_store::{
-    Change, Consistency, Entry, FIRST_CLIENT_KEY, Horizon, Read, RecordStore, StoreError,
+    Change, Consistency, Entry, Horizon, Read, RecordStore, StoreError,
 };
 use tokio::time::{sleep, timeout};
 
@@ -313,21 +313,4 @@ fn member_with_an_apply_backlog_is_not_the_successor() {
             assert_eq!(successor.id, member_ids[3 - blocked_index]);
         });
     }
-}
-
-#[test]
-fn full_member_scans_the_keys_of_a_current_disk() {
-    check_scenario(async || {
-        let (cluster, workload, member_ids @ [leader_id, full_id, _]) = create_with_record().await;
-        fill_disks(&cluster, &[full_id]).await;
-        complete_call(&cluster, &workload, leader_id, 2, Call::Insert).await;
-        let store = cluster.get_running(full_id).unwrap().store;
-        for _ in 0..2 {
-            assert_eq!(
-                store.scan_keys(FIRST_CLIENT_KEY.into()).await,
-                Ok(vec![encode_key(1), encode_key(2)])
-            );
-            fill_disks(&cluster, &member_ids).await;
-        }
-    });
 }
