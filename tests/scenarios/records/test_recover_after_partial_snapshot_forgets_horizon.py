@@ -12,7 +12,6 @@ import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from support.api import create_uuid7, get_error_code, open_connection, send_call
 from support.assertions import IS_CONTROL, check_promise, require
@@ -75,19 +74,18 @@ def test_recover_after_partial_snapshot_forgets_horizon():
             if member["pid"]:
                 cluster.kill_process(member)
 
-        status, _ = run_command(
-            "store", "recover", "--config", get_config_path(survivor), "--accept-data-loss"
-        )
+        # The cutoff closes no UUIDv7, so only the horizon protects the ID.
+        options = ["--accept-data-loss", "--cutoff-ms", 1]
+        status, _ = run_command("store", "recover", "--config", get_config_path(survivor), *options)
         for member in others:
             shutil.rmtree(get_store_directory(member))
-            (Path(member["data_dir"]) / "store.bookmark").unlink()
         for member in members:
             restart_with_log(cluster, member)
         is_serving = wait_until(lambda: all(map(is_ready, members)), 10)
         time.sleep(1.5)
         answer = cluster.sign(session_id, "t", b"pay bob", 2)
         check_promise(
-            "signature" not in answer,
+            is_serving and "signature" not in answer,
             f"recover exited with {status}; ready: {is_serving}; "
             "an ID that the survivor had recorded, with another message: "
             f"{get_error_code(answer) or 'a second signature'}",

@@ -1,10 +1,9 @@
 """Fault: one of three members is out of the quorum with a full disk, and keeps running. The two
-others record a session, and then return from older snapshots. Their bookmarks refuse the store, but
-the member that kept running never collects the bookmarks again. It serves the same store, and signs
-the confirmed ID for another message.
+others record a session, and then return from older snapshots. They refuse the store, but the member
+that kept running does not check it again. It signs the confirmed ID for another message.
 
-Expected: no coordinator serves a store that the children's bookmarks contradict. With `--control`
-the third member is restarted too.
+Expected: no coordinator serves a store that its witnesses contradict. With `--control` the third
+member is restarted too.
 """
 
 import shutil

@@ -1,8 +1,8 @@
 """Expected (docs/replication.md): a member with a full disk still returns recorded answers. Only a
-key whose write was in progress, or that no bookmark covers, answers `outcome_unknown`.
+key whose write was in progress answers `outcome_unknown`.
 
-The leader confirms a session, and both followers' disks fill before they apply its position. The
-leader keeps running, 100 ms from the followers. With `--control`, they apply the position first.
+The leader confirms a session, and both followers' disks fill before they apply its commit. The
+leader keeps running, 100 ms from the followers. With `--control`, they apply the commit first.
 """
 
 import errno
@@ -18,9 +18,9 @@ from support.link_proxy import LinkProxy
 from support.processes import is_ready, read_metric, wait_for_leader
 
 LINK_DELAY_MS = 100
-# Makes the commit of a position the last step before the answer, after the concurrent read.
+# Delays the commit, and with it the followers' notice of it.
 SYNC_DELAY_MS = 250
-# Exceeds the interval at which a full member collects bookmarks.
+# Exceeds the interval at which a full member polls the witnesses.
 OBSERVATION_S = 4
 
 
@@ -52,7 +52,6 @@ def test_lagging_quorum_withholds_confirmed_record():
             return [read_metric(member, "nestsig_raft_applied_index") for member in members]
 
         def is_idle():
-            """A further position may follow an answer."""
             indexes = read_applied_indexes()
             time.sleep(1.5)
             return len({*indexes, *read_applied_indexes()}) == 1
@@ -72,7 +71,7 @@ def test_lagging_quorum_withholds_confirmed_record():
             "a member is ready",
         )
 
-        # The follower must first learn of the leader's latest bookmark.
+        # The follower must first learn of the witnesses' latest checkpoint.
         end_time = time.monotonic() + OBSERVATION_S
         wait_until(lambda: get_outcome("old") != "signature" or time.monotonic() > end_time, 15)
         applied_indexes = read_applied_indexes()

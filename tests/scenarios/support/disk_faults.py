@@ -38,11 +38,12 @@ class FaultyDisk:
         self.child = self.process["pid"] = None
 
     def start_process(self, **variables):
+        directory = variables.get("FAULT_STORE_DIRECTORY") or get_store_directory(self.process)
         environment = {
             "LD_PRELOAD": str(self.library),
             "FAULT_CONTROL_FILE": str(self.control_path),
             "FAULT_JOURNAL_FILE": str(self.journal_path),
-            "FAULT_STORE_DIRECTORY": str(get_store_directory(self.process).resolve()),
+            "FAULT_STORE_DIRECTORY": str(Path(directory).resolve()),
             **variables,
         }
         with open(Path(self.process["data_dir"]) / "process.log", "a") as log:

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use nestsig_chain::Heads;
 use nestsig_store::testing::RecordWrites;
-use nestsig_store::{
-    Change, Consistency, Entry, Horizon, Read, RecordStore, StoreError,
-};
+use nestsig_store::{Change, Consistency, Entry, Horizon, Read, RecordStore, StoreError};
 use tokio::time::{sleep, timeout};
 
 use super::cluster::{Cluster, RunningMember, wait_until};

@@ -46,6 +46,8 @@ pub(crate) fn initialize_disk(config: &ReplicationConfig, disk: &dyn Disk) -> Re
 /// Records that never reached this member are lost. It leaves an embedded store as it is, so an
 /// interrupted call can be repeated.
 pub fn detach_store(config: &ReplicationConfig) -> Result<()> {
+    // The caller initializes the result with the same configuration, which must not fail afterwards.
+    build_membership(config)?;
     let directory = &config.database.directory;
     // A writable open would create a missing store, and convert an embedded one.
     match Database::open_read_only(&config.database, &[]).map(drop) {

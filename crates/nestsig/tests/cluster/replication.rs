@@ -247,8 +247,6 @@ async fn online_backup_of_a_lagging_member_has_every_record() {
     run_command(restore.arg("--directory").arg(get_path(&cluster, 0, "store"))).unwrap();
     run_store_command(&cluster, 0, "init").await.unwrap();
     run_store_command(&cluster, 0, "recover --accept-data-loss").await.unwrap();
-    (1..3)
-        .for_each(|replica| fs::write(get_path(&cluster, replica, "store.bookmark"), "").unwrap());
     (0..3).for_each(|replica| cluster.start_process(COORDINATOR, replica).unwrap());
     check_repeats(&cluster, &[0, 1, 2], &signed).await;
 }

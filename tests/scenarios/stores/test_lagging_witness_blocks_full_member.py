@@ -1,41 +1,31 @@
 """Expected: a member with a full disk returns recorded answers, also with retention.
 
-Trigger: a signer is cut off from the leader, so it keeps a bookmark whose position retention
-deletes. Its link to the full member then reopens, and that member can never finish checking the
-bookmark. With `--control` the signer is not cut off.
+Trigger: a signer and a store witness are cut off from the leader, so the witness keeps a checkpoint
+from before the retention horizon. Their links to the full member stall too, and then reopen. With
+`--control` they are not cut off from the leader.
 """
 
 import signal
 import time
-import tomllib
 
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
-from support.config import get_config_path, replace_text
+from support.config import get_listen_address
 from support.disk_faults import FaultyDisk
 from support.link_proxy import LinkProxy
 from support.processes import is_ready, wait_for_leader
+from support.store_witnesses import find_store_witnesses
 
 
-def test_expired_bookmark_blocks_full_member():
+def test_lagging_witness_blocks_full_member():
     with create_two_signer_cluster("--coordinators", 3, "--retention-s", 2) as cluster:
-        members, [signer] = (
-            cluster.find_processes("coordinator"),
-            cluster.find_processes("signer", "b"),
-        )
-        address, disks, proxies = (
-            tomllib.loads(get_config_path(signer).read_text())["listen"],
-            [],
-            [],
-        )
+        members, disks, proxies = cluster.find_processes("coordinator"), [], []
+        targets = [*cluster.find_processes("signer", "b"), find_store_witnesses(cluster)[0]]
         for member in members:
             proxies.append(LinkProxy(cluster))
-            replace_text(
-                get_config_path(member),
-                f'"{address}"',
-                f'"{proxies[-1].add_delayed_link(address, 0)}"',
-            )
+            for target in targets:
+                proxies[-1].route_link(member, get_listen_address(target))
             disks.append(FaultyDisk(cluster, member))
             disks[-1].stop_process()
             disks[-1].start_process()

@@ -1,7 +1,7 @@
 """Fault: the disk of an embedded store fails while the coordinator keeps running. The operator
 replaces the directory and runs `store restore`. The coordinator, which tries to reopen its store
-four times a second, opens the older store without checking any bookmark. It signs a confirmed ID
-again and serves an erased result, and its next bookmark replaces the evidence.
+four times a second, opens the older store without asking its witnesses. It signs a confirmed ID
+again, and serves an erased result.
 
 Expected: an older store is refused until `store recover --accept-data-loss`, whenever it is opened.
 Argument `snapshot` puts an older copy of the directory in place instead of restoring a backup, and
@@ -26,7 +26,7 @@ from support.processes import is_ready
 
 
 @pytest.mark.parametrize("variant", ["default", "replicated", "snapshot"])
-def test_reopened_store_skips_bookmarks(variant):
+def test_reopened_store_skips_witnesses(variant):
     with create_two_signer_cluster(
         "--coordinators", 3 if variant == "replicated" else 1
     ) as cluster:

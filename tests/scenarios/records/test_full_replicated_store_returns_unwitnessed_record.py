@@ -1,4 +1,4 @@
-"""Expected: a signature that no bookmark covers is withheld, or copies without it are refused.
+"""Expected: a signature that the witnesses lack is withheld, or copies without it are refused.
 
 The signature is the last entry that the members' logs accept before all disks are full. The
 client repeats its call on the followers, and older copies then replace all directories. A record
@@ -20,7 +20,7 @@ from support.processes import is_ready, wait_for_leader
 LOG_FILTER = "raft-log/0"
 
 
-def test_full_replicated_store_answers_without_bookmark() -> None:
+def test_full_replicated_store_returns_unwitnessed_record() -> None:
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")
         disks = [FaultyDisk(cluster, member) for member in members]
@@ -55,7 +55,7 @@ def test_full_replicated_store_answers_without_bookmark() -> None:
         for store in stores:
             shutil.copytree(store, store.with_name("old-copy"))
 
-        # No sync of the write ends before the logs reject further entries, so no position follows.
+        # No sync of the write ends before the logs reject further entries.
         for disk in disks:
             disk.set_faults(sync_delay_ms=600_000, path_filter=LOG_FILTER)
         start_thread(is_confirmed, leader)

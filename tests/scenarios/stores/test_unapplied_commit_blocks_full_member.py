@@ -2,8 +2,8 @@
 leader. Only a key whose own write was in progress answers `outcome_unknown`.
 
 One member's disk is full. The leader confirms a session, and crashes before the third member learns
-that the session's position is committed. A slow link and sync widen that interval. With
-`--control`, the leader crashes after the third member has applied the position.
+that the session's record is committed. A slow link and sync widen that interval. With
+`--control`, the leader crashes after the third member has applied the record.
 """
 
 import errno
@@ -18,13 +18,13 @@ from support.link_proxy import LinkProxy
 from support.processes import is_ready, read_metric, wait_for_leader
 
 LINK_DELAY_MS = 60
-# Makes the commit of a position the last step before the answer, after the concurrent read.
+# Delays the commit, and with it the third member's notice of it.
 SYNC_DELAY_MS = 180
-# Exceeds the interval at which a full member collects bookmarks.
+# Exceeds the interval at which a full member polls the witnesses.
 OBSERVATION_S = 6
 
 
-def test_undecided_position_blocks_full_member():
+def test_unapplied_commit_blocks_full_member():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")
         disks = [FaultyDisk(cluster, member) for member in members]
@@ -59,13 +59,12 @@ def test_undecided_position_blocks_full_member():
         disks[leader].set_faults(sync_delay_ms=SYNC_DELAY_MS, path_filter="raft-log")
         require(wait_until(lambda: is_signed("latest"), 10), "no signature")
         if IS_CONTROL:
-            # A slow position has concurrent successors. One without delays follows all of them.
             proxies[leader].set_mode([links[leader, healthy]], "pass")
             disks[leader].set_faults()
             require(wait_until(lambda: is_signed("undelayed"), 10), "no signature")
             require(
                 wait_until(lambda: read_applied_index(healthy) == read_applied_index(leader), 10),
-                "the third member does not apply the position",
+                "the third member does not apply the record",
             )
         # The leader's machine fails, and its messages in transit are lost.
         proxies[leader].process.kill()
@@ -77,3 +76,5 @@ def test_undecided_position_blocks_full_member():
             wait_until(lambda: "signature" in get_old_session(), 15),
             f"a lookup of an old session answers {get_old_session()}",
         )
+        answer = cluster.send_request("GET", "/v1/sessions/latest", None, full)
+        check_promise("signature" in answer, f"a lookup of the latest session answers {answer}")

@@ -1,5 +1,5 @@
-"""Expected: while `bookmark_file` cannot be written, `/ready` fails, and recorded answers are
-returned even if the children are down. SIGTERM still ends the coordinator.
+"""Expected: while a store witness cannot write its state file, the coordinators report that, and
+return recorded answers even if the children are down. SIGTERM still ends a coordinator.
 
 The syncs of that file block, as on a network volume that hangs. With `--control`, they fail.
 """
@@ -7,29 +7,31 @@ The syncs of that file block, as on a network volume that hangs. With `--control
 import errno
 import os
 import signal
-import tempfile
 
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
-from support.config import get_config_path
 from support.disk_faults import FaultyDisk
-from support.processes import is_ready, is_running
+from support.processes import is_running, read_metric
+from support.store_witnesses import find_store_witnesses, wait_for_witnesses
 
 
-def test_blocked_bookmark_file_stays_ready() -> None:
+def test_blocked_witness_file_stops_answers() -> None:
     with create_two_signer_cluster("--coordinators", 3) as cluster:
-        coordinator, volume = cluster.find_processes("coordinator")[0], tempfile.mkdtemp()
-        config_path, disk = get_config_path(coordinator), FaultyDisk(cluster, coordinator)
-        config_path.write_text(f'bookmark_file = "{volume}/bookmark"\n' + config_path.read_text())
-        disk.start_process(FAULT_STORE_DIRECTORY=volume)
+        coordinator = cluster.find_processes("coordinator")[0]
+        witness = find_store_witnesses(cluster)[0]
+        disk = FaultyDisk(cluster, witness)
+        disk.start_process(FAULT_STORE_DIRECTORY=os.path.realpath(witness["data_dir"]))
         cluster.wait_until_signing("t")
+        wait_for_witnesses(coordinator)
         if IS_CONTROL:
             disk.set_faults(sync_errno=errno.EIO)
         else:
             disk.set_faults(sync_delay_ms=100_000)
         require("signature" in cluster.sign("payment", "t", b"m"), "no signature")
-        is_reported = wait_until(lambda: not is_ready(coordinator), 12)
+        is_reported = wait_until(
+            lambda: read_metric(coordinator, "nestsig_store_witness_up") == 3, 12
+        )
         for signer in cluster.find_processes("signer"):
             cluster.kill_process(signer)
         is_returned = wait_until(lambda: "signature" in cluster.sign("payment", "t", b"m"), 10)
