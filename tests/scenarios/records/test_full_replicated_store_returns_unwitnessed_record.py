@@ -67,6 +67,8 @@ def test_full_replicated_store_returns_unwitnessed_record() -> None:
         for disk in disks:
             disk.set_faults(write_errno=write_errno, path_filter=LOG_FILTER)
         if not IS_CONTROL:
+            # A member notices the fault at its next write.
+            start_thread(is_signed, "rejected", b"m")
             require(wait_until(lambda: not any(map(is_ready, members)), 15), "a member is ready")
             for disk in disks:
                 disk.set_faults(write_errno=write_errno, is_full=True)

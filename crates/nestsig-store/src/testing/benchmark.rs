@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use clap::value_parser;
 use hdrhistogram::Histogram;
+use nestsig_chain::Heads;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use tokio::sync::mpsc;
 
-use super::RecordWrites;
-use super::generate_entry;
+use super::{RecordWrites, configure_store, generate_entry, read_full_snapshot};
 use crate::{Consistency, RecordStore};
 
 /// A record that is not durable this long after its intended send time counts as failed.
@@ -122,6 +122,10 @@ pub async fn run_benchmark(
     store: Arc<dyn RecordStore>,
     options: BenchmarkOptions,
 ) -> BenchmarkReport {
+    // Only a store with a first link appends further ones.
+    if read_full_snapshot(&*store, Vec::new()).await.chain.is_empty() {
+        configure_store(&*store, 0, 0, Heads::default()).await;
+    }
     let (start_time, initial_cpu_time) = (Instant::now(), get_cpu_time());
     let initial_sync_count = store.get_metrics().sync_count;
     let batch_size = options.batch_size;

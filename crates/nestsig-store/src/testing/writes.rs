@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use nestsig_chain::Heads;
+use nestsig_chain::{Link, MAX_STREAM_COUNT};
 
 use crate::retention::ExpiringStore;
 use crate::{Change, Consistency, Entry, Horizon, RecordStore, StoreError, Values, Write};
@@ -12,7 +12,12 @@ use crate::{Change, Consistency, Entry, Horizon, RecordStore, StoreError, Values
 pub trait RecordWrites: RecordStore {
     /// Applies `change`, and returns the snapshot's values.
     async fn apply_change(&self, change: Change) -> Result<Values, StoreError> {
-        Ok(self.write_change(Write { change, branch: 0, since: Heads::default() }).await?.values)
+        // The snapshot then has only the last link of each stream.
+        let since = [Link { sequence: u64::MAX / 2, ..Link::default() }; MAX_STREAM_COUNT];
+        Ok(self
+            .write_change(Write { change, branch: 0, since: since.into_iter().collect() })
+            .await?
+            .values)
     }
 
     /// Applies [`Change::Insert`].
