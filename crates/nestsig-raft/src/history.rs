@@ -70,7 +70,7 @@ impl History {
     }
 
     /// Returns whether no log contains both this history and `log_id`.
-    fn contradicts(&self, log_id: LogId) -> bool {
+    pub(crate) fn contradicts(&self, log_id: LogId) -> bool {
         let preceding_count = self.term_starts.partition_point(|start| start.index <= log_id.index);
         match self.term_starts[..preceding_count].last() {
             None => self.term_starts.first().is_some_and(|next| next.leader_id < log_id.leader_id),

@@ -135,6 +135,8 @@ async fn poll_views(member: &Member, read: &Read) -> Result<StoreSnapshot, Store
         };
         if let (member_id, Ok(Response::DiskView(view))) = calls.next().await.ok_or(error)?
             && view.snapshot.values.len() == read.keys.len()
+            // A former only voter may have applied its fork between the scan of its log and the read.
+            && !view.applied_log_id.is_some_and(|log_id| history.contradicts(log_id))
         {
             views.insert(member_id, view);
         }

@@ -133,6 +133,12 @@ fn random_faults_lose_and_change_no_record() {
     assert_eq!(failed_seeds, [0; 0]);
 }
 
+/// In this schedule a restored only voter forks while it answers a full member's read.
+#[test]
+fn quorum_read_takes_no_value_from_a_fork() {
+    run_simulation(795, run_scenario(None)).unwrap();
+}
+
 #[test]
 fn seed_determines_the_schedule() {
     let run_seeds =
