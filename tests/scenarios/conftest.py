@@ -1,4 +1,4 @@
-"""Runs each scenario on its own cores, in new PID, network and mount namespaces.
+"""Runs each scenario on four cores, in new PID, network and mount namespaces.
 
 No process, port or mount outlives its scenario, and no signal can reach a process outside it.
 """
@@ -16,12 +16,18 @@ import run_scenario
 from support.assertions import PromiseViolationError
 
 CORES_PER_SCENARIO = 4
+# A scenario without load uses a quarter of one core, on average.
+IDLE_SCENARIOS_PER_CORE_SET = 3
 TIMEOUT_S = 300
 # The shell stays the namespace's first process, which reaps orphans.
 NAMESPACE_COMMAND = [
     *("unshare", "--pid", "--net", "--mount-proc", "--kill-child"),
     *("bash", "-c", 'ip link set lo up && "$@"; exit', "bash"),
 ]
+
+
+def count_core_sets() -> int:
+    return max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCENARIO)
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -31,12 +37,14 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_configure(config: pytest.Config) -> None:
     config.option.runxfail |= config.getoption("control")
     if worker := os.environ.get("PYTEST_XDIST_WORKER"):
-        first_index = int(worker.removeprefix("gw")) * CORES_PER_SCENARIO
+        first_index = int(worker.removeprefix("gw")) % count_core_sets() * CORES_PER_SCENARIO
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[first_index:][:CORES_PER_SCENARIO])
 
 
-def pytest_xdist_auto_num_workers() -> int:
-    return max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCENARIO)
+def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
+    has_spare_cores = len(os.sched_getaffinity(0)) >= CORES_PER_SCENARIO
+    shares_cores = has_spare_cores and config.option.markexpr == "not under_load"
+    return count_core_sets() * (IDLE_SCENARIOS_PER_CORE_SET if shares_cores else 1)
 
 
 def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool:

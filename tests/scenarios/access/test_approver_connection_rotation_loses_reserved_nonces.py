@@ -11,6 +11,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
+import pytest
 
 from support.approvers import compute_request_id
 from support.assertions import IS_CONTROL, check_promise
@@ -19,6 +20,8 @@ from support.cluster import create_two_signer_cluster
 from support.identities import create_identity
 from support.processes import read_log_tail, set_policy
 from support.protobuf import decode_fields, encode_field
+
+pytestmark = pytest.mark.under_load
 
 
 def approve_request(request, _):

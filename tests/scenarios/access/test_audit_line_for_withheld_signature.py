@@ -9,12 +9,16 @@ signer sent. With `--control`, the signer is not frozen.
 import json
 import time
 
+import pytest
+
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path
 from support.processes import read_metric, reload_process, restart_with_log, stop_process
+
+pytestmark = pytest.mark.under_load
 
 
 def test_audit_line_for_withheld_signature():

@@ -7,9 +7,13 @@ Expected: the block works on a coordinator that is signing. With `--control` it 
 import shutil
 import time
 
+import pytest
+
 from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.deployment import Deployment, read_blocks
+
+pytestmark = pytest.mark.under_load
 
 RESTART_SCRIPT = """kill "$(cat coordinator.pid)"
 while ps -L -o stat= "$(cat coordinator.pid)" | grep -qv Z; do sleep 0.1; done

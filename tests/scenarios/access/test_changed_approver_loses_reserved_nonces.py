@@ -9,6 +9,8 @@ import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from support.api import describe_answer
 from support.approvers import start_approver
 from support.assertions import IS_CONTROL, check_promise, require
@@ -17,6 +19,8 @@ from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, replace_text
 from support.processes import reload_process, set_policy
 from support.tcp_proxy import TcpProxy
+
+pytestmark = pytest.mark.under_load
 
 
 def create_proxy(address: str) -> TcpProxy:

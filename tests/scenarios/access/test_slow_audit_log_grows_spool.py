@@ -8,12 +8,16 @@ With `--control`, syncs take 300 ms.
 import time
 from pathlib import Path
 
+import pytest
+
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_outcomes, finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.config import append_text, get_config_path
 from support.disk_faults import FaultyDisk
 from support.processes import is_ready
+
+pytestmark = pytest.mark.under_load
 
 RATE, DURATION_S = 1000, 25
 

@@ -10,12 +10,16 @@ import functools
 import operator
 import time
 
+import pytest
+
 from support.api import count_answers
 from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.link_proxy import LinkProxy
 from support.processes import get_process
+
+pytestmark = pytest.mark.under_load
 
 RATE = 200
 

@@ -11,6 +11,8 @@ import re
 import time
 from pathlib import Path
 
+import pytest
+
 from support.api import count_answers, get_error_code
 from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_topology
@@ -19,6 +21,8 @@ from support.concurrency import start_thread
 from support.config import get_config_path
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.processes import get_process, reload_process
+
+pytestmark = pytest.mark.under_load
 
 
 def test_full_quota_below_own_auditor_is_recorded():

@@ -8,12 +8,16 @@ import json
 import time
 from pathlib import Path
 
+import pytest
+
 from support.api import can_sign
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_outcomes, finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, replace_text
 from support.processes import restart_with_log
+
+pytestmark = pytest.mark.under_load
 
 
 def test_idle_pool_delays_peer():

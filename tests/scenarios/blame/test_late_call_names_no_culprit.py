@@ -8,6 +8,8 @@ caused must have a culprit. With --control the leaf restarts after the load.
 import asyncio
 import time
 
+import pytest
+
 from support.api import count_answers, describe_answer
 from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
@@ -15,6 +17,8 @@ from support.concurrency import start_thread
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.link_proxy import LinkProxy
 from support.processes import get_process
+
+pytestmark = pytest.mark.under_load
 
 RATE = 800
 

@@ -10,12 +10,16 @@ tree's rate.
 import threading
 import time
 
+import pytest
+
 from support.approvers import start_approver
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_outcomes, finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.identities import add_client
 from support.processes import set_policy
+
+pytestmark = pytest.mark.under_load
 
 TIMEOUTS_MS = [(2000, 2000)] if IS_CONTROL else [(10000, 2000), (2000, 1000)]
 

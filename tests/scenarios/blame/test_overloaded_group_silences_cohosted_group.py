@@ -10,11 +10,15 @@ group is overloaded. Needs 3 cores.
 
 import os
 
+import pytest
+
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_culprits, count_outcomes, finish_bench, start_bench
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path, replace_text
 from support.processes import read_log_tail, restart_with_log
+
+pytestmark = pytest.mark.under_load
 
 
 def test_overloaded_group_silences_cohosted_group():

@@ -8,11 +8,15 @@ import asyncio
 import itertools
 import threading
 
+import pytest
+
 from support.api import count_answers, send_long_request
 from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread
 from support.http2 import create_clients, create_sessions, send_at_rate
+
+pytestmark = pytest.mark.under_load
 
 RATE, SESSION_COUNT = 200, 1000
 

@@ -9,12 +9,16 @@ first partition is left out.
 import asyncio
 import time
 
+import pytest
+
 from support.api import count_answers
 from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.link_proxy import LinkProxy
 from support.processes import get_process
+
+pytestmark = pytest.mark.under_load
 
 RATE, ONE_WAY_DELAY_MS = 300, 75
 SCHEDULE = [

@@ -11,6 +11,8 @@ import asyncio
 import collections
 import time
 
+import pytest
+
 from support.api import get_error_code
 from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
@@ -18,6 +20,8 @@ from support.cluster import Cluster, write_small_topology
 from support.config import get_config_path, replace_text
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.processes import get_process, pause_process, read_metric, reload_process
+
+pytestmark = pytest.mark.under_load
 
 RATE, DURATION_S = 70, 30
 

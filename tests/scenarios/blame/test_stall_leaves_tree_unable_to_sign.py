@@ -8,12 +8,16 @@ s to 25 s must be signed, in each of three rounds. With --control the leaf is no
 import asyncio
 import time
 
+import pytest
+
 from support.api import count_answers
 from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.link_proxy import LinkProxy
 from support.processes import get_process, pause_process
+
+pytestmark = pytest.mark.under_load
 
 RATE, DURATION_S = 400, 25
 

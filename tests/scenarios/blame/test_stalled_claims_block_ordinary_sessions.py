@@ -9,12 +9,16 @@ sessions with reserved nonces.
 
 import asyncio
 
+import pytest
+
 from support.api import count_answers
 from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.processes import pause_process, read_metric
+
+pytestmark = pytest.mark.under_load
 
 RATE, DURATION_S = 100, 7
 

@@ -13,6 +13,8 @@ import re
 import time
 from pathlib import Path
 
+import pytest
+
 from support.api import count_answers
 from support.approvers import start_approver
 from support.assertions import IS_CONTROL, check_promise
@@ -20,6 +22,8 @@ from support.cluster import Cluster, write_topology
 from support.commands import run_nestsig
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.processes import get_process, reload_process, set_policy
+
+pytestmark = pytest.mark.under_load
 
 RATE, SESSION_COUNT = 80, 800
 

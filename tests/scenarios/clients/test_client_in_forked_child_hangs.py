@@ -14,9 +14,13 @@ import secrets
 import signal
 import time
 
+import pytest
+
 import nestsig
 from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
+
+pytestmark = pytest.mark.under_load
 
 DURATION_S, MAX_FORK_COUNT = 30 if IS_CONTROL else 90, 3000
 

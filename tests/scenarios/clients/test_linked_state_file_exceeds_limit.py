@@ -9,11 +9,15 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from support.approvers import APPROVER_BINARY, set_approver
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.identities import create_identity
 from support.psbt import build_version_0, encode_output, generate_outpoint, sign_psbt
+
+pytestmark = pytest.mark.under_load
 
 LIMIT_SAT, SPEND_SAT = 400_000, 1_000
 

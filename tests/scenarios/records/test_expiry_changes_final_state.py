@@ -12,11 +12,15 @@ import operator
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from support.api import create_uuid7, get_error_code
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_counterparty_request
 from support.postgres import start_cluster, start_on_new_store, start_server
 from support.tcp_proxy import TcpProxy
+
+pytestmark = pytest.mark.under_load
 
 
 def test_expiry_changes_final_state():

@@ -13,6 +13,8 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from support.api import create_uuid7, get_error_code, open_connection, send_call
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
@@ -20,6 +22,8 @@ from support.commands import run_command
 from support.concurrency import wait_until
 from support.config import get_config_path, get_store_directory, set_store_options
 from support.processes import is_ready, restart_with_log
+
+pytestmark = pytest.mark.under_load
 
 
 def test_recover_after_partial_snapshot_forgets_horizon():

@@ -11,12 +11,16 @@ import asyncio
 import collections
 import time
 
+import pytest
+
 import nestsig
 from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.link_proxy import LinkProxy
 from support.processes import get_process, pause_process
+
+pytestmark = pytest.mark.under_load
 
 RATE, PAUSE_COUNT = 300, 12
 HEX_FIELDS = ("message", "counterparty_key", "counterparty_nonce", "counterparty_partial_signature")

@@ -9,10 +9,14 @@ second with the default timeout. No process stops and no link closes. With `--co
 import os
 import subprocess
 
+import pytest
+
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_culprits, count_outcomes, finish_bench, start_bench
 from support.cluster import Cluster
 from support.commands import REPOSITORY
+
+pytestmark = pytest.mark.under_load
 
 RATE = 50 if IS_CONTROL else 4000
 # On a slow core, the checks of RATE alone can exceed its capacity, so that no attempt is sent.

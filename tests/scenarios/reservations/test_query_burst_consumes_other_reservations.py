@@ -9,11 +9,15 @@ is within the API's limits. The control sends the same calls 5,000 at a time.
 import collections
 import time
 
+import pytest
+
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import count_culprits, count_outcomes, finish_bench, start_bench
 from support.cluster import Cluster, write_topology
 from support.identities import add_client
 from support.protobuf import encode_batch, encode_field, send_batches
+
+pytestmark = pytest.mark.under_load
 
 NONCE_IDS = [f"nonce-{index}".encode() for index in range(60000)]
 

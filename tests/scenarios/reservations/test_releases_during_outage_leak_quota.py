@@ -11,12 +11,16 @@ import os
 import signal
 import time
 
+import pytest
+
 from support.api import get_error_code
 from support.assertions import IS_CONTROL, check_promise
 from support.channels import reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import read_metric
+
+pytestmark = pytest.mark.under_load
 
 CHANNEL_COUNT = 120_000
 BATCHES = [

@@ -7,12 +7,16 @@ Expected: the tree signs at least half of that rate. With `--control`, only `a` 
 import asyncio
 import time
 
+import pytest
+
 from support.api import get_error_code
 from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients
 from support.processes import get_process, set_policy
+
+pytestmark = pytest.mark.under_load
 
 RATE_LIMIT, SESSION_COUNT, DURATION_S = 20, 400, 16
 

@@ -14,6 +14,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+import pytest
+
 from support.api import can_sign
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import start_bench
@@ -21,6 +23,8 @@ from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path
 from support.processes import is_ready
+
+pytestmark = pytest.mark.under_load
 
 
 def test_backup_calls_healthy_store_corrupt():

@@ -10,6 +10,8 @@ import collections
 import time
 from pathlib import Path
 
+import pytest
+
 from support.api import create_uuid7, get_error_code
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import sign_at_least
@@ -17,6 +19,8 @@ from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path, get_store_directory
 from support.processes import read_log_tail, restart_with_log
+
+pytestmark = pytest.mark.under_load
 
 
 def test_corrupt_block_fails_unrelated_sessions():

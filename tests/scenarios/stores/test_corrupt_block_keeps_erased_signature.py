@@ -5,6 +5,8 @@ One byte of another session's block changes before the erasure. With `--control`
 
 import contextlib
 
+import pytest
+
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
@@ -17,6 +19,8 @@ from support.processes import (
     read_metric,
     restart_and_wait,
 )
+
+pytestmark = pytest.mark.under_load
 
 # Opening a store verifies its first 4 MiB of values, so the damaged block must lie beyond them.
 MIN_SESSION_COUNT = 36_000

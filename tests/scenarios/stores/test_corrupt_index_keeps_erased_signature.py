@@ -6,6 +6,8 @@ One byte changes in the index of its table file, which the block cache no longer
 
 import contextlib
 
+import pytest
+
 from stores.test_corrupt_block_keeps_erased_signature import MIN_SESSION_COUNT
 from support.assertions import IS_CONTROL, check_promise, known_issue, require
 from support.bench import finish_bench, start_bench
@@ -13,6 +15,8 @@ from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory, set_store_options
 from support.processes import restart_and_wait
+
+pytestmark = pytest.mark.under_load
 
 
 @known_issue

@@ -10,6 +10,8 @@ changes on a follower.
 import shutil
 import time
 
+import pytest
+
 from support.api import get_error_code
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import sign_at_least
@@ -23,6 +25,8 @@ from support.processes import (
     restart_with_log,
     wait_for_leader,
 )
+
+pytestmark = pytest.mark.under_load
 
 
 def test_corrupt_leader_block_hides_records():

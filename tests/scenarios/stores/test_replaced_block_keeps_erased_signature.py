@@ -7,6 +7,8 @@ an older, intact file. With `--control`, no byte changes.
 import contextlib
 from pathlib import Path
 
+import pytest
+
 from support.api import open_connection, send_call
 from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import finish_bench, start_bench
@@ -14,6 +16,8 @@ from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path, get_store_directory, replace_text
 from support.processes import read_log_tail, restart_and_wait, restart_with_log
+
+pytestmark = pytest.mark.under_load
 
 # Opening a store verifies its first 4 MiB of values, and the first and last block of each file.
 MIN_SESSION_COUNT = 36_000
