@@ -112,8 +112,6 @@ pub struct Coordinator {
     peers: PeerStatuses,
     /// The attempt IDs of the claims that a task has abandoned or seen time out.
     expired_claims: RecentSet<AttemptId, MAX_EXPIRED_CLAIM_COUNT>,
-    /// Whether a peer runs a release that would misread the release of an ID without a reservation.
-    has_old_peer: bool,
     /// The times of the first and the latest `advance`.
     uptime: Option<(Instant, Instant)>,
     has_started_up: bool,
@@ -139,7 +137,6 @@ impl Coordinator {
             detector: RollbackDetector::new(hash_parts("nestsig/rollback-detector", &[&seed])),
             peers: PeerStatuses::default(),
             expired_claims: RecentSet::default(),
-            has_old_peer: false,
             uptime: None,
             has_started_up: false,
             is_store_ready: true,
@@ -195,8 +192,6 @@ impl Coordinator {
             peers::collect_replica_tags(now, &statuses),
             has_silent_peer,
         );
-        // A member that was last seen with an old release may return with it.
-        self.has_old_peer = peers::has_old_peer(&statuses) || self.has_old_peer && has_silent_peer;
         self.batching.peer_rate = self.peers.set_statuses(now, statuses);
     }
 
@@ -348,13 +343,7 @@ impl Coordinator {
         let find_tree = |name: &str| trees.find_tree(&origin.caller, name);
         let route_task = |task| Route::Task(task, 0, 0);
         let route_reservation = |origin, id: String, intent| {
-            route_task(Box::new(ReservationCall::new(
-                origin,
-                &id,
-                intent,
-                trees.clone(),
-                self.has_old_peer,
-            )))
+            route_task(Box::new(ReservationCall::new(origin, &id, intent, trees.clone())))
         };
         Ok(match call {
             Call::GetKey { tree, selector } => {

@@ -2,8 +2,7 @@
 //!
 //! A coordinator that lacks a link cannot tell whose fault that is. Each therefore publishes a status: a
 //! version byte, its calls per second in 4 bytes, and for each replica that misses heartbeats a 4-byte tag
-//! and the number of missed ticks in 2. Entries with 0 ticks follow: [`RECORD_FORMAT_MARKER`], and its
-//! list of replica tags.
+//! and the number of missed ticks in 2. Entries with 0 ticks follow: its list of replica tags.
 
 use std::time::{Duration, Instant};
 
@@ -22,12 +21,8 @@ const HEADER_BYTES: usize = 5;
 const ENTRY_BYTES: usize = 6;
 /// Keeps a status within every store's limit. A replica that is left out is not blamed.
 const MAX_ENTRY_COUNT: usize = 640;
-/// The entries with 0 ticks that always fit: the format marker and a truncated list of tags.
-const MIN_TRAILER_ENTRY_COUNT: usize = 3;
-/// Says that the sender reads the record of a released ID without a reservation.
-const RECORD_FORMAT_MARKER: [u8; ENTRY_BYTES] = *b"rec2\0\0";
-/// A peer without a status for this long has stopped, and no longer limits what is recorded.
-const OLD_PEER_LIFETIME: Duration = Duration::from_secs(10);
+/// The entries with 0 ticks that always fit: a truncated list of tags.
+const MIN_TRAILER_ENTRY_COUNT: usize = 2;
 
 /// The entries of each peer's latest status, and when they expire.
 #[derive(Default)]
@@ -79,21 +74,12 @@ pub(crate) fn create_status<T>(rate: f64, fanout: &Fanout<T>) -> Bytes {
         status.put_slice(&compute_tag(child_name, index));
         status.put_u16(tick_count.try_into().unwrap_or(u16::MAX));
     }
-    status.put_slice(&RECORD_FORMAT_MARKER);
     let entry_count = (status.len() - HEADER_BYTES) / ENTRY_BYTES;
     for tag in fanout.replicas().list_tags(MAX_ENTRY_COUNT - entry_count) {
         status.put_slice(&tag);
         status.put_u16(0);
     }
     status.into()
-}
-
-/// Returns whether one of `statuses` is from a running peer that lacks the [`RECORD_FORMAT_MARKER`].
-pub(crate) fn has_old_peer(statuses: &[(Duration, Bytes)]) -> bool {
-    statuses.iter().any(|(age, status)| {
-        let entries = status.get(HEADER_BYTES..).filter(|_| *age < OLD_PEER_LIFETIME);
-        entries.is_some_and(|entries| !entries.as_chunks().0.contains(&RECORD_FORMAT_MARKER))
-    })
 }
 
 /// Returns when each of `statuses` arrived, and the replica tags that it lists. An old status counts too, since
@@ -105,7 +91,6 @@ pub(crate) fn collect_replica_tags(
     let collect_tags = |status: &Bytes| {
         let entries = status.get(HEADER_BYTES..).filter(|_| status.starts_with(&[FORMAT_VERSION]));
         (entries.unwrap_or_default().as_chunks::<ENTRY_BYTES>().0.iter())
-            .filter(|entry| **entry != RECORD_FORMAT_MARKER)
             .filter_map(|entry| ReplicaTag::try_from(entry.strip_suffix(&[0, 0])?).ok())
             .collect()
     };
@@ -138,14 +123,5 @@ mod tests {
             fanout.set_tags_of_peers(Instant::now(), lists, false);
             assert_eq!(fanout.replicas().has_replicas_of_peers(), expected);
         }
-    }
-
-    #[test]
-    fn only_a_recent_status_without_the_marker_is_from_an_old_peer() {
-        let current = (Duration::ZERO, create_status(0.0, &Fanout::<()>::default()));
-        let old_status = Bytes::from_static(&[FORMAT_VERSION, 0, 0, 0, 0]);
-        assert!(!has_old_peer(&[]));
-        assert!(has_old_peer(&[current.clone(), (Duration::from_secs(1), old_status.clone())]));
-        assert!(!has_old_peer(&[current, (OLD_PEER_LIFETIME, old_status)]));
     }
 }

@@ -1,7 +1,6 @@
-//! The stored form of a loss below a top-level child.
+//! The form in which 21bc6881 stored a loss below a top-level child.
 //!
-//! A coordinator of 8f30687 takes the text of a loss for one name, and may share the store at any time during
-//! an upgrade. The consumption therefore has only the child's name, and a second record has the whole path.
+//! The consumption has only the child's name, and a second record has the whole path.
 
 use bytes::Bytes;
 
@@ -19,7 +18,7 @@ fn decode_loss(key: &[u8], value: &Bytes) -> Option<(Bytes, String, ConsumptionR
 }
 
 /// Shortens `value` under `key` if it is a loss with a path, and returns the key and the value of that path.
-pub fn split_loss(key: &[u8], value: &mut Bytes) -> Option<(Bytes, Bytes)> {
+fn split_loss(key: &[u8], value: &mut Bytes) -> Option<(Bytes, Bytes)> {
     let (path_key, path, record) = decode_loss(key, value)?;
     let consumption = Consumption::Lost(path.split_once('/')?.0.into());
     let shortened = encode_record(&ConsumptionRecord { consumption, ..record });

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use nestsig_coordinator::{
     Coordinator, EXPIRED_VALUE, StoreOperation, StoreResult, select_expired_keys,
 };
-use nestsig_runtime::{Dependency, Handle};
+use nestsig_runtime::Handle;
 use nestsig_store::retention::{ExpiringStore, SelectExpiredKeys};
 use nestsig_store::{Change, HORIZON_KEY, Horizon, StoreError, Values};
 use tokio::sync::oneshot;
@@ -17,7 +17,8 @@ use tokio::time::sleep;
 
 use crate::record_store::StoreAdapter;
 
-const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub(crate) struct CheckedStore {
@@ -31,7 +32,7 @@ impl CheckedStore {
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        self.adapter.is_ready()
+        self.adapter.accepts_writes()
     }
 
     pub(crate) async fn run_operation(&self, operation: StoreOperation) -> StoreResult {
@@ -50,8 +51,9 @@ impl CheckedStore {
             if self.run_operation(StoreOperation::Write(Change::Insert(Vec::new()))).await.is_ok() {
                 break;
             }
-            sleep(READINESS_POLL_INTERVAL).await;
+            sleep(RETRY_INTERVAL).await;
         }
+        self.adapter.record_first_write();
         let Some(period) = period else { return std::future::pending().await };
         let select_keys: SelectExpiredKeys = |key, get_value| {
             let horizon = Horizon::decode(get_value(&HORIZON_KEY.into())?.as_deref());

@@ -70,7 +70,12 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
         effect_store.start_request(effect, handle);
     })?;
 
-    let api = create_api(&initial, handle.clone(), call_log.clone().map(CallLog::create_sink));
+    let api = create_api(
+        &initial,
+        handle.clone(),
+        store.clone(),
+        call_log.clone().map(CallLog::create_sink),
+    );
     if let Some(call_log) = call_log.clone() {
         let handle = handle.clone();
         tokio::spawn(call_log.write_batches(move |task_ids| {
@@ -163,10 +168,16 @@ fn read_audit_key(config: &CoordinatorConfig) -> Result<AuditSecretKey> {
 fn create_api(
     config: &CoordinatorConfig,
     handle: Handle<Coordinator>,
+    store: Arc<StoreAdapter>,
     audit_sink: Option<AuditSink>,
 ) -> Api {
     let forward_event = move |event| {
         let received_at = Instant::now();
+        if let ApiEvent::Requests(requests) = &event {
+            store
+                .get_retention()
+                .record_client_ids(requests.iter().filter_map(|request| request.call.get_id()));
+        }
         handle.apply_update(Box::new(move |coordinator, _| match event {
             ApiEvent::Requests(requests) => {
                 requests.into_iter().for_each(|request| coordinator.submit(received_at, request))

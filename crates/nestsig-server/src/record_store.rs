@@ -14,9 +14,7 @@ use nestsig_host::reload::FixedFile;
 use nestsig_raft::ReplicatedStore;
 use nestsig_runtime::{Dependency, Handle};
 use nestsig_store::retention::Retention;
-use nestsig_store::{
-    DiskUsage, Read, RecordStore, Request, SYNC_DURATION_BOUNDS_SECONDS, StoreError,
-};
+use nestsig_store::{DiskUsage, RecordStore, SYNC_DURATION_BOUNDS_SECONDS, StoreError};
 use nestsig_store_postgres::{PostgresConfig, PostgresStore};
 use nestsig_store_rocksdb::{RocksStore, measure_disk_usage};
 use nestsig_tls::Credentials;
@@ -43,6 +41,8 @@ pub(crate) struct StoreAdapter {
     store: Arc<dyn RecordStore>,
     /// Whether the coordinator's rollback detector is ready.
     is_witnessed: AtomicBool,
+    /// Whether a write of this process has succeeded.
+    has_written: AtomicBool,
     retention: Retention,
     location: StoreLocation,
     credentials: Credentials,
@@ -90,6 +90,7 @@ impl StoreAdapter {
         let (store, location) = open_store(config, credentials).await?;
         Ok(Arc::new(Self {
             is_witnessed: AtomicBool::new(false),
+            has_written: AtomicBool::new(false),
             retention: Retention::default(),
             store,
             location,
@@ -106,6 +107,14 @@ impl StoreAdapter {
             store.reload_credentials(&load_postgres_config(config, &self.credentials)?)?;
         }
         Ok(())
+    }
+
+    pub(crate) fn accepts_writes(&self) -> bool {
+        self.is_witnessed.load(Ordering::Relaxed) && self.store.is_ready()
+    }
+
+    pub(crate) fn record_first_write(&self) {
+        self.has_written.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn get_retention(&self) -> &Retention {
@@ -142,9 +151,6 @@ impl StoreAdapter {
         StoreEffect { id, request }: StoreEffect,
         handle: &Handle<Coordinator>,
     ) {
-        if let Request::Get(keys) | Request::Read(Read { keys, .. }) = &request {
-            self.retention.record_client_keys(keys);
-        }
         let (store, handle) = (self.store.clone(), handle.clone());
         tokio::spawn(async move {
             let result = run_request(&*store, request).await;
@@ -229,7 +235,7 @@ impl Dependency for StoreAdapter {
     }
 
     fn is_ready(&self) -> bool {
-        self.is_witnessed.load(Ordering::Relaxed) && self.store.is_ready()
+        self.has_written.load(Ordering::Relaxed) && self.accepts_writes()
     }
 
     fn collect_metrics(&self, metrics: &mut Vec<Metric>) {

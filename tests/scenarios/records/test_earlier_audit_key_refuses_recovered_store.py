@@ -2,8 +2,7 @@
 whose volume is lost. The store is recovered with the first audit key, from a backup of the
 configuration, and the replica returns.
 
-Expected (docs/storage.md, Bookmarks): `store recover` voids the bookmarks that provably precede a
-collected one, so the store stays usable. With `--control`, the recovery uses the second key.
+Expected: the store stays usable. With `--control`, the recovery uses the second key.
 """
 
 import secrets
@@ -25,7 +24,6 @@ from support.processes import (
 )
 from support.tcp_proxy import insert_proxies
 
-# A child keeps the bookmarks of 16 processes.
 START_COUNT = 20
 
 
@@ -39,11 +37,9 @@ def test_earlier_audit_key_refuses_recovered_store():
         key_path.write_text(secrets.token_hex(32))
         restart_and_wait(cluster, coordinator)
         [_, proxy] = insert_proxies(coordinator, "a")
-        # The replica behind `proxy` must answer an exchange of this process.
         restart_and_wait(cluster, coordinator)
         cluster.wait_until_signing("t")
         proxy.set_mode("drop")
-        # Each start would wait 1 s for a listed replica.
         config_text = config_path.read_text()
         replace_text(config_path, f', "{proxy.address}"', "")
         for _ in range(START_COUNT):
@@ -53,7 +49,6 @@ def test_earlier_audit_key_refuses_recovered_store():
         stop_process(coordinator)
         config_path.write_text(config_text)
         shutil.rmtree(get_store_directory(coordinator))
-        config_path.with_name("store.bookmark").unlink()
         if not IS_CONTROL:
             key_path.write_text(first_key)
         create_replacement_store(config_path)

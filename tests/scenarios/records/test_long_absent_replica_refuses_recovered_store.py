@@ -1,7 +1,7 @@
 """Expected: a store stays usable after `store recover`, also when an absent replica returns.
 
-One signer replica is unreachable during 20 starts of the coordinator, more than a child keeps
-bookmarks for, and during the recovery. With `--control`, it misses 2 starts.
+One signer replica and one store witness are unreachable during 20 starts of the coordinator, and
+during the recovery. With `--control`, they miss 2 starts.
 """
 
 import shutil
@@ -19,6 +19,7 @@ from support.processes import (
     restart_with_log,
     stop_process,
 )
+from support.store_witnesses import find_store_witnesses, start_processes, wait_for_witnesses
 from support.tcp_proxy import insert_proxies
 
 
@@ -29,22 +30,22 @@ def test_long_absent_replica_refuses_recovered_store():
         time.sleep(1)
         [_, proxy] = insert_proxies(coordinator, "a")
         proxy.set_mode("drop")
-        # Each start would wait 1 s for a listed replica.
+        witness = find_store_witnesses(cluster)[0]
+        stop_process(witness)
         config_path = get_config_path(coordinator)
-        config_text = config_path.read_text()
-        replace_text(config_path, f', "{proxy.address}"', "")
         for _ in range(2 if IS_CONTROL else 20):
             restart_and_wait(cluster, coordinator)
             cluster.wait_until_signing("t")
             time.sleep(0.15)
         stop_process(coordinator)
-        config_path.write_text(config_text)
         shutil.rmtree(get_store_directory(coordinator))
         create_replacement_store(config_path)
         restart_with_log(cluster, coordinator)
         cluster.wait_until_signing("t")
 
         proxy.set_mode("forward")
+        start_processes(cluster, [witness])
+        wait_for_witnesses(coordinator)
         metric = r'nestsig_child_connected\{.*child="a"'
         require(
             wait_until(lambda: read_metric(coordinator, metric) == 2, 10),

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use nestsig_records::call::{CallError, ErrorCode, TaskId};
-use nestsig_records::loss_paths::{find_path_key, join_loss, split_loss};
+use nestsig_records::loss_paths::{find_path_key, join_loss};
 use nestsig_records::records::{
     ConsumptionRecord, StoredRecord, decode_record, encode_key, encode_record,
 };
@@ -117,7 +117,7 @@ enum Requester {
     Confirmation(TaskId, Bytes),
     /// The key may have the path of the task's loss, which has this key and value.
     LossPath(TaskId, Bytes, Bytes),
-    /// A log entry or a path. If its write fails, so does the insertion that it accompanies.
+    /// A log entry. If its write fails, so does the insertion that it accompanies.
     Companion,
 }
 
@@ -228,11 +228,7 @@ impl StoreQueue {
                 self.has_linearizable_read |= is_linearizable;
                 self.reads.push((requester, key, Bytes::new()));
             }
-            StoreRequest::Insert(key, mut value, cancellation) => {
-                if let Some((path_key, path)) = split_loss(&key, &mut value) {
-                    self.insertions.push((Requester::Companion, path_key, path));
-                    self.cancellations.push(None);
-                }
+            StoreRequest::Insert(key, value, cancellation) => {
                 self.insertions.push((requester, key, value));
                 self.cancellations.push(cancellation);
             }

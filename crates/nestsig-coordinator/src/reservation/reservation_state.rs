@@ -17,7 +17,7 @@ use nestsig_wire::{AttemptId, NonceState};
 
 use super::cancellation_log::Cancellation;
 use super::{report_deletion, restore_reservation};
-use crate::access::{authorize_release, authorize_reservation, report_missing_reservation};
+use crate::access::{authorize_release, authorize_reservation};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
 use crate::task::{CheckResult, Command, Commands, Counter, Event, Step, Task, TreeCommand};
 use crate::trees::{Tree, Trees};
@@ -52,8 +52,6 @@ pub(crate) struct ReservationCall {
     nonce_id: Arc<str>,
     intent: Intent,
     trees: Arc<Trees>,
-    /// Such a peer would take the record of an ID without a reservation for one of an unknown tree.
-    has_old_peer: bool,
     /// `None` until the record is read. It has no tree if none with its key is configured here.
     reservation: Option<(Option<Arc<Tree>>, Arc<ReservationRecord>)>,
     state: State,
@@ -169,19 +167,12 @@ impl Task for ReservationCall {
 }
 
 impl ReservationCall {
-    pub(crate) fn new(
-        origin: Origin,
-        nonce_id: &str,
-        intent: Intent,
-        trees: Arc<Trees>,
-        has_old_peer: bool,
-    ) -> Self {
+    pub(crate) fn new(origin: Origin, nonce_id: &str, intent: Intent, trees: Arc<Trees>) -> Self {
         Self {
             origin,
             nonce_id: nonce_id.into(),
             intent,
             trees,
-            has_old_peer,
             reservation: None,
             state: State::Querying,
         }
@@ -203,8 +194,6 @@ impl ReservationCall {
             if let Err(expiry) = stored {
                 cancel_family(commands);
                 self.state = State::LoggingCancellation(expiry);
-            } else if self.has_old_peer {
-                return Err(report_missing_reservation(&self.nonce_id));
             }
             // The reply returns here, with the record of a reservation that was faster.
             let record = ReservationRecord::create_unreserved(caller.name.clone());

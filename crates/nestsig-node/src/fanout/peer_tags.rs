@@ -132,7 +132,6 @@ impl ReplicaSet {
                         .is_some_and(|own| list.contains(&own)))
         };
         let PeerTags { lists, expired_tags, is_complete, .. } = &self.peer_tags;
-        // A peer of 8f30687 lists no tags.
         let lacks_list = self.peer_tags.has_silent_peer || lists.iter().any(FxHashSet::is_empty);
         !self.has_peers
             || *is_complete

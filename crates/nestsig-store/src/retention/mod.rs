@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use self::clock::HorizonSchedule;
 pub use self::clock::get_unix_time_ms;
 pub use self::sweep::{SelectExpiredKeys, sweep_store};
-use crate::horizon::get_expiry_time_ms;
+use crate::horizon::split_timed_key;
 use crate::{HORIZON_KEY, Horizon, StoreError, Values};
 
 const HORIZON_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,11 +42,10 @@ pub struct Retention {
 }
 
 impl Retention {
-    /// Takes the times in `keys` as evidence for the retention clock. Only a client's call may have named
-    /// them: a key with a coordinator's own time would let a wrong system time confirm itself.
-    pub fn record_client_keys(&self, keys: &[Bytes]) {
-        let latest_time_ms = keys.iter().filter_map(|key| get_expiry_time_ms(key)).max();
-        self.client_time_ms.fetch_max(latest_time_ms.unwrap_or(0), Ordering::Relaxed);
+    /// Takes the times in the `ids` of clients' calls as evidence for the retention clock.
+    pub fn record_client_ids<'a>(&self, ids: impl Iterator<Item = &'a str>) {
+        let times = ids.filter_map(|id| split_timed_key(id.as_bytes())).map(|(_, time_ms)| time_ms);
+        self.client_time_ms.fetch_max(times.max().unwrap_or(0), Ordering::Relaxed);
     }
 
     /// Keeps the horizon `period` behind the retention clock, and deletes the records that `select_keys`

@@ -70,7 +70,10 @@ async fn coordinator_migrates_to_postgres_and_survives_its_crash() {
         url_file,
         ca_certificate: None,
         connection_count: Some(2),
-        failover_is_fenced: false,
+        member_name: None,
+        name: None,
+        repeated_erasures: None,
+        witnesses: config.store.get_witnesses().into(),
         retention_s: None,
     };
     std::fs::write(config_path, files::encode_toml(&config).unwrap()).unwrap();
