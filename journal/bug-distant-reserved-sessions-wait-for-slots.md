@@ -23,4 +23,13 @@ On a shared store, a session takes seven such round trips in the simulator, whic
 **Cost** Under overload at the default timeout, the queue at a child is 0.72 s instead of at most 0.54 s. At 100 ms and four times the capacity, 502 sessions were signed against 522,
 and 27 calls answered `outcome_unknown` against 94.
 
+**Two further causes** The test passed with its own seed only: in 5 of 6 seeds, 13 to 219 calls were late at 200 ms and 150 sessions/s.
+
+| Cause | Fix | Seeds with a late call, before and after |
+|---|---|---|
+| A stage counted as busy while all of its load waited for claims, so its first rate was a third of the true one, and its window opened slowly. | That time no longer counts. | At 200 ms and 150/s: 6 of 6, and 0 of 6 |
+| One batch of 64 shrunk reservations filled the store's window, so every 2.5 s new sessions waited for a round trip. | Shrinkings are no load. | At 250 ms and 25/s: 4 of 6, and 0 of the 3 that were run again |
+
+Exempting claims before their latency is first measured changed nothing.
+
 **Tests** `idle_distant_tree_takes_a_sudden_load_with_reserved_nonces` and `slow_claims_do_not_hide_an_overload`.

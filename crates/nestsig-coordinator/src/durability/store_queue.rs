@@ -113,6 +113,8 @@ impl StoreReply {
 /// What the result for one key is needed for.
 enum Requester {
     Task(TaskId),
+    /// Like `Task`, for a [`StoreRequest::Shrink`].
+    Shrinking(TaskId),
     /// The task receives this consumption if the key, which is its reservation's, has a record.
     Confirmation(TaskId, Bytes),
     /// The key may have the path of the task's loss, which has this key and value.
@@ -125,16 +127,18 @@ enum Requester {
 pub(crate) struct Requesters(Vec<(Requester, Bytes)>);
 
 impl Requesters {
+    /// Omits the shrinkings, since one batch of them would fill the window of a distant store.
     pub(crate) fn count_requests(&self) -> usize {
-        self.0.len()
+        self.0.iter().filter(|(requester, _)| !matches!(requester, Requester::Shrinking(_))).count()
     }
 
     /// Yields the task and the key of each request that has a task.
     pub(crate) fn iterate_tasks(&self) -> impl Iterator<Item = (TaskId, &Bytes)> {
         self.0.iter().filter_map(|(requester, key)| match requester {
-            Requester::Task(id) | Requester::Confirmation(id, _) | Requester::LossPath(id, ..) => {
-                Some((*id, key))
-            }
+            Requester::Task(id)
+            | Requester::Shrinking(id)
+            | Requester::Confirmation(id, _)
+            | Requester::LossPath(id, ..) => Some((*id, key)),
             Requester::Companion => None,
         })
     }
@@ -159,7 +163,9 @@ impl StoreQueue {
     }
 
     pub(crate) fn push_request(&mut self, id: TaskId, request: StoreRequest) {
-        self.queue_request(Requester::Task(id), request);
+        let is_shrinking = matches!(request, StoreRequest::Shrink(..));
+        let requester = if is_shrinking { Requester::Shrinking(id) } else { Requester::Task(id) };
+        self.queue_request(requester, request);
     }
 
     /// Returns the replies that `result` completes, and queues the reads that the others wait for.
@@ -189,14 +195,14 @@ impl StoreQueue {
     ) -> Option<(TaskId, StoreReply)> {
         let (id, key, value) = match (requester, value) {
             (Requester::Companion, _) => return None,
-            (Requester::Task(id), Ok(Some(value))) => {
+            (Requester::Task(id) | Requester::Shrinking(id), Ok(Some(value))) => {
                 if let Some(path_key) = find_path_key(&key, &value) {
                     self.queue_read(Requester::LossPath(id, key, value), path_key);
                     return None;
                 }
                 (id, key, Ok(Some(value)))
             }
-            (Requester::Task(id), value) => (id, key, value),
+            (Requester::Task(id) | Requester::Shrinking(id), value) => (id, key, value),
             (Requester::LossPath(id, key, loss), path) => {
                 let value = path.map(|path| Some(join_loss(&key, loss, path)));
                 (id, key, value)

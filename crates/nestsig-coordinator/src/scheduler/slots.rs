@@ -144,6 +144,12 @@ impl Slots {
     pub(crate) fn use_slot(&mut self, now: Instant, id: TaskId) -> Option<RoundPermit> {
         if let Some(started_at) = self.claim_start_times.get(&id) {
             self.claim_latency = now - *started_at;
+            for stage in self.holders.get(&id)?.0.list_stages().chain([Stage::Arithmetic]) {
+                let StageSlots { window, claim_count, .. } = &mut self.stages[stage.get_index()];
+                if *claim_count >= window.get_load() {
+                    window.restart_busy_time(now);
+                }
+            }
         }
         self.remove_slot(now, id)
     }

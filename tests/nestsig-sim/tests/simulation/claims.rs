@@ -493,14 +493,21 @@ fn session_signs_on_a_store_that_delays_every_claim() {
 
 #[test]
 fn check_is_repeated_after_a_stalled_decision() {
-    let simulation = &mut start_simulation(create_distant_spec(2));
-    let call = create_reserved_session(simulation, "n");
-    run_until_checked(simulation, &call);
-    simulation.set_store_fault(Some(StoreFault::Outage));
-    simulation.run_for(LONG_FAULT_DURATION);
-    simulation.inject_fault("team-1", 0, Fault::Freeze);
-    simulation.set_store_fault(None);
-    simulation.run_for(LONG_FAULT_DURATION);
-    simulation.clear_faults("team-1", 0);
-    simulation.execute_call(call).unwrap();
+    for replica in [0, 1] {
+        let simulation = &mut start_simulation(create_distant_spec(2));
+        let call = create_reserved_session(simulation, "n");
+        run_until_checked(simulation, &call);
+        simulation.set_store_fault(Some(StoreFault::Outage));
+        simulation.run_for(LONG_FAULT_DURATION);
+        simulation.inject_fault("team-1", 0, Fault::Freeze);
+        simulation.set_store_fault(None);
+        simulation.run_for(LONG_FAULT_DURATION);
+        simulation.clear_faults("team-1", 0);
+        // Only coordinator 0 knows that it has abandoned its claim. Its peer waits for that claim's timeout.
+        if replica == 1 {
+            simulation.submit_to_replica(replica, call.clone());
+            simulation.run_for(LONG_FAULT_DURATION);
+        }
+        execute_on_replica(simulation, replica, &call).unwrap();
+    }
 }

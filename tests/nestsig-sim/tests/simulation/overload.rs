@@ -10,6 +10,8 @@ use crate::reservations::{CHANNEL, create_reservation_call};
 use crate::support::*;
 
 const CAPACITY_PER_S: u32 = 300;
+/// The store records the sessions of one batch within this time.
+const MAX_BATCH_SPREAD: Duration = Duration::from_millis(5);
 
 fn start_with_capacity() -> Simulation {
     let mut simulation = start_simulation(create_spec());
@@ -34,14 +36,24 @@ fn assert_none_failed(entries: &[CallEntry], min_signed_count: usize) {
     );
 }
 
-/// Returns the calls per second that succeed from 2 s to 6 s after the first of `entries`.
+/// Returns the calls per second that succeed from 2 s to 6 s after the first of `entries`. The answers of one
+/// batch are spread over the time since the previous answer, since a batch can take 0.7 s.
 fn measure_goodput(entries: &[CallEntry]) -> u32 {
-    let window = Duration::from_secs(2)..Duration::from_secs(6);
-    let signed = entries.iter().filter(|entry| {
-        matches!(entry.result, Some(Ok(_)))
-            && window.contains(&(entry.submitted_at + entry.latency - entries[0].submitted_at))
-    });
-    signed.count() as u32 / 4
+    let signed = entries.iter().filter(|entry| matches!(entry.result, Some(Ok(_))));
+    let mut times = Vec::from_iter(
+        signed.map(|entry| entry.submitted_at + entry.latency - entries[0].submitted_at),
+    );
+    times.sort();
+    let count_answers_by = |time: Duration| {
+        let count = times.partition_point(|other| *other < time);
+        let (Some(&previous), Some(&next)) = (times[..count].last(), times.get(count)) else {
+            return count as f64;
+        };
+        let batch_size = times.partition_point(|other| *other <= next + MAX_BATCH_SPREAD) - count;
+        count as f64 + batch_size as f64 * (time - previous).div_duration_f64(next - previous)
+    };
+    let [first_count, last_count] = [2, 6].map(Duration::from_secs).map(count_answers_by);
+    ((last_count - first_count) / 4.0) as u32
 }
 
 /// From 2 s after the overload begins, 90% of the capacity must be signed in time. Right after its
@@ -413,4 +425,10 @@ fn slow_approver_without_a_queue_gets_its_whole_load() {
     let simulation = &mut start_simulation(spec);
     let calls = run_sessions(simulation, "main", 100, 20_000);
     simulation.check_success(calls.end - 500..calls.end);
+    let (call_count, entries) = (calls.len(), simulation.wait_for_calls(calls));
+    let signed_count = count_results(&entries, None);
+    assert!(
+        signed_count >= call_count * 9 / 10,
+        "expected success for 90% of {call_count} calls, got {signed_count}"
+    );
 }
