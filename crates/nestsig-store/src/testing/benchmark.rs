@@ -10,10 +10,11 @@ use hdrhistogram::Histogram;
 use nestsig_chain::Heads;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use super::{RecordWrites, configure_store, generate_entry, read_full_snapshot};
-use crate::{Consistency, RecordStore};
+use super::{configure_store, generate_entry, read_full_snapshot};
+use crate::{Change, Consistency, RecordStore, Write};
 
 /// A record that is not durable this long after its intended send time counts as failed.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -126,6 +127,8 @@ pub async fn run_benchmark(
     if read_full_snapshot(&*store, Vec::new()).await.chain.is_empty() {
         configure_store(&*store, 0, 0, Heads::default()).await;
     }
+    let heads = read_full_snapshot(&*store, Vec::new()).await.chain.get_heads();
+    let heads = Arc::new(Mutex::new(heads));
     let (start_time, initial_cpu_time) = (Instant::now(), get_cpu_time());
     let initial_sync_count = store.get_metrics().sync_count;
     let batch_size = options.batch_size;
@@ -133,7 +136,7 @@ pub async fn run_benchmark(
     // Tokio's timer has a resolution of 1 ms, which is longer than a sync.
     let generator = tokio::task::spawn_blocking({
         let store = Arc::clone(&store);
-        move || send_batches(&store, &options, &result_sender)
+        move || send_batches(&store, &heads, &options, &result_sender)
     });
 
     let mut latencies_us = Histogram::new(3).expect("3 significant digits are supported");
@@ -172,6 +175,7 @@ pub async fn run_benchmark(
 /// Returns the number of records sent.
 fn send_batches(
     store: &Arc<dyn RecordStore>,
+    heads: &Arc<Mutex<Heads>>,
     options: &BenchmarkOptions,
     result_sender: &mpsc::UnboundedSender<BatchResult>,
 ) -> u64 {
@@ -185,10 +189,12 @@ fn send_batches(
         std::thread::sleep(intended_send_time - Instant::now());
         let indexes = next_index..next_index + options.batch_size;
         next_index = indexes.end;
-        let (store, result_sender) = (Arc::clone(store), result_sender.clone());
+        let (store, heads, result_sender) =
+            (Arc::clone(store), Arc::clone(heads), result_sender.clone());
         tokio::spawn(async move {
             let deadline = (intended_send_time + TIMEOUT).into();
-            let result = tokio::time::timeout_at(deadline, write_batch(&*store, indexes)).await;
+            let result =
+                tokio::time::timeout_at(deadline, write_batch(&*store, &heads, indexes)).await;
             let completion_time = matches!(result, Ok(Ok(()))).then(Instant::now);
             let _ = result_sender.send(BatchResult { intended_send_time, completion_time });
         });
@@ -198,15 +204,20 @@ fn send_batches(
     next_index - first_index
 }
 
+/// `heads` are those of a recent snapshot.
 async fn write_batch(
     store: &dyn RecordStore,
+    heads: &Mutex<Heads>,
     indexes: Range<u64>,
 ) -> Result<(), crate::StoreError> {
     let entries: Vec<_> = indexes.map(generate_entry).collect();
     let keys = entries.iter().map(|entry| entry.key.clone()).collect();
     assert_eq!(store.get(keys, Consistency::Local).await?, vec![None; entries.len()]);
     let expected_values: Vec<_> = entries.iter().map(|entry| Some(entry.value.clone())).collect();
-    assert_eq!(store.insert_if_absent(entries).await?, expected_values);
+    let write = Write { change: Change::Insert(entries), branch: 0, since: heads.lock().clone() };
+    let snapshot = store.write_change(write).await?;
+    assert_eq!(snapshot.values, expected_values);
+    *heads.lock() = snapshot.chain.get_heads();
     Ok(())
 }
 
