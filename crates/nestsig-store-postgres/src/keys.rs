@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use nestsig_chain::{Heads, Link, MAX_STREAM_COUNT};
+use nestsig_chain::{Digest, Heads, Link, MAX_STREAM_COUNT};
 
 /// Holds every key of this module.
 pub(crate) const INTERNAL_KEYS: Range<&[u8]> = b"\0sql/"..b"\0sql0";
@@ -17,12 +17,18 @@ pub(crate) fn encode_link_key(stream_index: usize, sequence: u64) -> Vec<u8> {
     [LINK_KEYS.start, &[stream_index as u8], &sequence.to_be_bytes()].concat()
 }
 
-/// Returns the stream index and the link of a row, if it holds one.
-pub(crate) fn decode_link(key: &[u8], value: &[u8]) -> Option<(usize, Link)> {
-    let (&stream_index, sequence) = key.strip_prefix(LINK_KEYS.start)?.split_first()?;
-    let sequence = u64::from_be_bytes(sequence.try_into().ok()?);
-    let link = Link { sequence, hash: value.try_into().ok()? };
-    (usize::from(stream_index) < MAX_STREAM_COUNT).then_some((stream_index.into(), link))
+/// Returns the stream index and the link of each key and hash that `rows` concatenates, in ascending order.
+pub(crate) fn decode_links(rows: &[u8]) -> Vec<(usize, Link)> {
+    let decode_link = |row: &[u8]| {
+        let (&stream_index, row) = row.strip_prefix(LINK_KEYS.start)?.split_first()?;
+        let (sequence, hash) = row.split_first_chunk()?;
+        let link = Link { sequence: u64::from_be_bytes(*sequence), hash: hash.try_into().ok()? };
+        Some((usize::from(stream_index), link))
+    };
+    let row_length = encode_link_key(0, 0).len() + size_of::<Digest>();
+    let mut links = Vec::from_iter(rows.chunks(row_length).filter_map(decode_link));
+    links.sort_unstable_by_key(|(stream_index, link)| (*stream_index, link.sequence));
+    links
 }
 
 /// Returns the big-endian sequence number of every stream, concatenated.
@@ -41,6 +47,11 @@ pub(crate) fn format_stream_prefix(stream: &str) -> String {
     format!("set_byte({template}, {}, {stream})", LINK_KEYS.start.len())
 }
 
+/// Returns an SQL expression for a key that follows the links of the column `stream`.
+pub(crate) fn format_stream_end() -> String {
+    format!("({} || {})", format_stream_prefix("stream"), format_literal(&[0xff]))
+}
+
 /// Returns an SQL expression for the link key that `sequences`, as from [`encode_sequences`], has for the
 /// column `stream`.
 pub(crate) fn format_link_key(sequences: &str) -> String {
@@ -57,12 +68,12 @@ pub(crate) fn format_first_link_key() -> String {
 /// in the SQL table `streams`. An empty stream has no key and the default link.
 pub(crate) fn format_heads(streams: &str) -> String {
     let (prefix, sequence_start) = (format_stream_prefix("stream"), LINK_KEYS.start.len() + 2);
-    let (empty_hash, last_byte) = (format_literal(&Link::default().hash), format_literal(&[0xff]));
+    let (empty_hash, end) = (format_literal(&Link::default().hash), format_stream_end());
     format!(
         "(SELECT stream, key, coalesce(value, {empty_hash}) AS hash,
             coalesce(('x' || encode(substr(key, {sequence_start}), 'hex'))::bit(64)::bigint, 0) AS sequence
         FROM {streams} AS streams (stream) LEFT JOIN LATERAL (
-            SELECT key, value FROM nestsig_records WHERE key > {prefix} AND key < {prefix} || {last_byte}
+            SELECT key, value FROM nestsig_records WHERE key > {prefix} AND key < {end}
             ORDER BY key DESC LIMIT 1) AS head ON true)"
     )
 }

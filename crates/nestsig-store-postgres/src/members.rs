@@ -183,7 +183,9 @@ impl Membership {
         own_id: MemberId,
         mut has_own_row: bool,
     ) {
-        let (mut own_status, mut warned_at) = (self.exchange.watch_own_status(), None);
+        let mut own_status = self.exchange.watch_own_status();
+        // The peers may be starting too.
+        let mut next_warning_time = Instant::now() + STATUS_LIFETIME;
         own_status.mark_changed();
         loop {
             let status = (own_status.has_changed().unwrap_or_default() && self.has_stored_peers())
@@ -198,11 +200,8 @@ impl Membership {
                 result = self.read_rows(&pool, &own_id, MemberUpdate::default()).await;
             }
             has_own_row = result.as_ref().map_or(has_own_row, |ids| ids.contains(&own_id));
-            if result.is_ok()
-                && !silent_names.is_empty()
-                && warned_at.is_none_or(|time: Instant| time.elapsed() >= WARNING_INTERVAL)
-            {
-                warned_at = Some(Instant::now());
+            if result.is_ok() && !silent_names.is_empty() && Instant::now() >= next_warning_time {
+                next_warning_time = Instant::now() + WARNING_INTERVAL;
                 tracing::warn!(
                     ?silent_names,
                     "coordinators of the PostgreSQL store send no status, so failed children and lost \

@@ -3,16 +3,18 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use nestsig_chain::{Heads, SETTINGS_KEY};
+use nestsig_chain::{Chain, Heads, MAX_STREAM_COUNT, SETTINGS_KEY};
 use nestsig_store::{Consistency, HORIZON_KEY, Horizon, SCAN_PAGE_KEYS, Snapshot, Values};
 use tokio_postgres::{Client, Row, Statement};
 
 use crate::ConnectError;
 use crate::connection::Connection;
 use crate::keys::{
-    INTERNAL_KEYS, decode_link, encode_sequences, format_all_heads, format_first_link_key,
-    format_link_key,
+    INTERNAL_KEYS, decode_links, encode_sequences, format_first_link_key, format_link_key,
+    format_stream_end, format_stream_prefix,
 };
+
+type ValuesByKey<'row> = HashMap<Option<&'row [u8]>, &'row [u8]>;
 
 const SELECT_RECORDS: &str = "SELECT key, value FROM nestsig_records WHERE key = ANY($1)";
 
@@ -22,18 +24,19 @@ const SELECT_KEYS: &str = "
     (SELECT key FROM nestsig_records WHERE key >= greatest($1, $4) ORDER BY key LIMIT $2)
     ORDER BY key LIMIT $2";
 
-/// Selects the records `$1`, each stream's head, and its other links from the sequence numbers `$2` on.
-/// Being one statement, it sees a prefix of the server's commits.
+/// Selects the records `$1`, and a row without a key that concatenates each stream's links from the sequence
+/// numbers `$2` on, or else its head. Being one statement, it sees a prefix of the server's commits.
 fn build_snapshot_query() -> String {
-    let (heads, since_key, first_key) =
-        (format_all_heads(), format_link_key("$2::bytea"), format_first_link_key());
+    let (since_key, first_key) = (format_link_key("$2::bytea"), format_first_link_key());
+    let (prefix, end) = (format_stream_prefix("stream"), format_stream_end());
     format!(
         "{SELECT_RECORDS} UNION ALL
-        SELECT link.* FROM {heads} AS head, LATERAL (
-            SELECT head.key, head.hash UNION ALL
-            (SELECT key, value FROM nestsig_records WHERE {since_key} < head.key
-                AND key >= greatest({since_key}, {first_key}) AND key < head.key OFFSET 0)) AS link
-        WHERE head.key IS NOT NULL"
+        SELECT NULL, coalesce(string_agg(coalesce(
+            (SELECT string_agg(key || value, '') FROM nestsig_records
+                WHERE key >= greatest({since_key}, {first_key}) AND key < {end}),
+            (SELECT key || value FROM nestsig_records
+                WHERE key > {prefix} AND key < {end} ORDER BY key DESC LIMIT 1)), ''), '')
+        FROM generate_series(0, {MAX_STREAM_COUNT} - 1) AS stream"
     )
 }
 
@@ -91,13 +94,13 @@ pub(crate) async fn select_snapshot(
     let (statement, sequences) = (&connection.reads.select_snapshot, encode_sequences(since));
     let rows = connection.client.query(statement, &[&all_keys, &sequences]).await?;
     let values = index_rows(&rows)?;
-    let mut links = Vec::from_iter(values.iter().filter_map(|(key, hash)| decode_link(key, hash)));
-    links.sort_unstable_by_key(|(stream_index, link)| (*stream_index, link.sequence));
+    let chain = Chain::from_iter(decode_links(values.get(&None).copied().unwrap_or_default()));
+    connection.server.set_heads(chain.get_heads());
     Ok(Snapshot {
         values: keys.iter().map(|key| copy_value(&values, key)).collect(),
-        horizon: Horizon::decode(values.get(HORIZON_KEY).copied()),
+        horizon: Horizon::decode(values.get(&Some(HORIZON_KEY)).copied()),
         settings: copy_value(&values, SETTINGS_KEY),
-        chain: links.into_iter().collect(),
+        chain,
     })
 }
 
@@ -123,10 +126,10 @@ pub(crate) async fn measure_table_size(connection: &Connection) -> Result<u64, C
     Ok(connection.client.query_one(query, &[]).await?.try_get::<_, i64>(0)?.cast_unsigned())
 }
 
-fn index_rows(rows: &[Row]) -> Result<HashMap<&[u8], &[u8]>, ConnectError> {
+fn index_rows(rows: &[Row]) -> Result<ValuesByKey<'_>, ConnectError> {
     rows.iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect()
 }
 
-fn copy_value(values: &HashMap<&[u8], &[u8]>, key: &[u8]) -> Option<Bytes> {
-    values.get(key).copied().map(Bytes::copy_from_slice)
+fn copy_value(values: &ValuesByKey<'_>, key: &[u8]) -> Option<Bytes> {
+    values.get(&Some(key)).copied().map(Bytes::copy_from_slice)
 }

@@ -6,6 +6,7 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
+use nestsig_chain::{Heads, MAX_STREAM_COUNT};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio_postgres::tls::MakeTlsConnect;
@@ -37,17 +38,33 @@ struct ServerId {
     database: String,
 }
 
-/// A server, as its first connection found it.
+/// What the connections to one server share.
 pub(crate) struct Server {
     id: ServerId,
     host_index: usize,
+    /// As the first connection found it.
     is_read_only: bool,
     abandonment: SetOnce<()>,
+    /// Those of a recent snapshot.
+    heads: Mutex<Heads>,
 }
 
 impl Server {
     pub(crate) fn is_read_only(&self) -> bool {
         self.is_read_only
+    }
+
+    pub(crate) fn set_heads(&self, heads: Heads) {
+        *self.heads.lock() = heads;
+    }
+
+    /// Returns the streams, those with the lowest sequence numbers first. Every stream must keep growing,
+    /// since a witness that holds a lost link catches up only once its stream has passed it.
+    pub(crate) fn sort_streams(&self) -> Vec<i32> {
+        let (heads, mut streams) =
+            (self.heads.lock().clone(), Vec::from_iter(0..MAX_STREAM_COUNT as i32));
+        streams.sort_by_key(|&stream| heads.get_link(stream as usize).sequence);
+        streams
     }
 
     pub(crate) async fn wait_until_abandoned(&self) {
@@ -177,6 +194,7 @@ impl ServerSelector {
                 host_index,
                 is_read_only: row.try_get(3)?,
                 abandonment: SetOnce::new(),
+                heads: Mutex::default(),
             };
             if row.try_get(0)? {
                 return Err(ConnectError::InRecovery);

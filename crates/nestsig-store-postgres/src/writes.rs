@@ -120,19 +120,21 @@ fn build_change(tag: u8, tables: &str) -> String {
     )
 }
 
-/// Returns step 3, which selects the number of commits that it sees. `$1` allows the first link. If no stream
-/// is free it waits for one, whose holder waits for no lock.
+/// Returns step 3, which locks the first free one of the streams `$2`. If none is free it waits for one, whose
+/// holder waits for no lock. `$1` allows the first link. With standbys, it selects the number of visible commits.
 fn build_stream_lock() -> String {
-    let heads = format_all_heads();
+    let (heads, [start, end]) =
+        (format_all_heads(), [LINK_KEYS.start, LINK_KEYS.end].map(format_literal));
     format!(
-        "WITH heads AS MATERIALIZED (
-            SELECT stream, sequence FROM {heads} AS head WHERE current_setting('nestsig.digest', true) <> '')
-        SELECT sum(sequence)::bigint, set_config('nestsig.stream', coalesce(
-            (SELECT stream FROM (SELECT stream FROM heads ORDER BY sequence, stream OFFSET 0) AS ordered
-                WHERE pg_try_advisory_xact_lock({LOCK_CLASS}, stream) LIMIT 1),
-            (SELECT stream FROM mod(pg_backend_pid(), {MAX_STREAM_COUNT}) AS stream,
-                pg_advisory_xact_lock({LOCK_CLASS}, stream)))::text, true)
-        FROM heads HAVING sum(sequence) >= CASE WHEN $1 THEN 0 ELSE 1 END"
+        "SELECT CASE WHEN current_setting('synchronous_standby_names') <> ''
+                THEN (SELECT sum(sequence)::bigint FROM {heads} AS head) END,
+            set_config('nestsig.stream', coalesce(
+                (SELECT stream FROM unnest($2::integer[]) AS stream
+                    WHERE pg_try_advisory_xact_lock({LOCK_CLASS}, stream) LIMIT 1),
+                (SELECT stream FROM mod(pg_backend_pid(), {MAX_STREAM_COUNT}) AS stream,
+                    pg_advisory_xact_lock({LOCK_CLASS}, stream)))::text, true)
+        WHERE current_setting('nestsig.digest', true) <> '' AND ($1 OR (
+            SELECT true FROM nestsig_records WHERE key > {start} AND key < {end} ORDER BY key DESC LIMIT 1))"
     )
 }
 
@@ -301,18 +303,23 @@ impl Transaction<'_> {
         });
         let parameters = [&[&self.branch as _], parameters].concat();
         let keys = Vec::from_iter(entries.iter().map(|entry| entry.key.clone()));
+        let streams = connection.server.sort_streams();
         // Requests are pipelined, in the order in which they are first polled.
         let ((), result, stream, _, (), snapshot, scope) = futures::try_join!(
             connection.execute_batch(&begin),
             async { Ok(client.query_one(change, &parameters).await?) },
-            async { Ok(client.query_opt(&writes.lock_stream, &[&self.may_start_chain]).await?) },
+            async {
+                Ok(client
+                    .query_opt(&writes.lock_stream, &[&self.may_start_chain, &streams])
+                    .await?)
+            },
             async { Ok(client.execute(&writes.insert_link, &[]).await?) },
             connection.execute_batch("COMMIT"),
             select_snapshot(connection, &keys, self.since),
             connection.check_durability(),
         )?;
         // The standbys have this commit, and so every commit that was visible before it.
-        let earlier_count = stream.map(|row| row.try_get::<_, i64>(0)).transpose()?;
+        let earlier_count = stream.map_or(Ok(None), |row| row.try_get::<_, Option<i64>>(0))?;
         let replicated_count = earlier_count.map(|count| count.cast_unsigned() + 1);
         if scope == CommitScope::PrimaryAndStandbys
             && replicated_count != Some(snapshot.chain.get_heads().count_commits())
