@@ -66,6 +66,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [store-rocksdb](store-rocksdb.md) | The embedded store |
 | [store-log-corruption](store-log-corruption.md) | Telling log corruption from a torn tail |
 | [store-postgres](store-postgres.md) | The PostgreSQL store |
+| [store-chain-postgres](store-chain-postgres.md) | The hash chain, failover and membership on PostgreSQL |
 | [replicated-store](replicated-store.md) | The store on Raft |
 | [store-growth](store-growth.md) | Latency and memory with 100 million records |
 | [rejoin-guard](rejoin-guard.md) | Members that return with an old or empty disk |

@@ -8,7 +8,7 @@
 
 **Cause.** A loss needed the peers' lists of replicas, and a dead peer sends none.
 
-**Fix.** A stopped peer no longer keeps them `unknown` (`fae3cfd`).
+**Fix.** A stopped peer no longer keeps them `unknown` (`fae3cfd`). Since PostgreSQL [records its coordinators](store-chain-postgres.md#coordinators), the operator first removes that peer.
 
 **Cost.** None was measured.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model, while fixing [the single collection](bug-read-only-coordinator-has-old-bookmarks.md) (area records).
 
-**Scripts** `read_only_coordinator_answers_between_collections`, which is expected to fail.
+**Scripts** `read_only_coordinator_answers_between_collections`.
 
 **Symptom** PostgreSQL is full, one coordinator has restarted since, and the operator moves its peer to a copy with space. Until its next collection of bookmarks ends,
 about one second later, the first coordinator answers `not_found` for sessions that the peer has signed. It signs nothing, since it cannot write.
@@ -10,7 +10,7 @@ about one second later, the first coordinator answers `not_found` for sessions t
 **Cause** A writable coordinator's answer waits for a child's reply to a new bookmark, which follows any forwarded bookmark of a peer. A read-only one has no position to send, so
 its lookups involve no child.
 
-**Fix** Open. The options below were worked out, and none was built.
+**Fix** With [store witnesses](store-chain-postgres.md), every lookup asks a quorum. Before them, the options below were worked out, and none was built.
 
 | Option | Obstacle |
 |---|---|
@@ -18,9 +18,6 @@ its lookups involve no child.
 | Each link subscribes to forwarded bookmarks when it opens | That shortens the interval to the link's delay, but does not close it: the peer's answer does not wait for this coordinator. |
 | Each lookup takes a round trip on a subscribed link | That closes it, but needs a new message in the signer interface, which devices and release 8f30687 lack. |
 
-With any of them, a coordinator that reaches no child cannot tell a peer that has moved from one that has not. It must then either answer from its store or close no channel.
-Stop all coordinators of a store before one moves to a copy.
+**Cost** A round trip to the witnesses for each lookup.
 
-**Cost** None.
-
-**Tests** The scenario. Its proxy holds the collection's connections, and leaves the open links working.
+**Tests** The scenario. Its proxy holds new connections, and leaves the open links working.

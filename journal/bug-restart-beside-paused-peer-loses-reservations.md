@@ -14,12 +14,11 @@ Nonces of replicas without tags name no issuer, so [they stay `unknown`](bug-rep
 
 Rejected: waiting 10 s after a start, which a longer pause defeats; and requiring every peer for every loss, with which one dead member hides every reboot.
 
-**Open** on PostgreSQL, if the peer has also lost its connections. Take two executions that are equal until then. In one the peer and the holder keep running, and in the other
+That fix did not suffice on PostgreSQL, if the peer has also lost its connections. Take two executions that are equal until then. In one the peer and the holder keep running, and in the other
 their site is destroyed. The restarted coordinator has no address of either, and PostgreSQL has no list of members, so its inputs are the same.
 The first execution needs `unknown`. The second needs `lost`, as after the removal of a replica or a reboot of all machines.
-Telling them apart takes a stored membership, and a command with which the operator removes a coordinator.
+Telling them apart takes a stored membership, and a command with which the operator removes a coordinator. [Both exist now](store-chain-postgres.md#coordinators).
 
-**Cost** While a peer is silent, a coordinator answers `unknown` for a reservation whose holder stopped before that coordinator's own start, or was removed from its `addresses`. On PostgreSQL it reads
-`pg_locks` twice a second meanwhile.
+**Cost** While a peer is silent, a coordinator answers `unknown` for a reservation whose holder stopped before that coordinator's own start, or was removed from its `addresses`.
 
-**Tests** Both scenarios, `silent_peer_or_one_without_tags_is_no_evidence_about_an_issuer_that_was_never_met` and `store_without_a_status_is_a_silent_peer_until_it_disconnects`. The case `disconnection` is expected to fail.
+**Tests** Both scenarios, `silent_peer_or_one_without_tags_is_no_evidence_about_an_issuer_that_was_never_met` and `stopped_coordinator_is_a_silent_peer_across_restarts_until_it_is_removed`.

@@ -48,4 +48,6 @@ at their next link. A replica may forward 64 bookmarks a second, since each dela
 **Tests** `first_bookmark_after_a_collection_is_an_exchange_that_every_responsive_replica_confirms`, `replica_that_ignores_the_exchange_delays_confirmations_by_at_most_1_s`,
 `replica_that_was_silent_during_the_collection_does_not_delay_the_exchange`, `bookmark_without_an_exchange_or_beyond_the_rate_limit_closes_the_link`,
 `bookmarks_that_were_forwarded_during_a_pause_count_for_up_to_5_s`, `exchange_returns_the_kept_bookmarks_and_reaches_only_links_that_have_exchanged`,
-`copy_counts_one_bookmark_of_a_key_that_was_added_after_it`, a conformance check, and the scenarios. The last scenario is expected to fail.
+`copy_counts_one_bookmark_of_a_key_that_was_added_after_it`, a conformance check, and the scenarios.
+
+**Later,** [store witnesses](store-chain-postgres.md) replaced the exchange. Separated sites no longer both answer, and the last scenario passes.
