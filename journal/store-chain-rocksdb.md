@@ -50,7 +50,7 @@ link. A further client reads single members, current or not. Each safeguard was 
 | The witnessed entries in a full member's read | 22 |
 | The wait for the leader's whole log | more than 50 |
 
-Of 1,000 further seeds, one failed, on a race that 21bc6881 has too. A restored only voter scanned its log for a full member's read, committed
+Of 1,000 further seeds, one failed, on a race that, by reading, 21bc6881 has too. A restored only voter scanned its log for a full member's read, committed
 its fork, and then read its records. Only the log's position was compared with the reader's history, and the forked records won by their term. Now
 both are.
 
