@@ -1,7 +1,9 @@
-//! Checks each answer against those that clients had received before its call started.
+//! Checks each answer against the earlier ones. It knows only what clients send, get and are told by the operator.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+
+use nestsig_store::Horizon;
 
 /// What a client learns of an ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,18 +17,42 @@ pub(super) enum Outcome {
     Expired,
 }
 
+struct Call {
+    id: String,
+    started_at: Duration,
+    is_answered: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Checker {
-    /// The ID and the start of each call.
-    calls: Vec<(String, Duration)>,
+    calls: Vec<Call>,
     /// When each outcome of each ID was first answered.
     first_answers: BTreeMap<String, BTreeMap<Outcome, Duration>>,
+    /// The latest one that retention has requested.
+    horizon: Horizon,
+    has_recovery: bool,
 }
 
 impl Checker {
     pub(super) fn record_call(&mut self, id: &str, now: Duration) -> usize {
-        self.calls.push((id.into(), now));
+        self.calls.push(Call { id: id.into(), started_at: now, is_answered: false });
         self.calls.len() - 1
+    }
+
+    pub(super) fn record_horizon(&mut self, horizon: Horizon) {
+        self.horizon = self.horizon.merge(horizon);
+    }
+
+    pub(super) fn record_recovery(&mut self) {
+        self.has_recovery = true;
+    }
+
+    pub(super) fn count_calls(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub(super) fn is_answered(&self, call_index: usize) -> bool {
+        self.calls[call_index].is_answered
     }
 
     /// Returns whether a client has learned that `id` has a record.
@@ -35,23 +61,38 @@ impl Checker {
         self.first_answers.get(id).is_some_and(|answers| answers.keys().any(is_record))
     }
 
+    pub(super) fn list_erased_ids(&self) -> Vec<String> {
+        let answers = self.first_answers.iter();
+        answers
+            .filter(|(_, answers)| answers.contains_key(&Outcome::Erased))
+            .map(|(id, _)| id.clone())
+            .collect()
+    }
+
     pub(super) fn check_answer(&mut self, call_index: usize, outcome: Outcome, now: Duration) {
         use Outcome::{Erased, Expired, NotFound, Signed, Stored};
-        let (id, started_at) = &self.calls[call_index];
+        self.calls[call_index].is_answered = true;
+        let Call { id, started_at, .. } = &self.calls[call_index];
+        assert!(
+            outcome != Expired || self.has_recovery || self.horizon.covers_key(id.as_bytes()),
+            "promise 3: expired without a cause: {id} at {now:?}"
+        );
         let answers = self.first_answers.entry(id.clone()).or_default();
         for (&earlier, answered_at) in answers.iter() {
-            let precedes = answered_at < started_at;
             let violation = match (earlier, outcome) {
                 (Signed(first) | Stored(first), Signed(second) | Stored(second))
                     if first != second =>
                 {
                     "a second signature"
                 }
-                (Signed(_) | Stored(_) | Erased | Expired, NotFound) if precedes => {
-                    "not_found after an answer"
-                }
-                (Erased | Expired, Signed(_)) if precedes => "a signature after its end",
-                (Expired, Stored(index)) if precedes && index == call_index => {
+                _ if answered_at >= started_at => continue,
+                (Signed(_) | Stored(_) | Erased | Expired, NotFound) => "not_found after an answer",
+                (Erased, Signed(_)) => "a signature after its erasure",
+                (Erased, Stored(_)) if !self.has_recovery => "a signature after its erasure",
+                // The recovery of another copy can return a record, but only one that was requested before.
+                (Expired, Signed(index) | Stored(index))
+                    if !self.has_recovery || self.calls[index].started_at > *answered_at =>
+                {
                     "a signature of an expired ID"
                 }
                 _ => continue,

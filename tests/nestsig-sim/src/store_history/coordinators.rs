@@ -1,27 +1,23 @@
-//! The coordinators, their requests to the store, and their clients.
+//! The coordinators, and their requests to the store.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use bytes::Bytes;
-use nestsig_chain::{Heads, Link};
 use nestsig_coordinator::{
-    Coordinator, CoordinatorConfig, EXPIRED_VALUE, HedgingPolicy, RecoveryOptions, StoreEffect,
-    StoreOperation, StoreState, StoreWitnessConfig,
+    Coordinator, CoordinatorConfig, HedgingPolicy, RecoveryOptions, StoreEffect, StoreOperation,
+    StoreState, StoreStatus, StoreWitnessConfig,
 };
-use nestsig_records::call::{self, Answer, Call, Caller, DEFAULT_TIMEOUT, ErrorCode};
-use nestsig_records::records::{
-    SessionOutcome, SessionRecord, decode_record, encode_key, encode_record,
-};
-use nestsig_store::{Change, Entry, Horizon, Request, Response, StoreError, Write};
+use nestsig_records::call::{self, Call, Caller, DEFAULT_TIMEOUT};
+use nestsig_store::{Change, Request, Response, StoreError};
 use nestsig_wire::machine::{Action, Event, PeerId, StateMachine};
 use nestsig_wire::report::AuditSecretKey;
 use rand::RngExt;
 
 use super::checker::Outcome;
+use super::clients::{convert_answer, convert_value};
 use super::{RemovedSafeguard, Run};
-use crate::store_witnesses::{create_config, parse_address};
+use crate::store_witnesses::parse_address;
 use crate::trace::format_variant;
 
 /// An index into [`Run::coordinators`].
@@ -29,9 +25,6 @@ pub(super) type CoordinatorId = usize;
 
 /// A call's index, and what its client has learned.
 type CallOutcome = (usize, Outcome);
-
-/// Clients choose among this many of the latest IDs.
-const RECENT_ID_COUNT: u64 = 6;
 
 #[derive(Clone)]
 pub(super) enum Input {
@@ -60,6 +53,8 @@ pub(super) struct CoordinatorProcess {
     answers: (mpsc::Sender<CallOutcome>, mpsc::Receiver<CallOutcome>),
     step_at: Option<Duration>,
     pub(super) is_paused: bool,
+    pub(super) ignores_reloads: bool,
+    traced_status: String,
 }
 
 fn build_config(store: StoreWitnessConfig) -> CoordinatorConfig {
@@ -73,48 +68,9 @@ fn build_config(store: StoreWitnessConfig) -> CoordinatorConfig {
     }
 }
 
-fn create_entry(id: &str, outcome: SessionOutcome) -> Entry {
-    let record = SessionRecord {
-        request_digest: [0; _],
-        tree: "tree".into(),
-        owner: "client".into(),
-        public_key: [0; _],
-        outcome,
-    };
-    Entry::new(encode_key::<SessionRecord>(id), encode_record(&record))
-}
-
-fn encode_signature(call_index: usize) -> [u8; 64] {
-    std::array::from_fn(|index| call_index.to_le_bytes().get(index).copied().unwrap_or(0))
-}
-
-fn decode_signature(signature: [u8; 64]) -> usize {
-    usize::from_le_bytes(std::array::from_fn(|index| signature[index]))
-}
-
-fn convert_value(value: Bytes) -> Option<Outcome> {
-    if value == EXPIRED_VALUE {
-        return Some(Outcome::Expired);
-    }
-    match decode_record::<SessionRecord>(value).ok()?.outcome {
-        SessionOutcome::Signed(signature) => Some(Outcome::Stored(decode_signature(signature))),
-        _ => Some(Outcome::Erased),
-    }
-}
-
-fn convert_answer(result: Result<Answer, ErrorCode>) -> Option<Outcome> {
-    match result {
-        Ok(Answer::Session(session)) => Some(Outcome::Signed(decode_signature(session.signature?))),
-        Err(ErrorCode::NotFound) => Some(Outcome::NotFound),
-        Err(ErrorCode::Erased) => Some(Outcome::Erased),
-        Err(ErrorCode::Expired) => Some(Outcome::Expired),
-        _ => None,
-    }
-}
-
 impl Run {
     pub(super) fn start_coordinator(&mut self, store_index: usize) -> CoordinatorId {
-        let (seed, config) = (self.rng.random(), create_config(self.configured_indexes.clone()));
+        let (seed, config) = (self.rng.random(), self.create_store_config());
         let id = self.create_coordinator(seed, config, store_index);
         self.request_step(id, self.now);
         id
@@ -138,26 +94,41 @@ impl Run {
             answers: mpsc::channel(),
             step_at: None,
             is_paused: false,
+            ignores_reloads: false,
+            traced_status: String::new(),
         });
         self.coordinators.len() - 1
     }
 
     /// Starts a paused copy of the memory of `original`, on a copy of its store. It keeps the original's links.
     pub(super) fn clone_coordinator(&mut self, original: CoordinatorId) -> CoordinatorId {
+        let store_index = self.copy_store(original);
         let process = &self.coordinators[original];
         let (inputs, witness_indexes) =
             (process.input_log.clone(), process.witness_indexes.clone());
-        self.stores.push(self.stores[process.store_index].clone());
-        let id = self.create_coordinator(
-            process.seed,
-            process.initial_config.clone(),
-            self.stores.len() - 1,
-        );
-        inputs.into_iter().for_each(|(time, input)| drop(self.apply_input(id, time, input)));
+        let id = self.create_coordinator(process.seed, process.initial_config.clone(), store_index);
+        let mut running_requests = BTreeMap::new();
+        for (time, input) in inputs {
+            if let Input::FinishRequest(request_id, _) = &input {
+                running_requests.remove(request_id);
+            }
+            for action in self.apply_input(id, time, input) {
+                if let Action::Effect(effect) = action {
+                    running_requests.insert(effect.id, effect);
+                }
+            }
+        }
+        running_requests
+            .into_values()
+            .for_each(|effect| self.execute_action(id, Action::Effect(effect)));
+        // The calls in its memory continue, but their earlier answers are not sent again.
+        let ignores_reloads = self.coordinators[original].ignores_reloads;
         let clone = &mut self.coordinators[id];
         clone.answers.1.try_iter().for_each(drop);
         (clone.witness_indexes, clone.is_paused) = (witness_indexes, true);
+        clone.ignores_reloads = ignores_reloads;
         self.share_links(original, id);
+        self.reload_coordinators();
         id
     }
 
@@ -174,8 +145,8 @@ impl Run {
         ids[self.rng.random_range(0..ids.len())]
     }
 
-    pub(super) fn get_store_state(&self, id: CoordinatorId) -> Option<StoreState> {
-        Some(self.coordinators[id].machine.as_ref()?.get_store_status().state)
+    pub(super) fn get_store_status(&self, id: CoordinatorId) -> Option<StoreStatus> {
+        Some(self.coordinators[id].machine.as_ref()?.get_store_status())
     }
 
     /// Returns whether the coordinator has accepted the command.
@@ -183,7 +154,10 @@ impl Run {
         // A replaced list leaves only the clock to tell which IDs are closed.
         let cutoff_ms = (self.is_removed(RemovedSafeguard::Cutoff).then_some(0))
             .or(replaces_witnesses.then(|| self.get_latest_id_time_ms()));
-        let options = RecoveryOptions { id_prefix: None, cutoff_ms, replaces_witnesses };
+        let id_prefix = Some(format!("{:08x}-", self.rng.random::<u32>()).into());
+        let options = RecoveryOptions { id_prefix, cutoff_ms, replaces_witnesses };
+        self.print_trace(|| format!("coordinator {id} recovers with {options:?}"));
+        self.checker.record_recovery();
         let process = &mut self.coordinators[id];
         process.input_log.push((self.now, Input::BeginRecovery(options.clone())));
         let result = process.machine.as_mut().map(|machine| machine.begin_store_recovery(options));
@@ -191,54 +165,10 @@ impl Run {
         matches!(result, Some(Ok(_)))
     }
 
-    fn get_latest_id_time_ms(&self) -> u64 {
-        RECENT_ID_COUNT + self.counts.get("call").unwrap_or(&0) / 5
-    }
-
-    pub(super) fn start_call_at(&mut self, coordinator_id: CoordinatorId) {
-        self.increment_count("call".into());
-        let kind = self.rng.random_range(0..20);
-        let time_ms = self.get_latest_id_time_ms() - self.rng.random_range(0..RECENT_ID_COUNT);
-        let id = format!("00000000-{time_ms:04x}-7000-8000-000000000000");
-        let index = self.checker.record_call(&id, self.now);
-        let change = match kind {
-            0..7 => Some(Change::Insert(vec![create_entry(
-                &id,
-                SessionOutcome::Signed(encode_signature(index)),
-            )])),
-            7..10 if self.checker.has_record(&id) => {
-                Some(Change::Erase(vec![create_entry(&id, SessionOutcome::Erased)]))
-            }
-            10 if time_ms + RECENT_ID_COUNT - 1 == self.get_latest_id_time_ms() => {
-                Some(Change::Expire {
-                    horizon: Horizon { time_ms: time_ms + 1, clock_ms: 0 },
-                    keys: vec![encode_key::<SessionRecord>(&id)],
-                })
-            }
-            _ => None,
-        };
-        let connection_id =
-            if self.is_removed(RemovedSafeguard::ChallengeBinding) { 0 } else { self.rng.random() };
-        self.deliver_input(coordinator_id, Input::Call { index, connection_id, id, change });
-    }
-
-    /// Returns whether the coordinator records an ID that no client has used.
-    pub(super) fn try_new_session(&mut self, coordinator_id: CoordinatorId) -> bool {
-        let id = format!("00000001-{coordinator_id:04x}-7000-8000-000000000000");
-        let index = self.checker.record_call(&id, self.now);
-        let change = Some(Change::Insert(vec![create_entry(
-            &id,
-            SessionOutcome::Signed(encode_signature(index)),
-        )]));
-        self.deliver_input(
-            coordinator_id,
-            Input::Call { index, connection_id: 0, id: id.clone(), change },
-        );
-        self.run_for(Duration::from_secs(1));
-        self.checker.has_record(&id)
-    }
-
     pub(super) fn deliver_input(&mut self, id: CoordinatorId, input: Input) {
+        if matches!(input, Input::Reconfigure(_)) && self.coordinators[id].ignores_reloads {
+            return;
+        }
         self.apply_input(id, self.now, input);
         let step_at = self.now + self.draw_delay(self.max_delay / 4);
         self.request_step(id, step_at);
@@ -324,18 +254,25 @@ impl Run {
             self.execute_action(id, action);
         }
         for (index, outcome) in Vec::from_iter(self.coordinators[id].answers.1.try_iter()) {
+            self.print_trace(|| format!("call {index} returns {outcome:?}"));
             self.checker.check_answer(index, outcome, self.now);
             self.increment_count(format!("answer {}", format_variant(&outcome)));
         }
         let Some(machine) = &self.coordinators[id].machine else { return };
         let (status, timeout) = (machine.get_store_status(), machine.get_next_timeout());
+        self.print_status_change(id, &status);
         self.check_store_state(&status.state);
-        let closure_id = status.settings.and_then(|settings| Some(settings.closure.as_ref()?.id));
+        let closure = status.settings.as_ref().and_then(|settings| settings.closure.as_ref());
+        // The command prints the prefix once its branch is confirmed.
+        if let Some(prefix) = closure.and_then(|closure| closure.open_prefix.as_deref())
+            && status.state == StoreState::Trusted
+        {
+            prefix.clone_into(&mut self.id_prefix);
+        }
+        let closure_id = closure.map(|closure| closure.id);
         if closure_id.is_some() && self.is_removed(RemovedSafeguard::WithheldResults) {
-            let config = StoreWitnessConfig {
-                repeated_erasures: closure_id,
-                ..create_config(self.configured_indexes.clone())
-            };
+            let config =
+                StoreWitnessConfig { repeated_erasures: closure_id, ..self.create_store_config() };
             self.apply_input(id, self.now, Input::Reconfigure(config));
         }
         if let Some(timeout) = timeout.map(|timeout| timeout - self.origin) {
@@ -344,6 +281,24 @@ impl Run {
                 "scheduling: a coordinator's timeout is due after its step"
             );
             self.request_step(id, timeout);
+        }
+    }
+
+    fn print_status_change(&mut self, id: CoordinatorId, status: &StoreStatus) {
+        let Some(settings) = status.settings.as_ref().filter(|_| self.is_traced) else { return };
+        let lists = [Some(&settings.witnesses.current), settings.witnesses.next.as_ref()];
+        let line = format!(
+            "coordinator {id} on store {}: {}, branch {}, {}, witnesses {:?}, cutoff {:?}",
+            self.coordinators[id].store_index,
+            format_variant(&status.state),
+            settings.branch,
+            format_variant(&settings.phase),
+            Vec::from_iter(lists.iter().flatten().map(|ids| Vec::from_iter(ids.iter().map(|id| id[0])))),
+            settings.closure.as_ref().map(|closure| closure.cutoff_ms),
+        );
+        if line != self.coordinators[id].traced_status {
+            self.print_trace(|| line.clone());
+            self.coordinators[id].traced_status = line;
         }
     }
 
@@ -377,33 +332,15 @@ impl Run {
     fn run_store_request(
         &mut self,
         id: CoordinatorId,
-        mut request: Request,
+        request: Request,
     ) -> Result<Response, StoreError> {
-        let has_constant_hashes = self.is_removed(RemovedSafeguard::ContentInHash);
-        if let Request::Write(Write { change, .. }) = &mut request {
-            if self.is_store_full {
-                return Err(StoreError::Unavailable("the disk is full".into()));
-            }
-            if let (Change::Configure(configuration), true) = (change, has_constant_hashes) {
-                configuration.required = Heads::default();
-            }
+        let is_write = matches!(request, Request::Write(_));
+        if is_write && self.is_store_full {
+            return Err(StoreError::Unavailable("the disk is full".into()));
         }
-        let mut response = self.stores[self.coordinators[id].store_index].run_request(&request)?;
-        if let Response::Snapshot(snapshot) = &mut response {
-            if has_constant_hashes {
-                let erase_hash = |(index, link)| (index, Link { hash: [0; _], ..link });
-                snapshot.chain = snapshot.chain.iterate_links().map(erase_hash).collect();
-            }
-            if let (Request::Read(read), true) =
-                (&request, self.is_removed(RemovedSafeguard::AtomicSnapshot))
-            {
-                let other_store = &self.stores[self.rng.random_range(0..self.stores.len())];
-                snapshot.values = other_store.read_snapshot(&read.keys, &read.since).values;
-            }
-        }
-        let is_acknowledgement_lost = matches!(request, Request::Write(_))
-            && !self.have_faults_ended
-            && self.rng.random_ratio(1, 20);
+        let response = self.run_altered_request(id, request)?;
+        let is_acknowledgement_lost =
+            is_write && !self.have_faults_ended && self.rng.random_ratio(1, 20);
         if is_acknowledgement_lost { Err(StoreError::ShutDown) } else { Ok(response) }
     }
 }

@@ -4,51 +4,31 @@
 //! checker sees only what they send and get.
 
 mod checker;
+mod clients;
 mod coordinators;
 mod faults;
+mod operator;
+mod safeguards;
 mod witnesses;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use nestsig_chain::ClosureId;
 use nestsig_coordinator::StoreState;
 use nestsig_store::testing::MemoryStore;
 use nestsig_wire::machine::PeerId;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::checker::Checker;
 use self::coordinators::{CoordinatorId, CoordinatorProcess, Input};
+use self::faults::SETTLING_DURATION;
+pub use self::safeguards::RemovedSafeguard;
 use self::witnesses::{Link, WitnessProcess};
 
 const FAULT_COUNT: usize = 40;
-
-/// A safeguard that a run removes, by altering what correct machines send, save or read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RemovedSafeguard {
-    /// A reply says nothing of the witness's checkpoint, unless that is the proposal.
-    Freshness,
-    /// A witness acknowledges every proposal.
-    Confirmation,
-    /// A challenge does not depend on the calls, so a clone accepts its original's replies.
-    ChallengeBinding,
-    /// A link's hash depends only on its sequence number.
-    ContentInHash,
-    /// A snapshot's values may come from another copy than its links.
-    AtomicSnapshot,
-    /// A witness replies before its state is durable.
-    SyncBeforeReply,
-    /// Any number of witnesses may be stale at once.
-    OneStaleWitness,
-    /// A witness that has lost its state keeps its ID.
-    NewWitnessId,
-    /// A witness takes every proposal for a confirmed checkpoint.
-    AdoptionOfConfirmedOnly,
-    /// A recovery closes no ID.
-    Cutoff,
-    /// A recovery withholds no result.
-    WithheldResults,
-}
 
 type Task = Box<dyn FnOnce(&mut Run)>;
 
@@ -73,6 +53,12 @@ struct Run {
     is_list_changing: bool,
     have_faults_ended: bool,
     links: Vec<Link>,
+    /// Pairs of a coordinator and the index of a witness that it cannot reach.
+    cut_links: Vec<(CoordinatorId, usize)>,
+    /// The prefix of the clients' IDs that have no UUIDv7.
+    id_prefix: String,
+    repeated_erasures: Option<ClosureId>,
+    is_traced: bool,
     /// The replies to a coordinator's original that its clone has yet to get.
     captured_replies: BTreeMap<(CoordinatorId, PeerId), VecDeque<Input>>,
     checker: Checker,
@@ -127,6 +113,10 @@ impl Run {
             is_list_changing: false,
             have_faults_ended: true,
             links: Vec::new(),
+            cut_links: Vec::new(),
+            id_prefix: "first-".into(),
+            repeated_erasures: None,
+            is_traced: std::env::var_os("NESTSIG_SIM_TRACE").is_some(),
             captured_replies: BTreeMap::new(),
             checker: Checker::default(),
             counts: BTreeMap::new(),
@@ -139,32 +129,41 @@ impl Run {
         run
     }
 
-    /// Ends all faults. An intact store must then answer by itself, and any other after a recovery. Both
-    /// must go on without as many witnesses as a quorum allows.
+    /// Ends all faults. An intact store must then answer by itself, and any other after a recovery. Both must
+    /// go on without as many witnesses as a quorum allows, although the others may still lag.
     fn check_availability(&mut self) {
-        self.end_faults();
         self.have_faults_ended = true;
-        self.run_for(Duration::from_secs(10));
         if !self.is_store_intact {
+            self.settle_cluster();
             let store_index = self.rng.random_range(0..self.stores.len());
-            self.list_running_coordinators().into_iter().for_each(|id| self.kill_coordinator(id));
-            let id = self.start_coordinator(store_index);
-            self.run_for(Duration::from_secs(1));
-            // An old copy may list witnesses that are gone.
-            let is_started = self.begin_recovery(id, false) || self.begin_recovery(id, true);
-            assert!(is_started, "availability: no recovery starts");
-            self.run_for(Duration::from_secs(10));
+            self.complete_recovery(store_index);
         }
-        for _ in 0..self.configured_indexes.len() / 2 - 1 {
-            let index = self.draw_witness_index();
-            self.witnesses[index].is_reachable = false;
+        if self.is_list_changing || !self.is_store_intact {
+            self.settle_cluster();
         }
+        self.end_faults();
+        let down_count = self.configured_indexes.len() / 2 - 1;
+        for index in self.configured_indexes.sample(&mut self.rng, down_count) {
+            self.witnesses[*index].is_reachable = false;
+        }
+        if self.rng.random() {
+            self.list_running_coordinators()
+                .into_iter()
+                .for_each(|id| self.restart_coordinator(id));
+        }
+        self.run_for(SETTLING_DURATION);
         for id in self.list_running_coordinators() {
             assert!(
                 self.try_new_session(id),
                 "availability: a coordinator records nothing: {:?}",
-                self.get_store_state(id)
+                self.get_store_status(id).map(|status| status.state)
             );
+        }
+    }
+
+    fn print_trace(&self, format_line: impl FnOnce() -> String) {
+        if self.is_traced {
+            println!("{:10.6} {}", self.now.as_secs_f64(), format_line());
         }
     }
 

@@ -23,9 +23,37 @@ pub(super) struct WitnessProcess {
     restart_count: u64,
     /// While false, its frames are lost and no link opens.
     pub(super) is_reachable: bool,
+    /// No frame reaches or leaves it before this time.
+    pub(super) resumes_at: Duration,
+    pub(super) syncs_fail_until: Duration,
+    /// Until this time, some replies are dropped or duplicated.
+    pub(super) links_fail_until: Duration,
+    /// The index of the process that shares its address.
+    clone_index: Option<usize>,
 }
 
 impl WitnessProcess {
+    fn new(state: WitnessState) -> Self {
+        Self {
+            saved_states: vec![encode_frame([state.clone()])],
+            machine: StoreWitness::new(state),
+            restart_count: 0,
+            is_reachable: true,
+            resumes_at: Duration::ZERO,
+            syncs_fail_until: Duration::ZERO,
+            links_fail_until: Duration::ZERO,
+            clone_index: None,
+        }
+    }
+
+    pub(super) fn count_saved_states(&self) -> usize {
+        self.saved_states.len()
+    }
+
+    pub(super) fn truncate_saved_states(&mut self, count: usize) {
+        self.saved_states.truncate(count);
+    }
+
     fn read_state(&self) -> WitnessState {
         let saved = self.saved_states.last().cloned().expect("a witness has a first state");
         WitnessState::decode(&mut Reader::new(saved)).expect("a saved state is valid")
@@ -51,17 +79,14 @@ pub(super) struct Link {
     is_broken: bool,
     /// Of the last request and the last reply.
     arrival_times: [Duration; 2],
+    /// The last reply before its latest clone was made.
+    cloned_reply: Option<Reply>,
+    last_reply: Option<Reply>,
 }
 
 impl Run {
     pub(super) fn add_witness(&mut self) -> usize {
-        let state = WitnessState::new(self.rng.random());
-        self.witnesses.push(WitnessProcess {
-            saved_states: vec![encode_frame([state.clone()])],
-            machine: StoreWitness::new(state),
-            restart_count: 0,
-            is_reachable: true,
-        });
+        self.witnesses.push(WitnessProcess::new(WitnessState::new(self.rng.random())));
         self.witnesses.len() - 1
     }
 
@@ -82,6 +107,54 @@ impl Run {
         ends.into_iter().for_each(|(id, peer)| self.close_link(id, peer));
     }
 
+    /// Replaces the witness's memory with the state on its disk. Its links stay open.
+    pub(super) fn restore_witness_memory(&mut self, index: usize) {
+        self.replace_machine(index, self.witnesses[index].read_state());
+    }
+
+    /// Makes the witness forget its checkpoint.
+    pub(super) fn reset_witness_memory(&mut self, index: usize) {
+        let first = self.witnesses[index].saved_states[0].clone();
+        let state = WitnessState::decode(&mut Reader::new(first)).expect("a saved state is valid");
+        self.replace_machine(index, state);
+    }
+
+    fn replace_machine(&mut self, index: usize, state: WitnessState) {
+        let witness = &mut self.witnesses[index];
+        witness.machine = StoreWitness::new(state);
+        witness.restart_count += 1;
+        for (link_index, link) in self.links.iter().enumerate() {
+            if link.witness_index == index && !link.is_broken {
+                let event = Event::InboundOpened {
+                    link: LinkId(link_index as u64),
+                    peer_name: COORDINATOR.into(),
+                };
+                witness.machine.handle_event(self.origin + self.now, event);
+            }
+        }
+    }
+
+    pub(super) fn clone_witness(&mut self, index: usize) {
+        if self.witnesses[index].clone_index.is_none() {
+            self.witnesses.push(WitnessProcess::new(self.witnesses[index].read_state()));
+            self.witnesses[index].clone_index = Some(self.witnesses.len() - 1);
+            self.restart_witness(index, false);
+        }
+    }
+
+    /// Also stops the clones.
+    pub(super) fn end_witness_faults(&mut self) {
+        for index in 0..self.witnesses.len() {
+            let witness = &mut self.witnesses[index];
+            witness.is_reachable = true;
+            (witness.resumes_at, witness.syncs_fail_until, witness.links_fail_until) =
+                Default::default();
+            if let Some(clone_index) = witness.clone_index.take() {
+                self.restart_witness(clone_index, false);
+            }
+        }
+    }
+
     /// Returns the witness's disk to a random earlier state.
     pub(super) fn restore_disk(&mut self, index: usize) {
         let states = &mut self.witnesses[index].saved_states;
@@ -100,12 +173,14 @@ impl Run {
         let delay = self.draw_delay(DIAL_INTERVAL);
         self.schedule_task(delay, move |run| {
             let index = run.coordinators[id].witness_indexes.get(&peer).copied();
-            let Some(witness_index) = index.filter(|_| run.get_store_state(id).is_some()) else {
+            let Some(witness_index) = index.filter(|_| run.get_store_status(id).is_some()) else {
                 return;
             };
-            if !run.witnesses[witness_index].is_reachable {
+            if !run.can_reach_witness(id, witness_index) {
                 return run.schedule_dial(id, peer);
             }
+            let clone_index = run.witnesses[witness_index].clone_index;
+            let witness_index = clone_index.filter(|_| run.rng.random()).unwrap_or(witness_index);
             let link = LinkId(run.links.len() as u64);
             run.links.push(Link {
                 owners: vec![id],
@@ -113,6 +188,8 @@ impl Run {
                 witness_index,
                 is_broken: false,
                 arrival_times: [run.now; 2],
+                cloned_reply: None,
+                last_reply: None,
             });
             run.step_witness(
                 witness_index,
@@ -122,10 +199,27 @@ impl Run {
         });
     }
 
+    fn can_reach_witness(&self, id: CoordinatorId, index: usize) -> bool {
+        self.witnesses[index].is_reachable && !self.cut_links.contains(&(id, index))
+    }
+
+    /// Passes to the clone `id` the next reply that its original has received on each link.
+    pub(super) fn deliver_captured_replies(&mut self, id: CoordinatorId) {
+        let replies = self.captured_replies.iter_mut().filter(|((owner, _), _)| *owner == id);
+        let inputs = Vec::from_iter(replies.filter_map(|(_, inputs)| inputs.pop_front()));
+        if !self.is_removed(RemovedSafeguard::Challenge) {
+            inputs.into_iter().for_each(|input| self.deliver_input(id, input));
+        }
+    }
+
     pub(super) fn share_links(&mut self, original: CoordinatorId, clone: CoordinatorId) {
         for peer in Vec::from_iter(self.coordinators[clone].witness_indexes.keys().copied()) {
             match self.find_link(original, peer) {
-                Some(index) => self.links[index].owners.push(clone),
+                Some(index) => {
+                    let link = &mut self.links[index];
+                    link.owners.push(clone);
+                    link.cloned_reply = link.last_reply.clone();
+                }
                 None => self.schedule_dial(clone, peer),
             }
         }
@@ -151,53 +245,52 @@ impl Run {
         }
     }
 
-    pub(super) fn send_request(&mut self, id: CoordinatorId, peer: PeerId, mut frame: Bytes) {
-        // The witness has moved past a clone's sequence numbers.
-        let Some(index) =
-            self.find_link(id, peer).filter(|index| self.links[*index].owners[0] == id)
-        else {
+    pub(super) fn send_request(&mut self, id: CoordinatorId, peer: PeerId, frame: Bytes) {
+        let Some(index) = self.find_link(id, peer) else { return };
+        let (link, requests) = (&self.links[index], decode_frame::<Advance>(frame).flatten());
+        // The witness has moved past a clone's TLS sequence numbers.
+        if link.owners[0] != id {
+            let reply =
+                link.cloned_reply.clone().filter(|_| self.is_removed(RemovedSafeguard::Challenge));
+            for (Advance { challenge, .. }, reply) in requests.zip(reply) {
+                let frame = encode_frame([Reply { challenge, ..reply }]);
+                self.deliver_input(id, Input::Event(Event::OutboundFrame { peer, frame }));
+            }
             return;
-        };
-        if self.is_removed(RemovedSafeguard::AdoptionOfConfirmedOnly) {
-            frame = encode_frame(decode_frame(frame).flatten().map(|request: Advance| {
-                match &request.proposal {
-                    Some(proposal) => {
-                        let confirmed = Checkpoint {
-                            branch: proposal.branch,
-                            heads: proposal.chain.get_heads(),
-                        };
-                        Advance { confirmed, ..request }
-                    }
-                    None => request,
-                }
-            }));
         }
+        let (witness_index, requests) = (link.witness_index, Vec::from_iter(requests));
         self.transmit_frame(index, 0, move |run| {
-            let event = Event::InboundFrame { link: LinkId(index as u64), frame };
-            run.step_witness(run.links[index].witness_index, Some(event));
+            let alter_request = |request| run.alter_witness_request(witness_index, request);
+            let frame = encode_frame(requests.into_iter().map(alter_request));
+            run.step_witness(
+                witness_index,
+                Some(Event::InboundFrame { link: LinkId(index as u64), frame }),
+            );
         });
     }
 
     fn send_reply(&mut self, index: usize, frame: Bytes) {
-        let alter_reply = |reply: Reply| match self.removed_safeguard {
-            Some(RemovedSafeguard::Freshness) if !reply.has_proposal => {
-                Reply { checkpoint: Checkpoint::default(), ..reply }
-            }
-            Some(RemovedSafeguard::Confirmation) => Reply { has_proposal: true, ..reply },
-            _ => reply,
-        };
-        let frame = encode_frame(decode_frame(frame).flatten().map(alter_reply));
-        self.transmit_frame(index, 1, move |run| {
-            let Link { peer, ref owners, .. } = run.links[index];
-            for (owner_index, id) in owners.clone().into_iter().enumerate() {
-                let input = Input::Event(Event::OutboundFrame { peer, frame: frame.clone() });
-                if owner_index == 0 {
-                    run.deliver_input(id, input);
-                } else {
-                    run.captured_replies.entry((id, peer)).or_default().push_back(input);
+        let Link { witness_index, ref owners, .. } = self.links[index];
+        let Some(&id) = owners.first() else { return };
+        let alter_reply = |reply| self.alter_witness_reply(id, witness_index, reply);
+        let replies = Vec::from_iter(decode_frame(frame).flatten().map(alter_reply));
+        let is_faulty = self.now < self.witnesses[witness_index].links_fail_until;
+        for _ in 0..if is_faulty { self.rng.random_range(0..3) } else { 1 } {
+            let replies = replies.clone();
+            self.transmit_frame(index, 1, move |run| {
+                run.links[index].last_reply = replies.last().cloned();
+                let (Link { peer, owners, .. }, frame) = (&run.links[index], encode_frame(replies));
+                let peer = *peer;
+                for (owner_index, id) in owners.clone().into_iter().enumerate() {
+                    let input = Input::Event(Event::OutboundFrame { peer, frame: frame.clone() });
+                    if owner_index == 0 {
+                        run.deliver_input(id, input);
+                    } else {
+                        run.captured_replies.entry((id, peer)).or_default().push_back(input);
+                    }
                 }
-            }
-        });
+            });
+        }
     }
 
     fn transmit_frame(
@@ -206,14 +299,17 @@ impl Run {
         direction: usize,
         deliver: impl FnOnce(&mut Self) + 'static,
     ) {
-        let earliest_time = self.now + self.draw_delay(self.max_delay);
+        let resumes_at = self.witnesses[self.links[index].witness_index].resumes_at;
+        let earliest_time = self.now.max(resumes_at) + self.draw_delay(self.max_delay);
         let arrival_time = &mut self.links[index].arrival_times[direction];
         *arrival_time = earliest_time.max(*arrival_time);
         let delay = *arrival_time - self.now;
         self.schedule_task(delay, move |run| {
-            let link = &mut run.links[index];
-            link.is_broken |= !run.witnesses[link.witness_index].is_reachable;
-            if !link.is_broken {
+            let Link { witness_index, ref owners, .. } = run.links[index];
+            let is_cut =
+                owners.first().is_some_and(|id| !run.can_reach_witness(*id, witness_index));
+            run.links[index].is_broken |= is_cut;
+            if !run.links[index].is_broken {
                 deliver(run);
             }
         });
@@ -238,13 +334,28 @@ impl Run {
         let (restart_count, delay) =
             (self.witnesses[index].restart_count, self.draw_delay(self.max_delay));
         let is_unsynced = self.is_removed(RemovedSafeguard::SyncBeforeReply);
-        self.schedule_task(if is_unsynced { UNSYNCED_DURATION } else { delay / 2 }, move |run| {
-            let witness = &mut run.witnesses[index];
-            witness.saved_states.extend((witness.restart_count == restart_count).then_some(state));
-        });
+        let is_durable = self.witnesses[index].syncs_fail_until <= self.now;
+        // A failed sync may have reached the disk.
+        if is_durable || self.rng.random() {
+            self.schedule_task(
+                if is_unsynced { UNSYNCED_DURATION } else { delay / 2 },
+                move |run| {
+                    let witness = &mut run.witnesses[index];
+                    witness
+                        .saved_states
+                        .extend((witness.restart_count == restart_count).then_some(state));
+                },
+            );
+        }
         self.schedule_task(delay, move |run| {
-            if run.witnesses[index].restart_count == restart_count {
-                run.witnesses[index].machine.finish_save(run.origin + run.now, true);
+            let witness = &mut run.witnesses[index];
+            if witness.restart_count == restart_count {
+                witness.machine.finish_save(run.origin + run.now, is_durable);
+                if let Some(retry_at) = witness.machine.get_next_timeout() {
+                    run.schedule_task(retry_at - (run.origin + run.now), move |run| {
+                        run.step_witness(index, None)
+                    });
+                }
                 run.step_witness(index, None);
             }
         });

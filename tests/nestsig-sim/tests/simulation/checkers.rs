@@ -1,6 +1,8 @@
 //! Each checker detects a planted bug in the ordinary randomized runs.
 
-use nestsig_sim::{Options, PlantedBug, run_seed};
+use nestsig_sim::{Fault, Misbehavior, Options, PlantedBug, Simulation, Timing, run_seed};
+
+use crate::support::{create_spec, run_sessions};
 
 /// Asserts that `checker` reports `bug` with `detail`, in a seed that passes without it. In other
 /// seeds, another checker may fire first.
@@ -30,9 +32,16 @@ fn reply_before_sync_violates_promise_3() {
     assert_detected(PlantedBug::ReplyBeforeSync, "promise 3", "the durable records contradict");
 }
 
+/// Few seeds corrupt a partial signature below a group, so this one is scripted.
 #[test]
+#[should_panic(expected = "blames the honest path")]
 fn missing_group_verification_violates_promise_4() {
-    assert_detected(PlantedBug::NoGroupVerification, "promise 4", "blames the honest path");
+    let options =
+        Options { planted_bug: Some(PlantedBug::NoGroupVerification), ..Options::default() };
+    let simulation = &mut Simulation::start(create_spec(), Timing::default(), 1, options);
+    simulation.inject_fault("team-1", 0, Fault::Dishonest(Misbehavior::CorruptSignatures));
+    let calls = run_sessions(simulation, "custody", 100, 100);
+    simulation.wait_for_calls(calls);
 }
 
 #[test]

@@ -1,17 +1,18 @@
 //! Rollbacks, forks and clones of the store, its coordinators and its witnesses.
 //!
-//! `NESTSIG_STORE_SEEDS=COUNT` runs more seeds.
+//! `NESTSIG_STORE_SEEDS=START..END` selects other seeds.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::panic::catch_unwind;
 
 use nestsig_sim::{RemovedSafeguard, run_store_seed};
 
-const SEED_COUNT: u64 = 300;
+const SEEDS: Range<u64> = 0..200;
 /// A removed safeguard must show within this many seeds.
-const MAX_SEARCHED_SEED_COUNT: u64 = 3000;
+const MAX_SEARCHED_SEED_COUNT: u64 = 600;
 
-fn find_violation(
+fn run_seed(
     seed: u64,
     safeguard: Option<RemovedSafeguard>,
 ) -> Result<BTreeMap<String, u64>, String> {
@@ -19,13 +20,17 @@ fn find_violation(
         .map_err(|payload| payload.downcast_ref::<String>().cloned().unwrap_or_default())
 }
 
+fn get_seeds() -> Range<u64> {
+    let Ok(text) = std::env::var("NESTSIG_STORE_SEEDS") else { return SEEDS };
+    let (start, end) = text.split_once("..").expect("NESTSIG_STORE_SEEDS has the form START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
 #[test]
 fn seeds_pass_and_reach_every_kind_of_answer() {
-    let seed_count =
-        std::env::var("NESTSIG_STORE_SEEDS").map_or(SEED_COUNT, |text| text.parse().unwrap());
     let (mut counts, mut violations) = (BTreeMap::<_, u64>::new(), Vec::new());
-    for seed in 0..seed_count {
-        match find_violation(seed, None) {
+    for seed in get_seeds() {
+        match run_seed(seed, None) {
             Ok(run_counts) => run_counts
                 .into_iter()
                 .for_each(|(name, count)| *counts.entry(name).or_default() += count),
@@ -34,34 +39,64 @@ fn seeds_pass_and_reach_every_kind_of_answer() {
     }
     println!("{counts:#?}");
     assert!(violations.is_empty(), "{violations:#?}");
+    let seed_count = get_seeds().count() as u64;
     for name in ["NotFound", "Signed", "Stored", "Erased", "Expired"] {
-        assert!(counts[&format!("answer {name}")] >= seed_count / 2, "too few answers are {name}");
+        assert!(counts[&format!("answer {name}")] >= seed_count, "too few answers are {name}");
     }
     assert!(counts["refusal"] >= seed_count && counts["recovery"] >= seed_count / 2);
+    assert!(counts["declaration of repeated erasures"] >= seed_count / 20);
 }
 
 #[test]
-fn each_removed_safeguard_gives_a_wrong_answer() {
-    use RemovedSafeguard::*;
-    for safeguard in [
-        Freshness,
-        Confirmation,
-        ChallengeBinding,
-        ContentInHash,
-        AtomicSnapshot,
-        SyncBeforeReply,
-        OneStaleWitness,
-        NewWitnessId,
-        AdoptionOfConfirmedOnly,
-        Cutoff,
-        WithheldResults,
-    ] {
-        let find_wrong_answer = |seed| {
-            let message = find_violation(seed, Some(safeguard)).err()?;
-            message.starts_with("promise 3").then_some((seed, message))
-        };
-        let violation = (0..MAX_SEARCHED_SEED_COUNT).find_map(find_wrong_answer);
-        println!("{safeguard:?}: {violation:?}");
-        assert!(violation.is_some(), "no seed shows the removal of {safeguard:?}");
-    }
+fn seed_replays_identically() {
+    assert_eq!(run_seed(1, None), run_seed(1, None));
+}
+
+/// Asserts that a seed which passes with `safeguard` has a violation with `detail` without it.
+fn assert_detected(safeguard: RemovedSafeguard, detail: &str) {
+    let find_violation = |seed| {
+        let message = run_seed(seed, Some(safeguard)).err()?;
+        (message.contains(detail) && run_seed(seed, None).is_ok()).then_some((seed, message))
+    };
+    let violation = (0..MAX_SEARCHED_SEED_COUNT).find_map(find_violation);
+    println!("without {safeguard:?}: {violation:?}");
+    assert!(violation.is_some(), "no seed shows the removal of {safeguard:?}");
+}
+
+macro_rules! define_removal_tests {
+    ($($name:ident: $safeguard:ident => $detail:literal,)*) => {
+        mod removal_is_detected {
+            $(#[test]
+            fn $name() {
+                super::assert_detected(super::RemovedSafeguard::$safeguard, $detail);
+            })*
+        }
+    };
+}
+
+define_removal_tests! {
+    freshness: Freshness => "not_found after",
+    challenge: Challenge => "not_found after",
+    challenge_binding: ChallengeBinding => "not_found after",
+    confirmation: Confirmation => "a second signature",
+    hash_comparison_at_coordinator: HashComparisonAtCoordinator => "promise 3",
+    hash_comparison_at_witness: HashComparisonAtWitness => "promise 3",
+    content_in_hash: ContentInHash => "promise 3",
+    atomic_link: AtomicLink => "promise 3",
+    atomic_snapshot: AtomicSnapshot => "promise 3",
+    adoption_of_confirmed_only: AdoptionOfConfirmedOnly => "promise 3",
+    forward_adoption: ForwardAdoption => "promise 3",
+    adoption_by_every_stream: AdoptionByEveryStream => "promise 3",
+    sync_before_reply: SyncBeforeReply => "promise 3",
+    fourth_witness: FourthWitness => "promise 3",
+    one_stale_witness: OneStaleWitness => "promise 3",
+    new_witness_id: NewWitnessId => "promise 3",
+    branch_check: BranchCheck => "promise 3",
+    joint_list: JointList => "promise 3",
+    cutoff: Cutoff => "promise 3",
+    withheld_results: WithheldResults => "a signature after its erasure",
+    horizon: Horizon => "promise 3",
+    refusal_from_later_snapshot: RefusalFromLaterSnapshot => "the intact store is refused",
+    adoption: Adoption => "records nothing",
+    pruning_of_confirmed_only: PruningOfConfirmedOnly => "availability",
 }
