@@ -182,8 +182,13 @@ impl PendingResult {
         history: &History,
         links: &WitnessLinks,
     ) -> bool {
-        let has_id_time =
-            |id: &_| links.has_reply(id, |reply| reply.latest_id_time_ms >= self.latest_id_time_ms);
+        // A witness on a later branch may already have told that recovery its cutoff.
+        let has_id_time = |id: &_| {
+            links.has_reply(id, |reply| {
+                reply.latest_id_time_ms >= self.latest_id_time_ms
+                    && reply.checkpoint.branch <= self.checkpoint.branch
+            })
+        };
         self.is_absence || history.is_confirmed(&self.checkpoint) && voters.has_quorum(has_id_time)
     }
 }

@@ -31,7 +31,7 @@ pub(super) fn begin_recovery(
     let stored = history.get_settings().map(|settings| (**settings).clone()).unwrap_or_default();
     let is_own_store = stored.owner == owner;
     let witnesses = if is_own_store && !options.replaces_witnesses {
-        check_listed_witnesses(&stored.witnesses, links)?
+        add_later_witnesses(check_listed_witnesses(&stored.witnesses, links)?, links)?
     } else {
         list_configured_witnesses(links)?
     };
@@ -46,7 +46,7 @@ pub(super) fn begin_recovery(
         open_prefix: options.id_prefix,
     };
     let heads = history.get_checkpoint().heads.clone();
-    let origin = (is_own_store && has_evidence).then(|| stored.find_origin(heads));
+    let origin = (is_own_store && has_evidence).then(|| stored.find_origin(heads.clone()));
     let branches = links.iterate_replies().map(|reply| reply.checkpoint.branch);
     let settings = Settings {
         branch: branches.fold(stored.branch, u64::max) + 1,
@@ -63,7 +63,8 @@ pub(super) fn begin_recovery(
     };
     Ok(Configuration {
         expected_settings: history.get_settings_value().cloned(),
-        required: Heads::default(),
+        // After a failover, the store may lack the records of `origin`.
+        required: heads,
         settings: settings.to_value(),
         first_kept: Heads::default(),
     })
@@ -78,6 +79,17 @@ fn check_listed_witnesses(list: &WitnessList, links: &WitnessLinks) -> Result<Wi
          other copy of the store and add --replace-witnesses",
         links.describe_witnesses(Some(list))
     ))
+}
+
+/// A witness that knows the store without being in its `list` has joined after this copy was made. A quorum of
+/// `list` may then miss what the later list has confirmed, so the configured witnesses must vote too.
+fn add_later_witnesses(list: WitnessList, links: &WitnessLinks) -> Result<WitnessList, String> {
+    let has_joined =
+        |reply: &Reply| !reply.checkpoint.heads.is_empty() && !list.contains(&reply.witness_id);
+    if !links.iterate_replies().any(has_joined) {
+        return Ok(list);
+    }
+    Ok(WitnessList { next: Some(list_configured_witnesses(links)?.current), ..list })
 }
 
 fn list_configured_witnesses(links: &WitnessLinks) -> Result<WitnessList, String> {

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nestsig_chain::{StoreWitness, WitnessState};
+use nestsig_chain::{Advance, StoreWitness, WitnessState};
 use nestsig_coordinator::{
     Coordinator, CoordinatorConfig, HedgingPolicy, StoreEffect, StoreOperation, StoreResult,
     StoreState, StoreWitnessAddress, StoreWitnessConfig, TreeConfig,
@@ -15,6 +15,7 @@ use nestsig_node::{ChildConfig, DEFAULT_HEARTBEAT_TIMEOUT};
 use nestsig_records::call::{Answer, Call, Caller, DEFAULT_TIMEOUT, ErrorCode, Request};
 use nestsig_store::testing::MemoryStore;
 use nestsig_store::{Change, Entry, Request as StoreRequest, StoreError};
+use nestsig_wire::encode_frame;
 use nestsig_wire::machine::{Action, Event, LinkId, PeerId, StateMachine};
 use nestsig_wire::report::AuditSecretKey;
 
@@ -114,6 +115,19 @@ impl Cluster {
         self.witnesses.insert(index, StoreWitness::new(WitnessState::new(id)));
         let peers = self.links.iter().filter(|(_, link)| link.0 == index).map(|(peer, _)| *peer);
         Vec::from_iter(peers).into_iter().for_each(|peer| self.reopen_link(peer));
+    }
+
+    /// Passes another coordinator's `request` to every witness.
+    pub(crate) fn send_peer_request(&mut self, request: Advance) {
+        let (link, frame) = (LinkId(0), encode_frame([request]));
+        for witness in self.witnesses.values_mut() {
+            witness.handle_event(
+                self.now,
+                Event::InboundOpened { link, peer_name: "coordinator".into() },
+            );
+            witness.handle_event(self.now, Event::InboundFrame { link, frame: frame.clone() });
+            witness.handle_event(self.now, Event::InboundClosed { link });
+        }
     }
 
     pub(crate) fn run_operation(&mut self, operation: StoreOperation) -> StoreResult {

@@ -1,11 +1,14 @@
 //! The acceptance of a loss.
 
+use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestsig_coordinator::{EXPIRED_VALUE, RecoveryOptions, StoreState};
+use nestsig_chain::{Advance, Checkpoint};
+use nestsig_coordinator::{EXPIRED_VALUE, RecoveryOptions, StoreOperation, StoreState};
 use nestsig_records::call::{Call, ErrorCode};
 use nestsig_records::records::{SessionOutcome, SessionRecord, encode_record};
+use nestsig_store::{Change, Horizon};
 
 use crate::cluster::{Cluster, create_key};
 
@@ -14,6 +17,22 @@ fn recover_store(cluster: &mut Cluster, options: RecoveryOptions) {
     cluster.coordinator.begin_store_recovery(options).unwrap();
     cluster.run_for(Duration::from_millis(20));
     assert_eq!(cluster.get_state(), StoreState::Trusted);
+}
+
+fn declare_repeated_erasures(cluster: &mut Cluster) {
+    let settings = cluster.coordinator.get_store_status().settings.unwrap();
+    cluster.config.store.repeated_erasures = settings.closure.as_ref().map(|closure| closure.id);
+    cluster.restart_coordinator();
+}
+
+fn encode_signed_record(signature: [u8; 64]) -> Bytes {
+    encode_record(&SessionRecord {
+        request_digest: [1; 32],
+        tree: "tree".into(),
+        owner: "client".into(),
+        public_key: [1; 32],
+        outcome: SessionOutcome::Signed(signature),
+    })
 }
 
 #[test]
@@ -72,22 +91,93 @@ fn recovery_needs_the_listed_witnesses_unless_it_replaces_them() {
 #[test]
 fn earlier_signature_is_withheld_until_the_erasures_are_repeated() {
     let (cluster, key) = (&mut Cluster::start(1), create_key(1));
-    let record = SessionRecord {
-        request_digest: [1; 32],
-        tree: "tree".into(),
-        owner: "client".into(),
-        public_key: [1; 32],
-        outcome: SessionOutcome::Signed([1; 64]),
-    };
-    cluster.insert_value(&key, encode_record(&record)).unwrap();
+    cluster.insert_value(&key, encode_signed_record([1; 64])).unwrap();
     let copy = cluster.store.clone();
     cluster.insert_value(&create_key(2), "lost").unwrap();
     cluster.store = copy;
     recover_store(cluster, RecoveryOptions::default());
     let lookup = Call::GetSession { session_id: str::from_utf8(&key[1..]).unwrap().into() };
     assert_eq!(cluster.run_call(lookup.clone()), Err(ErrorCode::OutcomeUnknown));
-    let settings = cluster.coordinator.get_store_status().settings.unwrap();
-    cluster.config.store.repeated_erasures = settings.closure.as_ref().map(|closure| closure.id);
-    cluster.restart_coordinator();
+    declare_repeated_erasures(cluster);
     assert!(cluster.run_call(lookup).is_ok());
+}
+
+/// The recovery has already taken its cutoff from the witnesses when they learn the time of this ID.
+#[test]
+fn replaced_branch_does_not_answer_expired_for_an_id_beyond_the_cutoff() {
+    let (cluster, (sender, results)) = (&mut Cluster::start(1), mpsc::channel());
+    let expiry = Change::Expire { horizon: Horizon { time_ms: 9, clock_ms: 9 }, keys: Vec::new() };
+    cluster.run_operation(StoreOperation::Write(expiry)).unwrap();
+    let read = StoreOperation::Read(vec![create_key(5)]);
+    cluster.coordinator.submit_store_operation(read, move |result| sender.send(result).unwrap());
+    cluster.run_for(Duration::from_millis(1));
+    let confirmed = Checkpoint { branch: 1, ..Checkpoint::default() };
+    cluster.send_peer_request(Advance {
+        store_name: "default".into(),
+        confirmed,
+        ..Advance::default()
+    });
+    cluster.run_for(Duration::from_secs(3));
+    assert!(results.try_recv().unwrap().is_err());
+}
+
+/// Three of the backup's four witnesses share only one with a quorum of the six, and that one is stale.
+#[test]
+fn recovery_of_a_backup_with_fewer_witnesses_asks_the_added_ones() {
+    let cluster = &mut Cluster::start(1);
+    let backup = cluster.store.restore_backup(1);
+    cluster.configure_witnesses(&[1, 2, 3, 4, 5, 6]);
+    cluster.run_for(Duration::from_millis(20));
+    cluster.silent_indexes = [1, 2].into();
+    cluster.insert_value(&create_key(5), "first").unwrap();
+    cluster.replace_witness(3, [3; _]);
+    (cluster.store, cluster.silent_indexes) = (backup, [4].into());
+    recover_store(cluster, RecoveryOptions::default());
+    assert_ne!(cluster.insert_value(&create_key(5), "second"), Ok("second".into()));
+}
+
+/// See `journal/store-witness-simulation.md`.
+#[test]
+#[should_panic(expected = "a second value")]
+fn recovery_through_retired_witnesses_closes_the_ids_of_their_successors() {
+    let cluster = &mut Cluster::start(1);
+    let backup = cluster.store.restore_backup(1);
+    cluster.configure_witnesses(&[5, 6, 7, 8]);
+    cluster.run_for(Duration::from_millis(20));
+    cluster.insert_value(&create_key(5), "first").unwrap();
+    cluster.store = backup;
+    cluster.restart_coordinator();
+    cluster.configure_witnesses(&[1, 2, 3, 4]);
+    recover_store(cluster, RecoveryOptions::default());
+    assert_ne!(
+        cluster.insert_value(&create_key(5), "second"),
+        Ok("second".into()),
+        "a second value"
+    );
+}
+
+/// See `journal/store-witness-simulation.md`.
+#[test]
+#[should_panic(expected = "a second value")]
+fn recovered_fork_never_returns_its_unconfirmed_signature() {
+    let (cluster, key) = (&mut Cluster::start(1), create_key(1));
+    let copy = cluster.store.clone();
+    cluster.insert_value(&key, encode_signed_record([1; 64])).unwrap();
+    cluster.store = copy;
+    cluster.insert_value(&key, encode_signed_record([2; 64])).unwrap_err();
+    recover_store(cluster, RecoveryOptions::default());
+    declare_repeated_erasures(cluster);
+    let lookup = Call::GetSession { session_id: str::from_utf8(&key[1..]).unwrap().into() };
+    assert!(cluster.run_call(lookup).is_err(), "a second value");
+}
+
+#[test]
+fn recovery_does_not_commit_on_a_copy_that_lacks_what_it_has_read() {
+    let cluster = &mut Cluster::start(1);
+    let standby = cluster.store.clone();
+    cluster.insert_value(&create_key(5), "lost").unwrap();
+    cluster.coordinator.begin_store_recovery(RecoveryOptions::default()).unwrap();
+    cluster.store = standby;
+    cluster.run_for(Duration::from_secs(2));
+    assert!(cluster.is_refused());
 }

@@ -293,7 +293,9 @@ impl Run {
             format_variant(&status.state),
             settings.branch,
             format_variant(&settings.phase),
-            Vec::from_iter(lists.iter().flatten().map(|ids| Vec::from_iter(ids.iter().map(|id| id[0])))),
+            Vec::from_iter(
+                lists.iter().flatten().map(|ids| Vec::from_iter(ids.iter().map(|id| id[0])))
+            ),
             settings.closure.as_ref().map(|closure| closure.cutoff_ms),
         );
         if line != self.coordinators[id].traced_status {

@@ -198,6 +198,9 @@ impl Run {
                 self.switch_all_coordinators(store_index);
             }
             Fault::ReplaceAllWitnesses => {
+                if self.is_recovering {
+                    self.settle_cluster();
+                }
                 // A copy with the old configuration starts later.
                 let copy_index = self.copy_store(id);
                 let old_peer = self.start_coordinator(copy_index);
@@ -245,7 +248,8 @@ impl Run {
         self.end_faults();
         let had_faults_ended = std::mem::replace(&mut self.have_faults_ended, true);
         self.run_for(SETTLING_DURATION);
-        (self.is_list_changing, self.have_faults_ended) = (false, had_faults_ended);
+        self.have_faults_ended = had_faults_ended;
+        self.finish_operator_tasks();
         let read_checkpoint = |index: &usize| self.witnesses[*index].read_saved_checkpoint();
         let has_caught_up = |stale: &usize| {
             self.configured_indexes
@@ -321,6 +325,7 @@ impl Run {
             self.cut_link(id, index, duration);
         }
         self.run_calls(&[id, other_id], self.max_delay * 2);
+        self.run_calls(&[other_id, id], self.max_delay / 2);
     }
 
     fn restore_site(&mut self, id: CoordinatorId, index: usize) {

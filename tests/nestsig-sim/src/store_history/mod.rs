@@ -51,6 +51,8 @@ struct Run {
     configured_indexes: Vec<usize>,
     stale_index: Option<usize>,
     is_list_changing: bool,
+    /// Whether a recovery may be unfinished.
+    is_recovering: bool,
     have_faults_ended: bool,
     links: Vec<Link>,
     /// Pairs of a coordinator and the index of a witness that it cannot reach.
@@ -111,6 +113,7 @@ impl Run {
             configured_indexes: (0..witness_count).collect(),
             stale_index: None,
             is_list_changing: false,
+            is_recovering: false,
             have_faults_ended: true,
             links: Vec::new(),
             cut_links: Vec::new(),

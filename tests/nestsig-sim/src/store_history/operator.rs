@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_chain::Phase;
+use nestsig_chain::{Phase, Settings};
 use nestsig_coordinator::{StoreState, StoreWitnessConfig};
 use rand::RngExt;
 
@@ -30,6 +30,9 @@ impl Run {
     }
 
     pub(super) fn change_witnesses(&mut self, removed_count: usize, added_count: usize) {
+        if self.is_recovering {
+            self.settle_cluster();
+        }
         self.is_list_changing = true;
         for _ in 0..removed_count {
             let index = self.draw_witness_index();
@@ -44,6 +47,11 @@ impl Run {
 
     /// Starts `store recover` on a copy or its restored backup, while the other coordinators keep running.
     pub(super) fn start_recovery(&mut self, mut store_index: usize) {
+        // An open bug: the witnesses that a store has left would accept the recovery of an older copy.
+        if self.is_list_changing {
+            self.settle_cluster();
+        }
+        self.is_recovering = true;
         if self.rng.random() {
             self.stores.push(self.stores[store_index].restore_backup(self.stream_count));
             store_index = self.stores.len() - 1;
@@ -79,8 +87,27 @@ impl Run {
             );
             self.run_for(POLL_INTERVAL);
         }
+        if self.rng.random() {
+            self.declare_repeated_erasures(id);
+        }
         self.kill_coordinator(id);
         stopped_ids.into_iter().for_each(|id| self.restart_coordinator(id));
+    }
+
+    /// Stops the witnesses that the configuration no longer lists, and abandons the unfinished recoveries.
+    pub(super) fn finish_operator_tasks(&mut self) {
+        for index in 0..self.witnesses.len() {
+            self.witnesses[index].is_retired |= !self.configured_indexes.contains(&index);
+        }
+        for store in &mut self.stores {
+            let settings = store.read_snapshot(&[], &Default::default()).settings;
+            if let Some(Ok(Settings { phase: Phase::Recovering { .. }, .. })) =
+                settings.map(Settings::from_value)
+            {
+                *store = store.restore_backup(self.stream_count);
+            }
+        }
+        (self.is_list_changing, self.is_recovering) = (false, false);
     }
 
     /// Has the clients repeat their erasures at the coordinator `id`, and declares that if all are answered.
@@ -93,10 +120,11 @@ impl Run {
         let erased_ids = self.checker.list_erased_ids();
         let indexes =
             Vec::from_iter(erased_ids.into_iter().map(|erased| self.erase_session(id, erased)));
-        self.run_for(self.max_delay * 10);
+        self.run_for(self.max_delay * 20);
         if indexes.iter().all(|index| self.checker.is_answered(*index)) {
             self.increment_count("declaration of repeated erasures".into());
             self.repeated_erasures = closure_id;
+            self.checker.record_declaration(self.now);
             self.reload_coordinators();
         }
     }

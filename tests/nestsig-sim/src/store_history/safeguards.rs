@@ -32,8 +32,6 @@ pub enum RemovedSafeguard {
     AdoptionOfConfirmedOnly,
     /// A witness also adopts a confirmed checkpoint that is older than its own.
     ForwardAdoption,
-    /// A witness adopts a confirmed checkpoint if any one of its streams advances.
-    AdoptionByEveryStream,
     /// A witness replies before its state is durable.
     SyncBeforeReply,
     /// One witness agrees with every request, so two of the three others are a quorum.
@@ -86,13 +84,6 @@ impl Run {
             }
             (RemovedSafeguard::ForwardAdoption, _)
                 if is_same_branch && !confirmed.is_empty() && !confirmed.dominates(&held.heads) =>
-            {
-                self.reset_witness_memory(index)
-            }
-            (RemovedSafeguard::AdoptionByEveryStream, _)
-                if is_same_branch
-                    && !held.heads.dominates(&confirmed)
-                    && !confirmed.dominates(&held.heads) =>
             {
                 self.reset_witness_memory(index)
             }

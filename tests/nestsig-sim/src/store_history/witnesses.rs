@@ -23,6 +23,8 @@ pub(super) struct WitnessProcess {
     restart_count: u64,
     /// While false, its frames are lost and no link opens.
     pub(super) is_reachable: bool,
+    /// It has left the list, and is stopped for good.
+    pub(super) is_retired: bool,
     /// No frame reaches or leaves it before this time.
     pub(super) resumes_at: Duration,
     pub(super) syncs_fail_until: Duration,
@@ -39,6 +41,7 @@ impl WitnessProcess {
             machine: StoreWitness::new(state),
             restart_count: 0,
             is_reachable: true,
+            is_retired: false,
             resumes_at: Duration::ZERO,
             syncs_fail_until: Duration::ZERO,
             links_fail_until: Duration::ZERO,
@@ -200,7 +203,8 @@ impl Run {
     }
 
     fn can_reach_witness(&self, id: CoordinatorId, index: usize) -> bool {
-        self.witnesses[index].is_reachable && !self.cut_links.contains(&(id, index))
+        let WitnessProcess { is_reachable, is_retired, .. } = self.witnesses[index];
+        is_reachable && !is_retired && !self.cut_links.contains(&(id, index))
     }
 
     /// Passes to the clone `id` the next reply that its original has received on each link.

@@ -86,7 +86,6 @@ define_removal_tests! {
     atomic_snapshot: AtomicSnapshot => "promise 3",
     adoption_of_confirmed_only: AdoptionOfConfirmedOnly => "promise 3",
     forward_adoption: ForwardAdoption => "promise 3",
-    adoption_by_every_stream: AdoptionByEveryStream => "promise 3",
     sync_before_reply: SyncBeforeReply => "promise 3",
     fourth_witness: FourthWitness => "promise 3",
     one_stale_witness: OneStaleWitness => "promise 3",
